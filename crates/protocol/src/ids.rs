@@ -1,0 +1,68 @@
+//! The names of things.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::Time;
+
+/// A node's number: its place in the cluster file, or the number that the root gave it later.
+pub type NodeId = u32;
+/// A home's number, from 0.
+pub type HomeId = u32;
+/// A slot's number, from 0.
+pub type SlotId = u32;
+/// A Raft term. Only one life of one node ever leads a group in a given term.
+pub type Term = u64;
+/// One membership of one compute node, from joining to being fenced. Never 0, never reused.
+pub type Epoch = u64;
+
+/// A process at the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Peer {
+    Node(NodeId),
+    /// A compute node or a command, by a random number that it drew when it started.
+    Compute(u64),
+}
+
+/// A Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GroupId {
+    Root,
+    Home(HomeId),
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            GroupId::Root => write!(f, "the root"),
+            GroupId::Home(home) => write!(f, "home {home}"),
+        }
+    }
+}
+
+/// A try that has begun to commit, as the homes know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TryKey {
+    pub epoch: Epoch,
+    /// Counts the epoch's commits from 1, in the order in which their prepares are sent.
+    pub order: u64,
+}
+
+/// A try as programs know it: the name to ask its outcome by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TryId {
+    pub epoch: Epoch,
+    /// The home that takes part in the try whatever it touches, and keeps its outcome.
+    pub witness: HomeId,
+    /// Counts this epoch's ids at this witness from 0, so that the outcomes pack into a bitmap.
+    pub serial: u64,
+}
+
+/// A section's place in line, kept across its tries. Smaller is older. Unique to a section.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Age {
+    /// The latest time that the compute node knew when the section began.
+    pub born: Time,
+    pub tie_break: u64,
+}

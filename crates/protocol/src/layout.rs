@@ -1,0 +1,133 @@
+//! What `holdfast init` fixes about a cluster, and where its replicas start out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
+
+/// The root has this many replicas where there are enough nodes.
+pub const ROOT_REPLICAS: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// `HOST:PORT`. Nodes with the same host share a machine.
+    pub address: String,
+    /// The failure domain (a rack, a zone) that the operator named, or empty.
+    pub domain: String,
+}
+
+impl NodeInfo {
+    pub fn machine(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+}
+
+/// How long to wait for things. These decide how fast an answer comes, never whether it is right.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timing {
+    /// Followers replace a leader that has been silent for this long.
+    pub failover_ms: u64,
+    /// A home settles a prepared try that has had no decision for this long.
+    pub settle_ms: u64,
+    /// The root fences a compute node that has been silent for this long.
+    pub fence_ms: u64,
+    /// The root rebuilds elsewhere the replicas of a node that has been silent for this long.
+    pub repair_ms: u64,
+}
+
+impl Default for Timing {
+    fn default() -> Timing {
+        Timing { failover_ms: 500, settle_ms: 400, fence_ms: 3_000, repair_ms: 120_000 }
+    }
+}
+
+impl Timing {
+    pub fn failover(&self) -> Duration {
+        Duration::from_millis(self.failover_ms)
+    }
+    pub fn settle(&self) -> Duration {
+        Duration::from_millis(self.settle_ms)
+    }
+    pub fn fence(&self) -> Duration {
+        Duration::from_millis(self.fence_ms)
+    }
+    pub fn repair(&self) -> Duration {
+        Duration::from_millis(self.repair_ms)
+    }
+}
+
+/// The cluster as it was created. The root's [`View`](crate::View) starts from this and moves on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub nodes: Vec<NodeInfo>,
+    pub homes: u32,
+    /// Replicas of each home; at most the number of nodes.
+    pub replicas: u32,
+    pub space_bytes: u64,
+    #[serde(default)]
+    pub timing: Timing,
+}
+
+impl Layout {
+    /// Each home's first replicas, preferred leader first.
+    ///
+    /// The nodes stand in a ring and a home takes neighbours. So there are only as many distinct replica
+    /// sets as nodes, and each node replicates with a handful of peers, which keeps its batches full.
+    pub fn place_homes(&self) -> Vec<Vec<NodeId>> {
+        let ring = self.ring();
+        let (homes, nodes) = (self.homes as usize, ring.len());
+        let start = |home: usize| if homes < nodes { home * nodes / homes } else { home % nodes };
+        (0..homes).map(|home| self.pick(&ring, start(home), self.replicas as usize)).collect()
+    }
+
+    /// The root's first replicas: an odd number, on different machines if there are three or more.
+    pub fn place_root(&self) -> Vec<NodeId> {
+        let machines = self.machine_count();
+        let room = if machines >= 3 { machines } else { self.nodes.len() };
+        self.pick(&self.ring(), 0, (room.min(ROOT_REPLICAS) - 1) | 1)
+    }
+
+    pub fn machine_count(&self) -> usize {
+        self.nodes.iter().map(NodeInfo::machine).collect::<std::collections::BTreeSet<_>>().len()
+    }
+
+    /// The nodes, ordered so that neighbours differ in machine, and in domain where they can.
+    fn ring(&self) -> Vec<NodeId> {
+        let mut nodes_seen = BTreeMap::<&str, usize>::new();
+        let mut in_domain = BTreeMap::<(usize, &str), usize>::new();
+        let mut keyed = Vec::new();
+        for (id, node) in self.nodes.iter().enumerate() {
+            let lap = *nodes_seen.entry(node.machine()).and_modify(|n| *n += 1).or_default();
+            let rank = *in_domain.entry((lap, &node.domain)).and_modify(|n| *n += 1).or_default();
+            keyed.push((lap, rank, &node.domain, id as NodeId));
+        }
+        keyed.sort();
+        keyed.into_iter().map(|(.., id)| id).collect()
+    }
+
+    /// Walks the ring from `start`, each time taking the nearest node that shares least with those taken.
+    fn pick(&self, ring: &[NodeId], start: usize, count: usize) -> Vec<NodeId> {
+        let mut picked: Vec<NodeId> = Vec::new();
+        for _ in 0..count.min(ring.len()) {
+            let free = ring.iter().cycle().skip(start).take(ring.len()).filter(|id| !picked.contains(id));
+            let next = free.min_by_key(|&&id| {
+                overlap(&self.nodes[id as usize], picked.iter().map(|&p| &self.nodes[p as usize]))
+            });
+            picked.extend(next);
+        }
+        picked
+    }
+}
+
+/// How many of `others` share `node`'s machine, and how many its domain. Less is better, in that order.
+pub fn overlap<'a>(node: &NodeInfo, others: impl Iterator<Item = &'a NodeInfo>) -> (usize, usize) {
+    others.fold((0, 0), |(machines, domains), other| {
+        (
+            machines + usize::from(other.machine() == node.machine()),
+            domains + usize::from(other.domain == node.domain),
+        )
+    })
+}

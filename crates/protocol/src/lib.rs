@@ -1,0 +1,27 @@
+//! Holdfast's protocol, as state machines with no sockets, files, threads or clock.
+//!
+//! Inputs are `handle_*` calls, outputs are `poll_*` calls, and the time and the seed are arguments, so
+//! the same code runs in the server, in the library and under the simulator. `docs/protocol.md` tells
+//! the story; the modules follow it:
+//!
+//! - the vocabulary: [`ids`], [`time`], [`space`], [`layout`], [`view`], [`ops`], [`message`], [`disk`]
+//! - [`stamps`]: how anyone gets a stamp from the root
+//! - [`node`]: a node, which hosts replicas of homes and of the root
+
+pub mod disk;
+pub mod ids;
+pub mod layout;
+pub mod message;
+pub mod node;
+pub mod ops;
+pub mod space;
+pub mod stamps;
+pub mod status;
+pub mod time;
+pub mod view;
+
+pub use ids::{Epoch, GroupId, HomeId, NodeId, Peer, Term};
+pub use layout::Layout;
+pub use message::Message;
+pub use time::{Now, Time};
+pub use view::View;

@@ -1,0 +1,107 @@
+//! The messages to and from the root: stamps, epochs, the view, and what may be forgotten.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Term};
+use crate::time::Time;
+use crate::view::ViewUpdate;
+
+/// How often compute nodes send a [`Beat`], and nodes a [`Report`].
+pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RootRequest {
+    /// To every replica of the root; see [`crate::stamps`]. The stamp must exceed `above`.
+    AskStamp { ask: u64, epoch: Option<Epoch>, above: Time },
+    /// Begins an epoch, unless the sender has a live one. Answered by `Joined`.
+    Join { name: String, view_version: u64 },
+    /// Ends the sender's epoch. Not answered.
+    Leave(Epoch),
+    /// Answered by `Beaten`.
+    Beat(Beat),
+    /// Answered by `Pulse`.
+    Report(Report),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RootReply {
+    /// The replica's term when the ask reached it; the leader adds a grant.
+    Stamp {
+        ask: u64,
+        term: Term,
+        grant: Option<Grant>,
+    },
+    Joined {
+        epoch: Epoch,
+        view: ViewUpdate,
+    },
+    /// The view tells whether the epoch is fenced. `latest` is the last stamp issued: a lower bound on
+    /// later stamps, and no substitute for one.
+    Beaten {
+        latest: Time,
+        view: ViewUpdate,
+    },
+    Pulse(Pulse),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub stamp: Time,
+    /// A majority of these must report the leader's term before the grant is believed.
+    pub voters: smallvec::SmallVec<[NodeId; 6]>,
+    pub view_version: u64,
+    /// The asker's epoch has ended.
+    pub fenced: bool,
+}
+
+/// A compute node's sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    pub epoch: Epoch,
+    pub view_version: u64,
+    pub readers: Readers,
+    pub open_sections: u32,
+}
+
+/// Which old versions are needed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readers {
+    /// Every open or future read-only try reads at or after this time, or at one of `older`.
+    pub horizon: Time,
+    /// Ascending, and all before the horizon.
+    pub older: Vec<Time>,
+}
+
+/// A node's sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub view_version: u64,
+    pub led: Vec<Led>,
+}
+
+/// A group that the reporting node leads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Led {
+    pub group: GroupId,
+    pub term: Term,
+    pub members: Vec<NodeId>,
+    /// Every try that this home has prepared, or will, with a lower proposal is durably decided here.
+    pub settled_below: Time,
+}
+
+/// The root's answer to a node's report.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub latest: Time,
+    pub view: ViewUpdate,
+    pub readers: Readers,
+    pub settled: Settled,
+}
+
+/// Every home's [`Led::settled_below`], in short.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settled {
+    /// Holds for every home that is not a laggard.
+    pub below: Time,
+    pub laggards: Vec<(HomeId, Time)>,
+}

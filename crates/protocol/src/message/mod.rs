@@ -1,0 +1,86 @@
+//! Every message, and its encoding.
+//!
+//! A message may be lost, repeated, delayed or reordered: that costs time, never a right answer. In
+//! practice each pair of processes shares one ordered connection, and a round's messages travel together.
+
+mod control;
+mod replication;
+mod section;
+
+pub use control::*;
+pub use replication::*;
+pub use section::*;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{GroupId, HomeId, NodeId, Term};
+use crate::status::NodeStatus;
+
+/// Raised whenever the encoding of a message changes.
+pub const WIRE_VERSION: u32 = 1;
+/// The most that one try may write, in bytes of packed ops over all its homes.
+pub const MAX_TRY_BYTES: usize = 48 << 20;
+/// No encoded message is longer.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// To a home's leader, from a compute node or from another home's leader.
+    ToHome(HomeId, HomeRequest),
+    /// From a replica of a home, to a compute node.
+    FromHome(HomeId, HomeReply),
+    ToRoot(RootRequest),
+    FromRoot(RootReply),
+    /// Between two replicas of a group.
+    Replica(Box<ReplicaMessage>),
+    /// To any replica of the group. Only a leader that is serving answers, with `Leads`.
+    WhoLeads(GroupId),
+    /// The sender serves the group in this term. A new leader also tells the compute nodes that asked lately.
+    Leads(GroupId, Term),
+    /// Answers a request for a group that the sender does not serve, with its guess at who does. It says
+    /// nothing about a prepare's fate: an earlier copy of the prepare may have been accepted.
+    NotLeader(GroupId, Option<NodeId>),
+    AskStatus {
+        with_view: bool,
+    },
+    Status(Box<NodeStatus>),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(#[from] postcard::Error);
+
+/// Appends `value`'s encoding to `out`.
+pub fn encode<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, Appender(out)).expect("every protocol type can be encoded");
+}
+
+/// Decodes one value from the front of `bytes`, and returns the rest.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    Ok(postcard::take_from_bytes(bytes)?)
+}
+
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            // Most fields are one-byte varints, for which a call to memcpy is the main cost.
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

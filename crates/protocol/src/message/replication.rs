@@ -1,0 +1,83 @@
+//! The messages between the replicas of a group. Raft's travel in our own encoding.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Entry, Members, Position};
+use crate::ids::{GroupId, Term};
+
+/// One life of one replica: drawn at random when it starts, so that no disk can repeat it.
+pub type Life = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaMessage {
+    pub group: GroupId,
+    #[serde(with = "postcard::fixint::le")]
+    pub from_life: Life,
+    /// The receiver's life as the sender knows it. What was meant for another life is dropped.
+    #[serde(with = "postcard::fixint::le")]
+    pub to_life: Life,
+    pub body: ReplicaBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaBody {
+    Raft(RaftMessage),
+    /// From a replica that has restarted: how far has the group got?
+    Probe {
+        round: u64,
+    },
+    Account {
+        round: u64,
+        account: Account,
+    },
+    /// Only tells the receiver the sender's life.
+    Hello,
+    /// Part of a copy of the leader's state. The last part says where in the log the copy stands.
+    Copy {
+        term: Term,
+        copy: u64,
+        part: u64,
+        bytes: Bytes,
+        end: Option<(Position, Members)>,
+    },
+    /// This many parts are written.
+    CopyProgress {
+        copy: u64,
+        parts: u64,
+    },
+    /// The receiver is busy with another copy, or has lost this one.
+    CopyRefused {
+        copy: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: u8,
+    pub term: Term,
+    pub log: Position,
+    pub commit: Position,
+    pub entries: Vec<Entry>,
+    /// Set in a rejection: Raft's hint.
+    pub reject: Option<u64>,
+    pub context: Bytes,
+    /// From the leader: every follower has the log up to here, so none needs it kept.
+    pub all_hold: u64,
+    /// In a request for a vote, the receiver's ballot as the sender last heard it; otherwise the sender's.
+    pub ballot: u64,
+}
+
+/// A replica's answer to a probe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub term: Term,
+    pub last: Position,
+    pub applied: u64,
+    pub members: Members,
+    pub leads: bool,
+    /// It has caught up since it last started.
+    pub confirmed: bool,
+    /// Its disk was empty or damaged, and it has not caught up since.
+    pub blank: bool,
+}

@@ -1,0 +1,224 @@
+//! The messages of a section: read, prepare, decide, settle.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::ids::{Age, Epoch, HomeId, Term, TryId, TryKey};
+use crate::ops::Ops;
+use crate::space::{Extent, Lines, PageNo};
+use crate::time::{Span, Time};
+
+/// Chosen by the asker, never reused in its life, and echoed in the reply.
+pub type RequestId = u64;
+/// The most bytes that one [`Read`] may ask for.
+pub const MAX_READ_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HomeRequest {
+    /// Answered by `Data` or `Failed`.
+    Read(RequestId, Read),
+    /// Do these lines, read at `read_at`, still hold at `at`? Answered by `Confirmed` or `Failed`.
+    Confirm {
+        request: RequestId,
+        read_at: Time,
+        at: Time,
+        lines: Vec<Lines>,
+    },
+    /// Waits for one of these lines to change after `read_at`. Answered by `Failed(Conflict)` when one
+    /// has, or by `Confirmed` after about a second.
+    Watch {
+        request: RequestId,
+        read_at: Time,
+        lines: Vec<Lines>,
+    },
+    /// Which cached pages have changed since `cursor`? Answered by `Notice` at once, with `until >= at`.
+    AskChanges {
+        request: RequestId,
+        cursor: FeedCursor,
+        at: Time,
+    },
+    /// Answered by `Vote`. Sent at most once.
+    Prepare(Prepare),
+    /// From the coordinator or from a participant that settled the try. Not answered.
+    Decide(TryKey, Decision),
+    /// This section no longer needs its claims here. A prepare implies it. Not answered.
+    Release(Age),
+    /// These sections are alive; a claim that is not renewed for [`CLAIM_LAPSE`] lapses. Not answered.
+    Renew(Vec<Age>),
+    /// To the witness, which settles the try if it is open. Answered by `Outcome`.
+    AskOutcome(RequestId, TryId),
+    /// From participant `asker`, which prepared the try at `proposal` and is settling it. `term` is the one
+    /// that the prepare for the asked home named. Answered by `Testimony`, sent to home `asker`.
+    Inquire {
+        key: TryKey,
+        term: Term,
+        asker: HomeId,
+        proposal: Time,
+    },
+    Testimony {
+        key: TryKey,
+        from: HomeId,
+        testimony: Testimony,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HomeReply {
+    /// `bytes` holds the extents one after another, and all of them hold over `span`. `cursor` is set if the
+    /// read asked to subscribe and every page is now subscribed: each holds until a notice after `cursor`
+    /// lists it.
+    Data {
+        request: RequestId,
+        bytes: Bytes,
+        span: Span,
+        cursor: Option<FeedCursor>,
+    },
+    Confirmed {
+        request: RequestId,
+        until: Time,
+    },
+    Failed(RequestId, Refusal),
+    Notice(RequestId, Notice),
+    Vote(TryKey, Vote),
+    /// For a prepare that asked for them: this voter, in the term that the prepare named, has flushed the
+    /// leader's yes. Reports from `quorum` different nodes are as good as the leader's `Vote::Yes`.
+    Held {
+        key: TryKey,
+        proposal: Time,
+        quorum: u8,
+    },
+    Outcome(RequestId, Outcome),
+}
+
+/// How long a claim outlives its compute node's last word of it. Renew four times as often.
+pub const CLAIM_LAPSE: std::time::Duration = std::time::Duration::from_millis(600);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub when: When,
+    pub extents: SmallVec<[Extent; 3]>,
+    /// Subscribe these pages, for a cache.
+    pub subscribe: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum When {
+    /// A read-only try: the memory as of this stamp. The span includes it.
+    Snapshot(Time),
+    /// A writing try: the newest bytes, once no prepared write covers them. The span reaches `at_least`.
+    Latest { at_least: Time, age: Age, claim: Claim },
+}
+
+/// What a read asks of the home's line. Claims are advisory: safety rests on validation alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// Takes turns with others only if the lines are contended now, and never fails anyone's prepare. Needs
+    /// no release or renewal.
+    IfContended,
+    /// Until released, no younger section may write these lines.
+    Shared,
+    /// Until released, no younger section may read or write these lines in a commit.
+    Exclusive,
+}
+
+/// A place in one leader's feed of changed pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FeedCursor {
+    pub term: Term,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// Where the feed stands now.
+    pub cursor: FeedCursor,
+    /// Every page subscribed at or after the asked cursor, and not listed, holds until this time.
+    pub until: Time,
+    /// The feed's last entries, up to `cursor`: each page is no longer subscribed, and held until the time
+    /// beside it. None if the asked cursor is from another term or too old: every subscription is void.
+    pub changed: Option<Vec<(PageNo, Time)>>,
+}
+
+/// A home that takes part in a try, and the only term in which it may accept the prepare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Participant {
+    pub home: HomeId,
+    pub term: Term,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepare {
+    pub key: TryKey,
+    /// The same list for every participant.
+    pub participants: Arc<[Participant]>,
+    /// The proposal must exceed this: the greater of `read_at` and a stamp asked for after the try began.
+    pub after: Time,
+    /// A time within every span that the try read.
+    pub read_at: Time,
+    pub age: Age,
+    /// Set in the witness's prepare only.
+    pub witness: Option<Witness>,
+    /// Each voter also reports `Held` to the coordinator, which saves half a round trip.
+    pub direct: bool,
+    /// The try's size over all participants, in whole MiB: a large try is given longer to arrive.
+    pub size_mib: u8,
+    pub ops: Ops,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// [`TryId::serial`].
+    pub serial: u64,
+    /// The epoch's tries here with lower serials ended over two minutes ago, and may be forgotten.
+    pub forget_below: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// Durable at a majority, with this proposed time.
+    Yes(Time),
+    /// Final: this home never has logged a yes for the try, and never will.
+    No(Refusal),
+    /// The prepare was out of order, or named another term. Ask the witness.
+    Unsure,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Another section wrote, locked or claimed the line at this offset.
+    Conflict(u64),
+    /// The versions that the try needs are gone, or the try was settled. A new try will do.
+    Stale,
+    Fenced(Epoch),
+    NoSpace,
+    /// The page's slot is not this home's. Get a newer view.
+    WrongHome,
+    Malformed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// At the largest proposed time.
+    Commit(Time),
+    Abort,
+}
+
+/// What a participant knows of a try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    /// Its yes is durable, with this proposed time.
+    Prepared(Time),
+    Decided(Decision),
+}
+
+/// The witness's answer. It is final, except that any answer may later become `Forgotten`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed,
+    /// It did not commit and never will.
+    Aborted,
+    Forgotten,
+}

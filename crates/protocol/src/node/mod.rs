@@ -1,0 +1,1 @@
+//! A node: the replicas that one process hosts.

@@ -1,0 +1,103 @@
+//! The geometry of the space: lines, pages, runs and slots.
+//!
+//! The protocol deals in offsets from 0. Programs' data lies below [`MAX_SPACE_BYTES`]; the library keeps
+//! the heap's books and the named roots above it, where no program's address reaches.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::SlotId;
+
+/// The unit of conflict.
+pub const LINE_BYTES: usize = 64;
+/// The unit of storage and caching.
+pub const PAGE_BYTES: usize = 4096;
+/// The unit of striping: consecutive runs belong to consecutive slots.
+pub const RUN_BYTES: u64 = 64 << 10;
+pub const PAGES_PER_RUN: u64 = RUN_BYTES / PAGE_BYTES as u64;
+pub const MAX_SPACE_BYTES: u64 = 2 << 40;
+/// Homes serve every offset below this.
+pub const OFFSET_LIMIT: u64 = 1 << 44;
+
+/// A page's offset divided by [`PAGE_BYTES`].
+pub type PageNo = u64;
+/// A set of one page's 64 lines: bit `i` is line `i`.
+pub type LineMask = u64;
+
+pub fn slot_of(page: PageNo, slot_count: usize) -> SlotId {
+    (page / PAGES_PER_RUN % slot_count as u64) as SlotId
+}
+
+/// Some bytes of one page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub page: PageNo,
+    pub start: u16,
+    pub len: u16,
+}
+
+impl Extent {
+    pub fn whole(page: PageNo) -> Extent {
+        Extent { page, start: 0, len: PAGE_BYTES as u16 }
+    }
+
+    /// Cuts `len` bytes at `offset` where they cross pages.
+    pub fn split(offset: u64, len: u64) -> impl Iterator<Item = Extent> {
+        const PAGE: u64 = PAGE_BYTES as u64;
+        let end = offset + len;
+        let pages = if len == 0 { 0..0 } else { offset / PAGE..end.div_ceil(PAGE) };
+        pages.map(move |page| {
+            let (from, to) = (offset.max(page * PAGE), end.min((page + 1) * PAGE));
+            Extent { page, start: (from % PAGE) as u16, len: (to - from) as u16 }
+        })
+    }
+
+    /// Whether this is a non-empty part of a page that exists. Check whatever a peer sent.
+    pub fn is_valid(self) -> bool {
+        self.len > 0 && self.bytes().end <= PAGE_BYTES && self.page < OFFSET_LIMIT / PAGE_BYTES as u64
+    }
+
+    pub fn offset(self) -> u64 {
+        self.page * PAGE_BYTES as u64 + u64::from(self.start)
+    }
+
+    /// Its place within the page.
+    pub fn bytes(self) -> std::ops::Range<usize> {
+        usize::from(self.start)..usize::from(self.start) + usize::from(self.len)
+    }
+
+    /// The lines that it touches.
+    pub fn lines(self) -> LineMask {
+        let (first, last) = (self.bytes().start / LINE_BYTES, (self.bytes().end - 1) / LINE_BYTES);
+        (u64::MAX << first) & (u64::MAX >> (63 - last))
+    }
+}
+
+/// Some lines of one page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lines {
+    pub page: PageNo,
+    pub mask: LineMask,
+}
+
+impl Lines {
+    /// Where the first of them starts.
+    pub fn offset(self) -> u64 {
+        self.page.wrapping_mul(PAGE_BYTES as u64)
+            + u64::from(self.mask.trailing_zeros() % 64) * LINE_BYTES as u64
+    }
+}
+
+impl From<Extent> for Lines {
+    fn from(extent: Extent) -> Lines {
+        Lines { page: extent.page, mask: extent.lines() }
+    }
+}
+
+/// The line numbers in `mask`, lowest first.
+pub fn each_line(mut mask: LineMask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let line = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        line
+    })
+}

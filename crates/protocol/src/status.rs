@@ -1,0 +1,54 @@
+//! What a node says of itself. `holdfast status` asks every node, so it is fresh and needs no root.
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Members, Position};
+use crate::ids::{Epoch, GroupId, NodeId, Term};
+use crate::view::View;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: NodeId,
+    pub replicas: Vec<ReplicaStatus>,
+    pub disk_low: bool,
+    /// The node's copy of the view, if it was asked for.
+    pub view: Option<Box<View>>,
+    /// From the root's leader: each live epoch's open sections.
+    pub open_sections: Vec<(Epoch, u32)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Restarted, and waiting for enough peers to say how far the group had got. Neither votes nor answers.
+    Probing,
+    /// Knows how far the group had got, and is not there yet.
+    CatchingUp,
+    Following,
+    /// Elected, and not yet serving.
+    Elected,
+    Leading,
+    /// Every member answered, and too few still have their data. Only the operator can go on.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub standing: Standing,
+    pub term: Term,
+    pub last: Position,
+    pub applied: u64,
+    pub members: Members,
+    /// From a leader: the voters that it hears from and that keep up with its log, itself included.
+    pub in_step: Vec<NodeId>,
+    /// Pages held, and pages received so far of a copy that is on its way.
+    pub pages: u64,
+    pub pages_received: u64,
+    /// Tries that are prepared here and not decided.
+    pub prepared: u64,
+    /// Counted by a leader since it was elected.
+    pub commits: u64,
+    pub conflicts: u64,
+    /// From a leader: the offsets of the lines that caused most conflicts lately, with their counts.
+    pub hottest: Vec<(u64, u64)>,
+}

@@ -1,0 +1,53 @@
+//! Logical time, which orders sections, and the local clock, which only decides how long to wait.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A monotonic reading of the local clock, from any origin. No answer's correctness depends on it.
+pub type Now = std::time::Duration;
+
+const TIE_BREAK_BITS: u32 = 16;
+
+/// A place in the serial order: a stamp that the root has issued, then a tie-break.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Time {
+    pub const ZERO: Time = Time(0);
+    pub const MAX: Time = Time(u64::MAX);
+
+    /// The time of the root's `count`-th stamp.
+    pub const fn of_stamp(count: u64) -> Time {
+        Time(count << TIE_BREAK_BITS)
+    }
+
+    /// How many stamps the root had issued when this time was made.
+    pub const fn stamp_count(self) -> u64 {
+        self.0 >> TIE_BREAK_BITS
+    }
+
+    /// The next time under the same stamp; none if the tie-break is used up, since running into a stamp
+    /// that is not yet issued would break real-time order.
+    pub fn next(self) -> Option<Time> {
+        let next = Time(self.0.checked_add(1)?);
+        (next.stamp_count() == self.stamp_count()).then_some(next)
+    }
+
+    pub const fn previous(self) -> Time {
+        Time(self.0.saturating_sub(1))
+    }
+}
+
+impl fmt::Debug for Time {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.stamp_count(), self.0 & ((1 << TIE_BREAK_BITS) - 1))
+    }
+}
+
+/// The times, both ends included, at which some bytes are known to be the memory's content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub from: Time,
+    pub until: Time,
+}

@@ -1,0 +1,170 @@
+//! The root's replicated state: the map, and the compute nodes' epochs.
+//!
+//! The root's log is a sequence of [`Change`]s. Every node and compute node keeps a copy of the [`View`],
+//! and brings it up to date by applying the same changes, so a copy may be old but is never wrong.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Term};
+use crate::layout::{Layout, NodeInfo};
+use crate::space::{PageNo, slot_of};
+
+/// Enough that moving one slot shifts only a small part of a home's load.
+const SLOTS_PER_HOME: u32 = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupView {
+    /// Where the root wants the replicas, preferred leader first. The group's leader gets it there.
+    pub wanted: Vec<NodeId>,
+    /// Where the replicas were when the group's leader last reported, learners included.
+    pub members: Vec<NodeId>,
+    /// The last leader that the root heard of. Once set, the group may hold data and never starts afresh.
+    pub leader: Option<(NodeId, Term)>,
+}
+
+impl GroupView {
+    fn new(replicas: Vec<NodeId>) -> GroupView {
+        GroupView { wanted: replicas.clone(), members: replicas, leader: None }
+    }
+
+    /// Every node that holds a replica or is about to.
+    pub fn hosts(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().chain(self.wanted.iter().filter(|node| !self.members.contains(node))).copied()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeView {
+    /// The number in its [`Peer::Compute`](crate::Peer::Compute).
+    pub peer: u64,
+    /// For the operator: host, program and process id.
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// How many changes have been applied.
+    pub version: u64,
+    /// Indexed by [`NodeId`].
+    pub nodes: Vec<NodeInfo>,
+    pub root: GroupView,
+    /// Indexed by [`HomeId`].
+    pub homes: Vec<GroupView>,
+    /// Each slot's home.
+    pub slots: Vec<HomeId>,
+    /// The epochs that have begun and not ended.
+    pub computes: BTreeMap<Epoch, ComputeView>,
+    pub next_epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Begins epoch `next_epoch`.
+    Joined(ComputeView),
+    /// Ends an epoch, because its compute node left or fell silent.
+    Fenced(Epoch),
+    Led {
+        group: GroupId,
+        leader: NodeId,
+        term: Term,
+        members: Vec<NodeId>,
+    },
+    Wanted {
+        group: GroupId,
+        replicas: Vec<NodeId>,
+    },
+}
+
+/// Brings a copy of the view up to date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewUpdate {
+    /// The changes that follow version `after`; often none.
+    Changes {
+        after: u64,
+        changes: Vec<Change>,
+    },
+    Whole(Box<View>),
+}
+
+impl View {
+    pub fn initial(layout: &Layout) -> View {
+        View {
+            version: 0,
+            nodes: layout.nodes.clone(),
+            root: GroupView::new(layout.place_root()),
+            homes: layout.place_homes().into_iter().map(GroupView::new).collect(),
+            slots: (0..layout.homes * SLOTS_PER_HOME).map(|slot| slot % layout.homes).collect(),
+            computes: BTreeMap::new(),
+            next_epoch: 1,
+        }
+    }
+
+    pub fn home_of(&self, page: PageNo) -> HomeId {
+        self.slots[slot_of(page, self.slots.len()) as usize]
+    }
+
+    pub fn group(&self, group: GroupId) -> Option<&GroupView> {
+        match group {
+            GroupId::Root => Some(&self.root),
+            GroupId::Home(home) => self.homes.get(home as usize),
+        }
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = (GroupId, &GroupView)> {
+        let homes = self.homes.iter().enumerate().map(|(home, view)| (GroupId::Home(home as HomeId), view));
+        std::iter::once((GroupId::Root, &self.root)).chain(homes)
+    }
+
+    /// An epoch too new for this copy is not fenced.
+    pub fn is_fenced(&self, epoch: Epoch) -> bool {
+        epoch < self.next_epoch && !self.computes.contains_key(&epoch)
+    }
+
+    /// Returns whether the view moved on. An update that is stale, or leaves a gap, is ignored.
+    pub fn update(&mut self, update: &ViewUpdate) -> bool {
+        let before = self.version;
+        match update {
+            ViewUpdate::Changes { after, changes } if *after <= before => {
+                changes.iter().skip((before - after) as usize).for_each(|change| self.apply(change));
+            }
+            ViewUpdate::Whole(view) if view.version > before => *self = (**view).clone(),
+            _ => {}
+        }
+        self.version != before
+    }
+
+    pub fn apply(&mut self, change: &Change) {
+        self.version += 1;
+        match change {
+            Change::Joined(compute) => {
+                self.computes.insert(self.next_epoch, compute.clone());
+                self.next_epoch += 1;
+            }
+            Change::Fenced(epoch) => {
+                self.computes.remove(epoch);
+            }
+            Change::Led { group, leader, term, members } => {
+                if let Some(group) = self.group_mut(*group)
+                    && group.leader.is_none_or(|(_, known)| known <= *term)
+                {
+                    group.leader = Some((*leader, *term));
+                    group.members.clone_from(members);
+                }
+            }
+            Change::Wanted { group, replicas } => {
+                if let Some(group) = self.group_mut(*group) {
+                    group.wanted.clone_from(replicas);
+                }
+            }
+        }
+    }
+
+    fn group_mut(&mut self, group: GroupId) -> Option<&mut GroupView> {
+        match group {
+            GroupId::Root => Some(&mut self.root),
+            GroupId::Home(home) => self.homes.get_mut(home as usize),
+        }
+    }
+}
