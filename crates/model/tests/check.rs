@@ -1,0 +1,81 @@
+//! The protocol holds in every state of each scope, and fails without any one of its rules.
+
+use holdfast_model::{Rule, Scope};
+
+const PLAIN: Scope = Scope {
+    homes: 2,
+    tries: 1,
+    elections: 1,
+    fencing: false,
+    outcomes: false,
+    forgetting: false,
+    without: None,
+};
+const FENCING: Scope = Scope { fencing: true, ..PLAIN };
+const OUTCOMES: Scope = Scope { outcomes: true, ..PLAIN };
+const FORGETTING: Scope = Scope { forgetting: true, ..PLAIN };
+
+fn holds(scope: Scope, threads: usize) {
+    let verdict = scope.check(threads);
+    println!("{} states in {scope:?}", verdict.states);
+    assert!(verdict.counterexample.is_none() && verdict.never_seen.is_empty(), "{verdict:#?}");
+}
+
+#[test]
+fn commit_and_fencing_hold() {
+    holds(FENCING, 2);
+}
+
+#[test]
+fn outcomes_hold() {
+    holds(OUTCOMES, 2);
+}
+
+#[test]
+fn forgetting_holds() {
+    holds(FORGETTING, 2);
+}
+
+#[test]
+fn two_tries_hold() {
+    holds(Scope { tries: 2, elections: 0, fencing: true, ..PLAIN }, 2);
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn larger_scopes_hold() {
+    holds(Scope { homes: 3, ..PLAIN }, 8);
+    holds(Scope { tries: 2, ..PLAIN }, 8);
+    holds(Scope { fencing: true, outcomes: true, forgetting: true, ..PLAIN }, 8);
+    holds(Scope { elections: 2, ..FORGETTING }, 8);
+    holds(Scope { elections: 2, ..FENCING }, 8);
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for (rule, scope) in [
+        (Rule::PrepareIsBoundToItsTerm, PLAIN),
+        (Rule::PreparesComeInRisingOrder, PLAIN),
+        (Rule::OrderIsCheckedBeforeFence, FENCING),
+        (Rule::VoteWaitsForTheLog, PLAIN),
+        (Rule::CoordinatorNeverAbortsOnTimeout, PLAIN),
+        (Rule::NewLeaderAppliesItsWholeLog, PLAIN),
+        (Rule::NewLeaderLearnsOfFences, FENCING),
+        (Rule::InquiryUsesUpTheOrder, PLAIN),
+        (Rule::EarlierLeaderDoesNotTestify, PLAIN),
+        (Rule::TestimonyWaitsForTheLog, PLAIN),
+        (Rule::WitnessLogsBeforeItAnswers, OUTCOMES),
+        (Rule::WitnessRefusesClosedIds, OUTCOMES),
+        (Rule::WitnessRefusesForgottenIds, OUTCOMES),
+        (Rule::ForgottenIsNotNo, OUTCOMES),
+        (Rule::CommitIsKeptUntilAllHaveSettled, FORGETTING),
+        (Rule::MarkCountsOnlyLoggedDecisions, FORGETTING),
+        (Rule::MarkCountsPreparesInTheTail, Scope { elections: 2, ..FORGETTING }),
+        (Rule::InquiryBelowTheMarkIsIgnored, FORGETTING),
+        (Rule::MarksAreKeptWithTheState, Scope { elections: 2, ..FORGETTING }),
+    ] {
+        let verdict = Scope { without: Some(rule), ..scope }.check(1);
+        let (property, steps) = verdict.counterexample.unwrap_or_else(|| panic!("{rule:?} is not needed"));
+        println!("without {rule:?}, \"{property}\" fails in {} steps: {steps:?}", steps.len());
+    }
+}
