@@ -1,0 +1,21 @@
+//! One shared memory space across many machines, updated in failure-atomic sections.
+//!
+//! A process attaches to a cluster as a [`Space`]. It reads and writes inside a [`Section`], whose writes
+//! appear all together or not at all. [`Space::run`] retries a section until it has committed exactly once.
+//! [`AsyncSection`] is the same thing as futures, for a thread that keeps many sections in flight.
+
+mod addr;
+mod async_section;
+mod error;
+mod id;
+mod section;
+mod space;
+mod wait;
+
+pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
+pub use async_section::AsyncSection;
+pub use error::{Error, Result};
+pub use id::SectionId;
+pub use section::Section;
+pub use space::Space;
+pub use wait::block_on;
