@@ -1,0 +1,165 @@
+//! The record: what each try saw and did, how it ended, and what was done to the cluster meanwhile.
+//!
+//! A try is recorded in two events, since its process may die in between: [`Event::Tried`] before commit is
+//! called, and [`Event::Ended`] after it returns. A try with no ending counts as [`Ending::Unknown`].
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Microseconds on the recorders' clock.
+pub type Micros = u64;
+
+/// One thread in one life of one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClientId {
+    pub process: u16,
+    pub thread: u16,
+}
+
+/// The recorder's own name for a try. A client numbers its tries from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TryId {
+    pub client: ClientId,
+    pub number: u32,
+}
+
+impl TryId {
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.client.process) << 48 | u64::from(self.client.thread) << 32 | u64::from(self.number)
+    }
+
+    /// `None` for 0, which is no try's name.
+    pub fn from_bits(bits: u64) -> Option<TryId> {
+        let client = ClientId { process: (bits >> 48) as u16, thread: (bits >> 32) as u16 };
+        (bits != 0).then_some(TryId { client, number: bits as u32 })
+    }
+}
+
+impl fmt::Display for TryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{}.t{}#{}", self.client.process, self.client.thread, self.number)
+    }
+}
+
+/// What a register holds: the name of the try that wrote it, or `None` for the first zeroes.
+pub type Version = Option<TryId>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Tried(Try),
+    Ended {
+        id: TryId,
+        /// Since the try began.
+        took: Micros,
+        ending: Ending,
+    },
+    /// Somebody asked for a try's outcome, and this came back at `at`.
+    Answer {
+        about: TryId,
+        asker: u16,
+        at: Micros,
+        answer: Answer,
+    },
+    Fault(Fault),
+    Outage(Outage),
+    /// The homes were without a majority for all of this time, so nothing may commit on them.
+    Blocked {
+        homes: Vec<u32>,
+        from: Micros,
+        to: Micros,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Try {
+    pub id: TryId,
+    pub read_only: bool,
+    /// It belongs to the same section as its client's last try.
+    pub retry: bool,
+    /// The one home that it touches, if it keeps to registers that no section on several homes writes.
+    pub only_home: Option<u32>,
+    /// Taken before the call that began the try.
+    pub began: Micros,
+    /// How long after `began` the first read returned.
+    pub first_read: Option<Micros>,
+    /// How long after `began` commit was about to be called.
+    pub commit_called: Option<Micros>,
+    /// Registers that were read before the try wrote them, each once.
+    pub reads: Vec<(u32, Version)>,
+    /// Registers that were written with the try's name, each once. Those not among `reads` are blind writes.
+    pub writes: Vec<u32>,
+    /// Counters that were read, less the try's own adds.
+    pub sums: Vec<(u32, u64)>,
+    /// Counters that were added to, each once, with the lane (see [`workload`](crate::workload)).
+    pub adds: Vec<(u32, u8)>,
+    pub flaws: Vec<Flaw>,
+}
+
+impl Try {
+    pub fn changes_anything(&self) -> bool {
+        !self.writes.is_empty() || !self.adds.is_empty()
+    }
+}
+
+/// Bytes that were wrong on their face. Recording the conclusion keeps the bytes out of the record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flaw {
+    /// No try ever wrote such bytes there.
+    Garbled { register: u32, bytes: Vec<u8> },
+    /// The register's parts, which are always written together, came from different tries.
+    Torn { register: u32, parts: [Version; 2] },
+    /// The counter's halves, which always get opposite adds, did not cancel.
+    Unbalanced { counter: u32, halves: [u64; 2] },
+    /// The try had already read or written the register, and now saw something else.
+    Changed { register: u32, expected: Version, saw: Version },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Committed,
+    /// None of its writes may ever appear.
+    Failed(Failure),
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    Conflict,
+    Fenced,
+    Unavailable,
+    /// The client ended it without calling commit.
+    Dropped,
+    /// An error that this load gives no cause for, such as "invalid".
+    Unexpected,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Committed,
+    NotCommitted,
+    Forgotten,
+}
+
+/// Something that was done to the cluster, from just before it was done until the cluster had recovered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    /// Figures are gathered by kind.
+    pub kind: String,
+    pub detail: String,
+    pub from: Micros,
+    pub to: Micros,
+    /// Recording processes that it killed, paused or cut off from any node. No time bound holds for them.
+    pub victims: Vec<u16>,
+    /// The victims could reach no node at all from the first time to the second.
+    pub silenced: Option<(Micros, Micros)>,
+}
+
+/// A time in which some groups may have had no majority. No time bound holds for sections that need them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    /// `None` if the root is among them, or it is not known which they are.
+    pub homes: Option<Vec<u32>>,
+    pub from: Micros,
+    pub to: Micros,
+}

@@ -1,0 +1,151 @@
+//! A load whose history can be checked in near-linear time.
+//!
+//! A **register** is written with the writing try's name, so a read names its writer, and a try that reads a
+//! register before writing it names its predecessor. Most registers have two parts on different pages, which
+//! are always read and written together. A **counter** has two halves on different pages that get opposite
+//! adds. Each add is a 1 in one of sixteen four-bit **lanes**, so a sum says which of the adds in flight it holds.
+//!
+//! A [`Client`] draws [`Plan`]s and turns each try of one into byte-level [`Op`]s for any driver to carry out.
+
+mod open_try;
+mod shape;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub use open_try::{Op, OpenTry};
+pub use shape::Shape;
+
+use crate::history::{ClientId, Micros, TryId};
+
+pub(crate) const LANES: usize = 16;
+pub(crate) const LANE_BITS: usize = 4;
+
+/// What an add in `lane` adds to a counter's first half.
+pub fn lane_delta(lane: u8) -> u64 {
+    1 << (usize::from(lane) * LANE_BITS)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Read(u32),
+    Write(u32),
+    Add(u32),
+    Sum(u32),
+}
+
+/// A section's body. A retry keeps the plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    pub read_only: bool,
+    /// Adds to no counter twice, and sums none twice.
+    pub steps: Vec<Step>,
+    /// The driver should end the try without commit.
+    pub drop_at_end: bool,
+    /// See [`Try::only_home`](crate::Try::only_home).
+    pub only_home: Option<u32>,
+}
+
+impl Plan {
+    /// Reads everything. A history must end with one of these, once all else has stopped.
+    pub fn sweep(shape: &Shape) -> Plan {
+        let steps = (0..shape.all_registers()).map(Step::Read).chain((0..shape.counters).map(Step::Sum));
+        Plan { read_only: true, steps: steps.collect(), ..Plan::default() }
+    }
+
+    /// Rewrites the local register of `page`, which the driver knows to be on `home`.
+    pub fn local(shape: &Shape, page: u32, home: u32) -> Plan {
+        let register = shape.local_register(page);
+        Plan {
+            steps: vec![Step::Read(register), Step::Write(register)],
+            only_home: Some(home),
+            ..Plan::default()
+        }
+    }
+}
+
+/// One thread of load. It runs one try at a time.
+#[derive(Clone, Debug)]
+pub struct Client {
+    shape: Shape,
+    id: ClientId,
+    tries: u32,
+    rng: SmallRng,
+}
+
+impl Client {
+    pub fn new(shape: Shape, id: ClientId, seed: u64) -> Client {
+        let own_seed = seed ^ TryId { client: id, number: 0 }.to_bits();
+        Client { shape, id, tries: 0, rng: SmallRng::seed_from_u64(own_seed) }
+    }
+
+    /// Draws the next section.
+    pub fn plan(&mut self) -> Plan {
+        let mut plan = Plan::default();
+        let steps = &mut plan.steps;
+        match self.rng.random_range(0..100) {
+            // A reader of unrelated pages shows an order that goes against real time.
+            0..20 => {
+                plan.read_only = true;
+                steps.extend(self.registers(2, 8).into_iter().map(Step::Read));
+                steps.extend(self.counter(0.5).map(Step::Sum));
+            }
+            // A writing try that writes nothing is confirmed in a way of its own.
+            20..25 => steps.extend(self.registers(1, 4).into_iter().map(Step::Read)),
+            // Nothing is read, so validation cannot be what orders these.
+            25..33 => {
+                steps.extend(self.registers(1, 2).into_iter().map(|r| Step::Write(Shape::blind_near(r))));
+                steps.extend(self.counter(0.3).map(Step::Add));
+            }
+            33..40 => steps.extend(self.counter(1.0).map(Step::Add)),
+            _ => {
+                self.rewrite(steps);
+                plan.drop_at_end = self.rng.random_bool(0.03);
+            }
+        }
+        plan
+    }
+
+    /// Starts a try of `plan`. `now` must be taken before the system is told to begin it.
+    pub fn begin(&mut self, plan: &Plan, retry: bool, now: Micros) -> OpenTry {
+        self.tries += 1;
+        let id = TryId { client: self.id, number: self.tries };
+        OpenTry::new(self.shape, plan, id, retry, self.rng.random_range(0..LANES as u8), now)
+    }
+
+    /// Reads some registers and writes only some of those, which is what write skew needs.
+    fn rewrite(&mut self, steps: &mut Vec<Step>) {
+        let registers = self.registers(1, 5);
+        for (index, &register) in registers.iter().enumerate() {
+            steps.push(Step::Read(register));
+            if index + 1 == registers.len() || self.rng.random_bool(0.6) {
+                steps.push(Step::Write(register));
+            }
+        }
+        if self.rng.random_bool(0.1) {
+            steps.push(Step::Read(registers[0]));
+        }
+        if let Some(counter) = self.counter(0.25) {
+            steps.push(Step::Add(counter));
+            if self.rng.random_bool(0.1) {
+                steps.push(Step::Sum(counter));
+            }
+        }
+    }
+
+    /// A third of the picks go to a sixteenth of the registers, so that tries meet.
+    fn registers(&mut self, least: usize, most: usize) -> Vec<u32> {
+        let count = self.rng.random_range(least..=most);
+        let all = self.shape.registers;
+        let mut pick = || {
+            let among = if self.rng.random_ratio(1, 3) { all.div_ceil(16) } else { all };
+            self.rng.random_range(0..among)
+        };
+        (0..count).map(|_| pick()).collect()
+    }
+
+    fn counter(&mut self, chance: f64) -> Option<u32> {
+        let counters = self.shape.counters;
+        (counters > 0 && self.rng.random_bool(chance)).then(|| self.rng.random_range(0..counters))
+    }
+}
