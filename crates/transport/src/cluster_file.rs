@@ -1,0 +1,180 @@
+//! The cluster file: the layout that `holdfast init` fixed, and the secret that admits a process.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::net::Ipv6Addr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::{fmt, process};
+
+use holdfast_protocol::Layout;
+use holdfast_protocol::space::{MAX_SPACE_BYTES, PAGE_BYTES};
+use serde::{Deserialize, Serialize};
+
+/// Raised whenever an older program could misread the file.
+const FILE_VERSION: u32 = 1;
+const MAX_FILE_BYTES: u64 = 16 << 20;
+const MAX_HOMES: u32 = 16_384;
+const MAX_REPLICAS: u32 = 9;
+/// Shorter than this, the beats and reports that each timeout listens for could not arrive in time.
+const MIN_TIMEOUT_MS: u64 = 100;
+const HEADING: &str = "# A Holdfast cluster, written by `holdfast init`. Give every machine an exact copy.\n\
+                       # Keep it private: whoever can read the secret can read and write the space.\n\n";
+
+/// Drawn at random by `holdfast init`. Not secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+/// The seed of the Ed25519 key with which every process of the cluster signs its TLS handshakes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Secret(#[serde(with = "hex")] pub [u8; 32]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("<secret>")
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    version: u32,
+    pub id: ClusterId,
+    pub(crate) secret: Secret,
+    pub layout: Layout,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterFileError {
+    #[error("cannot read the cluster file {0}: {1}. Check the path, or create one with `holdfast init`")]
+    Read(PathBuf, io::Error),
+    #[error("cannot write the cluster file {0}: {1}. Choose a path in a directory that you may write to")]
+    Write(PathBuf, io::Error),
+    #[error(
+        "the cluster file {0} is broken: {1}. Copy it again from a machine of the cluster; \
+         `holdfast init` would make a different cluster"
+    )]
+    Broken(PathBuf, String),
+    #[error(
+        "the cluster file {0} has version {1}, and this program reads version {FILE_VERSION}. \
+         Use the release of Holdfast that the cluster runs"
+    )]
+    Version(PathBuf, u32),
+}
+
+/// What is wrong with a layout, and how to put it right.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidLayout(String);
+
+impl ClusterFile {
+    /// A new cluster, with an id and a secret of its own.
+    pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
+        check_layout(&layout)?;
+        let (id, secret) = (ClusterId(rand::random()), Secret(rand::random()));
+        Ok(ClusterFile { version: FILE_VERSION, id, secret, layout })
+    }
+
+    pub fn load(path: impl AsRef<Path>) -> Result<ClusterFile, ClusterFileError> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+
+        let path = path.as_ref();
+        let broken = |why: String| ClusterFileError::Broken(path.into(), why);
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes))
+            .map_err(|error| ClusterFileError::Read(path.into(), error))?;
+        let text = str::from_utf8(&bytes).map_err(|_| broken("it is not text".into()))?;
+        // The parser's own report quotes the line, which may be the secret.
+        let unparsed = |error: toml::de::Error| {
+            let before = &bytes[..error.span().map_or(0, |span| span.start).min(bytes.len())];
+            let line = 1 + before.iter().filter(|&&byte| byte == b'\n').count();
+            broken(format!("line {line}: {}", error.message().trim_end()))
+        };
+        let Versioned { version } = toml::from_str(text).map_err(unparsed)?;
+        if version != FILE_VERSION {
+            return Err(ClusterFileError::Version(path.into(), version));
+        }
+        let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
+        check_layout(&file.layout).map_err(|why| broken(why.0))?;
+        Ok(file)
+    }
+
+    /// Replaces `path` in one step with a file that only its owner can read.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ClusterFileError> {
+        let path = path.as_ref();
+        let mut draft = path.as_os_str().to_owned();
+        draft.push(format!(".{}.tmp", process::id()));
+        let write = || {
+            let text = toml::to_string(self).map_err(io::Error::other)?;
+            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+            file.write_all(format!("{HEADING}{text}").as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&draft, path)?;
+            let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+            File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+        };
+        write().map_err(|error| {
+            let _ = fs::remove_file(&draft);
+            ClusterFileError::Write(path.into(), error)
+        })
+    }
+}
+
+/// Splits `HOST:PORT`. An IPv6 host is written in brackets, and returned without them.
+pub fn split_address(address: &str) -> Result<(&str, u16), InvalidLayout> {
+    let invalid = |why: &str| InvalidLayout(format!("the address `{address}` {why}"));
+    let (host, port) = address
+        .rsplit_once(':')
+        .ok_or_else(|| invalid("has no port: write HOST:PORT, as in 10.0.0.1:7000"))?;
+    let port = port.parse().ok().filter(|&port| port > 0);
+    let port = port.ok_or_else(|| invalid("needs a port from 1 to 65535"))?;
+    let in_name = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+    match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+        Some(host) if host.parse::<Ipv6Addr>().is_ok() => Ok((host, port)),
+        None if !host.is_empty() && host.chars().all(in_name) => Ok((host, port)),
+        _ => Err(invalid("needs a host name, an IPv4 address, or an IPv6 address in brackets")),
+    }
+}
+
+pub fn check_layout(layout: &Layout) -> Result<(), InvalidLayout> {
+    let require = |holds: bool, why: String| if holds { Ok(()) } else { Err(InvalidLayout(why)) };
+    let Layout { nodes, homes, replicas, space_bytes, timing } = layout;
+    require(!nodes.is_empty(), "a cluster needs at least one node".into())?;
+    let mut seen = BTreeSet::new();
+    for node in nodes {
+        let fresh = seen.insert(split_address(&node.address)?);
+        require(fresh, format!("two nodes have the address {}: give each its own port", node.address))?;
+    }
+    require((1..=MAX_HOMES).contains(homes), format!("homes must be from 1 to {MAX_HOMES}, not {homes}"))?;
+    require(
+        (1..=MAX_REPLICAS).contains(replicas),
+        format!("replicas must be from 1 to {MAX_REPLICAS}, not {replicas}"),
+    )?;
+    require(
+        *replicas as usize <= nodes.len(),
+        format!(
+            "{replicas} replicas need {replicas} nodes, not {}: add nodes or lower replicas",
+            nodes.len()
+        ),
+    )?;
+    require(
+        (1..=MAX_SPACE_BYTES).contains(space_bytes) && space_bytes.is_multiple_of(PAGE_BYTES as u64),
+        format!("the space must be a whole number of 4 KiB pages and at most 2 TiB, not {space_bytes} bytes"),
+    )?;
+    let timeouts = [timing.failover_ms, timing.settle_ms, timing.fence_ms, timing.repair_ms];
+    require(
+        timeouts.iter().all(|ms| (MIN_TIMEOUT_MS..=u32::MAX.into()).contains(ms)),
+        format!("each timing must be from {MIN_TIMEOUT_MS} to {} ms", u32::MAX),
+    )
+}

@@ -1,0 +1,212 @@
+//! One socket: its TLS state, and the scraps that are left between reads and between writes.
+//!
+//! The large buffers belong to the endpoint and serve every connection in turn, so an idle connection
+//! holds none. Sockets are registered once, edge-triggered. A short read or write means that the kernel
+//! has no more to give or take, and that an event will follow when it does.
+
+use std::io::{self, Read, Write};
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::NodeId;
+use mio::net::TcpStream;
+use serde::Serialize;
+
+use crate::frames::{self, FrameError, Splitter};
+use crate::greeting::Mark;
+use crate::records::Records;
+use crate::tls::{self, Credentials, Handshake};
+use crate::{Counters, Refusal, socket};
+
+/// Why a connection ends.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("the other end closed it")]
+    Closed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Tls(rustls::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("another connection serves the pair")]
+    Redundant,
+    #[error("it made no progress")]
+    Stalled,
+}
+
+impl From<rustls::Error> for Failure {
+    fn from(error: rustls::Error) -> Failure {
+        if error == tls::OTHER_KEY { Refusal::OtherCluster.into() } else { Failure::Tls(error) }
+    }
+}
+
+/// How far a connection has got towards being a pair's link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// We accepted it, and it has not said who it is.
+    Stranger,
+    /// We dialled, and TCP has not connected.
+    Connecting(NodeId),
+    AwaitingHello(NodeId),
+    AwaitingVerdict(NodeId),
+    /// The mark is the other end's: its dials up to there are void.
+    Link(holdfast_protocol::Peer, Mark),
+}
+
+enum Tls {
+    /// Nothing has been said, so nothing has been allocated.
+    Silent,
+    Handshake(Box<Handshake>),
+    Secure(Box<Records>),
+}
+
+/// What a read brought.
+pub enum Received {
+    Nothing,
+    /// The end of the handshake.
+    Secured,
+    /// This much plain text, at the front of the buffer.
+    Plain(usize),
+}
+
+pub struct Connection {
+    pub stream: TcpStream,
+    pub stage: Stage,
+    pub splitter: Splitter,
+    tls: Tls,
+    /// The start of a record.
+    unopened: Vec<u8>,
+    /// Sealed, and not yet taken by the kernel.
+    unsent: Vec<u8>,
+    /// Reading may yield something.
+    pub readable: bool,
+    /// The stream's end is waiting behind its data, so even a short read must be followed by another.
+    pub hung_up: bool,
+    pub writable: bool,
+    /// Something was written that the other machine has not been seen to acknowledge.
+    pub in_flight: bool,
+    /// While the other machine does not answer: since when, and how much it had acknowledged then.
+    silence: Option<(Instant, u64)>,
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream, stage: Stage) -> Connection {
+        Connection {
+            stream,
+            stage,
+            splitter: Splitter::default(),
+            tls: Tls::Silent,
+            unopened: Vec::new(),
+            unsent: Vec::new(),
+            readable: false,
+            hung_up: false,
+            writable: true,
+            in_flight: false,
+            silence: None,
+        }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        matches!(self.tls, Tls::Silent)
+    }
+
+    pub fn is_connected(&self) -> io::Result<bool> {
+        self.stream.take_error()?.map_or_else(|| Ok(self.stream.peer_addr().is_ok()), Err)
+    }
+
+    pub fn begin_handshake(&mut self, credentials: &Credentials) -> Result<(), Failure> {
+        let mut handshake = Handshake::dial(credentials)?;
+        handshake.advance(&[], &mut self.unsent)?;
+        self.tls = Tls::Handshake(handshake);
+        Ok(())
+    }
+
+    /// Reads once.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        credentials: &Credentials,
+        counters: &mut Counters,
+    ) -> Result<Received, Failure> {
+        let kept = self.unopened.len();
+        let end = match self.stream.read(&mut buffer[kept..]) {
+            Ok(0) => return Err(Failure::Closed),
+            Ok(len) => kept + len,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.readable = false;
+                return Ok(Received::Nothing);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        self.readable = end == buffer.len() || self.hung_up;
+        counters.packets_received += 1;
+        counters.bytes_received += (end - kept) as u64;
+
+        if let Tls::Secure(records) = &mut self.tls {
+            buffer[..kept].copy_from_slice(&self.unopened);
+            let opened = records.open(&mut buffer[..end])?;
+            self.unopened = buffer[opened.used_bytes..end].to_vec();
+            return Ok(Received::Plain(opened.plain_bytes));
+        }
+        let mut handshake = match std::mem::replace(&mut self.tls, Tls::Silent) {
+            Tls::Handshake(handshake) => handshake,
+            _ => Handshake::accept(credentials)?,
+        };
+        if handshake.advance(&buffer[..end], &mut self.unsent)? {
+            self.tls = Tls::Secure(Box::new(handshake.finish()?));
+            return Ok(Received::Secured);
+        }
+        self.tls = Tls::Handshake(handshake);
+        Ok(Received::Nothing)
+    }
+
+    /// Queues one frame of the greeting, for [`Connection::write_unsent`].
+    pub fn say<T: Serialize>(&mut self, value: &T) {
+        let mut frame = Vec::new();
+        frames::encode(value, &mut frame).expect("a greeting is short");
+        let Tls::Secure(records) = &mut self.tls else { unreachable!("the greeting follows the handshake") };
+        records.seal(&frame, &mut self.unsent);
+    }
+
+    /// Returns whether the socket will take more.
+    pub fn write_unsent(&mut self, counters: &mut Counters) -> bool {
+        if self.writable && !self.unsent.is_empty() {
+            let unsent = std::mem::take(&mut self.unsent);
+            self.write(&unsent, counters);
+        }
+        self.writable
+    }
+
+    /// Seals `plain` in `scratch` and writes it. Only after [`Connection::write_unsent`] returned true.
+    pub fn write_plain(&mut self, plain: &[u8], scratch: &mut Vec<u8>, counters: &mut Counters) {
+        let Tls::Secure(records) = &mut self.tls else { unreachable!("a link is secure") };
+        scratch.clear();
+        records.seal(plain, scratch);
+        self.write(scratch, counters);
+    }
+
+    /// An error only stops the writing. Reading meets it too, after the last messages that did arrive.
+    /// The standard library sends with MSG_NOSIGNAL, so a host program gets no SIGPIPE.
+    fn write(&mut self, sealed: &[u8], counters: &mut Counters) {
+        let written = self.stream.write(sealed).unwrap_or(0);
+        counters.packets_sent += 1;
+        counters.bytes_sent += written as u64;
+        self.in_flight = true;
+        self.writable = written == sealed.len();
+        self.unsent = sealed[written..].to_vec();
+    }
+
+    /// For how long the other machine has been seen not to answer. Asks the kernel, so call it sparingly.
+    pub fn silent_for(&mut self, now: Instant) -> Duration {
+        let delivery = socket::delivery(&self.stream);
+        self.in_flight = !delivery.all_acked;
+        self.silence = match self.silence {
+            _ if !delivery.unanswered => None,
+            Some((since, acked_bytes)) if acked_bytes == delivery.acked_bytes => Some((since, acked_bytes)),
+            _ => Some((now, delivery.acked_bytes)),
+        };
+        self.silence.map_or(Duration::ZERO, |(since, _)| now - since)
+    }
+}

@@ -1,0 +1,114 @@
+//! The listening socket, and the strangers that have come through it and not yet proved themselves.
+//!
+//! Their number is bounded. A newcomer always gets in, and the one that has waited longest makes room,
+//! a silent one if there is any: a real peer speaks at once, so idle connections cannot keep it out.
+
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpListener;
+use mio::{Interest, Registry};
+
+use super::{Endpoint, EndpointError, Key, LISTENER};
+use crate::connection::{Failure, Stage};
+use crate::{resolver, socket};
+
+/// Or a quarter of the files that the process may open, if that is less.
+const MAX_STRANGERS: usize = 2048;
+const MAX_ACCEPTS_PER_POLL: usize = 32;
+const STRANGER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A node that was just killed holds its port until the kernel has freed its memory.
+const PORT_WAIT: Duration = Duration::from_secs(2);
+
+pub struct Door {
+    listener: TcpListener,
+    /// Connections may be waiting.
+    pub knocked: bool,
+    /// Accepting failed for want of files or memory, and is to be tried again at the next check.
+    jammed: bool,
+    /// With the times at which they came, oldest first.
+    strangers: VecDeque<(Key, Instant)>,
+    max_strangers: usize,
+}
+
+impl Door {
+    pub fn open(address: &str, registry: &Registry) -> Result<Door, EndpointError> {
+        let failed = |error| EndpointError::Listen(address.into(), error);
+        let mut local = resolver::look_up(address).map_err(failed)?;
+        // Debian maps a machine's own name to a loopback address, which is not what the others will dial.
+        if local.ip().is_loopback()
+            && address.parse::<SocketAddr>().is_err()
+            && !address.starts_with("localhost")
+        {
+            local = socket::any(local);
+        }
+        let deadline = Instant::now() + PORT_WAIT;
+        let mut listener = loop {
+            match socket::listen(local) {
+                Err(error) if error.kind() != ErrorKind::AddrInUse => return Err(failed(error)),
+                Err(_) if Instant::now() >= deadline => return Err(EndpointError::PortInUse(address.into())),
+                Err(_) => thread::sleep(Duration::from_millis(20)),
+                Ok(listener) => break listener,
+            }
+        };
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let max_strangers = MAX_STRANGERS.min(socket::raise_file_limit() / 4);
+        Ok(Door { listener, knocked: true, jammed: false, strangers: VecDeque::new(), max_strangers })
+    }
+}
+
+impl Endpoint {
+    pub(super) fn accept(&mut self) {
+        for _ in 0..MAX_ACCEPTS_PER_POLL {
+            let Some(door) = self.door.as_mut().filter(|door| door.knocked) else { return };
+            match door.listener.accept() {
+                Ok((stream, _)) => {
+                    if door.strangers.len() >= door.max_strangers {
+                        let mut keys = door.strangers.iter().map(|&(key, _)| key);
+                        // The newest silent ones may be real peers whose first bytes we have yet to read.
+                        let mut older = keys.clone().take(door.max_strangers * 3 / 4);
+                        let silent = older.find(|&key| self.connections[key].is_silent());
+                        if let Some(key) = silent.or(keys.next()) {
+                            self.fail(key, Failure::Stalled);
+                        }
+                    }
+                    if let (Ok(key), Some(door)) =
+                        (self.add_connection(stream, Stage::Stranger), &mut self.door)
+                    {
+                        door.strangers.push_back((key, Instant::now()));
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => door.knocked = false,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    (door.knocked, door.jammed) = (false, true);
+                    self.check_soon();
+                }
+            }
+        }
+    }
+
+    /// The stranger has gone, or has become a link.
+    pub(super) fn forget_stranger(&mut self, key: Key) {
+        if let Some(door) = &mut self.door
+            && let Some(place) = door.strangers.iter().position(|&(other, _)| other == key)
+        {
+            door.strangers.remove(place);
+        }
+    }
+
+    pub(super) fn check_door(&mut self, now: Instant) {
+        while let Some(door) = &mut self.door {
+            door.knocked |= std::mem::take(&mut door.jammed);
+            match door.strangers.front() {
+                Some(&(key, since)) if now >= since + STRANGER_TIMEOUT => self.fail(key, Failure::Stalled),
+                Some(_) => return self.check_soon(),
+                None => return,
+            }
+        }
+    }
+}

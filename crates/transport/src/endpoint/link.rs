@@ -1,0 +1,154 @@
+//! Which connection is a pair's link, and when it stops being that.
+//!
+//! The listener decides. A dial replaces the link, since its maker must have given that one up, unless the
+//! dial is older than the link. When two nodes' hellos cross, the dial of the lower number wins. No message
+//! is sent before the verdict, so the losing connection takes none with it.
+//!
+//! A link whose other machine stops acknowledging is not left to TCP's back-off: we dial around it, and
+//! after a while drop it. A paused or busy process is different, since its kernel still answers; its link
+//! stays, and only the bound on its outbox applies.
+
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::Peer;
+
+use super::{Endpoint, Event, Key};
+use crate::connection::{Failure, Stage};
+use crate::greeting::{Mark, Verdict};
+use crate::{Refusal, frames, socket};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// Replacing a link loses what is in flight, so a run of lost packets must not be enough.
+const REDIAL_AFTER: Duration = Duration::from_millis(800);
+const DROP_AFTER: Duration = Duration::from_secs(2);
+
+impl Endpoint {
+    pub(super) fn handle_greeting(&mut self, key: Key, body: &[u8]) -> Result<(), Failure> {
+        match self.connections[key].stage {
+            Stage::AwaitingHello(node) => {
+                match self.hello.read_other(body)?.from {
+                    Peer::Node(other) if other == node => {}
+                    Peer::Node(other) => return Err(Refusal::OtherNode(other).into()),
+                    Peer::Compute(_) => return Err(Refusal::OtherCluster.into()),
+                }
+                self.hello.mark.dials += 1;
+                self.connections[key].say(&self.hello);
+                self.connections[key].stage = Stage::AwaitingVerdict(node);
+            }
+            Stage::AwaitingVerdict(node) => {
+                let Verdict::Welcome(mark) = frames::decode(body)? else { return Err(Failure::Redundant) };
+                self.dial_mut(node).greeting = None;
+                self.begin_link(key, Peer::Node(node), mark);
+            }
+            Stage::Stranger => {
+                let hello = self.hello.read_other(body)?;
+                if !self.welcomes(hello.from, hello.mark) {
+                    self.connections[key].say(&Verdict::Crossed);
+                    return Err(Failure::Redundant);
+                }
+                self.connections[key].say(&Verdict::Welcome(self.hello.mark));
+                self.forget_stranger(key);
+                self.begin_link(key, hello.from, hello.mark);
+            }
+            Stage::Connecting(_) | Stage::Link(..) => unreachable!("not greeting"),
+        }
+        Ok(())
+    }
+
+    fn welcomes(&self, peer: Peer, mark: Mark) -> bool {
+        let link = self.routes.get(&peer).and_then(|route| route.link);
+        let void = link.is_some_and(|key| {
+            matches!(self.connections[key].stage,
+                Stage::Link(_, since) if since.life == mark.life && mark.dials <= since.dials)
+        });
+        let ours_wins = self.me() < peer && self.awaits_verdict(peer);
+        peer != self.me() && !void && !ours_wins
+    }
+
+    fn awaits_verdict(&self, peer: Peer) -> bool {
+        let Peer::Node(node) = peer else { return false };
+        let greeting = self.dials.get(&node).and_then(|dial| dial.greeting);
+        greeting.is_some_and(|key| self.connections[key].stage == Stage::AwaitingVerdict(node))
+    }
+
+    fn begin_link(&mut self, key: Key, peer: Peer, mark: Mark) {
+        tracing::debug!(?peer, "linked");
+        if let Peer::Node(node) = peer {
+            self.end_dial(node);
+        }
+        if self.is_linked(peer) {
+            self.end_link(peer);
+        }
+        self.connections[key].stage = Stage::Link(peer, mark);
+        self.counters.links_made += 1;
+        let route = self.routes.entry(peer).or_default();
+        route.link = Some(key);
+        if !std::mem::replace(&mut route.unflushed, true) {
+            self.unflushed.push(peer);
+        }
+    }
+
+    /// Closes the link, if there is one, and drops what waits: it may begin in the middle of a frame.
+    pub(super) fn end_link(&mut self, peer: Peer) {
+        let Some(mut route) = self.routes.remove(&peer) else { return };
+        route.outbox.clear(&mut self.pool);
+        if let Some(key) = route.link {
+            socket::discard_on_close(&self.remove_connection(key).stream);
+        }
+    }
+
+    pub(super) fn fail(&mut self, key: Key, failure: Failure) {
+        match self.connections[key].stage {
+            Stage::Stranger => {
+                tracing::debug!(%failure, "refused a stranger");
+                self.counters.strangers_refused += 1;
+                self.forget_stranger(key);
+                self.remove_connection(key);
+            }
+            Stage::Connecting(node) | Stage::AwaitingHello(node) | Stage::AwaitingVerdict(node) => {
+                socket::discard_on_close(&self.remove_connection(key).stream);
+                self.dial_failed(node, Some(key), failure);
+            }
+            Stage::Link(peer, _) => {
+                self.end_link(peer);
+                let closed = match &failure {
+                    Failure::Closed => true,
+                    Failure::Io(error) => {
+                        matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)
+                    }
+                    _ => false,
+                };
+                if !closed {
+                    tracing::warn!(?peer, %failure, "dropped a link");
+                } else if !self.awaits_verdict(peer) {
+                    // Otherwise the peer closed it in favour of our new dial.
+                    self.notices.push(Event::LinkDown(peer));
+                }
+            }
+        }
+    }
+
+    pub(super) fn check_soon(&mut self) {
+        self.check_due.get_or_insert_with(|| Instant::now() + CHECK_INTERVAL);
+    }
+
+    /// Looks at every connection that has something in flight.
+    pub(super) fn check_links(&mut self, now: Instant) {
+        let busy = self.connections.iter().filter(|(_, connection)| connection.in_flight);
+        for key in busy.map(|(key, _)| key).collect::<Vec<_>>() {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            let (silence, stage) = (connection.silent_for(now), connection.stage);
+            match stage {
+                Stage::Link(..) if silence >= DROP_AFTER => self.fail(key, Failure::Stalled),
+                Stage::Link(Peer::Node(node), _) if silence >= REDIAL_AFTER => self.dial(node),
+                // It has recovered, so stop dialling around it, unless the other end may have switched.
+                Stage::Link(peer @ Peer::Node(node), _) if !self.awaits_verdict(peer) => self.end_dial(node),
+                Stage::Link(..) => {}
+                _ if silence >= REDIAL_AFTER => self.fail(key, Failure::Stalled),
+                _ => {}
+            }
+            self.check_soon();
+        }
+    }
+}

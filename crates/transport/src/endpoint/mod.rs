@@ -1,0 +1,413 @@
+//! One process's connections, driven by one thread.
+//!
+//! A pair of processes has at most one *link*: the connection that carries their messages, both ways.
+//! This file moves the bytes. [`dial`] and [`accept`] make connections, and [`link`] decides which of them
+//! becomes the link and when it ends.
+
+mod accept;
+mod dial;
+mod link;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::message::WIRE_VERSION;
+use holdfast_protocol::{Message, NodeId, Peer};
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::accept::Door;
+use self::dial::Dial;
+use crate::connection::{Connection, Failure, Received, Stage};
+use crate::greeting::{Hello, Mark};
+use crate::outbox::{BATCH_BYTES, Outbox, Pool};
+use crate::resolver::Resolver;
+use crate::tls::Credentials;
+use crate::{ClusterFile, Refusal, frames, socket};
+
+/// One peer gets this many reads or writes of a batch each, and then it is the others' turn.
+const MAX_BATCHES_PER_TURN: usize = 8;
+/// A step of a handshake costs as much as a megabyte of messages, and anyone can ask for one.
+const MAX_GREETINGS_PER_POLL: usize = 32;
+const MAX_EVENTS_PER_POLL: usize = 1024;
+const WAKER: Token = Token(usize::MAX);
+const LISTENER: Token = Token(usize::MAX - 1);
+
+/// A connection's place in the slab, and its token. Reused, so an event is only ever a hint to look.
+type Key = usize;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    Message(Peer, Message),
+    /// The peer's machine closed the link or refused a dial: a hint that the process is dead.
+    /// A peer that is only silent causes none.
+    LinkDown(Peer),
+    Denied(NodeId, Refusal),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum EndpointError {
+    #[error("there is no node {0}: the cluster file lists {1}, numbered from 0")]
+    NoSuchNode(NodeId, usize),
+    #[error(
+        "cannot listen on {0}: the port is in use. Stop the program that has it \
+         (is this node already running?), or make the cluster with other ports"
+    )]
+    PortInUse(String),
+    #[error("cannot listen on {0}: {1}. Check the node's address in the cluster file")]
+    Listen(String, io::Error),
+    #[error("cannot set up networking: {0}. Check the limit on open files")]
+    Setup(#[from] io::Error),
+}
+
+/// Totals since the endpoint was made. A packet is one write or read; bytes include TLS's own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub packets_sent: u64,
+    pub packets_received: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    /// Not even queued: the queue was full, or there was no way to reach the peer.
+    pub messages_dropped: u64,
+    pub links_made: u64,
+    /// Accepted connections that ended before they became a link.
+    pub strangers_refused: u64,
+}
+
+/// Makes [`Endpoint::poll`] return, from any thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    pub fn wake(&self) {
+        self.0.wake().expect("an eventfd can always be written");
+    }
+}
+
+/// Our dealings with one peer. A compute node has an entry only while it has a link.
+#[derive(Default)]
+struct Route {
+    link: Option<Key>,
+    outbox: Outbox,
+    /// Whether the peer is in `Endpoint::unflushed`.
+    unflushed: bool,
+}
+
+pub struct Endpoint {
+    hello: Hello,
+    credentials: Credentials,
+    poll: Poll,
+    events: Events,
+    waker: Waker,
+    resolver: Resolver,
+    door: Option<Door>,
+    connections: Slab<Connection>,
+    routes: FxHashMap<Peer, Route>,
+    dials: FxHashMap<NodeId, Dial>,
+    /// The peers that the next flush may have something to do for.
+    unflushed: Vec<Peer>,
+    /// The connections that are marked readable.
+    readable: VecDeque<Key>,
+    /// Events that arose outside a read. Emptied by every poll.
+    notices: Vec<Event>,
+    dials_due: Option<Instant>,
+    check_due: Option<Instant>,
+    pool: Pool,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    counters: Counters,
+}
+
+impl Endpoint {
+    /// The endpoint of a node: it listens on the node's address, and dials other nodes.
+    pub fn listen(cluster: &ClusterFile, node: NodeId) -> Result<Endpoint, EndpointError> {
+        let nodes = &cluster.layout.nodes;
+        let info = nodes.get(node as usize).ok_or(EndpointError::NoSuchNode(node, nodes.len()))?;
+        let mut endpoint = Endpoint::new(cluster, Peer::Node(node))?;
+        endpoint.door = Some(Door::open(&info.address, endpoint.poll.registry())?);
+        Ok(endpoint)
+    }
+
+    /// The endpoint of a compute node or a command. Nodes can answer it only while it has a link to them.
+    pub fn dial_only(cluster: &ClusterFile) -> Result<Endpoint, EndpointError> {
+        Endpoint::new(cluster, Peer::Compute(unique_number()))
+    }
+
+    fn new(cluster: &ClusterFile, me: Peer) -> Result<Endpoint, EndpointError> {
+        socket::raise_file_limit();
+        let poll = Poll::new()?;
+        let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?));
+        let mut resolver = Resolver::new(waker.clone());
+        resolver.set_nodes(&cluster.layout.nodes);
+        let mark = Mark { life: unique_number(), dials: 0 };
+        Ok(Endpoint {
+            hello: Hello { wire_version: WIRE_VERSION, cluster: cluster.id, from: me, mark },
+            credentials: Credentials::new(&cluster.secret),
+            poll,
+            events: Events::with_capacity(MAX_EVENTS_PER_POLL),
+            waker,
+            resolver,
+            door: None,
+            connections: Slab::new(),
+            routes: FxHashMap::default(),
+            dials: FxHashMap::default(),
+            unflushed: Vec::new(),
+            readable: VecDeque::new(),
+            notices: Vec::new(),
+            dials_due: None,
+            check_due: None,
+            pool: Pool::default(),
+            read_buffer: vec![0; BATCH_BYTES],
+            write_buffer: Vec::new(),
+            counters: Counters::default(),
+        })
+    }
+
+    pub fn me(&self) -> Peer {
+        self.hello.from
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Sets the nodes' addresses, by [`NodeId`], for later dials.
+    pub fn set_nodes(&mut self, nodes: &[NodeInfo]) {
+        self.resolver.set_nodes(nodes);
+    }
+
+    pub fn is_linked(&self, peer: Peer) -> bool {
+        self.routes.get(&peer).is_some_and(|route| route.link.is_some())
+    }
+
+    /// How much is queued for the peer and not yet on its way.
+    pub fn waiting_bytes(&self, peer: Peer) -> usize {
+        self.routes.get(&peer).map_or(0, |route| route.outbox.waiting_bytes())
+    }
+
+    /// Queues a message for the next flush. It is lost if the peer cannot be reached soon.
+    pub fn send(&mut self, to: Peer, message: &Message) {
+        let route = match to {
+            Peer::Node(node) if to != self.me() && self.resolver.knows(node) => {
+                Some(self.routes.entry(to).or_default())
+            }
+            _ => self.routes.get_mut(&to),
+        };
+        if let Some(route) = route
+            && route.outbox.push(message, &mut self.pool)
+        {
+            self.counters.messages_sent += 1;
+            if !std::mem::replace(&mut route.unflushed, true) {
+                self.unflushed.push(to);
+            }
+        } else {
+            self.counters.messages_dropped += 1;
+        }
+    }
+
+    /// Writes what is queued, in one write for each peer unless it is large, and dials where it must.
+    /// Never blocks: later polls carry on with what is left.
+    pub fn flush(&mut self) {
+        let mut peers = std::mem::take(&mut self.unflushed);
+        peers.retain(|&peer| self.flush_peer(peer));
+        self.unflushed = peers;
+    }
+
+    /// Returns whether there is more that could be written at once.
+    fn flush_peer(&mut self, peer: Peer) -> bool {
+        let Some(route) = self.routes.get_mut(&peer) else { return false };
+        route.unflushed = false;
+        let Some(key) = route.link else {
+            if let Peer::Node(node) = peer {
+                self.dial(node);
+            }
+            return false;
+        };
+        let connection = &mut self.connections[key];
+        for _ in 0..MAX_BATCHES_PER_TURN {
+            if !connection.write_unsent(&mut self.counters) || route.outbox.is_empty() {
+                break;
+            }
+            let (scratch, counters) = (&mut self.write_buffer, &mut self.counters);
+            route.outbox.take(&mut self.pool, |plain| connection.write_plain(plain, scratch, counters));
+        }
+        route.unflushed = connection.writable && !route.outbox.is_empty();
+        let more = route.unflushed;
+        self.check_soon();
+        more
+    }
+
+    /// Flushes, waits up to `timeout` for something to happen, and passes what did to `deliver`.
+    /// May return early with nothing.
+    pub fn poll(&mut self, timeout: impl Into<Option<Duration>>, mut deliver: impl FnMut(Event)) {
+        self.flush();
+        let timeout = [timeout.into(), self.longest_wait()].into_iter().flatten().min();
+        match self.poll.poll(&mut self.events, timeout) {
+            // A signal came, or the process was paused. Sockets must be heard before any timer is believed.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                let _ = self.poll.poll(&mut self.events, Some(Duration::ZERO));
+            }
+            polled => polled.expect("waiting on our own epoll cannot fail"),
+        }
+        self.note_readiness();
+        self.accept();
+        self.read_all(&mut deliver);
+        self.run_timers();
+        self.notices.drain(..).for_each(deliver);
+    }
+
+    fn longest_wait(&self) -> Option<Duration> {
+        let idle = self.readable.is_empty() && self.unflushed.is_empty() && self.notices.is_empty();
+        if !idle || self.door.as_ref().is_some_and(|door| door.knocked) {
+            return Some(Duration::ZERO);
+        }
+        let due = [self.dials_due, self.check_due].into_iter().flatten().min()?;
+        Some(due.saturating_duration_since(Instant::now()))
+    }
+
+    fn note_readiness(&mut self) {
+        for event in &self.events {
+            if let (LISTENER, Some(door)) = (event.token(), &mut self.door) {
+                door.knocked = true;
+            }
+            let Some(connection) = self.connections.get_mut(event.token().0) else { continue };
+            connection.hung_up |= event.is_read_closed() || event.is_error();
+            let unblocked = event.is_writable() && !std::mem::replace(&mut connection.writable, true);
+            let wants_turn = match connection.stage {
+                Stage::Link(peer, _) => {
+                    if unblocked
+                        && let Some(route) = self.routes.get_mut(&peer)
+                        && !std::mem::replace(&mut route.unflushed, true)
+                    {
+                        self.unflushed.push(peer);
+                    }
+                    false
+                }
+                Stage::Connecting(_) => true,
+                _ => unblocked,
+            };
+            if (wants_turn || event.is_readable() || connection.hung_up)
+                && !std::mem::replace(&mut connection.readable, true)
+            {
+                self.readable.push_back(event.token().0);
+            }
+        }
+    }
+
+    fn read_all(&mut self, deliver: &mut impl FnMut(Event)) {
+        let mut buffer = std::mem::take(&mut self.read_buffer);
+        let mut greetings = 0;
+        let mut unfinished = Vec::new();
+        while let Some(key) = self.readable.pop_front() {
+            let Some(connection) = self.connections.get(key) else { continue };
+            let is_link = matches!(connection.stage, Stage::Link(..));
+            greetings += usize::from(!is_link);
+            if (is_link || greetings <= MAX_GREETINGS_PER_POLL)
+                && let Err(failure) = self.take_turn(key, &mut buffer, deliver)
+            {
+                self.fail(key, failure);
+                // Now, so that a link's end is never reported after its successor's messages.
+                self.notices.drain(..).for_each(&mut *deliver);
+            } else if self.connections[key].readable {
+                unfinished.push(key);
+            }
+        }
+        self.readable.extend(unfinished);
+        self.read_buffer = buffer;
+    }
+
+    fn take_turn(
+        &mut self,
+        key: Key,
+        buffer: &mut [u8],
+        deliver: &mut impl FnMut(Event),
+    ) -> Result<(), Failure> {
+        if let Stage::Connecting(node) = self.connections[key].stage {
+            return self.connected(key, node);
+        }
+        for _ in 0..MAX_BATCHES_PER_TURN {
+            let connection = &mut self.connections[key];
+            if !connection.readable {
+                break;
+            }
+            let greeting = !matches!(connection.stage, Stage::Link(..));
+            let handled = match connection.read(buffer, &self.credentials, &mut self.counters)? {
+                Received::Nothing => Ok(()),
+                Received::Secured => {
+                    if connection.stage == Stage::Stranger {
+                        connection.say(&self.hello);
+                    }
+                    Ok(())
+                }
+                Received::Plain(len) => {
+                    let mut splitter = std::mem::take(&mut connection.splitter);
+                    let handled = splitter.feed(&buffer[..len], |body| self.handle_frame(key, body, deliver));
+                    self.connections[key].splitter = splitter;
+                    handled
+                }
+            };
+            // Even after a failure: the other end is owed the verdict.
+            if greeting {
+                self.connections[key].write_unsent(&mut self.counters);
+            }
+            handled?;
+        }
+        Ok(())
+    }
+
+    fn handle_frame(
+        &mut self,
+        key: Key,
+        body: &[u8],
+        deliver: &mut impl FnMut(Event),
+    ) -> Result<(), Failure> {
+        let Stage::Link(peer, _) = self.connections[key].stage else {
+            return self.handle_greeting(key, body);
+        };
+        deliver(Event::Message(peer, frames::decode(body)?));
+        self.counters.messages_received += 1;
+        Ok(())
+    }
+
+    fn run_timers(&mut self) {
+        let resolved = self.resolver.collect();
+        let now = Instant::now();
+        if self.check_due.take_if(|due| *due <= now).is_some() {
+            self.check_links(now);
+            self.check_door(now);
+        }
+        if self.dials_due.take_if(|due| *due <= now).is_some() || resolved {
+            self.advance_dials(now);
+        }
+    }
+
+    fn add_connection(&mut self, mut stream: TcpStream, stage: Stage) -> io::Result<Key> {
+        let token = Token(self.connections.vacant_key());
+        self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        self.check_soon();
+        Ok(self.connections.insert(Connection::new(stream, stage)))
+    }
+
+    fn remove_connection(&mut self, key: Key) -> Connection {
+        let mut connection = self.connections.remove(key);
+        // Closing is not enough while a forked child holds a copy of the socket.
+        let _ = self.poll.registry().deregister(&mut connection.stream);
+        connection
+    }
+}
+
+/// From the kernel, since a forked child would repeat its parent's generator.
+fn unique_number() -> u64 {
+    rand::TryRngCore::try_next_u64(&mut rand::rngs::OsRng).expect("the kernel gives random bytes")
+}

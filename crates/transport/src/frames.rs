@@ -1,0 +1,81 @@
+//! Frames cut the decrypted stream into messages: a length of four bytes, little-endian, then the encoding.
+
+use holdfast_protocol::message::{self, MAX_MESSAGE_BYTES};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const LENGTH_BYTES: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of {0} bytes is over the limit")]
+    Oversized(usize),
+    #[error(transparent)]
+    Malformed(#[from] message::Malformed),
+    #[error("a frame goes on after its message")]
+    Trailing,
+}
+
+/// Appends `value` to `out` as one frame, or nothing if it is too long.
+pub fn encode<T: Serialize>(value: &T, out: &mut Vec<u8>) -> Result<(), FrameError> {
+    let start = out.len();
+    out.extend_from_slice(&[0; LENGTH_BYTES]);
+    message::encode(value, out);
+    let len = out.len() - start - LENGTH_BYTES;
+    if len > MAX_MESSAGE_BYTES {
+        out.truncate(start);
+        return Err(FrameError::Oversized(len));
+    }
+    out[start..start + LENGTH_BYTES].copy_from_slice(&(len as u32).to_le_bytes());
+    Ok(())
+}
+
+pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, FrameError> {
+    match message::decode(body)? {
+        (value, []) => Ok(value),
+        _ => Err(FrameError::Trailing),
+    }
+}
+
+/// Finds the frames in a stream. It copies only a frame that is split between two reads.
+#[derive(Default)]
+pub struct Splitter {
+    /// The start of a frame. Grows with the bytes that arrive, whatever length they announce.
+    partial: Vec<u8>,
+}
+
+impl Splitter {
+    /// Passes the body of each frame that `bytes` completes to `deliver`.
+    pub fn feed<E: From<FrameError>>(
+        &mut self,
+        mut bytes: &[u8],
+        mut deliver: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while !self.partial.is_empty() {
+            let missing = wanted_bytes(&self.partial)? - self.partial.len();
+            if missing == 0 {
+                deliver(&std::mem::take(&mut self.partial)[LENGTH_BYTES..])?;
+            } else if bytes.is_empty() {
+                return Ok(());
+            } else {
+                let (more, rest) = bytes.split_at(missing.min(bytes.len()));
+                self.partial.extend_from_slice(more);
+                bytes = rest;
+            }
+        }
+        while let Some((frame, rest)) = bytes.split_at_checked(wanted_bytes(bytes)?) {
+            deliver(&frame[LENGTH_BYTES..])?;
+            bytes = rest;
+        }
+        self.partial.extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
+/// The size of the frame that starts with `bytes`, or of its length while that is incomplete.
+fn wanted_bytes(bytes: &[u8]) -> Result<usize, FrameError> {
+    match bytes.first_chunk().map_or(0, |&length| u32::from_le_bytes(length) as usize) {
+        len if len > MAX_MESSAGE_BYTES => Err(FrameError::Oversized(len)),
+        len => Ok(LENGTH_BYTES + len),
+    }
+}

@@ -1,0 +1,63 @@
+//! The first frames of a connection: the listener's [`Hello`], the dialler's, and the listener's [`Verdict`].
+
+use holdfast_protocol::message::{self, WIRE_VERSION};
+use holdfast_protocol::{NodeId, Peer};
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterId;
+use crate::frames;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Comes first in every version, so that any two can tell that they differ.
+    pub wire_version: u32,
+    pub cluster: ClusterId,
+    pub from: Peer,
+    pub mark: Mark,
+}
+
+/// A moment in a process's life, by which to tell a new dial from one that its maker has given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Drawn at random when the process starts.
+    pub life: u64,
+    /// How many hellos it has sent as a dialler.
+    pub dials: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// This connection is now the pair's link. The listener's own dials up to the mark are void.
+    Welcome(Mark),
+    /// Both ends dialled at once, and the other connection won.
+    Crossed,
+}
+
+/// Why the process at a node's address will never do, as opposed to not answering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "it belongs to another cluster: the cluster file's secret is not its secret. \
+         Use the file that it was started with"
+    )]
+    OtherCluster,
+    #[error(
+        "it speaks wire version {0}, and this program speaks {WIRE_VERSION}. \
+         Run one release of Holdfast everywhere"
+    )]
+    OtherVersion(u32),
+    #[error("node {0} answers at its address. Check each node's --id against the cluster file")]
+    OtherNode(NodeId),
+}
+
+impl Hello {
+    /// Reads the other end's hello, and checks that it can talk to the sender of this one.
+    pub fn read_other(&self, body: &[u8]) -> Result<Hello, Refusal> {
+        let version = message::decode::<u32>(body).map_or(0, |(version, _)| version);
+        match frames::decode::<Hello>(body) {
+            Ok(other) if version == self.wire_version && other.cluster == self.cluster => Ok(other),
+            Ok(_) if version == self.wire_version => Err(Refusal::OtherCluster),
+            _ => Err(Refusal::OtherVersion(version)),
+        }
+    }
+}

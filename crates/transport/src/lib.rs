@@ -1,0 +1,30 @@
+//! How Holdfast's processes talk: one authenticated, encrypted connection for each pair.
+//!
+//! A process loads the [`ClusterFile`], makes an [`Endpoint`], and then runs rounds: `poll` for what has
+//! arrived, `send` what it has to say, `flush`. Nothing blocks but `poll`. Messages may be lost when a
+//! link fails or a peer stops reading; those that arrive over one link arrive in order.
+//!
+//! From the wire upwards (`docs/wire-format.md` gives the bytes):
+//!
+//! - `socket`: TCP and its options; `resolver`: host names
+//! - `tls`: the handshake, by rustls; `records`: TLS records after it
+//! - [`frames`]: messages within the stream; [`greeting`]: the first frames
+//! - `connection`: one socket with all of those; `outbox`: what waits to be sent
+//! - `endpoint`: who is linked to whom
+
+mod cluster_file;
+mod connection;
+mod endpoint;
+pub mod frames;
+pub mod greeting;
+mod outbox;
+mod records;
+mod resolver;
+mod socket;
+mod tls;
+
+pub use cluster_file::{
+    ClusterFile, ClusterFileError, ClusterId, InvalidLayout, check_layout, split_address,
+};
+pub use endpoint::{Counters, Endpoint, EndpointError, Event, Waker};
+pub use greeting::Refusal;

@@ -1,0 +1,86 @@
+//! The frames that wait for one peer, in batches of about one write each.
+
+use std::collections::VecDeque;
+
+use holdfast_protocol::Message;
+
+use crate::frames;
+
+/// The most that one write or read carries. Small enough to stay in a core's cache between the steps.
+pub const BATCH_BYTES: usize = 256 << 10;
+/// A peer with this much waiting gets no more. Checked before adding, so any one message passes.
+const MAX_PEER_BYTES: usize = 64 << 20;
+/// With this much waiting for all peers, only those with less than a batch waiting get more, so that the
+/// ones that have stopped reading do not silence the rest.
+const MAX_TOTAL_BYTES: usize = 192 << 20;
+const MAX_SPARE_BUFFERS: usize = 32;
+
+/// What all the outboxes of an endpoint share. An empty outbox holds no buffer.
+#[derive(Default)]
+pub struct Pool {
+    spare: Vec<Vec<u8>>,
+    waiting_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    batches: VecDeque<Vec<u8>>,
+    /// How much of the first batch has been taken.
+    taken_bytes: usize,
+    waiting_bytes: usize,
+}
+
+impl Outbox {
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting_bytes == 0
+    }
+
+    /// Returns false if the message was dropped.
+    pub fn push(&mut self, message: &Message, pool: &mut Pool) -> bool {
+        let limit = if pool.waiting_bytes < MAX_TOTAL_BYTES { MAX_PEER_BYTES } else { BATCH_BYTES };
+        if self.waiting_bytes >= limit {
+            return false;
+        }
+        if self.batches.back().is_none_or(|batch| batch.len() >= BATCH_BYTES) {
+            self.batches.push_back(pool.spare.pop().unwrap_or_default());
+        }
+        let batch = self.batches.back_mut().expect("just ensured");
+        let before = batch.len();
+        if let Err(error) = frames::encode(message, batch) {
+            tracing::error!(%error, "dropped a message");
+            batch.shrink_to_fit();
+            return false;
+        }
+        self.waiting_bytes += batch.len() - before;
+        pool.waiting_bytes += batch.len() - before;
+        true
+    }
+
+    /// Passes the next write's worth of bytes to `consume`, and forgets them.
+    pub fn take(&mut self, pool: &mut Pool, consume: impl FnOnce(&[u8])) {
+        let Some(batch) = self.batches.front() else { return };
+        let rest = &batch[self.taken_bytes..];
+        // A batch ends with the message that fills it; that overhang is not worth a write of its own.
+        let len = if rest.len() < 2 * BATCH_BYTES { rest.len() } else { BATCH_BYTES };
+        consume(&rest[..len]);
+        self.taken_bytes += len;
+        self.waiting_bytes -= len;
+        pool.waiting_bytes -= len;
+        if self.taken_bytes == batch.len() {
+            self.taken_bytes = 0;
+            let mut batch = self.batches.pop_front().expect("just read");
+            if pool.spare.len() < MAX_SPARE_BUFFERS && batch.capacity() <= 2 * BATCH_BYTES {
+                batch.clear();
+                pool.spare.push(batch);
+            }
+        }
+    }
+
+    pub fn clear(&mut self, pool: &mut Pool) {
+        pool.waiting_bytes -= std::mem::take(self).waiting_bytes;
+    }
+}

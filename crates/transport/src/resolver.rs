@@ -1,0 +1,98 @@
+//! Turns nodes' addresses into socket addresses. Names are looked up on other threads, and remembered.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::NodeId;
+use holdfast_protocol::layout::NodeInfo;
+
+use crate::Waker;
+
+const MAX_LOOKUPS: usize = 32;
+/// A name is looked up again when it is dialled after this long, since a replaced machine may have moved.
+const REFRESH_AFTER: Duration = Duration::from_secs(2);
+
+/// Blocks. Prefers IPv4, so that a listener and its diallers choose alike.
+pub fn look_up(address: &str) -> io::Result<SocketAddr> {
+    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound.into())
+}
+
+struct Entry {
+    address: String,
+    known: Option<SocketAddr>,
+    asked_at: Option<Instant>,
+}
+
+struct Answer {
+    node: NodeId,
+    address: String,
+    found: io::Result<SocketAddr>,
+}
+
+pub struct Resolver {
+    /// Indexed by [`NodeId`].
+    entries: Vec<Entry>,
+    lookups: usize,
+    answers: (Sender<Answer>, Receiver<Answer>),
+    waker: Waker,
+}
+
+impl Resolver {
+    pub fn new(waker: Waker) -> Resolver {
+        Resolver { entries: Vec::new(), lookups: 0, answers: channel(), waker }
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        (node as usize) < self.entries.len()
+    }
+
+    pub fn set_nodes(&mut self, nodes: &[NodeInfo]) {
+        for (id, node) in nodes.iter().enumerate() {
+            let fresh = || Entry { address: node.address.clone(), known: None, asked_at: None };
+            match self.entries.get_mut(id) {
+                Some(entry) if entry.address == node.address => {}
+                Some(entry) => *entry = fresh(),
+                None => self.entries.push(fresh()),
+            }
+        }
+    }
+
+    /// The last address found for the node. May start a lookup, whose end wakes the endpoint.
+    pub fn address(&mut self, node: NodeId, now: Instant) -> Option<SocketAddr> {
+        let entry = self.entries.get_mut(node as usize)?;
+        if let Ok(literal) = entry.address.parse() {
+            return Some(literal);
+        }
+        if self.lookups < MAX_LOOKUPS && entry.asked_at.is_none_or(|at| now >= at + REFRESH_AFTER) {
+            let (address, answers, waker) =
+                (entry.address.clone(), self.answers.0.clone(), self.waker.clone());
+            let lookup = thread::Builder::new().name("holdfast-lookup".into()).spawn(move || {
+                let _ = answers.send(Answer { node, found: look_up(&address), address });
+                waker.wake();
+            });
+            self.lookups += usize::from(lookup.is_ok());
+            entry.asked_at = Some(now);
+        }
+        entry.known
+    }
+
+    /// Takes in the lookups that have ended, and returns whether there were any.
+    pub fn collect(&mut self) -> bool {
+        let before = self.lookups;
+        while self.lookups > 0
+            && let Ok(Answer { node, address, found }) = self.answers.1.try_recv()
+        {
+            self.lookups -= 1;
+            let entry = &mut self.entries[node as usize];
+            match found {
+                Ok(found) if entry.address == address => entry.known = Some(found),
+                Ok(_) => {}
+                Err(error) => tracing::debug!(node, address, %error, "cannot look up a node"),
+            }
+        }
+        self.lookups < before
+    }
+}

@@ -1,0 +1,130 @@
+//! TCP sockets, tuned so that the kernel's patience does not become the cluster's.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+const BACKLOG: i32 = 4096;
+/// Finds the idle connections whose other end has vanished.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(20)).with_interval(Duration::from_secs(2));
+/// From Linux 6.15. The default, 200 ms, makes two losses in a row look like a dead leader.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// Just above the 40 ms for which the other end may delay an acknowledgement.
+const MIN_RETRANSMIT_US: libc::c_int = 50_000;
+
+/// Listens on `address`, or on every address if this machine does not have that one (as behind NAT).
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = open(address)?;
+    match socket.bind(&address.into()) {
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => socket.bind(&any(address).into())?,
+        bound => bound?,
+    }
+    socket.listen(BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+/// The same port on every address of the same family.
+pub fn any(address: SocketAddr) -> SocketAddr {
+    let host = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    SocketAddr::new(host, address.port())
+}
+
+/// Starts to connect.
+pub fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = open(address)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+/// An accepted socket inherits all of these from the listener.
+fn open(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    // On a dialling socket too, so that the port it happens to draw cannot keep a node from starting.
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    // The rest only make recovery quicker, and not every kernel has them.
+    let _ = socket.set_tcp_keepalive(&KEEPALIVE);
+    let _ = socket.set_tcp_thin_linear_timeouts(true);
+    let value = MIN_RETRANSMIT_US;
+    // SAFETY: the pointer and the length describe `value`, which outlives the call.
+    unsafe {
+        let len = size_of_val(&value) as libc::socklen_t;
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MIN_US,
+            (&raw const value).cast(),
+            len,
+        );
+    }
+    Ok(socket)
+}
+
+/// Makes closing discard what is unsent, so that the kernel does not deliver it long after we gave up.
+pub fn discard_on_close(stream: &TcpStream) {
+    let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
+}
+
+/// How the kernel is getting on with what we wrote.
+pub struct Delivery {
+    pub acked_bytes: u64,
+    pub all_acked: bool,
+    /// The other machine is not answering. That of a paused or busy process does, with a closed window.
+    pub unanswered: bool,
+}
+
+/// The start of Linux's `struct tcp_info`, which the C libraries declare only in part.
+#[derive(Default)]
+#[repr(C)]
+struct TcpInfo {
+    _states: [u8; 2],
+    retransmits: u8,
+    probes: u8,
+    _sizes: [u32; 5],
+    unacked: u32,
+    _timing: [u32; 23],
+    bytes_acked: u64,
+    _received: [u32; 4],
+    notsent_bytes: u32,
+}
+
+pub fn delivery(stream: &TcpStream) -> Delivery {
+    let mut info = TcpInfo::default();
+    let mut len = size_of::<TcpInfo>() as libc::socklen_t;
+    // SAFETY: the kernel writes at most `len` bytes to `info`, for which every bit pattern is valid.
+    // If the call fails, the zeros read as a connection with nothing wrong.
+    unsafe {
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut len,
+        );
+    }
+    Delivery {
+        acked_bytes: info.bytes_acked,
+        all_acked: info.unacked == 0 && info.notsent_bytes == 0,
+        unanswered: info.retransmits > 0 || info.probes > 1,
+    }
+}
+
+/// Raises this process's limit on open files as far as it may, and returns the limit.
+pub fn raise_file_limit() -> usize {
+    /// Some programs close every possible descriptor before they exec, and inherit our limit.
+    const ENOUGH: libc::rlim_t = 65_536;
+    let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
+    // SAFETY: both calls get a pointer to a live `rlimit`.
+    unsafe {
+        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
+        let raised = libc::rlimit { rlim_cur: limit.rlim_max.min(ENOUGH).max(limit.rlim_cur), ..limit };
+        (if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised } else { limit }).rlim_cur as usize
+    }
+}

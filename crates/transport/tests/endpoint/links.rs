@@ -1,0 +1,141 @@
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::Peer;
+use holdfast_protocol::message::MAX_MESSAGE_BYTES;
+use holdfast_transport::{Endpoint, EndpointError, Event};
+
+use crate::{PATIENCE, Process, cluster, deliver, numbered, run, run_for};
+
+#[test]
+fn messages_of_every_size_arrive_in_order_both_ways() {
+    let cluster = cluster(1);
+    let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    deliver(&mut compute, &mut node);
+    let sizes = (0..40).chain(16_340..16_400).chain([262_100, 3, 600_000, 5_000_000, 0]);
+    let messages: Vec<_> = sizes.enumerate().map(|(number, len)| numbered(number as u64, len)).collect();
+    for message in &messages {
+        compute.endpoint.send(Peer::Node(0), message);
+        node.endpoint.send(compute.endpoint.me(), message);
+    }
+    run([&mut node, &mut compute], |all| all.iter().all(|process| process.heard.len() == messages.len()));
+    let from =
+        |peer| messages.iter().map(|message| Event::Message(peer, message.clone())).collect::<Vec<_>>();
+    assert!(node.heard == from(compute.endpoint.me()) && compute.heard == from(Peer::Node(0)));
+}
+
+#[test]
+fn a_round_is_one_write() {
+    let cluster = cluster(1);
+    let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    deliver(&mut compute, &mut node);
+    let before = compute.endpoint.counters().packets_sent;
+    (0..100).for_each(|number| compute.endpoint.send(Peer::Node(0), &numbered(number, 200)));
+    run([&mut node, &mut compute], |[node, _]| node.heard.len() == 100);
+    assert_eq!(compute.endpoint.counters().packets_sent, before + 1);
+}
+
+#[test]
+fn the_largest_message_passes_and_a_larger_one_is_dropped() {
+    let cluster = cluster(1);
+    let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    let largest = numbered(1, MAX_MESSAGE_BYTES - 32);
+    compute.endpoint.send(Peer::Node(0), &numbered(0, MAX_MESSAGE_BYTES));
+    deliver(&mut compute, &mut node);
+    compute.endpoint.send(Peer::Node(0), &largest);
+    run([&mut node, &mut compute], |[node, _]| !node.heard.is_empty());
+    assert!(node.heard == [Event::Message(compute.endpoint.me(), largest)]);
+    assert_eq!(compute.endpoint.counters().messages_dropped, 1);
+}
+
+#[test]
+fn dials_that_cross_lose_nothing_and_leave_one_link() {
+    for _ in 0..100 {
+        let cluster = cluster(2);
+        let mut pair = [Process::node(&cluster, 0), Process::node(&cluster, 1)];
+        let (mut sent, deadline) = ([0; 2], Instant::now() + PATIENCE);
+        // A random schedule, so that the two greetings meet at every stage.
+        while pair.iter().any(|process| process.heard.len() < 20) {
+            assert!(Instant::now() < deadline, "timed out");
+            let turn = rand::random_range(0..2);
+            if sent[turn] < 20 {
+                pair[turn].endpoint.send(Peer::Node(1 - turn as u32), &numbered(sent[turn], 1));
+                sent[turn] += 1;
+            }
+            pair[turn].poll();
+        }
+        for (process, other) in pair.iter().zip([1, 0]) {
+            let all: Vec<_> = (0..20).map(|n| Event::Message(Peer::Node(other), numbered(n, 1))).collect();
+            assert_eq!(process.heard, all);
+            assert_eq!(process.endpoint.counters().links_made, 1);
+        }
+    }
+}
+
+#[test]
+fn a_dead_node_is_reported_and_its_next_life_is_reached() {
+    let cluster = cluster(1);
+    let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    deliver(&mut compute, &mut node);
+    node.endpoint.send(compute.endpoint.me(), &numbered(1, 1));
+    node.endpoint.flush();
+    drop(node);
+    run([&mut compute], |[compute]| compute.heard.len() == 2);
+    assert_eq!(
+        compute.heard,
+        [Event::Message(Peer::Node(0), numbered(1, 1)), Event::LinkDown(Peer::Node(0))]
+    );
+
+    compute.endpoint.send(Peer::Node(0), &numbered(2, 1));
+    run([&mut compute], |[compute]| compute.heard.len() == 3);
+    assert_eq!(compute.heard[2], Event::LinkDown(Peer::Node(0)), "the dial was refused");
+
+    let mut node = Process::node(&cluster, 0);
+    deliver(&mut compute, &mut node);
+    let peer = compute.endpoint.me();
+    drop(compute);
+    run([&mut node], |[node]| node.heard == [Event::LinkDown(peer)]);
+}
+
+#[test]
+fn a_paused_peer_keeps_its_link_and_costs_bounded_memory() {
+    let cluster = cluster(2);
+    let (mut paused, mut healthy) = (Process::node(&cluster, 0), Process::node(&cluster, 1));
+    let mut compute = Process::compute(&cluster);
+    deliver(&mut compute, &mut paused);
+    let message = numbered(0, 1 << 20);
+    for _ in 0..200 {
+        compute.endpoint.send(Peer::Node(0), &message);
+        compute.poll();
+    }
+    assert!(compute.endpoint.waiting_bytes(Peer::Node(0)) <= 66 << 20);
+    run_for([&mut compute], Duration::from_secs(3));
+    deliver(&mut compute, &mut healthy);
+
+    let queued = 200 - compute.endpoint.counters().messages_dropped as usize;
+    run([&mut compute, &mut paused], |[_, paused]| paused.heard.len() == queued);
+    assert_eq!((paused.endpoint.counters().links_made, compute.heard.len()), (1, 0));
+}
+
+#[test]
+fn a_host_name_is_resolved() {
+    let mut cluster = cluster(1);
+    cluster.layout.nodes[0].address = cluster.layout.nodes[0].address.replace("127.0.0.1", "localhost");
+    deliver(&mut Process::compute(&cluster), &mut Process::node(&cluster, 0));
+}
+
+#[test]
+fn a_port_in_use_and_a_missing_node_are_errors() {
+    let cluster = cluster(1);
+    let _first = Process::node(&cluster, 0);
+    assert!(matches!(Endpoint::listen(&cluster, 0), Err(EndpointError::PortInUse(_))));
+    assert!(matches!(Endpoint::listen(&cluster, 1), Err(EndpointError::NoSuchNode(1, 1))));
+}
+
+#[test]
+fn the_waker_ends_a_poll() {
+    let mut endpoint = Endpoint::dial_only(&cluster(1)).unwrap();
+    let (waker, start) = (endpoint.waker(), Instant::now());
+    std::thread::spawn(move || waker.wake());
+    endpoint.poll(PATIENCE, |_| {});
+    assert!(start.elapsed() < PATIENCE);
+}

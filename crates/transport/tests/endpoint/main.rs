@@ -1,0 +1,83 @@
+//! Endpoints on real sockets, all driven by the test's own thread.
+
+mod cluster_file;
+mod links;
+mod strangers;
+
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::message::{ReplicaBody, ReplicaMessage};
+use holdfast_protocol::{GroupId, Layout, Message};
+use holdfast_transport::{ClusterFile, Endpoint, Event};
+
+/// Generous, since it only bounds a test that is failing.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn cluster(nodes: usize) -> ClusterFile {
+    let free = |_| loop {
+        let address = format!("127.0.0.1:{}", rand::random_range(10_000..30_000));
+        if TcpListener::bind(&address).is_ok() {
+            break NodeInfo { address, domain: String::new() };
+        }
+    };
+    let nodes = (0..nodes).map(free).collect();
+    ClusterFile::create(Layout {
+        nodes,
+        homes: 1,
+        replicas: 1,
+        space_bytes: 1 << 20,
+        timing: Default::default(),
+    })
+    .unwrap()
+}
+
+/// A message that carries `number`, and `len` bytes that depend on it.
+fn numbered(number: u64, len: usize) -> Message {
+    let bytes = (0..len).map(|at| (at as u64 % 251 + number) as u8).collect();
+    let body = ReplicaBody::Copy { term: 1, copy: 1, part: number, bytes, end: None };
+    Message::Replica(Box::new(ReplicaMessage { group: GroupId::Root, from_life: 1, to_life: 2, body }))
+}
+
+/// An endpoint, and all that it has heard.
+struct Process {
+    endpoint: Endpoint,
+    heard: Vec<Event>,
+}
+
+impl Process {
+    fn node(cluster: &ClusterFile, id: u32) -> Process {
+        Process { endpoint: Endpoint::listen(cluster, id).unwrap(), heard: Vec::new() }
+    }
+
+    fn compute(cluster: &ClusterFile) -> Process {
+        Process { endpoint: Endpoint::dial_only(cluster).unwrap(), heard: Vec::new() }
+    }
+
+    fn poll(&mut self) {
+        self.endpoint.poll(Duration::ZERO, |event| self.heard.push(event));
+    }
+}
+
+/// Polls them all in turn until `done`.
+fn run<const N: usize>(mut all: [&mut Process; N], mut done: impl FnMut(&mut [&mut Process; N]) -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !done(&mut all) {
+        assert!(Instant::now() < deadline, "timed out");
+        all.iter_mut().for_each(|process| process.poll());
+        std::thread::sleep(Duration::from_micros(100));
+    }
+}
+
+fn run_for<const N: usize>(all: [&mut Process; N], time: Duration) {
+    let end = Instant::now() + time;
+    run(all, |_| Instant::now() >= end);
+}
+
+/// Sends one message, and checks that it is the next thing that `to` hears.
+fn deliver(from: &mut Process, to: &mut Process) {
+    from.endpoint.send(to.endpoint.me(), &numbered(7, 10));
+    run([from, to], |[_, to]| !to.heard.is_empty());
+    assert_eq!(std::mem::take(&mut to.heard), [Event::Message(from.endpoint.me(), numbered(7, 10))]);
+}

@@ -1,0 +1,81 @@
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use holdfast_protocol::Peer;
+use holdfast_transport::{ClusterFile, Event, Refusal};
+
+use crate::{Process, cluster, deliver, numbered, run};
+
+fn connect(cluster: &ClusterFile) -> TcpStream {
+    let stream = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();
+    stream.set_nonblocking(true).unwrap();
+    stream
+}
+
+fn is_closed(mut stream: &TcpStream) -> bool {
+    stream.read(&mut [0; 1024]).map_or_else(|error| error.kind() != ErrorKind::WouldBlock, |len| len == 0)
+}
+
+fn assert_denied(node: &mut Process, file: &ClusterFile, dialled: u32, why: Refusal) {
+    let mut compute = Process::compute(file);
+    compute.endpoint.send(Peer::Node(dialled), &numbered(0, 1));
+    run([node, &mut compute], |[node, compute]| {
+        !compute.heard.is_empty() && node.endpoint.counters().strangers_refused > 0
+    });
+    assert_eq!(compute.heard, [Event::Denied(dialled, why)]);
+    assert_eq!(node.heard, []);
+}
+
+#[test]
+fn another_cluster_is_denied() {
+    let ours = cluster(1);
+    let mut theirs = ClusterFile::create(ours.layout.clone()).unwrap();
+    theirs.id = ours.id;
+    assert_denied(&mut Process::node(&ours, 0), &theirs, 0, Refusal::OtherCluster);
+}
+
+#[test]
+fn the_wrong_node_is_denied() {
+    let ours = cluster(2);
+    let mut muddled = ours.clone();
+    muddled.layout.nodes.swap(0, 1);
+    assert_denied(&mut Process::node(&ours, 0), &muddled, 1, Refusal::OtherNode(0));
+}
+
+#[test]
+fn garbage_is_refused() {
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    let noise: Vec<u8> = (0..20_000).map(|_| rand::random()).collect();
+    // A handshake message that announces 60 KB and keeps coming, in well-formed records.
+    let endless = [&[22, 3, 1, 0, 4, 1, 0, 240, 0][..], &[22, 3, 1, 0, 3, 0, 0, 0].repeat(2_000)].concat();
+    for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[22, 3, 3, 255, 255], &[0; 5_000], &noise, &endless] {
+        let mut stream = connect(&cluster);
+        stream.write_all(garbage).unwrap();
+        run([&mut node], |_| is_closed(&stream));
+    }
+    deliver(&mut Process::compute(&cluster), &mut node);
+}
+
+#[test]
+fn a_flood_of_idle_connections_is_bounded_and_keeps_nobody_out() {
+    const FLOOD: usize = 3_000;
+    let cluster = cluster(1);
+    let (mut node, mut early) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    deliver(&mut early, &mut node);
+    let mut flood = Vec::new();
+    for count in 0..FLOOD {
+        let mut stream = connect(&cluster);
+        if count % 2 == 0 {
+            stream.write_all(&[22]).unwrap();
+        }
+        flood.push(stream);
+        node.poll();
+    }
+    deliver(&mut Process::compute(&cluster), &mut node);
+    assert!(flood.iter().filter(|stream| !is_closed(stream)).count() <= 2_048);
+    run([&mut node], |[node]| matches!(node.heard[..], [Event::LinkDown(_)]));
+    node.heard.clear();
+    deliver(&mut early, &mut node);
+    assert_eq!(early.endpoint.counters().links_made, 1);
+}
