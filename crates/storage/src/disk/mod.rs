@@ -1,0 +1,36 @@
+//! All that storage asks of a disk: one flat directory of files, read and written in whole blocks.
+//!
+//! Nothing is durable until it is flushed: a file's bytes and length by [`File::flush`], and its name by
+//! [`Disk::flush_names`]. A crash may keep any part of the rest.
+
+mod memory;
+mod real;
+
+use std::io;
+
+pub use memory::MemoryDisk;
+pub use real::RealDisk;
+
+pub trait Disk: Send + Sync {
+    /// Offsets and lengths are multiples of this, and writing one block cannot harm another.
+    fn block_bytes(&self) -> u64;
+    /// Every file's name and length.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Makes an empty file, in place of any with that name.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn flush_names(&self) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// Buffers start at a multiple of 4 KiB in memory.
+pub trait File: Send {
+    /// Fills the buffer, and says how much of it lay inside the file.
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Takes room for the file to be at least this long. New bytes read as zero.
+    fn allocate(&mut self, bytes: u64) -> io::Result<()>;
+    fn flush(&mut self) -> io::Result<()>;
+}

@@ -1,0 +1,171 @@
+//! A directory on a real file system, locked for as long as this process has it open.
+//!
+//! Files bypass the page cache (`O_DIRECT`): a node holds its data in memory already. Where the file system
+//! cannot do that, pages are pushed out of the cache as they are written.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rustix::fs::{Advice, FallocateFlags, FlockOperation, OFlags};
+use rustix::io::Errno;
+
+use super::{Disk, File};
+use crate::error::{Doing, Error, Result};
+
+/// No common device has a larger physical sector.
+const BLOCK_BYTES: u64 = 4096;
+/// A killed node keeps its lock until the kernel has freed its memory, and its successor may start sooner.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// How much of a file may wait in the page cache, where that cannot be bypassed.
+const MAX_CACHED_BYTES: usize = 8 << 20;
+
+pub struct RealDisk {
+    path: PathBuf,
+    /// Holds the lock.
+    directory: fs::File,
+    writable: bool,
+}
+
+impl RealDisk {
+    /// Opens the directory, making it if need be.
+    pub fn open(path: &Path) -> Result<RealDisk> {
+        let absolute = std::path::absolute(path).doing("find", path.display())?;
+        let missing = absolute.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path).doing("make", path.display())?;
+        for parent in absolute.ancestors().skip(1).take(missing) {
+            fs::File::open(parent).and_then(|parent| parent.sync_all()).doing("flush", parent.display())?;
+        }
+        RealDisk::lock(path, true)
+    }
+
+    /// Opens a stopped node's directory, to look at it.
+    pub fn open_read_only(path: &Path) -> Result<RealDisk> {
+        RealDisk::lock(path, false)
+    }
+
+    fn lock(path: &Path, writable: bool) -> Result<RealDisk> {
+        let directory = fs::File::open(path).doing("open", path.display())?;
+        let began = Instant::now();
+        loop {
+            match rustix::fs::flock(&directory, FlockOperation::NonBlockingLockExclusive) {
+                Ok(()) => return Ok(RealDisk { path: path.to_owned(), directory, writable }),
+                Err(Errno::WOULDBLOCK) if began.elapsed() > LOCK_PATIENCE => return Err(Error::InUse),
+                Err(Errno::WOULDBLOCK) => std::thread::sleep(Duration::from_millis(10)),
+                Err(cause) => return Err(io::Error::from(cause)).doing("lock", path.display()),
+            }
+        }
+    }
+
+    fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(self.writable).create(create).truncate(create).mode(0o600);
+        let file = options.open(self.path.join(name))?;
+        let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+        let file = RealFile { file, direct, cached_bytes: 0 };
+        // After a failed flush, the cache may hold bytes that the disk does not.
+        file.drop_cache();
+        Ok(Box::new(file))
+    }
+}
+
+impl Disk for RealDisk {
+    fn block_bytes(&self) -> u64 {
+        BLOCK_BYTES
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            files.push((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()));
+        }
+        Ok(files)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_file(name, true)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_file(name, false)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn flush_names(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let room = rustix::fs::fstatvfs(&self.directory)?;
+        // A file system that reports no size at all has no limit.
+        Ok(if room.f_blocks == 0 { 1 << 50 } else { room.f_bavail * room.f_frsize })
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    direct: bool,
+    /// Written through the page cache since the last flush.
+    cached_bytes: usize,
+}
+
+impl RealFile {
+    fn drop_cache(&self) {
+        if !self.direct {
+            // Only advice: nothing depends on its being taken.
+            let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+        }
+    }
+}
+
+impl File for RealFile {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        // A read that ends inside a block has met the file's end.
+        while filled < buffer.len() && filled % BLOCK_BYTES as usize == 0 {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        if !self.direct {
+            self.cached_bytes += bytes.len();
+            if self.cached_bytes > MAX_CACHED_BYTES {
+                // Not `?`: a failed flush must not pass for a write that merely found no room.
+                self.flush().map_err(io::Error::other)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn allocate(&mut self, bytes: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, bytes) {
+            Err(Errno::OPNOTSUPP) => self.file.set_len(bytes.max(self.file.metadata()?.len())),
+            result => Ok(result?),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.sync_data()?;
+        self.cached_bytes = 0;
+        self.drop_cache();
+        Ok(())
+    }
+}

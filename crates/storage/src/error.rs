@@ -1,0 +1,64 @@
+//! What can go wrong with a directory. Every error stops the node; a full disk and damage are not errors.
+
+use std::io;
+
+use crate::identity::{FORMAT, Identity};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("another process is using the directory: stop it, or give each node a directory of its own")]
+    InUse,
+    #[error(
+        "the directory belongs to another cluster ({:032x}, not {:032x}): start the node with that \
+         cluster's file, or give it an empty directory",
+        found.cluster, wanted.cluster
+    )]
+    OtherCluster { found: Identity, wanted: Identity },
+    #[error(
+        "the directory belongs to node {}, not node {}: use --id {0}, or give this node its own directory",
+        found.node, wanted.node
+    )]
+    OtherNode { found: Identity, wanted: Identity },
+    #[error(
+        "the directory has disk format {0}, and this program reads format {FORMAT}: use a matching version"
+    )]
+    OtherFormat(u32),
+    #[error(
+        "the directory has no identity file, and nothing in it shows whose it is: check the path, or move its \
+         log and checkpoint files away to have the node copy its data from its peers"
+    )]
+    NoIdentity,
+    #[error("{0} passes its checksums but cannot be decoded: it was written by another version of Holdfast")]
+    Undecodable(String),
+    #[error("cannot {action} {name}: {cause}. Check the path and the disk, then start the node again")]
+    Io { action: &'static str, name: String, cause: io::Error },
+}
+
+impl Error {
+    /// Whether the disk is merely full.
+    pub(crate) fn is_no_room(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Error::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
+/// Says what was being done to which file.
+pub(crate) trait Doing<T> {
+    fn doing(self, action: &'static str, name: impl ToString) -> Result<T>;
+}
+
+impl<T> Doing<T> for io::Result<T> {
+    fn doing(self, action: &'static str, name: impl ToString) -> Result<T> {
+        self.map_err(|cause| Error::Io { action, name: name.to_string(), cause })
+    }
+}
+
+/// Turns "the disk is full" from an error into `None`.
+pub(crate) fn unless_full<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_no_room() => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,166 @@
+//! Checks a stopped node's directory by replaying it into a tally, and says what a start would find.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_protocol::disk::{Members, Position, Record, Replay};
+use holdfast_protocol::{GroupId, Term};
+use serde::Serialize;
+
+use crate::disk::Disk;
+use crate::error::{Error, Result};
+use crate::identity::Identity;
+use crate::names::Listing;
+use crate::replay::replay;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub identity: Identity,
+    pub segments: usize,
+    pub log_bytes: u64,
+    /// The file and offset at which each stretch of flushed but unreadable log begins.
+    pub holes: Vec<(String, u64)>,
+    /// Checkpoints that no base names. The next start removes them.
+    pub orphans: usize,
+    pub groups: Vec<GroupReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Condition {
+    Whole,
+    CheckpointDamaged,
+    LogDamaged,
+    BaseUnreadable,
+}
+
+/// What could be read of one group.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupReport {
+    pub group: GroupId,
+    pub condition: Condition,
+    /// The replica had lost data before, and had not caught up since.
+    pub blank: bool,
+    pub term: Term,
+    pub members: Members,
+    pub base: Position,
+    pub last: Position,
+    pub checkpoint_bytes: u64,
+    pub entry_bytes: u64,
+}
+
+/// Reads and checks everything that a start would, and changes nothing.
+pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
+    let listing = Listing::read(&disk)?;
+    let identity = Identity::found_in(&listing).next().ok_or(Error::NoIdentity)??;
+    let mut tally = Tally::default();
+    let replayed = replay(&identity.directory(Arc::new(disk)), &listing, &mut tally)?;
+    for group in replayed.absent {
+        tally.of(group).condition = Condition::BaseUnreadable;
+    }
+    Ok(Report {
+        identity,
+        segments: listing.segments.len(),
+        log_bytes: listing.segments.values().sum(),
+        holes: replayed.holes,
+        orphans: listing.checkpoints.keys().filter(|file| !replayed.catalogue.names(**file)).count(),
+        groups: tally.0.into_values().collect(),
+    })
+}
+
+impl Report {
+    /// Whether every group is whole. A hole that lies before every base harms none.
+    pub fn is_sound(&self) -> bool {
+        self.groups.iter().all(|group| group.condition == Condition::Whole)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mebibytes = |bytes| bytes as f64 / f64::from(1 << 20);
+        match self.is_sound() {
+            true => writeln!(f, "sound: everything that a start needs passes its checksums")?,
+            false => writeln!(f, "DAMAGED: start the node as usual, and it repairs itself from its peers")?,
+        }
+        writeln!(f, "node {} of cluster {:032x}", self.identity.node, self.identity.cluster)?;
+        writeln!(f, "log: {:.1} MiB in {} segments", mebibytes(self.log_bytes), self.segments)?;
+        for (file, offset) in &self.holes {
+            writeln!(f, "  unreadable from byte {offset} of {file}")?;
+        }
+        if self.orphans > 0 {
+            writeln!(f, "unused checkpoints, which the next start removes: {}", self.orphans)?;
+        }
+        for group in &self.groups {
+            let condition = match group.condition {
+                Condition::Whole if group.blank => "whole, but still catching up",
+                Condition::Whole => "whole",
+                Condition::CheckpointDamaged => "checkpoint damaged or missing",
+                Condition::LogDamaged => "log damaged",
+                Condition::BaseUnreadable => {
+                    writeln!(f, "{}: base unreadable", group.group)?;
+                    continue;
+                }
+            };
+            writeln!(
+                f,
+                "{}: {condition}; term {}; checkpoint of {:.1} MiB at entry {}; log of {:.1} MiB up to entry {}",
+                group.group,
+                group.term,
+                mebibytes(group.checkpoint_bytes),
+                group.base.index,
+                mebibytes(group.entry_bytes),
+                group.last.index,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Tally(BTreeMap<GroupId, GroupReport>);
+
+impl Tally {
+    fn of(&mut self, group: GroupId) -> &mut GroupReport {
+        self.0.entry(group).or_insert_with(|| GroupReport {
+            group,
+            condition: Condition::Whole,
+            blank: false,
+            term: 0,
+            members: Members::default(),
+            base: Position::default(),
+            last: Position::default(),
+            checkpoint_bytes: 0,
+            entry_bytes: 0,
+        })
+    }
+}
+
+impl Replay for Tally {
+    fn record(&mut self, record: Record) {
+        let report = self.of(record.group());
+        match record {
+            Record::Base { at, members, .. } => {
+                (report.base, report.last, report.members) = (at, at, members)
+            }
+            Record::State { term, blank, .. } => (report.term, report.blank) = (term, blank),
+            Record::Entry { entry, .. } => {
+                report.last = entry.at;
+                report.entry_bytes += entry.data.len() as u64;
+            }
+            Record::Drop { .. } => {}
+        }
+    }
+
+    fn chunk(&mut self, group: GroupId, bytes: Bytes) {
+        self.of(group).checkpoint_bytes += bytes.len() as u64;
+    }
+
+    fn checkpoint_damaged(&mut self, group: GroupId) {
+        self.of(group).condition = Condition::CheckpointDamaged;
+    }
+
+    fn log_damaged(&mut self, group: GroupId) {
+        self.of(group).condition = Condition::LogDamaged;
+    }
+}

@@ -1,0 +1,195 @@
+//! Housekeeping, kept off the flush path: spare segments, deleting, asking for checkpoints, watching the room.
+//!
+//! A segment that no base needs any more is renamed to be a spare, so in the steady state every flush
+//! overwrites blocks that the file system has already mapped, and changes no metadata.
+
+use std::time::Duration;
+
+use holdfast_protocol::disk::{DiskEvent, FileId};
+use holdfast_protocol::{GroupId, Now};
+
+use crate::budget::{Budget, Config};
+use crate::buffer::Buffer;
+use crate::error::{Doing, Result, unless_full};
+use crate::ledger::{Ledger, Place, Segment, SharedLedger, Waiting};
+use crate::names::{Directory, Name};
+
+const SPARE_SEGMENTS: usize = 2;
+/// Writing a new segment beforehand saves each of its flushes a file system commit, but doubles the bytes
+/// written. That pays only while flushes are smaller than this; `journal/log.md` has the figures.
+const PREWRITE_BELOW_FLUSH_BYTES: u64 = 32 << 10;
+const PREWRITE_STEP_BYTES: u64 = 256 << 10;
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// A checkpoint that is under way is probably the one that was asked for.
+const ASK_AGAIN_WHILE_WRITING: Duration = Duration::from_secs(20);
+
+pub struct Keeper {
+    directory: Directory,
+    ledger: SharedLedger,
+    config: Config,
+    low: bool,
+    /// The base that was last asked to be replaced, and when.
+    asked: Option<(Place, Now)>,
+}
+
+enum Chore {
+    Create { segment: Segment, prewrite: bool },
+    Recycle { old: Segment, new: Segment },
+    RemoveSegment(Segment),
+    RemoveCheckpoint(FileId),
+}
+
+impl Keeper {
+    /// How often to call [`Keeper::tend`] when the log does not ask for it.
+    pub const PERIOD: Duration = Duration::from_millis(200);
+
+    pub(crate) fn new(directory: Directory, ledger: SharedLedger, config: Config) -> Keeper {
+        Keeper { directory, ledger, config, low: false, asked: None }
+    }
+
+    /// Does all that is due. Batches that were waiting may be able to go on afterwards.
+    pub fn tend(&mut self, now: Now) -> Result<Vec<DiskEvent>> {
+        let mut full = false;
+        loop {
+            let free_bytes = self.directory.disk.free_bytes().doing("measure", "the disk")?;
+            let shared = self.ledger.clone();
+            let mut ledger = shared.lock();
+            let budget = Budget::new(&self.config, &ledger, free_bytes);
+            let Some(chore) = self.next_chore(&mut ledger, &budget, full) else {
+                ledger.untended = false;
+                ledger.usage.free_bytes = free_bytes;
+                ledger.usage.log_limit_bytes = budget.limit_bytes;
+                return Ok(self.review(&ledger, &budget, now));
+            };
+            drop(ledger);
+            full |= !self.perform(chore)?;
+        }
+    }
+
+    /// Picks the most urgent chore, and takes what it will use up out of the ledger.
+    fn next_chore(&self, ledger: &mut Ledger, budget: &Budget, full: bool) -> Option<Chore> {
+        let short_of_spares = ledger.spare.len() < SPARE_SEGMENTS;
+        let over_limit = ledger.log_bytes() > budget.limit_bytes;
+
+        if let Some(old) = take_trimmed(ledger) {
+            let outgrown = old.bytes < budget.segment_bytes / 4;
+            let truncated = old.bytes < self.config.min_segment_bytes;
+            if full || truncated || (!short_of_spares && (over_limit || outgrown)) {
+                return Some(Chore::RemoveSegment(old));
+            }
+            return Some(Chore::Recycle { old, new: Segment { number: ledger.next_number, ..old } });
+        }
+        if short_of_spares && !full {
+            let number = ledger.next_number;
+            if budget.log_may_grow(ledger) {
+                let prewrite = ledger.mean_flush_bytes < PREWRITE_BELOW_FLUSH_BYTES
+                    && (ledger.waiting.is_none() || ledger.written.is_empty());
+                return Some(Chore::Create {
+                    segment: Segment { number, bytes: budget.segment_bytes },
+                    prewrite,
+                });
+            }
+            // This is what the reserve is for.
+            if ledger.spare.is_empty() && ledger.waiting == Some(Waiting::ForSegment { frees_room: true }) {
+                let segment = Segment { number, bytes: self.config.min_segment_bytes };
+                return Some(Chore::Create { segment, prewrite: false });
+            }
+        }
+        if let Some(file) = ledger.obsolete.pop() {
+            return Some(Chore::RemoveCheckpoint(file));
+        }
+        if over_limit && ledger.spare.len() > SPARE_SEGMENTS {
+            ledger.next_number -= 1;
+            return ledger.spare.pop_back().map(Chore::RemoveSegment);
+        }
+        None
+    }
+
+    /// Returns false if the disk was too full for it.
+    fn perform(&self, chore: Chore) -> Result<bool> {
+        let (segment, made) = match chore {
+            Chore::RemoveSegment(segment) => {
+                return self.directory.remove(Name::Segment(segment.number)).map(|()| true);
+            }
+            Chore::RemoveCheckpoint(file) => {
+                self.directory.remove(Name::Checkpoint(file))?;
+                self.ledger.lock().checkpoint_bytes.remove(&file);
+                return Ok(true);
+            }
+            Chore::Create { segment, prewrite } => {
+                let made = unless_full(self.create(segment, prewrite))?.is_some();
+                if !made {
+                    self.directory.remove(Name::Segment(segment.number))?;
+                }
+                (segment, made)
+            }
+            Chore::Recycle { old, new } => {
+                let renamed = self.directory.rename(Name::Segment(old.number), Name::Segment(new.number));
+                let made = unless_full(renamed)?.is_some();
+                if !made {
+                    self.directory.remove(Name::Segment(old.number))?;
+                }
+                (new, made)
+            }
+        };
+        if made {
+            self.directory.flush_names()?;
+            let mut ledger = self.ledger.lock();
+            ledger.spare.push_back(segment);
+            ledger.next_number += 1;
+        }
+        Ok(made)
+    }
+
+    fn create(&self, segment: Segment, prewrite: bool) -> Result<()> {
+        let name = Name::Segment(segment.number);
+        let mut file = self.directory.create(name)?;
+        file.allocate(segment.bytes).doing("allocate", name)?;
+        if prewrite {
+            let mut zeros = Buffer::default();
+            for offset in (0..segment.bytes).step_by(PREWRITE_STEP_BYTES as usize) {
+                zeros.resize(PREWRITE_STEP_BYTES.min(segment.bytes - offset) as usize);
+                file.write(offset, &zeros).doing("write", name)?;
+            }
+            self.ledger.lock().usage.prewritten_bytes += segment.bytes;
+        }
+        file.flush().doing("flush", name)
+    }
+
+    /// Says what the protocol should hear, now that nothing is left to do.
+    fn review(&mut self, ledger: &Ledger, budget: &Budget, now: Now) -> Vec<DiskEvent> {
+        let mut events = Vec::new();
+        let stuck = ledger.spare.is_empty() || ledger.waiting == Some(Waiting::ForRoom);
+        let low = stuck || budget.is_low(ledger, self.low);
+        if std::mem::replace(&mut self.low, low) != low {
+            let free_bytes = ledger.usage.free_bytes;
+            match low {
+                true => tracing::warn!(free_bytes, "the disk is nearly full: make room on it"),
+                false => tracing::info!(free_bytes, "the disk has room again"),
+            }
+            events.push(DiskEvent::Room { low });
+        }
+        let due = budget.checkpoint_due(ledger, stuck).filter(|group| self.may_ask(ledger, *group, now));
+        events.extend(due.map(|group| DiskEvent::CheckpointWanted { group }));
+        events
+    }
+
+    fn may_ask(&mut self, ledger: &Ledger, group: GroupId, now: Now) -> bool {
+        let place = ledger.catalogue.0[&group].place;
+        let patience =
+            if ledger.unnamed_checkpoint_bytes() > 0 { ASK_AGAIN_WHILE_WRITING } else { ASK_AGAIN };
+        let too_soon = self.asked.is_some_and(|(asked, when)| asked == place && now < when + patience);
+        if !too_soon {
+            self.asked = Some((place, now));
+        }
+        !too_soon
+    }
+}
+
+/// Takes the oldest segment if no base needs it, and a later one holds a catalogue.
+fn take_trimmed(ledger: &mut Ledger) -> Option<Segment> {
+    let oldest = ledger.written.front()?.number;
+    let needed = ledger.catalogue.oldest().is_some_and(|(_, base)| base.place.segment <= oldest);
+    let superseded = ledger.written.len() > if ledger.head_offset == 0 { 2 } else { 1 };
+    (superseded && !needed).then(|| ledger.written.pop_front())?
+}

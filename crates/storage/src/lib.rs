@@ -1,0 +1,38 @@
+//! A node's durable state: one log for all its groups, and one checkpoint file for each.
+//!
+//! The code is synchronous and has no clock, so the server and the simulator run the same. It reaches files
+//! only through [`Disk`]. [`Storage::open`] replays a directory, and yields three parts that share a ledger
+//! of what is on the disk and may each run on a thread of their own:
+//!
+//! - [`Log`] turns queued batches into group flushes
+//! - [`Checkpoints`] writes checkpoint files
+//! - [`Keeper`] prepares, recycles and deletes files, and asks for checkpoints so that the log stays bounded
+//!
+//! `docs/disk-format.md` gives the format and the assumptions about the disk.
+
+mod budget;
+mod buffer;
+mod checkpoint;
+pub mod disk;
+mod error;
+mod frame;
+mod identity;
+mod inspect;
+mod keeper;
+mod ledger;
+mod log;
+mod names;
+mod replay;
+mod scan;
+mod storage;
+
+pub use budget::Config;
+pub use checkpoint::Checkpoints;
+pub use disk::{Disk, MemoryDisk, RealDisk};
+pub use error::{Error, Result};
+pub use identity::Identity;
+pub use inspect::{Condition, GroupReport, Report, inspect};
+pub use keeper::Keeper;
+pub use ledger::{Meter, Usage};
+pub use log::Log;
+pub use storage::Storage;

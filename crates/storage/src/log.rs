@@ -1,0 +1,201 @@
+//! The log's writer: all the batches that are waiting become one frame, one write and one flush.
+//!
+//! A frame starts on a block of its own, so a torn write cannot harm an earlier one. And none is written
+//! until the one before it is flushed, so any later header proves that an unreadable frame was not merely torn.
+
+use std::collections::VecDeque;
+
+use holdfast_protocol::disk::{DiskEvent, Record};
+use serde::Serialize;
+
+use crate::buffer::Buffer;
+use crate::disk::File;
+use crate::error::{Doing, Result, unless_full};
+use crate::frame::{HEADER_BYTES, Header, Kind};
+use crate::ledger::{Place, Segment, SharedLedger, Waiting};
+use crate::names::{Directory, Name};
+
+/// A flush takes no further batch once it has this much.
+const FULL_FLUSH_BYTES: usize = 4 << 20;
+/// The keeper looks at the log at least this often for each segment.
+const TENDINGS_PER_SEGMENT: u64 = 4;
+
+pub struct Log {
+    directory: Directory,
+    ledger: SharedLedger,
+    /// `None` when the next frame must start a segment.
+    head: Option<Head>,
+    /// Its bound is the caller's to keep, who learns what has left it from [`DiskEvent::Flushed`].
+    queue: VecDeque<(u64, Vec<Record>)>,
+    frame: Buffer,
+}
+
+/// The segment that is being filled. Its last block is kept for the frame that ends it.
+pub(crate) struct Head {
+    file: Box<dyn File>,
+    segment: Segment,
+    offset: u64,
+    flushes: u64,
+}
+
+impl Head {
+    pub fn open(directory: &Directory, segment: Segment, offset: u64) -> Result<Head> {
+        Ok(Head { file: directory.open(Name::Segment(segment.number))?, segment, offset, flushes: 0 })
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        self.file.flush().doing("flush", Name::Segment(self.segment.number))
+    }
+
+    /// Completes the frame in `frame`, which starts with room for its header, and makes it durable at the
+    /// current offset. Returns false if the disk is full.
+    fn write(&mut self, directory: &Directory, kind: Kind, frame: &mut Buffer) -> Result<bool> {
+        let name = Name::Segment(self.segment.number);
+        let header = Header::new(kind, &frame[HEADER_BYTES..]).encode(directory.seed, name, self.offset);
+        frame[..HEADER_BYTES].copy_from_slice(&header);
+        frame.pad(directory.block_bytes());
+
+        let kept_bytes = if kind == Kind::Records { directory.block_bytes() } else { 0 };
+        let needed_bytes = self.offset + frame.len() as u64 + kept_bytes;
+        if needed_bytes > self.segment.bytes {
+            if unless_full(self.file.allocate(needed_bytes).doing("extend", name))?.is_none() {
+                return Ok(false);
+            }
+            self.segment.bytes = needed_bytes;
+        }
+        if unless_full(self.file.write(self.offset, frame).doing("write", name))?.is_none() {
+            return Ok(false);
+        }
+        // Whatever its cause, a failed flush is final: the kernel may have dropped the bytes.
+        self.flush()?;
+        Ok(true)
+    }
+}
+
+impl Log {
+    pub(crate) fn new(directory: Directory, ledger: SharedLedger, head: Option<Head>) -> Log {
+        Log { directory, ledger, head, queue: VecDeque::new(), frame: Buffer::default() }
+    }
+
+    /// Queues a batch for [`Log::flush`].
+    pub fn append(&mut self, batch: u64, records: Vec<Record>) {
+        self.queue.push_back((batch, records));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Whether [`crate::Keeper::tend`] should run now rather than at its next regular time.
+    pub fn needs_keeper(&self) -> bool {
+        self.ledger.lock().untended
+    }
+
+    /// Makes one group flush. `None`: nothing is queued, or the batches must wait for the keeper or for room.
+    pub fn flush(&mut self) -> Result<Option<DiskEvent>> {
+        while !self.is_idle() {
+            if self.head.is_none() && !self.start_segment()? {
+                let frees = |record: &Record| matches!(record, Record::Base { .. } | Record::Drop { .. });
+                let frees_room = self.queue.iter().flat_map(|(_, records)| records).any(frees);
+                return Ok(self.wait(Waiting::ForSegment { frees_room }));
+            }
+            let batches = self.encode();
+            let payload_end = self.frame.len();
+            let kind = if batches == 0 { Kind::Next } else { Kind::Records };
+            let head = self.head.as_mut().expect("a segment was started");
+            if !head.write(&self.directory, kind, &mut self.frame)? {
+                return Ok(self.wait(Waiting::ForRoom));
+            }
+            if batches > 0 {
+                return Ok(Some(self.account(batches, payload_end)));
+            }
+            self.ledger.lock().mean_flush_bytes = head.offset / head.flushes.max(1);
+            self.head = None;
+        }
+        Ok(None)
+    }
+
+    /// Marks the log's end, so that damage to the last frame cannot pass for a torn write. Call it before a
+    /// clean stop, or when the log falls quiet.
+    pub fn mark_end(&mut self) -> Result<()> {
+        if let Some(head) = &mut self.head {
+            self.frame.resize(HEADER_BYTES);
+            head.write(&self.directory, Kind::Mark, &mut self.frame)?;
+        }
+        Ok(())
+    }
+
+    fn start_segment(&mut self) -> Result<bool> {
+        let mut ledger = self.ledger.lock();
+        let Some(segment) = ledger.spare.pop_front() else { return Ok(false) };
+        ledger.written.push_back(segment);
+        ledger.head_offset = 0;
+        ledger.untended = true;
+        drop(ledger);
+        self.head = Some(Head::open(&self.directory, segment, 0)?);
+        Ok(true)
+    }
+
+    fn wait(&mut self, waiting: Waiting) -> Option<DiskEvent> {
+        let mut ledger = self.ledger.lock();
+        ledger.untended |= ledger.waiting.replace(waiting) != Some(waiting);
+        None
+    }
+
+    /// Encodes as many batches as fit in the head segment, and says how many. A segment's first frame takes
+    /// one in any case, and stretches the segment if need be.
+    fn encode(&mut self) -> usize {
+        let head = self.head.as_ref().expect("a segment was started");
+        let block_bytes = self.directory.block_bytes();
+        let room_bytes =
+            (head.segment.bytes / block_bytes * block_bytes).saturating_sub(head.offset + block_bytes);
+        self.frame.resize(HEADER_BYTES);
+        if head.offset == 0 {
+            put(&mut self.frame, &self.ledger.lock().catalogue);
+        }
+        for (taken, (_, records)) in self.queue.iter().enumerate() {
+            let length = self.frame.len();
+            if taken > 0 && length >= FULL_FLUSH_BYTES {
+                return taken;
+            }
+            records.iter().for_each(|record| put(&mut self.frame, record));
+            if self.frame.len() as u64 > room_bytes && (taken > 0 || head.offset > 0) {
+                self.frame.resize(length);
+                return taken;
+            }
+        }
+        self.queue.len()
+    }
+
+    /// Enters a flushed frame in the ledger.
+    fn account(&mut self, batches: usize, payload_end: usize) -> DiskEvent {
+        let head = self.head.as_mut().expect("a frame was written");
+        let mut place = Place { segment: head.segment.number, offset: head.offset, index: 0 };
+        let frame_bytes = self.frame.len() as u64;
+        head.offset += frame_bytes;
+        head.flushes += 1;
+
+        let mut ledger = self.ledger.lock();
+        for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {
+            let obsolete = ledger.catalogue.note(place, record);
+            ledger.obsolete.extend(obsolete);
+            ledger.untended |= matches!(record, Record::Base { .. } | Record::Drop { .. });
+            place.index += 1;
+        }
+        let stride = (head.segment.bytes / TENDINGS_PER_SEGMENT).max(1);
+        ledger.untended |= ledger.waiting.take().is_some() || head.offset / stride != place.offset / stride;
+        ledger.head_offset = head.offset;
+        *ledger.written.back_mut().expect("the head is in the ledger") = head.segment;
+        ledger.usage.flushes += 1;
+        ledger.usage.log_written_bytes += frame_bytes;
+        ledger.usage.log_padding_bytes += frame_bytes - payload_end as u64;
+        drop(ledger);
+
+        let (batch, _) = self.queue.drain(..batches).next_back().expect("a frame has a batch");
+        DiskEvent::Flushed { batch }
+    }
+}
+
+fn put(frame: &mut Buffer, value: &impl Serialize) {
+    postcard::to_io(value, frame).expect("encoding into memory cannot fail");
+}

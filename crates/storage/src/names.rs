@@ -1,0 +1,101 @@
+//! The files of a directory, and the calls on it with errors that name the file.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use holdfast_protocol::disk::FileId;
+
+use crate::disk::{Disk, File};
+use crate::error::{Doing, Result};
+
+/// Counts the log's segments from 1.
+pub(crate) type SegmentNumber = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Name {
+    Segment(SegmentNumber),
+    Checkpoint(FileId),
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Name::Segment(number) => write!(f, "log-{number:012}"),
+            Name::Checkpoint(file) => write!(f, "checkpoint-{file:016x}"),
+        }
+    }
+}
+
+impl Name {
+    fn parse(text: &str) -> Option<Name> {
+        let name = match text.split_once('-')? {
+            ("log", number) if number.len() == 12 => Name::Segment(number.parse().ok()?),
+            ("checkpoint", file) => Name::Checkpoint(FileId::from_str_radix(file, 16).ok()?),
+            _ => return None,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+/// What a directory holds, with each file's length.
+#[derive(Default)]
+pub(crate) struct Listing {
+    pub segments: BTreeMap<SegmentNumber, u64>,
+    pub checkpoints: BTreeMap<FileId, u64>,
+    /// The identity file is among these. The rest are left alone.
+    pub others: Vec<String>,
+}
+
+impl Listing {
+    pub fn read(disk: &dyn Disk) -> Result<Listing> {
+        let mut listing = Listing::default();
+        for (name, bytes) in disk.list().doing("list", "the directory")? {
+            match Name::parse(&name) {
+                Some(Name::Segment(number)) => drop(listing.segments.insert(number, bytes)),
+                Some(Name::Checkpoint(file)) => drop(listing.checkpoints.insert(file, bytes)),
+                None => listing.others.push(name),
+            }
+        }
+        listing.others.sort();
+        Ok(listing)
+    }
+}
+
+/// One node's disk.
+#[derive(Clone)]
+pub(crate) struct Directory {
+    pub disk: Arc<dyn Disk>,
+    /// Seeds every header's checksum, so that no other node's frames pass for this one's.
+    pub seed: u64,
+}
+
+impl Directory {
+    pub fn block_bytes(&self) -> u64 {
+        self.disk.block_bytes()
+    }
+
+    pub fn create(&self, name: Name) -> Result<Box<dyn File>> {
+        self.disk.create(&name.to_string()).doing("create", name)
+    }
+
+    pub fn open(&self, name: Name) -> Result<Box<dyn File>> {
+        self.disk.open(&name.to_string()).doing("open", name)
+    }
+
+    pub fn rename(&self, from: Name, to: Name) -> Result<()> {
+        self.disk.rename(&from.to_string(), &to.to_string()).doing("rename", from)
+    }
+
+    /// A file that is not there counts as removed.
+    pub fn remove(&self, name: Name) -> Result<()> {
+        match self.disk.remove(&name.to_string()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.doing("remove", name),
+        }
+    }
+
+    pub fn flush_names(&self) -> Result<()> {
+        self.disk.flush_names().doing("flush", "the directory")
+    }
+}
