@@ -1,0 +1,12 @@
+//! Looking at a cluster from outside, and running one on this machine.
+//!
+//! A [`Surveyor`] asks every node about itself, and [`Status`] is the verdict drawn from the answers; it
+//! prints as the text of `holdfast status` and serializes as its JSON. [`local`] runs nodes as child processes.
+
+pub mod local;
+mod status;
+mod survey;
+mod text;
+
+pub use status::{Behind, Compute, Group, GroupState, Home, Node, NodeState, Status};
+pub use survey::{Answer, Survey, SurveyError, Surveyor};

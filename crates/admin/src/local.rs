@@ -1,0 +1,153 @@
+//! A cluster's nodes as children of this process, all in one folder: `cluster.toml`, and for each node
+//! `nodeN/`, `nodeN.log` and `nodeN.pid`.
+//!
+//! No node outlives this process, however it ends: the kernel kills a node when the *thread* that started
+//! it goes, so they are all started by one thread that lives as long as the [`LocalNodes`].
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{Sender, channel};
+use std::thread;
+
+use holdfast_protocol::NodeId;
+use holdfast_protocol::layout::NodeInfo;
+pub use rustix::process::Signal;
+use rustix::process::{Pid, getpid, getppid, kill_process, set_parent_process_death_signal};
+
+/// A node may use its port and the next three.
+pub const PORTS_PER_NODE: u16 = 4;
+/// Below the ports that the kernel hands out by itself.
+const PORT_RANGE: std::ops::Range<u16> = 10_000..30_000;
+
+/// Loopback addresses for `count` nodes, at ports that are free just now.
+pub fn free_addresses(count: usize) -> io::Result<Vec<NodeInfo>> {
+    let blocks = PORT_RANGE.len() / usize::from(PORTS_PER_NODE);
+    let ports = rand::seq::index::sample(&mut rand::rng(), blocks, blocks).into_iter();
+    let ports = ports.map(|block| PORT_RANGE.start + block as u16 * PORTS_PER_NODE);
+    let is_free =
+        |&first: &u16| (first..first + PORTS_PER_NODE).all(|it| TcpListener::bind(("127.0.0.1", it)).is_ok());
+    let nodes: Vec<NodeInfo> = ports.filter(is_free).take(count).map(loopback).collect();
+    if nodes.len() < count {
+        return Err(io::Error::other(format!("there are not enough free ports for {count} nodes")));
+    }
+    Ok(nodes)
+}
+
+pub fn loopback(port: u16) -> NodeInfo {
+    NodeInfo { address: format!("127.0.0.1:{port}"), domain: String::new() }
+}
+
+pub fn cluster_file_in(folder: &Path) -> PathBuf {
+    folder.join("cluster.toml")
+}
+
+pub struct LocalNodes {
+    program: PathBuf,
+    folder: PathBuf,
+    /// Added to each node's command line.
+    pub extra_args: Vec<String>,
+    children: BTreeMap<NodeId, Child>,
+    starter: Sender<(Command, Sender<io::Result<Child>>)>,
+}
+
+impl LocalNodes {
+    /// Starts nothing yet. `program` is the `holdfast` command.
+    pub fn new(program: &Path, folder: &Path) -> LocalNodes {
+        let (starter, requests) = channel::<(Command, Sender<_>)>();
+        thread::spawn(move || {
+            for (mut command, reply) in requests {
+                let _ = reply.send(command.spawn());
+            }
+        });
+        let (program, folder) = (program.into(), folder.into());
+        LocalNodes { program, folder, extra_args: Vec::new(), children: BTreeMap::new(), starter }
+    }
+
+    pub fn dir(&self, node: NodeId) -> PathBuf {
+        self.folder.join(format!("node{node}"))
+    }
+
+    pub fn log(&self, node: NodeId) -> PathBuf {
+        self.dir(node).with_extension("log")
+    }
+
+    /// The last lines that the node printed.
+    pub fn log_tail(&self, node: NodeId, lines: usize) -> String {
+        let log = fs::read(self.log(node)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let all: Vec<&str> = log.lines().collect();
+        all[all.len().saturating_sub(lines)..].join("\n")
+    }
+
+    pub fn pid(&self, node: NodeId) -> Option<u32> {
+        self.children.get(&node).map(Child::id)
+    }
+
+    /// Kills the node first, if it is running.
+    pub fn start(&mut self, node: NodeId) -> io::Result<()> {
+        self.kill(node);
+        let log = File::options().create(true).append(true).open(self.log(node))?;
+        let mut command = Command::new(&self.program);
+        command.arg("node").arg("--cluster").arg(cluster_file_in(&self.folder));
+        command.args(["--id", &node.to_string()]).arg("--dir").arg(self.dir(node)).args(&self.extra_args);
+        // In a group of its own, so that Ctrl-C goes to us alone and does not look like a crash.
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let parent = getpid();
+        // SAFETY: the closure makes two system calls and allocates nothing, so it may run after a fork.
+        unsafe {
+            command.pre_exec(move || {
+                set_parent_process_death_signal(Some(Signal::KILL))?;
+                if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+            });
+        }
+        let (reply, started) = channel();
+        self.starter.send((command, reply)).expect("the starter lives as long as we do");
+        let child = started.recv().expect("the starter always answers")?;
+        let pid = child.id();
+        self.children.insert(node, child);
+        fs::write(self.dir(node).with_extension("pid"), format!("{pid}\n"))
+    }
+
+    pub fn signal(&self, node: NodeId, signal: Signal) -> io::Result<()> {
+        let child =
+            self.children.get(&node).ok_or(io::Error::other(format!("node {node} is not running")))?;
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
+    /// Returns when the node is gone, with how it ended. A node has no gentler way to stop, and needs none.
+    pub fn kill(&mut self, node: NodeId) -> Option<ExitStatus> {
+        let mut child = self.children.remove(&node)?;
+        let _ = fs::remove_file(self.dir(node).with_extension("pid"));
+        let _ = child.kill();
+        child.wait().ok()
+    }
+
+    /// Kills them all at once, and then waits for them.
+    pub fn kill_all(&mut self) {
+        for child in self.children.values_mut() {
+            let _ = child.kill();
+        }
+        while let Some((&node, _)) = self.children.first_key_value() {
+            self.kill(node);
+        }
+    }
+
+    /// The nodes that have ended without our doing since the last call.
+    pub fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
+        let ended =
+            self.children.iter_mut().filter_map(|(&node, child)| child.try_wait().ok()?.map(|_| node));
+        let ended: Vec<NodeId> = ended.collect();
+        ended.into_iter().filter_map(|node| Some((node, self.kill(node)?))).collect()
+    }
+}
+
+impl Drop for LocalNodes {
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}

@@ -1,0 +1,272 @@
+//! The verdict on a [`Survey`]. These types are the JSON of `holdfast status --json`.
+//!
+//! Only what a node said just now counts in the cluster's favour: a replica is caught up when it says so
+//! itself and its leader agrees. The view supplies names and members for what did not answer.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::space::PAGE_BYTES;
+use holdfast_protocol::status::{NodeStatus, ReplicaStatus, Standing};
+use holdfast_protocol::view::GroupView;
+use holdfast_protocol::{Epoch, GroupId, HomeId, Layout, NodeId, Term};
+use serde::Serialize;
+
+use crate::{Answer, Survey};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// The root and every home have a leader, and all their replicas are caught up.
+    pub healthy: bool,
+    /// How many more may fail, whichever they are, with everything still served.
+    pub machines_may_fail: usize,
+    pub nodes_may_fail: usize,
+    pub machines: usize,
+    pub space_bytes: u64,
+    /// In pages that have been written, counting one replica of each.
+    pub used_bytes: u64,
+    pub nodes: Vec<Node>,
+    pub root: Group,
+    pub homes: Vec<Home>,
+    pub computes: Vec<Compute>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub address: String,
+    pub state: NodeState,
+    /// Why it is down, or what ails it.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    Down,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Home {
+    pub id: HomeId,
+    #[serde(flatten)]
+    pub group: Group,
+}
+
+impl std::ops::Deref for Home {
+    type Target = Group;
+
+    fn deref(&self) -> &Group {
+        &self.group
+    }
+}
+
+/// Worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupState {
+    /// Too many of its copies are gone for it to go on by itself.
+    Lost,
+    Leaderless,
+    /// It has a leader, and some replica is not caught up.
+    Degraded,
+    Healthy,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Group {
+    pub state: GroupState,
+    pub leader: Option<NodeId>,
+    pub term: Term,
+    /// Those being added are included.
+    pub replicas: Vec<NodeId>,
+    pub caught_up: Vec<NodeId>,
+    /// The other replicas.
+    pub behind: Vec<Behind>,
+    pub machines_may_fail: usize,
+    pub nodes_may_fail: usize,
+    pub pages: u64,
+    /// Tries that are prepared and not decided.
+    pub prepared: u64,
+    /// Counted by the leader since it was elected.
+    pub commits: u64,
+    pub conflicts: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Behind {
+    pub node: NodeId,
+    /// What it is doing, in words.
+    pub progress: String,
+}
+
+/// A process, which may hold several epochs.
+#[derive(Clone, Debug, Serialize)]
+pub struct Compute {
+    pub name: String,
+    pub epochs: Vec<Epoch>,
+    /// Known only while the root has a leader.
+    pub open_sections: Option<u32>,
+}
+
+impl Status {
+    pub fn new(layout: &Layout, survey: &Survey) -> Status {
+        let mut replicas = BTreeMap::<GroupId, BTreeMap<NodeId, &ReplicaStatus>>::new();
+        for status in (0..survey.answers.len()).filter_map(|node| survey.status_of(node as NodeId)) {
+            for replica in &status.replicas {
+                replicas.entry(replica.group).or_default().insert(status.node, replica);
+            }
+        }
+        let mut judge = |id, view| Group::new(view, &replicas.remove(&id).unwrap_or_default(), survey);
+        let root = judge(GroupId::Root, &survey.view.root);
+        let homes = (0..)
+            .zip(&survey.view.homes)
+            .map(|(id, view)| Home { id, group: judge(GroupId::Home(id), view) });
+        let homes: Vec<Home> = homes.collect();
+        let groups = || homes.iter().map(|home| &home.group).chain(Some(&root));
+        let nodes = (0..).zip(survey.view.nodes.iter().zip(&survey.answers));
+        Status {
+            healthy: groups().all(|group| group.state == GroupState::Healthy),
+            machines_may_fail: groups().map(|group| group.machines_may_fail).min().unwrap_or(0),
+            nodes_may_fail: groups().map(|group| group.nodes_may_fail).min().unwrap_or(0),
+            machines: tally(survey.view.nodes.iter().map(NodeInfo::machine)).len(),
+            space_bytes: layout.space_bytes,
+            used_bytes: homes.iter().map(|home| home.pages * PAGE_BYTES as u64).sum(),
+            nodes: nodes.map(|(id, (info, answer))| Node::new(id, info, answer)).collect(),
+            computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
+            root,
+            homes,
+        }
+    }
+
+    /// The root, then the homes.
+    pub fn groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        let homes = self.homes.iter().map(|home| (GroupId::Home(home.id), &home.group));
+        [(GroupId::Root, &self.root)].into_iter().chain(homes)
+    }
+}
+
+impl Survey {
+    pub fn status_of(&self, node: NodeId) -> Option<&NodeStatus> {
+        match self.answers.get(node as usize)? {
+            Answer::Status(status) => Some(status),
+            _ => None,
+        }
+    }
+}
+
+impl Node {
+    fn new(id: NodeId, info: &NodeInfo, answer: &Answer) -> Node {
+        let (state, problem) = match answer {
+            Answer::Status(status) => {
+                (NodeState::Up, status.disk_low.then(|| "its disk is nearly full".into()))
+            }
+            Answer::NotRunning => (NodeState::Down, Some("not running".into())),
+            Answer::Silent => (NodeState::Down, Some("no answer: paused, cut off or powered off".into())),
+            Answer::Denied(why) => (NodeState::Down, Some(why.to_string())),
+        };
+        Node { id, address: info.address.clone(), state, problem }
+    }
+}
+
+impl Group {
+    fn new(view: &GroupView, answers: &BTreeMap<NodeId, &ReplicaStatus>, survey: &Survey) -> Group {
+        let confirmed = |replica: &ReplicaStatus| {
+            matches!(replica.standing, Standing::Following | Standing::Elected | Standing::Leading)
+        };
+        let term = answers.values().filter(|replica| confirmed(replica)).map(|replica| replica.term).max();
+        // A leader of an earlier term has been deposed, and has yet to hear of it.
+        let leader = answers.iter().find(|(_, it)| it.standing == Standing::Leading && Some(it.term) == term);
+        let (leader, leading) = leader.map(|(&node, &replica)| (node, replica)).unzip();
+
+        let voters = leading.map_or(&view.members, |leading| &leading.members.voters);
+        let learners = leading.iter().flat_map(|leading| &leading.members.learners);
+        let mut replicas: Vec<NodeId> = voters.iter().chain(learners).copied().collect();
+        replicas.sort_unstable();
+        let (caught_up, behind): (Vec<NodeId>, Vec<NodeId>) = replicas.iter().partition(|node| {
+            voters.contains(node)
+                && leading.is_some_and(|leading| leading.in_step.contains(node))
+                && answers.get(node).is_some_and(|replica| confirmed(replica))
+        });
+        let state = match leader {
+            Some(_) if behind.is_empty() => GroupState::Healthy,
+            Some(_) => GroupState::Degraded,
+            None if answers.values().any(|replica| replica.standing == Standing::Lost) => GroupState::Lost,
+            None => GroupState::Leaderless,
+        };
+        let spare = caught_up.len().saturating_sub(voters.len() / 2 + 1);
+        let machines = caught_up.iter().filter_map(|&node| survey.view.nodes.get(node as usize));
+        let behind = behind.into_iter().map(|node| {
+            let progress = match answers.get(&node) {
+                Some(replica) => progress(replica, leading),
+                None if survey.status_of(node).is_some() => "has not started the replica".into(),
+                None => "is down".into(),
+            };
+            Behind { node, progress }
+        });
+        Group {
+            state,
+            leader,
+            term: term.unwrap_or(0),
+            behind: behind.collect(),
+            machines_may_fail: machines_that_may_fail(machines, spare),
+            nodes_may_fail: spare,
+            pages: leading.or(answers.values().copied().max_by_key(|it| it.pages)).map_or(0, |it| it.pages),
+            prepared: leading.map_or(0, |leading| leading.prepared),
+            commits: leading.map_or(0, |leading| leading.commits),
+            conflicts: leading.map_or(0, |leading| leading.conflicts),
+            replicas,
+            caught_up,
+        }
+    }
+}
+
+/// Takes the machines with the most replicas first, since those are the worst to lose.
+fn machines_that_may_fail<'a>(replicas: impl Iterator<Item = &'a NodeInfo>, spare_replicas: usize) -> usize {
+    let mut counts: Vec<usize> = tally(replicas.map(NodeInfo::machine)).into_values().collect();
+    counts.sort_unstable();
+    let left = counts.iter().rev().scan(spare_replicas, |spare, &count| {
+        *spare = spare.checked_sub(count)?;
+        Some(())
+    });
+    left.count()
+}
+
+fn tally<'a>(names: impl Iterator<Item = &'a str>) -> BTreeMap<&'a str, usize> {
+    let mut counts = BTreeMap::new();
+    names.for_each(|name| *counts.entry(name).or_default() += 1);
+    counts
+}
+
+fn progress(replica: &ReplicaStatus, leading: Option<&ReplicaStatus>) -> String {
+    match (replica.standing, leading) {
+        (Standing::Lost, _) => "knows that too many copies are gone".into(),
+        (Standing::Probing, _) => "has restarted and waits to hear from its peers".into(),
+        (_, Some(leading)) if replica.pages_received > 0 => {
+            let all = leading.pages.max(replica.pages_received);
+            format!("is being copied: {}% of {all} pages", replica.pages_received * 100 / all)
+        }
+        (_, Some(leading)) if replica.last.index < leading.last.index => {
+            format!("is catching up: {} entries behind", leading.last.index - replica.last.index)
+        }
+        (Standing::CatchingUp, _) => "is catching up".into(),
+        (_, Some(_)) => "is not yet in step with the leader".into(),
+        (Standing::Elected, None) => "is elected and not yet serving".into(),
+        (_, None) => "waits for a leader".into(),
+    }
+}
+
+fn computes(survey: &Survey, root_leader: Option<&NodeStatus>) -> Vec<Compute> {
+    let open: Option<BTreeMap<Epoch, u32>> = root_leader.map(|it| it.open_sections.iter().copied().collect());
+    let mut by_name = BTreeMap::<&str, Vec<Epoch>>::new();
+    for (&epoch, compute) in &survey.view.computes {
+        by_name.entry(&compute.name).or_default().push(epoch);
+    }
+    let computes = by_name.into_iter().map(|(name, epochs)| Compute {
+        name: name.into(),
+        open_sections: open.as_ref().map(|open| epochs.iter().filter_map(|epoch| open.get(epoch)).sum()),
+        epochs,
+    });
+    computes.collect()
+}

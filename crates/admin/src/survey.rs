@@ -1,0 +1,145 @@
+//! Asks every node about itself, all at once. It needs no root, and a silent node delays it by a second.
+
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::status::NodeStatus;
+use holdfast_protocol::{Layout, Message, NodeId, Peer, View};
+use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
+
+use crate::Status;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// In a large cluster the answers may still be streaming in when the time is up.
+const GRACE_AFTER_ANSWER: Duration = Duration::from_millis(200);
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
+const WAIT_INTERVAL: Duration = Duration::from_millis(50);
+/// A view is large. It is asked of the root's replicas and, in case they are down, of about this many others.
+const SPARE_VIEWS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    Status(Box<NodeStatus>),
+    /// Its machine says that nothing listens on the port.
+    NotRunning,
+    Denied(Refusal),
+    Silent,
+}
+
+/// What the nodes said.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    /// The newest that any node has shown.
+    pub view: View,
+    /// Indexed by [`NodeId`].
+    pub answers: Vec<Answer>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SurveyError {
+    #[error("node {0} cannot be used: {1}")]
+    Denied(NodeId, Refusal),
+    #[error(
+        "none of the cluster's {0} nodes answered. Start them with `holdfast node` or `holdfast up`, \
+         and check that this machine can reach their ports"
+    )]
+    Unreachable(usize),
+    #[error("the cluster is not healthy after {0:.0?}:\n{1}")]
+    Unhealthy(Duration, Box<Status>),
+}
+
+/// Keeps its connections and the newest view from one survey to the next.
+pub struct Surveyor {
+    endpoint: Endpoint,
+    layout: Layout,
+    view: View,
+}
+
+impl Surveyor {
+    pub fn new(cluster: &ClusterFile) -> Result<Surveyor, EndpointError> {
+        let layout = cluster.layout.clone();
+        Ok(Surveyor { endpoint: Endpoint::dial_only(cluster)?, view: View::initial(&layout), layout })
+    }
+
+    pub fn survey(&mut self) -> Survey {
+        self.discard_late_answers();
+        let mut answers = Vec::new();
+        let mut ask_at = Instant::now();
+        let mut deadline = ask_at + TIMEOUT;
+        loop {
+            answers.resize(self.view.nodes.len(), Answer::Silent);
+            let silent = (0..).zip(&answers).filter(|(_, answer)| matches!(answer, Answer::Silent));
+            let silent: Vec<NodeId> = silent.map(|(node, _)| node).collect();
+            let now = Instant::now();
+            if silent.is_empty() || now >= deadline {
+                return Survey { view: self.view.clone(), answers };
+            }
+            if now >= ask_at {
+                self.ask(&silent);
+                ask_at = now + ASK_INTERVAL;
+            }
+            self.endpoint.poll(ask_at.min(deadline) - now, |event| {
+                let (node, answer) = match event {
+                    Event::Message(Peer::Node(node), Message::Status(mut status)) => {
+                        if let Some(view) = status.view.take().filter(|view| view.version > self.view.version)
+                        {
+                            self.view = *view;
+                        }
+                        (node, Answer::Status(status))
+                    }
+                    Event::LinkDown(Peer::Node(node)) => (node, Answer::NotRunning),
+                    Event::Denied(node, why) => (node, Answer::Denied(why)),
+                    _ => return,
+                };
+                if let Some(slot) = answers.get_mut(node as usize) {
+                    if matches!(slot, Answer::Silent) {
+                        deadline = deadline.max(Instant::now() + GRACE_AFTER_ANSWER);
+                    }
+                    *slot = answer;
+                }
+            });
+        }
+    }
+
+    /// Fails only if no node answered.
+    pub fn status(&mut self) -> Result<Status, SurveyError> {
+        let survey = self.survey();
+        if survey.answers.iter().any(|answer| matches!(answer, Answer::Status(_))) {
+            return Ok(Status::new(&self.layout, &survey));
+        }
+        let denied = (0..).zip(&survey.answers).find_map(|(node, answer)| match answer {
+            Answer::Denied(why) => Some(SurveyError::Denied(node, *why)),
+            _ => None,
+        });
+        Err(denied.unwrap_or(SurveyError::Unreachable(survey.answers.len())))
+    }
+
+    pub fn wait_healthy(&mut self, timeout: Duration) -> Result<Status, SurveyError> {
+        let start = Instant::now();
+        loop {
+            match self.status() {
+                Ok(status) if status.healthy => return Ok(status),
+                last if start.elapsed() >= timeout => {
+                    return Err(SurveyError::Unhealthy(timeout, last?.into()));
+                }
+                _ => std::thread::sleep(WAIT_INTERVAL),
+            }
+        }
+    }
+
+    fn ask(&mut self, nodes: &[NodeId]) {
+        self.endpoint.set_nodes(&self.view.nodes);
+        let stride = self.view.nodes.len().div_ceil(SPARE_VIEWS);
+        for &node in nodes {
+            let with_view = (node as usize).is_multiple_of(stride) || self.view.root.members.contains(&node);
+            self.endpoint.send(Peer::Node(node), &Message::AskStatus { with_view });
+        }
+    }
+
+    /// What has arrived since the last survey may be from a life that has ended.
+    fn discard_late_answers(&mut self) {
+        let mut heard = true;
+        while std::mem::take(&mut heard) {
+            self.endpoint.poll(Duration::ZERO, |_| heard = true);
+        }
+    }
+}

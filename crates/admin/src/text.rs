@@ -1,0 +1,132 @@
+//! A [`Status`] for people: the verdict, then what is wrong, worst first. One screen at any size.
+
+use std::fmt::{self, Display, Formatter};
+
+use bytesize::ByteSize;
+
+use crate::{GroupState, NodeState, Status};
+
+/// Each list is cut to this many rows, unless formatted with `{:#}`.
+const MAX_ROWS: usize = 8;
+
+impl Status {
+    /// One line: a word in capitals, a colon, and what it means.
+    pub fn verdict(&self) -> String {
+        let homes_in = |state| self.homes.iter().filter(|home| home.state == state).count();
+        let (lost, leaderless) = (homes_in(GroupState::Lost), homes_in(GroupState::Leaderless));
+        let all = self.homes.len();
+        let (count, unit, note) = if self.machines == 1 {
+            (self.nodes_may_fail, "node", " All nodes share one machine.")
+        } else {
+            (self.machines_may_fail, "machine", "")
+        };
+        let margin = match count {
+            0 => format!("no more {unit}s may fail.{note}"),
+            _ => format!("{count} more {} may fail.{note}", plural(count, unit)),
+        };
+        let no_majority = |group: &crate::Group| group.caught_up.len() * 2 <= group.replicas.len();
+        if self.root.state == GroupState::Lost {
+            "LOST: too many copies of the root are gone. See docs/operations.md.".into()
+        } else if lost > 0 {
+            format!("LOST: too many copies of {lost} of {all} homes are gone. See docs/operations.md.")
+        } else if self.root.leader.is_none() {
+            "UNAVAILABLE: the root has no leader, so no section can begin.".into()
+        } else if leaderless > 0 {
+            format!("UNAVAILABLE: no leader for {leaderless} of {all} homes. Sections on the others go on.")
+        } else if self.healthy {
+            format!("HEALTHY: {margin}")
+        } else if self.groups().any(|(_, group)| no_majority(group)) {
+            "DEGRADED: some leaders lack a caught-up majority, so commits there may wait.".into()
+        } else {
+            format!("DEGRADED: everything is served, and {margin}")
+        }
+    }
+
+    fn write_summary(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let up = self.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+        let (nodes, machines) = (self.nodes.len(), self.machines);
+        writeln!(f, "  nodes    {up} of {nodes} up, on {machines} {}", plural(machines, "machine"))?;
+        let healthy = self.homes.iter().filter(|home| home.state == GroupState::Healthy).count();
+        writeln!(f, "  homes    {healthy} of {} healthy", self.homes.len())?;
+        let (caught_up, replicas) = (self.root.caught_up.len(), self.root.replicas.len());
+        match self.root.leader {
+            Some(node) => {
+                writeln!(f, "  root     led by node {node}, {caught_up} of {replicas} replicas caught up")?
+            }
+            None => {
+                writeln!(f, "  root     no leader; the map and the compute nodes below may be out of date")?
+            }
+        }
+        let percent = self.used_bytes as f64 * 100.0 / self.space_bytes as f64;
+        let (used, space) = (ByteSize(self.used_bytes), ByteSize(self.space_bytes));
+        writeln!(f, "  space    {used} of {space} used ({percent:.0}%)")
+    }
+
+    fn node_rows(&self) -> Vec<String> {
+        let rows = self.nodes.iter().filter_map(|node| {
+            Some(format!(
+                "{:<10} {:<22} {}",
+                format!("node {}", node.id),
+                node.address,
+                node.problem.as_ref()?
+            ))
+        });
+        rows.collect()
+    }
+
+    fn group_rows(&self, all: bool) -> Vec<String> {
+        let mut groups: Vec<_> =
+            self.groups().filter(|(_, it)| all || it.state != GroupState::Healthy).collect();
+        groups.sort_by_key(|&(id, group)| (group.state, group.nodes_may_fail, id));
+        let rows = groups.into_iter().map(|(id, group)| {
+            let lead = match (group.state, group.leader) {
+                (GroupState::Lost, _) => "LOST".into(),
+                (_, None) => "no leader".into(),
+                (_, Some(node)) => format!("led by {node}"),
+            };
+            let counts = format!("{} of {} caught up", group.caught_up.len(), group.replicas.len());
+            let behind = group.behind.iter().map(|it| format!("; node {} {}", it.node, it.progress));
+            format!("{:<10} {lead:<11} {counts}{}", id.to_string(), behind.collect::<String>())
+        });
+        rows.collect()
+    }
+
+    fn compute_rows(&self) -> Vec<String> {
+        let mut computes: Vec<_> = self.computes.iter().collect();
+        computes.sort_by_key(|compute| std::cmp::Reverse(compute.open_sections));
+        let width = computes.iter().map(|compute| compute.name.len()).max().unwrap_or(0);
+        let rows = computes.into_iter().map(|compute| {
+            let epochs: Vec<String> = compute.epochs.iter().map(u64::to_string).collect();
+            let open = compute.open_sections.map_or("?".into(), |open| open.to_string());
+            let label = plural(epochs.len(), "epoch");
+            format!("{:<width$}  {open:>5} open sections  {label} {}", compute.name, epochs.join(", "))
+        });
+        rows.collect()
+    }
+}
+
+impl Display for Status {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.verdict())?;
+        self.write_summary(f)?;
+        write_list(f, "Nodes in trouble", &self.node_rows())?;
+        write_list(f, "Homes, worst first", &self.group_rows(f.alternate()))?;
+        write_list(f, "Compute nodes, busiest first", &self.compute_rows())
+    }
+}
+
+fn write_list(f: &mut Formatter<'_>, title: &str, rows: &[String]) -> fmt::Result {
+    let shown = if f.alternate() { rows.len() } else { rows.len().min(MAX_ROWS) };
+    if shown > 0 {
+        writeln!(f, "\n{title}")?;
+    }
+    rows[..shown].iter().try_for_each(|row| writeln!(f, "  {row}"))?;
+    if shown < rows.len() {
+        writeln!(f, "  ... and {} more (--all lists them)", rows.len() - shown)?;
+    }
+    Ok(())
+}
+
+fn plural(count: usize, noun: &str) -> String {
+    if count == 1 { noun.into() } else { format!("{noun}s") }
+}

@@ -1,0 +1,134 @@
+//! `holdfast init`: writes the cluster file.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use holdfast_admin::local::PORTS_PER_NODE;
+use holdfast_protocol::Layout;
+use holdfast_protocol::layout::{NodeInfo, Timing};
+use holdfast_transport::{ClusterFile, split_address};
+
+use crate::options::parse_size;
+
+const EXAMPLES: &str = "\
+Examples:
+  holdfast init --nodes db1:7000,db2:7000,db3:7000 --homes 12 --space 8GiB --out cluster.toml
+  holdfast init --nodes a1:7000,a2:7000,b1:7000,b2:7000,c1:7000,c2:7000 --domains a,a,b,b,c,c \\
+                --homes 12 --space 64GiB --out cluster.toml
+
+Then copy the file to each machine, and run `holdfast node` there.";
+
+/// Write the file that describes a new cluster and holds its secret. Starts nothing
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The nodes, numbered from 0. Each may use PORT to PORT+3; those with one HOST share a machine
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    nodes: Vec<String>,
+    /// How many homes to spread the pages over. Two for each node is a good start
+    #[arg(long)]
+    homes: u32,
+    /// The size of the space, up to 2TiB. Pages that are never written cost nothing
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    space: u64,
+    /// Copies of each home. 3 survive one failure, 5 survive two
+    #[arg(long, default_value_t = 3)]
+    replicas: u32,
+    /// Each node's failure domain (a rack, a zone), in the order of --nodes. Replicas spread over them
+    #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
+    domains: Vec<String>,
+    /// Where to write the file. An existing one is kept under another name
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    timing: TimingArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Timing (decides how fast an answer comes, never whether it is right)")]
+struct TimingArgs {
+    /// Replace a leader that has been silent for this long
+    #[arg(long, value_name = "MS", default_value_t = Timing::default().failover_ms)]
+    failover_ms: u64,
+    /// Settle a prepared section that has had no decision for this long
+    #[arg(long, value_name = "MS", default_value_t = Timing::default().settle_ms)]
+    settle_ms: u64,
+    /// Fence a compute node that has been silent for this long
+    #[arg(long, value_name = "MS", default_value_t = Timing::default().fence_ms)]
+    fence_ms: u64,
+    /// Rebuild elsewhere the replicas of a node that has been silent for this long
+    #[arg(long, value_name = "MS", default_value_t = Timing::default().repair_ms)]
+    repair_ms: u64,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { nodes, homes, space, replicas, domains, out, timing } = args;
+    ensure!(
+        domains.is_empty() || domains.len() == nodes.len(),
+        "--domains names {} domains for {} nodes: give one for each node, in the same order",
+        domains.len(),
+        nodes.len()
+    );
+    let domains = domains.into_iter().chain(std::iter::repeat(String::new()));
+    let nodes = nodes.iter().zip(domains).map(|(it, domain)| NodeInfo { address: it.trim().into(), domain });
+    let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms } = timing;
+    let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms };
+    let file =
+        ClusterFile::create(Layout { nodes: nodes.collect(), homes, replicas, space_bytes: space, timing })?;
+    for warning in warnings(&file.layout)? {
+        eprintln!("warning: {warning}");
+    }
+    keep_existing(&out)?;
+    file.save(&out)?;
+    let (out, nodes, space) = (out.display(), file.layout.nodes.len(), ByteSize(space));
+    crate::print(&format!(
+        "Wrote {out}: {nodes} nodes, {homes} homes of {replicas} replicas, {space} of space.\n\
+         It holds the cluster's secret. Copy it to each machine, and start node N there with\n  \
+         holdfast node --cluster {out} --id N --dir DIR\n"
+    ))
+}
+
+fn warnings(layout: &Layout) -> anyhow::Result<Vec<String>> {
+    let mut warnings = Vec::new();
+    let (machines, replicas) = (layout.machine_count(), layout.replicas as usize);
+    if machines < replicas {
+        warnings.push(format!(
+            "too few machines ({machines}) for {replicas} replicas. They go on different nodes, but some share \
+             a machine, and losing that machine can stop the cluster or lose data"
+        ));
+    }
+    if replicas < 3 {
+        warnings.push(format!("with --replicas {replicas}, a home stops when any one of its nodes does"));
+    }
+    let addresses = layout.nodes.iter().map(|node| split_address(&node.address));
+    let mut addresses = addresses.collect::<Result<Vec<_>, _>>()?;
+    addresses.sort_unstable();
+    if let Some([(host, low), (_, high)]) =
+        addresses.windows(2).find(|pair| pair[0].0 == pair[1].0 && pair[1].1 - pair[0].1 < PORTS_PER_NODE)
+    {
+        warnings.push(format!(
+            "a node may use {PORTS_PER_NODE} ports, so {host}:{low} and {host}:{high} overlap"
+        ));
+    }
+    Ok(warnings)
+}
+
+/// The old file may be the only key to a cluster's data.
+fn keep_existing(path: &Path) -> anyhow::Result<()> {
+    let Ok(existing) = fs::metadata(path) else { return Ok(()) };
+    ensure!(existing.is_file(), "{} is not a plain file: give --out the name of one", path.display());
+    if existing.len() > 0 {
+        let names = (1..).map(|number| PathBuf::from(format!("{}.old{number}", path.display())));
+        let kept = names.into_iter().find(|name| !name.exists()).expect("the names never end");
+        fs::rename(path, &kept)
+            .with_context(|| format!("cannot move the existing {} aside", path.display()))?;
+        eprintln!(
+            "warning: {} existed, and is now {}. The new file is for a new cluster; old nodes need the old one",
+            path.display(),
+            kept.display()
+        );
+    }
+    Ok(())
+}

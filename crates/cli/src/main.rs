@@ -1,0 +1,80 @@
+//! The `holdfast` command. Each subcommand is a module with its `Args` and a `run`.
+//!
+//! Results go to standard output; warnings, errors and logs to standard error. The exit code is 0 for
+//! success, 1 for failure and 2 for a command line that cannot be parsed.
+
+mod down;
+mod init;
+mod logging;
+mod options;
+mod status;
+mod up;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+const EXAMPLES: &str = "\
+Examples:
+  holdfast up --detach        start a cluster on this machine
+  holdfast status             see how it is
+  holdfast down               stop it
+
+`holdfast COMMAND --help` has more, and docs/operations.md covers real machines.";
+
+/// One shared memory space across many machines, updated in failure-atomic sections
+#[derive(Parser)]
+#[command(name = "holdfast", version, after_help = EXAMPLES, max_term_width = 110)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Init(init::Args),
+    Up(up::Args),
+    Down(down::Args),
+    Status(status::Args),
+    /// Print a script that makes a shell complete this command
+    #[command(after_help = "Example:\n  holdfast completions bash > /etc/bash_completion.d/holdfast")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    logging::start(&cli.logging);
+    let result = match cli.command {
+        Command::Init(args) => init::run(args),
+        Command::Up(args) => up::run(args),
+        Command::Down(args) => down::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Completions { shell } => print_completions(shell),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "holdfast", &mut script);
+    print(&String::from_utf8(script)?)
+}
+
+/// Unlike `print!`, does not mind a reader that has seen enough, such as `head`.
+fn print(text: &str) -> anyhow::Result<()> {
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}

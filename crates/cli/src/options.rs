@@ -1,0 +1,32 @@
+//! Options that several commands share.
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use holdfast_protocol::space::PAGE_BYTES;
+use holdfast_transport::ClusterFile;
+
+/// Where `holdfast up` keeps its cluster unless told otherwise.
+pub const LOCAL_FOLDER: &str = "holdfast-local";
+
+#[derive(clap::Args)]
+pub struct ClusterOption {
+    /// The cluster file, from `holdfast init` or `holdfast up`
+    #[arg(long = "cluster", env = "HOLDFAST_CLUSTER", value_name = "FILE")]
+    #[arg(default_value = "holdfast-local/cluster.toml")]
+    pub path: PathBuf,
+}
+
+impl ClusterOption {
+    pub fn load(&self) -> anyhow::Result<ClusterFile> {
+        Ok(ClusterFile::load(&self.path)?)
+    }
+}
+
+/// Reads a size such as `8GiB`, rounded up to whole pages.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let bytes = text.parse::<ByteSize>().ok().map(|size| size.as_u64());
+    bytes
+        .and_then(|bytes| bytes.checked_next_multiple_of(PAGE_BYTES as u64))
+        .ok_or_else(|| "write a number and a unit, such as 512MiB, 8GiB or 2TiB".into())
+}

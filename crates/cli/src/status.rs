@@ -1,0 +1,45 @@
+//! `holdfast status`: asks every node, and prints the verdict.
+
+use std::time::Duration;
+
+use holdfast_admin::Surveyor;
+
+use crate::options::ClusterOption;
+
+const EXAMPLES: &str = "\
+Examples:
+  holdfast status --cluster cluster.toml
+  holdfast status --cluster cluster.toml --json | jq .healthy
+  holdfast status --cluster cluster.toml --wait 60 && echo 'safe to restart the next node'
+
+Exits 0 if it reached the cluster, healthy or not; with --wait, only if it became healthy.";
+
+/// Say whether the cluster is healthy, how many more machines may fail, and what is wrong
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// Print everything as JSON
+    #[arg(long)]
+    json: bool,
+    /// List every home and compute node, not just the worst few
+    #[arg(long)]
+    all: bool,
+    /// First wait this long for the cluster to be healthy
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut surveyor = Surveyor::new(&args.cluster.load()?)?;
+    let status = match args.wait {
+        Some(seconds) => surveyor.wait_healthy(Duration::from_secs(seconds))?,
+        None => surveyor.status()?,
+    };
+    crate::print(&match (args.json, args.all) {
+        (true, _) => serde_json::to_string(&status)? + "\n",
+        (false, true) => format!("{status:#}"),
+        (false, false) => format!("{status}"),
+    })
+}

@@ -1,0 +1,206 @@
+//! `holdfast up`: runs a whole cluster on this machine.
+//!
+//! This process is the nodes' parent, and they die with it. For as long as it runs it holds a lock on
+//! `up.pid` in the cluster's folder, by which `holdfast down` finds it. With `--detach` it runs itself
+//! again in a session of its own, and returns when that one says that the cluster is up.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{self, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, bail, ensure};
+use holdfast_admin::Surveyor;
+use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
+use holdfast_protocol::{Layout, NodeId};
+use holdfast_transport::ClusterFile;
+use rustix::fs::{FlockOperation, flock};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::options::{LOCAL_FOLDER, parse_size};
+
+const TICK: Duration = Duration::from_millis(50);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const RESTART_AFTER: Duration = Duration::from_secs(2);
+const LOG_LINES_SHOWN: usize = 5;
+const EXAMPLES: &str = "\
+Examples:
+  holdfast up                                  three nodes, until Ctrl-C
+  holdfast up --nodes 6 --dir /tmp/hf --detach
+  kill -9 $(cat /tmp/hf/node2.pid)             crash one; it is started again
+  holdfast down --dir /tmp/hf
+
+The data stays in the folder, and the next `holdfast up` carries on with it.";
+
+/// Start a whole cluster on this machine, and wait until it is healthy
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The folder for the cluster file, and for the nodes' data and logs
+    #[arg(long, default_value = LOCAL_FOLDER)]
+    dir: PathBuf,
+    /// How many nodes [default: 3]
+    #[arg(long)]
+    nodes: Option<u16>,
+    /// How many homes [default: two for each node]
+    #[arg(long)]
+    homes: Option<u32>,
+    /// Copies of each home [default: 3, or one on each node if there are fewer]
+    #[arg(long)]
+    replicas: Option<u32>,
+    /// The size of the space [default: 8GiB]
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    space: Option<u64>,
+    /// The first node's port; the others follow in steps of 4 [default: any that are free]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Return once it is healthy, and leave it running until `holdfast down`
+    #[arg(long)]
+    detach: bool,
+    /// Leave a node that dies down, instead of starting it again after 2 s
+    #[arg(long)]
+    no_restart: bool,
+    /// This is the process that --detach leaves behind.
+    #[arg(long, hide = true)]
+    detached: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
+    if args.detached {
+        rustix::process::setsid()?;
+    } else if args.detach {
+        return detach(&args.dir);
+    }
+    let stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, stop.clone())?;
+    }
+    let _lock = lock(&args.dir)?;
+    let file = load_or_create(&args)?;
+    let mut nodes = LocalNodes::new(&env::current_exe()?, &args.dir);
+    for node in 0..file.layout.nodes.len() as NodeId {
+        nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
+    }
+    let verdict = wait_healthy(&file, &mut nodes, &stop)?;
+    let (dir, path) = (args.dir.display(), local::cluster_file_in(&args.dir));
+    let how = if args.detached { "" } else { "Ctrl-C or " };
+    // The empty line tells the process that detached us that it may return.
+    crate::print(&format!(
+        "{verdict}\nThe cluster file is {}. Stop it with {how}`holdfast down --dir {dir}`.\n\n",
+        path.display()
+    ))?;
+    supervise(&mut nodes, !args.no_restart, &stop)
+}
+
+pub fn lock_path(dir: &Path) -> PathBuf {
+    dir.join("up.pid")
+}
+
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    let path = lock_path(dir);
+    let file = File::options().create(true).append(true).open(&path);
+    let mut file = file.with_context(|| format!("cannot write {}", path.display()))?;
+    if flock(&file, FlockOperation::NonBlockingLockExclusive).is_err() {
+        bail!("a cluster is already up in {0}. Stop it with `holdfast down --dir {0}`", dir.display());
+    }
+    file.set_len(0)?;
+    file.write_all(format!("{}\n", process::id()).as_bytes())?;
+    Ok(file)
+}
+
+fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
+    let path = local::cluster_file_in(&args.dir);
+    if path.exists() {
+        let file = ClusterFile::load(&path)?;
+        let Layout { nodes, homes, replicas, space_bytes, .. } = &file.layout;
+        ensure!(
+            args.nodes.is_none_or(|asked| usize::from(asked) == nodes.len())
+                && args.homes.is_none_or(|asked| asked == *homes)
+                && args.replicas.is_none_or(|asked| asked == *replicas)
+                && args.space.is_none_or(|asked| asked == *space_bytes)
+                && args.port.is_none_or(|asked| local::loopback(asked) == nodes[0]),
+            "{} holds a cluster of another shape. Leave out the options to start that one, or choose another --dir",
+            args.dir.display()
+        );
+        return Ok(file);
+    }
+    let count = args.nodes.unwrap_or(3);
+    let nodes = match args.port {
+        Some(first) => {
+            let ports = (first..=u16::MAX).step_by(PORTS_PER_NODE.into()).take(count.into());
+            ensure!(ports.len() == usize::from(count), "--port {first} leaves no room for {count} nodes");
+            ports.map(local::loopback).collect()
+        }
+        None => local::free_addresses(count.into())?,
+    };
+    let file = ClusterFile::create(Layout {
+        nodes,
+        homes: args.homes.unwrap_or(2 * u32::from(count)),
+        replicas: args.replicas.unwrap_or(count.min(3).into()),
+        space_bytes: args.space.unwrap_or(8 << 30),
+        timing: Default::default(),
+    })?;
+    file.save(&path)?;
+    Ok(file)
+}
+
+fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -> anyhow::Result<String> {
+    let mut surveyor = Surveyor::new(file)?;
+    let deadline = Instant::now() + START_TIMEOUT;
+    loop {
+        let health = surveyor.wait_healthy(TICK);
+        ensure!(!stop.load(Ordering::Relaxed), "stopped before the cluster was healthy");
+        if let Some(&(node, exit)) = nodes.reap().first() {
+            let (log, tail) = (nodes.log(node), nodes.log_tail(node, LOG_LINES_SHOWN));
+            bail!("node {node} did not start ({exit}). {} ends with:\n{tail}", log.display());
+        }
+        if health.is_ok() || Instant::now() >= deadline {
+            return Ok(health.context("gave up, and stopped the nodes")?.verdict());
+        }
+    }
+}
+
+fn supervise(nodes: &mut LocalNodes, restart: bool, stop: &AtomicBool) -> anyhow::Result<()> {
+    let mut dead: Vec<(NodeId, Instant)> = Vec::new();
+    while !stop.load(Ordering::Relaxed) {
+        thread::sleep(TICK);
+        for (node, exit) in nodes.reap() {
+            tracing::warn!("node {node} ended ({exit}); its log is {}", nodes.log(node).display());
+            dead.extend(restart.then(|| (node, Instant::now())));
+        }
+        dead.retain_mut(|(node, since)| {
+            if since.elapsed() < RESTART_AFTER {
+                return true;
+            }
+            *since = Instant::now();
+            tracing::info!("starting node {node} again");
+            nodes.start(*node).inspect_err(|error| tracing::error!("cannot start it: {error}")).is_err()
+        });
+    }
+    Ok(())
+}
+
+fn detach(dir: &Path) -> anyhow::Result<()> {
+    let path = dir.join("up.log");
+    let log = File::options().create(true).append(true).open(&path);
+    let log = log.with_context(|| format!("cannot write {}", path.display()))?;
+    let logged_before = log.metadata()?.len() as usize;
+    let mut command = Command::new(env::current_exe()?);
+    command.args(env::args_os().skip(1)).arg("--detached");
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?;
+    for line in BufReader::new(child.stdout.take().expect("piped")).lines() {
+        match line? {
+            line if line.is_empty() => return Ok(()),
+            line => crate::print(&(line + "\n"))?,
+        }
+    }
+    child.wait()?;
+    let log = fs::read(path)?;
+    let why = String::from_utf8_lossy(log.get(logged_before..).unwrap_or_default());
+    bail!("{}", why.trim_end().trim_start_matches("error: "))
+}

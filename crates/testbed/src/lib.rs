@@ -1,0 +1,179 @@
+//! A cluster of real `holdfast node` processes, for tests: on free ports, in a temporary folder.
+//!
+//! Everything here panics on failure. Dropping the cluster kills its nodes and deletes their data, and if
+//! the test is failing, it first prints the end of each node's log.
+
+mod build;
+
+use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+pub use build::{binary, build};
+use holdfast_admin::local::{self, LocalNodes, Signal};
+pub use holdfast_admin::{GroupState, NodeState, Status};
+use holdfast_admin::{SurveyError, Surveyor};
+use holdfast_protocol::{HomeId, Layout, NodeId};
+use holdfast_transport::ClusterFile;
+use tempfile::TempDir;
+
+/// Generous, since it only bounds a test that is failing.
+const PATIENCE: Duration = Duration::from_secs(60);
+const LOG_LINES_SHOWN: usize = 25;
+
+pub struct Cluster {
+    // Dropped in this order: the nodes must be gone before their folder.
+    nodes: LocalNodes,
+    folder: TempDir,
+    path: PathBuf,
+    file: ClusterFile,
+}
+
+impl Cluster {
+    /// A healthy cluster with a space of 1 GiB, and three replicas if there are that many nodes.
+    pub fn start(nodes: u32, homes: u32) -> Cluster {
+        Cluster::start_with(nodes, homes, |_| {})
+    }
+
+    /// The same, with changes to the layout: replicas, space, timing.
+    pub fn start_with(nodes: u32, homes: u32, change: impl FnOnce(&mut Layout)) -> Cluster {
+        let mut cluster = Cluster::create(nodes, homes, change);
+        cluster.start_all();
+        cluster.wait_healthy();
+        cluster
+    }
+
+    /// Writes the cluster file, and starts nothing.
+    pub fn create(nodes: u32, homes: u32, change: impl FnOnce(&mut Layout)) -> Cluster {
+        let mut layout = Layout {
+            nodes: local::free_addresses(nodes as usize).unwrap(),
+            homes,
+            replicas: nodes.min(3),
+            space_bytes: 1 << 30,
+            timing: Default::default(),
+        };
+        change(&mut layout);
+        let folder = tempfile::Builder::new().prefix("holdfast-").tempdir().unwrap();
+        let (file, path) = (ClusterFile::create(layout).unwrap(), local::cluster_file_in(folder.path()));
+        file.save(&path).unwrap();
+        Cluster { nodes: LocalNodes::new(binary(), folder.path()), folder, path, file }
+    }
+
+    /// Adds to the command line of each node that starts from now on.
+    pub fn set_node_args(&mut self, args: &[&str]) {
+        self.nodes.extra_args = args.iter().map(|&arg| arg.into()).collect();
+    }
+
+    pub fn cluster_file(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.file.layout
+    }
+
+    /// Also a place for a test's own files.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn dir(&self, node: NodeId) -> PathBuf {
+        self.nodes.dir(node)
+    }
+
+    /// All that the node has printed, in all its lives.
+    pub fn log(&self, node: NodeId) -> String {
+        self.nodes.log_tail(node, usize::MAX)
+    }
+
+    pub fn pid(&self, node: NodeId) -> u32 {
+        self.nodes.pid(node).expect("the node is running")
+    }
+
+    /// Does not wait for the node. Kills it first if it is running.
+    pub fn start_node(&mut self, node: NodeId) {
+        self.kill(node);
+        self.nodes.start(node).unwrap();
+    }
+
+    pub fn start_all(&mut self) {
+        self.node_ids().for_each(|node| self.start_node(node));
+    }
+
+    /// `kill -9`. Panics if the node had already died by itself.
+    pub fn kill(&mut self, node: NodeId) {
+        if let Some(exit) = self.nodes.kill(node) {
+            assert_eq!(exit.signal(), Some(Signal::KILL.as_raw()), "node {node} had ended by itself: {exit}");
+        }
+    }
+
+    pub fn kill_all(&mut self) {
+        self.assert_none_died();
+        self.nodes.kill_all();
+    }
+
+    pub fn pause(&self, node: NodeId) {
+        self.nodes.signal(node, Signal::STOP).unwrap();
+    }
+
+    pub fn resume(&self, node: NodeId) {
+        self.nodes.signal(node, Signal::CONT).unwrap();
+    }
+
+    /// Kills the node and empties its directory.
+    pub fn wipe(&mut self, node: NodeId) {
+        self.kill(node);
+        fs::remove_dir_all(self.dir(node)).unwrap();
+        fs::create_dir(self.dir(node)).unwrap();
+    }
+
+    pub fn assert_none_died(&mut self) {
+        assert_eq!(self.nodes.reap(), [], "nodes ended by themselves");
+    }
+
+    pub fn status(&self) -> Status {
+        self.try_status().unwrap()
+    }
+
+    /// Waits until the home has a leader.
+    pub fn leader_of(&mut self, home: HomeId) -> NodeId {
+        let leader = |status: &Status| status.homes[home as usize].leader;
+        leader(&self.wait_for("a leader", |status| leader(status).is_some())).unwrap()
+    }
+
+    pub fn wait_healthy(&mut self) -> Status {
+        self.wait_for("health", |status| status.healthy)
+    }
+
+    pub fn wait_for(&mut self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.assert_none_died();
+            match self.try_status() {
+                Ok(status) if holds(&status) => return status,
+                _ if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(50)),
+                Ok(status) => panic!("gave up waiting for {what}:\n{status:#}"),
+                Err(error) => panic!("gave up waiting for {what}: {error}"),
+            }
+        }
+    }
+
+    fn try_status(&self) -> Result<Status, SurveyError> {
+        Surveyor::new(&self.file).unwrap().status()
+    }
+
+    fn node_ids(&self) -> std::ops::Range<NodeId> {
+        0..self.file.layout.nodes.len() as NodeId
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.node_ids() {
+                eprintln!("---- node {node} ----\n{}", self.nodes.log_tail(node, LOG_LINES_SHOWN));
+            }
+        }
+    }
+}
