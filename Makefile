@@ -1,0 +1,23 @@
+# `make demo` and `make test` work on a fresh Debian machine: each first installs what it lacks.
+
+# Where rustup puts the toolchain, in case scripts/need has only just installed it.
+export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+
+.PHONY: build demo test lint
+
+build:
+	@scripts/need rust
+	cargo build --release --locked
+
+demo: build
+	@scripts/need python
+	bench/box --faults kills --data 128MiB --threads 100 --seconds 20 >/dev/null
+
+test: lint
+	@scripts/need c++
+	cargo test --workspace --locked
+
+lint:
+	@scripts/need rust lint
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
