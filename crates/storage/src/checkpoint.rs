@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{DiskEvent, FileId};
+use holdfast_protocol::disk::{DiskEvent, DiskOp, FileId};
 
 use crate::buffer::Buffer;
 use crate::disk::File;
@@ -38,13 +38,19 @@ impl Checkpoints {
         Checkpoints { directory, ledger, unsealed: BTreeMap::new(), failed: VecDeque::new() }
     }
 
-    pub fn chunk(&mut self, file: FileId, bytes: &[u8]) -> Result<Option<DiskEvent>> {
-        self.attempt(file, |this| {
-            this.add(file, Kind::Chunk, bytes).map(|()| DiskEvent::ChunkWritten { file })
-        })
+    /// Does any op but an append, which is the log's.
+    pub fn perform(&mut self, op: DiskOp) -> Result<Option<DiskEvent>> {
+        match op {
+            DiskOp::Chunk { file, bytes } => self.attempt(file, |this| {
+                this.add(file, Kind::Chunk, &bytes).map(|()| DiskEvent::ChunkWritten { file })
+            }),
+            DiskOp::Seal { file } => self.seal(file),
+            DiskOp::Discard { file } => self.discard(file).map(|()| None),
+            DiskOp::Append { .. } => unreachable!("appends go to the log"),
+        }
     }
 
-    pub fn seal(&mut self, file: FileId) -> Result<Option<DiskEvent>> {
+    fn seal(&mut self, file: FileId) -> Result<Option<DiskEvent>> {
         self.attempt(file, |this| {
             this.add(file, Kind::Seal, &[])?;
             let mut unsealed = this.unsealed.remove(&file).expect("a frame was just added");
@@ -57,7 +63,7 @@ impl Checkpoints {
         })
     }
 
-    pub fn discard(&mut self, file: FileId) -> Result<()> {
+    fn discard(&mut self, file: FileId) -> Result<()> {
         // The base that voids it may still be on its way to the disk. The keeper will remove it then.
         if self.ledger.lock().catalogue.names(file) {
             return Ok(());

@@ -95,11 +95,13 @@ impl Log {
     pub fn flush(&mut self) -> Result<Option<DiskEvent>> {
         while !self.is_idle() {
             if self.head.is_none() && !self.start_segment()? {
-                let frees = |record: &Record| matches!(record, Record::Base { .. } | Record::Drop { .. });
-                let frees_room = self.queue.iter().flat_map(|(_, records)| records).any(frees);
-                return Ok(self.wait(Waiting::ForSegment { frees_room }));
+                return Ok(self.wait_for_segment());
             }
             let batches = self.encode();
+            // A segment is ended only once the next exists, or a start would take that one for lost.
+            if batches == 0 && self.ledger.lock().spare.is_empty() {
+                return Ok(self.wait_for_segment());
+            }
             let payload_end = self.frame.len();
             let kind = if batches == 0 { Kind::Next } else { Kind::Records };
             let head = self.head.as_mut().expect("a segment was started");
@@ -134,6 +136,12 @@ impl Log {
         drop(ledger);
         self.head = Some(Head::open(&self.directory, segment, 0)?);
         Ok(true)
+    }
+
+    fn wait_for_segment(&mut self) -> Option<DiskEvent> {
+        let frees = |record: &Record| matches!(record, Record::Base { .. } | Record::Drop { .. });
+        let frees_room = self.queue.iter().flat_map(|(_, records)| records).any(frees);
+        self.wait(Waiting::ForSegment { frees_room })
     }
 
     fn wait(&mut self, waiting: Waiting) -> Option<DiskEvent> {

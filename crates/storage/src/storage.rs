@@ -86,9 +86,7 @@ impl Storage {
                 self.log.append(batch, records);
                 Ok(None)
             }
-            DiskOp::Chunk { file, bytes } => self.checkpoints.chunk(file, &bytes),
-            DiskOp::Seal { file } => self.checkpoints.seal(file),
-            DiskOp::Discard { file } => self.checkpoints.discard(file).map(|()| None),
+            op => self.checkpoints.perform(op),
         }
     }
 

@@ -1,0 +1,57 @@
+//! Identity, the lock, and a real file system.
+
+use holdfast_storage::{Config, Disk, Error, Identity, MemoryDisk, RealDisk, Storage, inspect};
+
+use crate::harness::{Collected, Driver, IDENTITY, names};
+
+fn used_disk() -> MemoryDisk {
+    let disk = MemoryDisk::new(0);
+    Driver::open(disk.clone(), Config::tiny(), 0).unwrap().checkpoint_all().unwrap();
+    disk
+}
+
+/// Checks that the refusal changes nothing.
+fn refusal(disk: &MemoryDisk, identity: Identity) -> Error {
+    disk.fail_after(0);
+    let error = Storage::open(disk.clone(), identity, Config::tiny(), &mut Collected::default()).err();
+    disk.mend();
+    error.expect("the directory is refused")
+}
+
+#[test]
+fn somebody_elses_directory_is_refused() {
+    let disk = used_disk();
+    assert!(matches!(refusal(&disk, Identity { cluster: 8, ..IDENTITY }), Error::OtherCluster { .. }));
+    assert!(matches!(refusal(&disk, Identity { node: 2, ..IDENTITY }), Error::OtherNode { .. }));
+    disk.rename(&names(&disk, "holdfast")[0], "holdfast-format-2-anything").unwrap();
+    assert!(matches!(refusal(&disk, IDENTITY), Error::OtherFormat(2)));
+}
+
+#[test]
+fn without_its_identity_file_a_directory_is_known_by_its_log() {
+    let disk = used_disk();
+    disk.remove(&names(&disk, "holdfast")[0]).unwrap();
+    assert!(matches!(refusal(&disk, Identity { node: 2, ..IDENTITY }), Error::NoIdentity));
+    assert_eq!(Driver::open(disk.clone(), Config::tiny(), 0).unwrap().contents().len(), 4);
+    assert_eq!(inspect(disk).unwrap().identity, IDENTITY);
+}
+
+#[test]
+fn a_real_directory_is_locked_and_gives_back_what_it_was_given() {
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path().join("new/node");
+    let config = Config { min_segment_bytes: 64 << 10, max_segment_bytes: 128 << 10, ..Config::tiny() };
+    let mut driver = Driver::open(RealDisk::open(&path).unwrap(), config, 0).unwrap();
+    std::fs::write(path.join("notes.txt"), "not ours").unwrap();
+    // Checkpoints larger than a reader's window, and batches larger than a segment.
+    (driver.entry_bytes, driver.checkpoint_bytes) = (10_000, 5 << 20);
+    driver.wander(200).unwrap();
+    assert!(matches!(RealDisk::open(&path), Err(Error::InUse)));
+
+    let expected = driver.contents().clone();
+    drop(driver);
+    let report = inspect(RealDisk::open_read_only(&path).unwrap()).unwrap();
+    assert!(report.is_sound() && report.groups.len() == expected.len());
+    assert!(*Driver::open(RealDisk::open(&path).unwrap(), config, 0).unwrap().contents() == expected);
+    assert!(path.join("notes.txt").exists());
+}

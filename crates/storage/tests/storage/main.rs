@@ -1,0 +1,7 @@
+//! Storage against a model of what it was given, on the disk in memory and on a real one.
+
+mod crashes;
+mod damage;
+mod directory;
+mod harness;
+mod room;
