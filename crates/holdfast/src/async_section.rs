@@ -9,6 +9,7 @@ use crate::{Addr, Error, Result, SectionId, Space};
 pub struct AsyncSection {
     pub(crate) space: Space,
     pub(crate) read_only: bool,
+    pub(crate) heap: crate::heap::TryState,
 }
 
 impl AsyncSection {
@@ -38,6 +39,7 @@ impl AsyncSection {
         self.check()
     }
     pub async fn retry(&mut self) -> Result<()> {
+        self.heap.restart();
         self.check()
     }
     pub async fn wait_for_change(&mut self, _timeout: Duration) -> Result<bool> {

@@ -7,6 +7,7 @@
 mod addr;
 mod async_section;
 mod error;
+mod heap;
 mod id;
 mod section;
 mod space;
@@ -15,6 +16,7 @@ mod wait;
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use async_section::AsyncSection;
 pub use error::{Error, Result};
+pub use heap::{Allocation, Foresight};
 pub use id::SectionId;
 pub use section::Section;
 pub use space::Space;

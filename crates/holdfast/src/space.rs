@@ -15,6 +15,7 @@ pub struct Space(pub(crate) Arc<Attachment>);
 /// What a space's clones and sections share.
 pub(crate) struct Attachment {
     pub(crate) layout: Layout,
+    pub(crate) heap: crate::heap::SpaceState,
 }
 
 impl Space {
@@ -59,11 +60,11 @@ impl Space {
     }
 
     pub fn begin_async(&self) -> AsyncSection {
-        AsyncSection { space: self.clone(), read_only: false }
+        AsyncSection { space: self.clone(), read_only: false, heap: Default::default() }
     }
 
     pub fn begin_read_only_async(&self) -> AsyncSection {
-        AsyncSection { space: self.clone(), read_only: true }
+        AsyncSection { space: self.clone(), read_only: true, heap: Default::default() }
     }
 
     /// Runs `body` and commits, retrying until that has happened exactly once.

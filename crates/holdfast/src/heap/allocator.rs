@@ -1,0 +1,233 @@
+//! Choosing where a try's blocks go.
+//!
+//! A small block goes in a patch, which takes one read at one home. A large one goes in the lowest gap that a
+//! peek finds. Only when the hints run out does the try read the books in earnest, which conflicts with other
+//! allocations but cannot miss a gap, so "no space" is always true.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use holdfast_protocol::space::RUN_BYTES;
+
+use super::block::Block;
+use super::books::{Books, CELL, GRANULE, PAGE, widen};
+use super::lane::Lane;
+use super::memory::{Bytes, Memory, Sight};
+use super::patch::{Hold, Kind, Patch};
+use super::survey;
+use crate::Result;
+
+/// How many lanes a small block tries, and how many patches in each, before the whole space is searched.
+const MAX_LANES_TRIED: u64 = 8;
+const MAX_PATCHES_TRIED: usize = 32;
+/// How many gaps found by peeking may turn out to be taken, before the search is made exact.
+const MAX_GAPS_TRIED: usize = 3;
+/// A try that has made this many blocks will probably make more, and fetches a patch's entries all at once.
+const BULK_BLOCKS: u64 = 2;
+
+/// What the tries of one process share: hints, and nothing that the heap depends on.
+pub(crate) struct Heap {
+    pub(super) books: Books,
+    lanes: Vec<Lane>,
+    turn: AtomicU64,
+}
+
+impl Heap {
+    pub fn new(books: Books) -> Arc<Heap> {
+        let lanes = (0..books.lanes).map(|_| Lane::default()).collect();
+        Arc::new(Heap { books, lanes, turn: AtomicU64::new(rand::random::<u32>().into()) })
+    }
+
+    /// Tries take the lanes in turn. A tiny space uses only the few that hold its last runs.
+    fn next_lane(&self) -> u64 {
+        let runs = self.books.bytes / RUN_BYTES;
+        let back = self.turn.fetch_add(1, Ordering::Relaxed) % (runs / 32).clamp(1, self.books.lanes);
+        runs.saturating_sub(1 + back) % self.books.lanes
+    }
+
+    fn lane_of(&self, patch: &Patch) -> &Lane {
+        &self.lanes[self.books.leaf(patch.start).lane as usize]
+    }
+}
+
+/// One try's use of the heap. Dropping it returns its patches.
+pub(crate) struct Allocator {
+    heap: Arc<Heap>,
+    /// At most one of each kind in each lane.
+    patches: Vec<Patch>,
+    /// Peeks cannot see what this try has filled, so it keeps scouts away from those runs,
+    filled: Vec<Hold>,
+    /// and looks for gaps only above the last that it took.
+    gaps_from: u64,
+    /// Where its blocks go when they need be near nothing.
+    lane: Option<u64>,
+    blocks: u64,
+}
+
+impl Drop for Allocator {
+    fn drop(&mut self) {
+        self.patches.drain(..).for_each(|patch| self.heap.lane_of(&patch).give_back(patch));
+    }
+}
+
+/// The room that a block of `len` bytes takes, if that can be told.
+pub(super) fn rounded(len: u64) -> Option<u64> {
+    len.max(1).checked_next_multiple_of(if len > PAGE - GRANULE { PAGE } else { GRANULE })
+}
+
+pub(super) fn alignment(rounded_len: u64) -> u64 {
+    if rounded_len >= PAGE { PAGE } else { GRANULE }
+}
+
+impl Allocator {
+    pub fn new(heap: Arc<Heap>) -> Allocator {
+        Allocator { heap, patches: Vec::new(), filled: Vec::new(), gaps_from: 0, lane: None, blocks: 0 }
+    }
+
+    pub fn books(&self) -> Books {
+        self.heap.books
+    }
+
+    /// Ends the use of a try that did not commit.
+    pub fn abandon(mut self) {
+        self.patches.iter_mut().for_each(Patch::rewind);
+    }
+
+    /// Returns the offset of a zeroed block, or None if no gap is large enough.
+    pub async fn alloc(
+        &mut self,
+        memory: &mut impl Memory,
+        len: u64,
+        near: Option<u64>,
+    ) -> Result<Option<u64>> {
+        let books = self.books();
+        let Some(len) = rounded(len).filter(|&len| len <= books.bytes) else { return Ok(None) };
+        self.blocks += 1;
+        if let Some(kind) = Kind::for_len(len) {
+            let first = self.first_lane(near);
+            for back in 0..books.lanes.min(MAX_LANES_TRIED) {
+                let lane = (first + books.lanes - back) % books.lanes;
+                if let Some(start) = self.alloc_in_lane(memory, lane, kind, len).await? {
+                    if near.is_none() {
+                        self.lane = Some(lane);
+                    }
+                    return Ok(Some(start));
+                }
+            }
+        }
+        self.alloc_in_gap(memory, len).await
+    }
+
+    /// Takes a block at a given place. Returns whether the place was fit and free.
+    pub async fn alloc_at(&mut self, memory: &mut impl Memory, start: u64, len: u64) -> Result<bool> {
+        let books = self.books();
+        let fits =
+            |&len: &u64| start.is_multiple_of(alignment(len)) && len <= books.bytes.saturating_sub(start);
+        let Some(len) = rounded(len).filter(fits) else { return Ok(false) };
+        Block::new(books, start..start + len).take(memory).await
+    }
+
+    /// Returns whether a block started there.
+    pub async fn free(&mut self, memory: &mut impl Memory, start: u64) -> Result<bool> {
+        let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(false) };
+        Block::new(self.books(), data).release(memory)?;
+        Ok(true)
+    }
+
+    /// What the next such `alloc` will probably read.
+    pub fn foresee_alloc(&mut self, len: u64, near: Option<u64>) -> Vec<Bytes> {
+        let mut foresee = || {
+            let len = rounded(len)?;
+            let lane = self.first_lane(near);
+            let patch = self.patch_with_room(lane, Kind::for_len(len)?, len)?;
+            let mut ranges = Block::new(self.books(), patch.suggest(len)?).evidence();
+            // The whole patch, since the caller may foresee several blocks.
+            ranges.push(self.books().entries(&patch.data()));
+            self.patches.push(patch);
+            Some(ranges)
+        };
+        foresee().unwrap_or_default()
+    }
+
+    fn first_lane(&mut self, near: Option<u64>) -> u64 {
+        match near {
+            Some(near) => self.books().leaf(near).lane,
+            None => *self.lane.get_or_insert_with(|| self.heap.next_lane()),
+        }
+    }
+
+    /// The try's own patch, which the caller must put back, or else one from the stock.
+    fn patch_with_room(&mut self, lane: u64, kind: Kind, len: u64) -> Option<Patch> {
+        let books = self.books();
+        let own =
+            self.patches.iter().position(|patch| patch.kind == kind && books.leaf(patch.start).lane == lane);
+        if let Some(patch) = own.map(|index| self.patches.swap_remove(index)) {
+            if patch.suggest(len).is_some() {
+                return Some(patch);
+            }
+            self.filled.push(patch.hold);
+        }
+        self.heap.lanes[lane as usize].borrow(kind, len)
+    }
+
+    async fn alloc_in_lane(
+        &mut self,
+        memory: &mut impl Memory,
+        lane: u64,
+        kind: Kind,
+        len: u64,
+    ) -> Result<Option<u64>> {
+        let books = self.books();
+        for _ in 0..MAX_PATCHES_TRIED {
+            let patch = match self.patch_with_room(lane, kind, len) {
+                Some(patch) => Some(patch),
+                None => self.heap.lanes[lane as usize].scout(&books, lane, memory, kind, len).await,
+            };
+            let Some((data, mut patch)) = patch.and_then(|patch| Some((patch.suggest(len)?, patch))) else {
+                break;
+            };
+            let block = Block::new(books, data.clone());
+            let cells = widen(&data, CELL);
+            let mut wanted = block.evidence();
+            wanted.push(books.entries(&if self.blocks > BULK_BLOCKS { patch.data() } else { cells.clone() }));
+            if !memory.reach(&wanted).await? {
+                self.patches.push(patch);
+                break;
+            }
+            let met_stranger = patch.learn(cells.start, &memory.read(&[books.entries(&cells)]).await?);
+            let taken = block.take(memory).await?;
+            if taken && !met_stranger {
+                patch.fill(&data);
+                self.patches.push(patch);
+                return Ok(Some(data.start));
+            }
+            match met_stranger || len == RUN_BYTES {
+                true => self.heap.lane_of(&patch).note_stranger(&books),
+                false => self.heap.lane_of(&patch).forget(),
+            }
+            self.filled.push(patch.hold);
+            if taken {
+                return Ok(Some(data.start));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn alloc_in_gap(&mut self, memory: &mut impl Memory, len: u64) -> Result<Option<u64>> {
+        let (books, align) = (self.books(), alignment(len));
+        for _ in 0..MAX_GAPS_TRIED {
+            let gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
+            let Some(start) = gap else { break };
+            self.gaps_from = start + len;
+            if self.alloc_at(memory, start, len).await? {
+                return Ok(Some(start));
+            }
+        }
+        let gap = survey::find_gap(books, memory, Sight::Exact, len, align, 0).await?;
+        let Some(start) = gap else { return Ok(None) };
+        let taken = self.alloc_at(memory, start, len).await?;
+        assert!(taken, "the heap's counts and its entries disagree about offset {start:#x}");
+        self.gaps_from = self.gaps_from.max(start + len);
+        Ok(Some(start))
+    }
+}

@@ -1,0 +1,230 @@
+//! The heap and the roots as methods of sections: addresses in, offsets out, and errors in words.
+
+use std::sync::{Arc, OnceLock};
+
+use holdfast_protocol::View;
+
+use super::allocator::{Allocator, Heap};
+use super::books::Books;
+use super::memory::{Bytes, len_of};
+use super::roots::{self, MAX_NAME_BYTES, RootValue};
+use super::survey;
+use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, block_on};
+
+#[derive(Default)]
+pub(crate) struct SpaceState(OnceLock<Arc<Heap>>);
+
+#[derive(Default)]
+pub(crate) struct TryState(Option<Box<Allocator>>);
+
+impl TryState {
+    /// The try failed, and the section is about to begin another.
+    pub(crate) fn restart(&mut self) {
+        if let Some(allocator) = self.0.take() {
+            allocator.abandon();
+        }
+    }
+}
+
+/// A live block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Allocation {
+    pub addr: Addr,
+    /// What was asked for, rounded up to 16 bytes, or from one page up to whole pages.
+    pub len: u64,
+}
+
+impl From<Bytes> for Allocation {
+    fn from(data: Bytes) -> Allocation {
+        Allocation { addr: Addr::at_offset(data.start), len: len_of(&data) }
+    }
+}
+
+/// Something that a try is about to do, for [`AsyncSection::prefetch_for`].
+#[derive(Clone, Copy, Debug)]
+pub enum Foresight {
+    Read(Addr, usize),
+    Alloc { len: usize, near: Addr },
+    Free(Addr),
+}
+
+/// An address outside the space gives an offset outside it, which the books refuse.
+fn offset_of(addr: Addr) -> u64 {
+    addr.0.wrapping_sub(SPACE_BASE)
+}
+
+impl AsyncSection {
+    /// Allocates zeroed memory, 16-byte aligned; from one page up, page aligned and striped over the homes.
+    /// A small block goes on the home of `near`, unless that is null, full or down. Undone if the try fails.
+    pub async fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
+        let mut allocator = self.take_allocator()?;
+        let near = self.placement(near);
+        let start = allocator.alloc(self, len as u64, near).await;
+        self.heap.0 = Some(allocator);
+        start?.map(Addr::at_offset).ok_or_else(|| {
+            let space_bytes = self.space().len_bytes();
+            self.fail(Error::NoSpace(format!(
+                "no free stretch of {len} bytes is left in this space of {space_bytes}; free some memory, or \
+                 make a cluster with a larger --space"
+            )))
+        })
+    }
+
+    /// Allocates at a given address, as restoring a backup must. It has to be free, and aligned as by `alloc`.
+    pub async fn alloc_at(&mut self, addr: Addr, len: usize) -> Result<()> {
+        let mut allocator = self.take_allocator()?;
+        let taken = allocator.alloc_at(self, offset_of(addr), len as u64).await;
+        self.heap.0 = Some(allocator);
+        self.require(taken?, || format!("{len} bytes at {addr} are in use, misaligned or outside the space"))
+    }
+
+    /// Frees the block that starts at `addr`.
+    pub async fn free(&mut self, addr: Addr) -> Result<()> {
+        let mut allocator = self.take_allocator()?;
+        let freed = allocator.free(self, offset_of(addr)).await;
+        self.heap.0 = Some(allocator);
+        self.require(freed?, || {
+            format!(
+                "cannot free {addr}: it was freed already, or is not an address that an allocation returned"
+            )
+        })
+    }
+
+    /// A hint: fetches side by side what these steps will read, so that together they wait once.
+    pub async fn prefetch_for(&mut self, steps: &[Foresight]) -> Result<()> {
+        let mut ranges = Vec::new();
+        for step in steps {
+            match *step {
+                Foresight::Read(addr, len) => {
+                    let end = offset_of(addr).checked_add(len as u64);
+                    ranges.extend(
+                        end.filter(|&end| end <= self.space().len_bytes()).map(|end| offset_of(addr)..end),
+                    );
+                }
+                Foresight::Alloc { len, near } => {
+                    let mut allocator = self.take_allocator()?;
+                    ranges.extend(allocator.foresee_alloc(len as u64, self.placement(near)));
+                    self.heap.0 = Some(allocator);
+                }
+                Foresight::Free(addr) => ranges.extend(survey::header_of(self.books(), offset_of(addr))),
+            }
+        }
+        super::memory::Memory::prefetch(self, &ranges).await
+    }
+
+    /// Every live block, in address order. This reads all the books, so use a read-only section.
+    pub async fn allocations(&mut self) -> Result<Vec<Allocation>> {
+        Ok(survey::blocks(self.books(), self).await?.into_iter().map(Allocation::from).collect())
+    }
+
+    /// The live block that holds the byte at `addr`.
+    pub async fn allocation_at(&mut self, addr: Addr) -> Result<Option<Allocation>> {
+        Ok(survey::block_at(self.books(), self, offset_of(addr)).await?.map(Allocation::from))
+    }
+
+    /// The address stored under a name of 1 to 255 bytes; null if there is none.
+    pub async fn root_get(&mut self, name: impl AsRef<[u8]>) -> Result<Addr> {
+        Ok(self.root_get_tagged(name).await?.0)
+    }
+
+    /// Stores an address under a name. Null removes the root.
+    pub async fn root_set(&mut self, name: impl AsRef<[u8]>, addr: Addr) -> Result<()> {
+        self.root_set_tagged(name, addr, 0).await
+    }
+
+    /// A root's address, and the tag that names the type there: 0 if it was set without one.
+    pub async fn root_get_tagged(&mut self, name: impl AsRef<[u8]>) -> Result<(Addr, u64)> {
+        self.check_root_name(name.as_ref())?;
+        let RootValue { addr, tag } = roots::get(&self.books(), self, name.as_ref()).await?;
+        Ok((Addr(addr), tag))
+    }
+
+    pub async fn root_set_tagged(&mut self, name: impl AsRef<[u8]>, addr: Addr, tag: u64) -> Result<()> {
+        self.check_root_name(name.as_ref())?;
+        self.require(!self.is_read_only(), || "a read-only section cannot set a root".into())?;
+        match roots::set(&self.books(), self, name.as_ref(), RootValue { addr: addr.0, tag }).await? {
+            true => Ok(()),
+            false => {
+                Err(self.fail(Error::NoSpace("there are too many roots; keep names in a hash map".into())))
+            }
+        }
+    }
+
+    /// Every root that is not null, sorted by name. This asks every home.
+    pub async fn roots(&mut self) -> Result<Vec<(Vec<u8>, Addr)>> {
+        let roots = roots::list(&self.books(), self).await?;
+        Ok(roots.into_iter().map(|(name, value)| (name, Addr(value.addr))).collect())
+    }
+
+    fn shared_heap(&self) -> &Arc<Heap> {
+        let attachment = &self.space().0;
+        attachment.heap.0.get_or_init(|| {
+            let layout = &attachment.layout;
+            let slots = View::initial(layout).slots.len() as u64;
+            Heap::new(Books::new(layout.space_bytes, layout.homes.into(), slots))
+        })
+    }
+
+    fn books(&self) -> Books {
+        self.shared_heap().books
+    }
+
+    /// The caller puts it back. If a dropped future does not, only hints are lost.
+    fn take_allocator(&mut self) -> Result<Box<Allocator>> {
+        self.require(!self.is_read_only(), || "a read-only section cannot allocate or free".into())?;
+        Ok(self.heap.0.take().unwrap_or_else(|| Box::new(Allocator::new(self.shared_heap().clone()))))
+    }
+
+    fn placement(&self, near: Addr) -> Option<u64> {
+        Some(offset_of(near)).filter(|&offset| offset < self.space().len_bytes())
+    }
+
+    fn check_root_name(&mut self, name: &[u8]) -> Result<()> {
+        self.require((1..=MAX_NAME_BYTES).contains(&name.len()), || {
+            format!("a root's name must have 1 to {MAX_NAME_BYTES} bytes, and this one has {}", name.len())
+        })
+    }
+
+    fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) -> Result<()> {
+        if holds { self.check() } else { Err(self.fail(Error::Invalid(otherwise()))) }
+    }
+}
+
+/// Each of these is [`AsyncSection`]'s method of the same name.
+impl Section {
+    pub fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
+        block_on(self.as_async().alloc(len, near))
+    }
+
+    pub fn alloc_at(&mut self, addr: Addr, len: usize) -> Result<()> {
+        block_on(self.as_async().alloc_at(addr, len))
+    }
+
+    pub fn free(&mut self, addr: Addr) -> Result<()> {
+        block_on(self.as_async().free(addr))
+    }
+
+    pub fn prefetch_for(&mut self, steps: &[Foresight]) -> Result<()> {
+        block_on(self.as_async().prefetch_for(steps))
+    }
+
+    pub fn allocations(&mut self) -> Result<Vec<Allocation>> {
+        block_on(self.as_async().allocations())
+    }
+
+    pub fn allocation_at(&mut self, addr: Addr) -> Result<Option<Allocation>> {
+        block_on(self.as_async().allocation_at(addr))
+    }
+
+    pub fn root_get(&mut self, name: impl AsRef<[u8]>) -> Result<Addr> {
+        block_on(self.as_async().root_get(name))
+    }
+
+    pub fn root_set(&mut self, name: impl AsRef<[u8]>, addr: Addr) -> Result<()> {
+        block_on(self.as_async().root_set(name, addr))
+    }
+
+    pub fn roots(&mut self) -> Result<Vec<(Vec<u8>, Addr)>> {
+        block_on(self.as_async().roots())
+    }
+}

@@ -1,0 +1,126 @@
+//! Entering a block in the books, and striking it out. Everything else in the heap only chooses where.
+//!
+//! A block of any size is some parts of runs, which have entries, and a few stretches of marked nodes. The
+//! counts above both change by adds, which never conflict, so two small blocks meet only if they share a cell.
+
+use std::ops::Range;
+
+use holdfast_protocol::space::RUN_BYTES;
+use smallvec::SmallVec;
+
+use super::books::{self, Books, COVERED, COVERED_FIRST, FAN_OUT, Node, PAGE};
+use super::memory::{Bytes, Memory, len_of};
+use crate::Result;
+
+/// How one block appears in the books.
+pub(super) struct Block {
+    books: Books,
+    data: Bytes,
+    /// What it takes of runs that it does not fill.
+    parts: SmallVec<[Bytes; 2]>,
+    /// The nodes that it fills: the first of some siblings, and how many.
+    stretches: Vec<(Node, u64)>,
+}
+
+impl Block {
+    pub fn new(books: Books, data: Bytes) -> Block {
+        let runs = data.start.div_ceil(RUN_BYTES)..data.end / RUN_BYTES;
+        let head_end = data.end.min(runs.start * RUN_BYTES);
+        let parts = [data.start..head_end, head_end.max(runs.end * RUN_BYTES)..data.end];
+        let parts = parts.into_iter().filter(|part| !part.is_empty()).collect();
+        let mut block = Block { books, data, parts, stretches: Vec::new() };
+        for run in runs.clone().take(books.lanes as usize) {
+            block.cover_lane(run % books.lanes, &runs);
+        }
+        block
+    }
+
+    /// Covers one lane's share of `runs`, leaving the middle to the next level wherever whole bands fit.
+    fn cover_lane(&mut self, lane: u64, runs: &Range<u64>) {
+        let books = self.books;
+        let mut nodes = books.rows_before(lane, runs.start)..books.rows_before(lane, runs.end);
+        let mut bands = runs.start.div_ceil(books.lanes)..runs.end / books.lanes;
+        for level in 0..books.levels {
+            bands = bands.start.div_ceil(FAN_OUT)..bands.end / FAN_OUT;
+            if bands.is_empty() || level + 1 == books.levels {
+                return self.cover(level, lane, nodes);
+            }
+            self.cover(level, lane, nodes.start..bands.start * FAN_OUT);
+            self.cover(level, lane, bands.end * FAN_OUT..nodes.end);
+            nodes = bands.clone();
+        }
+    }
+
+    fn cover(&mut self, level: u32, lane: u64, mut nodes: Range<u64>) {
+        while !nodes.is_empty() {
+            let end = nodes.end.min((nodes.start + 1).next_multiple_of(FAN_OUT));
+            self.stretches.push((Node { level, lane, index: nodes.start }, end - nodes.start));
+            nodes.start = end;
+        }
+    }
+
+    /// The nodes that the block uses without filling them, each with some of the bytes that it uses there.
+    fn shares(&self) -> impl Iterator<Item = (Node, u64)> {
+        let parts = self.parts.iter().map(|part| (self.books.leaf(part.start), len_of(part)));
+        let stretches =
+            self.stretches.iter().map(|&(first, n)| (first.parent(), n * first.rows() * RUN_BYTES));
+        parts.chain(stretches).flat_map(|(node, bytes)| self.books.path(node).map(move |node| (node, bytes)))
+    }
+
+    /// The bytes of the books that are all zero exactly when nothing overlaps the block.
+    pub fn evidence(&self) -> Vec<Bytes> {
+        let mut ranges: Vec<Bytes> = self.parts.iter().map(|part| self.books.entries(part)).collect();
+        ranges.extend(self.shares().map(|(node, _)| self.books.mark(node)).map(|mark| mark..mark + 1));
+        for &(first, n) in &self.stretches {
+            let (counts, marks) = (self.books.count(first), self.books.mark(first));
+            ranges.extend([counts..counts + n * 8, marks..marks + n]);
+        }
+        ranges
+    }
+
+    /// Enters the block and zeroes its memory, unless something is in the way.
+    pub async fn take(&self, memory: &mut impl Memory) -> Result<bool> {
+        if memory.read(&self.evidence()).await?.iter().any(|&byte| byte != 0) {
+            return Ok(false);
+        }
+        self.record(memory, true)?;
+        // Programs can write to memory that nobody allocated, so what `release` left cannot be trusted.
+        match len_of(&self.data) {
+            len if len < PAGE => memory.write(self.data.start, &[0; PAGE as usize][..len as usize])?,
+            _ => memory.zero(self.data.clone())?,
+        }
+        Ok(true)
+    }
+
+    /// Strikes out a block that is in the books, and lets the homes drop its pages.
+    pub fn release(&self, memory: &mut impl Memory) -> Result<()> {
+        self.record(memory, false)?;
+        if len_of(&self.data) >= PAGE {
+            memory.zero(self.data.clone())?;
+        }
+        Ok(())
+    }
+
+    fn record(&self, memory: &mut impl Memory, taken: bool) -> Result<()> {
+        let books = &self.books;
+        let mut put = |offset, mut bytes: Vec<u8>| {
+            if !taken {
+                bytes.fill(0);
+            }
+            memory.write(offset, &bytes)
+        };
+        for part in &self.parts {
+            put(books.entries(part).start, books::inside_entries(len_of(part)))?;
+        }
+        put(books.entries(&(self.data.start..self.data.start)).start, books::header(len_of(&self.data)))?;
+        for &(first, n) in &self.stretches {
+            let mut marks = vec![COVERED; n as usize];
+            if books.extent(first).start == self.data.start {
+                marks[0] = COVERED_FIRST;
+            }
+            put(books.mark(first), marks)?;
+        }
+        let sign = if taken { 1 } else { -1 };
+        self.shares().try_for_each(|(node, bytes)| memory.add(books.count(node), sign * bytes as i64))
+    }
+}

@@ -1,0 +1,204 @@
+//! Where the heap's books lie, and what their bytes mean. All zero is an empty heap.
+//!
+//! **Entries.** Each 16-byte granule has a two-byte entry, in the same slot as the granule itself: free, the
+//! start of a block and its length, or the inside of a block. So one line of entries describes a *cell* of
+//! 512 bytes.
+//!
+//! **Trees.** Run `r` belongs to *lane* `r % homes`, in *row* `r / homes`, so a lane is what one home was
+//! given at the start. Each lane has a tree over its rows, kept on that home. A node has a *mark*, which says
+//! that one block covers all of it, and a *count* of the bytes in use below it. Nothing is recorded below a
+//! mark, save a block's first entries, which is why a block costs nothing per byte. The nodes of one level and
+//! index in all the lanes make a *band*, which is one stretch of addresses. Above the runs, only whole bands
+//! are marked.
+
+use holdfast_protocol::space::{LINE_BYTES, MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES};
+
+use super::memory::{Bytes, word};
+
+pub(super) const PAGE: u64 = PAGE_BYTES as u64;
+pub(super) const GRANULE: u64 = 16;
+pub(super) const ENTRY_BYTES: u64 = 2;
+pub(super) const CELL: u64 = LINE_BYTES as u64 / ENTRY_BYTES * GRANULE;
+/// Children of a node. Their counts and marks share a page, and are called a *family*.
+pub(super) const FAN_OUT: u64 = 256;
+pub(super) const FAMILY_BYTES: u64 = FAN_OUT * 9;
+
+/// A mark: the node lies inside a block.
+pub(super) const COVERED: u8 = 1;
+/// A mark: a block starts with the node.
+pub(super) const COVERED_FIRST: u8 = 2;
+
+// The shelves: parts of the offsets above the programs' data. Each has room for its contents in a full-size
+// space, and for rounding up to whole stripes.
+const ENTRY_SHELF: u64 = MAX_SPACE_BYTES;
+const TREE_SHELF: u64 = 2 * MAX_SPACE_BYTES;
+const TREE_LEVEL_BYTES: u64 = MAX_SPACE_BYTES / 4;
+pub(super) const ROOT_SHELF: u64 = 4 * MAX_SPACE_BYTES;
+
+/// The shape of a space, which never changes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Books {
+    /// A whole number of runs.
+    pub(super) bytes: u64,
+    pub(super) lanes: u64,
+    pub(super) slots: u64,
+    /// Of each tree, from the runs at level 0. The top level is one family.
+    pub(super) levels: u32,
+}
+
+/// A node of a lane's tree.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Node {
+    pub level: u32,
+    pub lane: u64,
+    pub index: u64,
+}
+
+impl Node {
+    pub fn parent(self) -> Node {
+        Node { level: self.level + 1, index: self.index / FAN_OUT, ..self }
+    }
+
+    pub fn child(self, nth: u64) -> Node {
+        Node { level: self.level - 1, index: self.index * FAN_OUT + nth, ..self }
+    }
+
+    pub fn rows(self) -> u64 {
+        FAN_OUT.pow(self.level)
+    }
+}
+
+impl Books {
+    pub fn new(space_bytes: u64, homes: u64, slots: u64) -> Books {
+        let rows = (space_bytes / RUN_BYTES).div_ceil(homes);
+        let levels = 1 + rows.saturating_sub(1).checked_ilog(FAN_OUT).unwrap_or(0);
+        Books { bytes: space_bytes / RUN_BYTES * RUN_BYTES, lanes: homes, slots, levels }
+    }
+
+    /// Byte `at` of what `slot` keeps on a shelf. What is stored there must not cross a run.
+    pub(super) fn shelved(&self, shelf: u64, slot: u64, at: u64) -> u64 {
+        let stripe = self.slots * RUN_BYTES;
+        shelf.next_multiple_of(stripe) + at / RUN_BYTES * stripe + slot * RUN_BYTES + at % RUN_BYTES
+    }
+
+    /// The entries of some whole granules of one run.
+    pub(super) fn entries(&self, data: &Bytes) -> Bytes {
+        let run = data.start / RUN_BYTES;
+        let in_slot = run / self.slots * RUN_BYTES + data.start % RUN_BYTES;
+        let start = self.shelved(ENTRY_SHELF, run % self.slots, in_slot / GRANULE * ENTRY_BYTES);
+        start..start + (data.end - data.start) / GRANULE * ENTRY_BYTES
+    }
+
+    /// The counts and marks of a node's children. Read them with [`Family`].
+    pub(super) fn family(&self, parent: Node) -> Bytes {
+        let shelf = TREE_SHELF + u64::from(parent.level - 1) * TREE_LEVEL_BYTES;
+        let start = self.shelved(shelf, parent.lane, parent.index * PAGE);
+        start..start + FAMILY_BYTES
+    }
+
+    pub(super) fn count(&self, node: Node) -> u64 {
+        self.family(node.parent()).start + node.index % FAN_OUT * 8
+    }
+
+    pub(super) fn mark(&self, node: Node) -> u64 {
+        self.family(node.parent()).start + FAN_OUT * 8 + node.index % FAN_OUT
+    }
+
+    /// The imaginary parent of a lane's top level.
+    pub(super) fn top(&self, lane: u64) -> Node {
+        Node { level: self.levels, lane, index: 0 }
+    }
+
+    /// A node and the real nodes above it.
+    pub(super) fn path(&self, node: Node) -> impl Iterator<Item = Node> + use<> {
+        let levels = self.levels;
+        std::iter::successors(Some(node), |node| Some(node.parent()))
+            .take_while(move |node| node.level < levels)
+    }
+
+    /// The node of the run that holds `offset`.
+    pub(super) fn leaf(&self, offset: u64) -> Node {
+        let run = offset / RUN_BYTES;
+        Node { level: 0, lane: run % self.lanes, index: run / self.lanes }
+    }
+
+    /// The addresses that a mark on this node stands for: its run or its band, cut to the space.
+    pub(super) fn extent(&self, node: Node) -> Bytes {
+        let (start, len) = match node.level {
+            0 => ((node.index * self.lanes + node.lane) * RUN_BYTES, RUN_BYTES),
+            _ => {
+                let band = node.rows() * self.lanes * RUN_BYTES;
+                (node.index * band, band)
+            }
+        };
+        start.min(self.bytes)..(start + len).min(self.bytes)
+    }
+
+    /// How many of a lane's rows come before run number `run`.
+    pub(super) fn rows_before(&self, lane: u64, run: u64) -> u64 {
+        run.saturating_sub(lane).div_ceil(self.lanes)
+    }
+
+    /// The bytes of the space that lie under a node.
+    pub(super) fn capacity(&self, node: Node) -> u64 {
+        let rows = self.rows_before(node.lane, self.bytes / RUN_BYTES);
+        rows.saturating_sub(node.index * node.rows()).min(node.rows()) * RUN_BYTES
+    }
+}
+
+/// The bytes of [`Books::family`].
+pub(super) struct Family<'a>(pub &'a [u8]);
+
+impl Family<'_> {
+    pub fn free_bytes(&self, books: &Books, child: Node) -> u64 {
+        let nth = (child.index % FAN_OUT) as usize;
+        match self.0[FAN_OUT as usize * 8 + nth] {
+            0 => books.capacity(child).saturating_sub(word(&self.0[nth * 8..])),
+            _ => 0,
+        }
+    }
+}
+
+/// An entry that starts a block. The other bits are its length in granules, or 0 if it is over a run long.
+const START: u16 = 1 << 15;
+/// An entry inside a block. In a long block's next few entries, the other bits spell its length in pages.
+const INSIDE: u16 = 1 << 14;
+const DIGIT_BITS: u32 = 14;
+const DIGITS: u32 = 3;
+
+pub(super) fn each_entry(entries: &[u8]) -> impl DoubleEndedIterator<Item = u16> + ExactSizeIterator {
+    entries.chunks_exact(2).map(|pair| u16::from_le_bytes([pair[0], pair[1]]))
+}
+
+pub(super) fn is_start(entry: u16) -> bool {
+    entry & START != 0
+}
+
+pub(super) fn inside_entries(data_bytes: u64) -> Vec<u8> {
+    INSIDE.to_le_bytes().repeat((data_bytes / GRANULE) as usize)
+}
+
+/// A block's first entries.
+pub(super) fn header(len: u64) -> Vec<u8> {
+    if len <= RUN_BYTES {
+        return (START | (len / GRANULE) as u16).to_le_bytes().into();
+    }
+    let digits = (0..DIGITS).map(|nth| INSIDE | ((len / PAGE) >> (nth * DIGIT_BITS)) as u16 & (INSIDE - 1));
+    std::iter::once(START).chain(digits).flat_map(u16::to_le_bytes).collect()
+}
+
+/// The length of the block that starts with these entries, if one does.
+pub(super) fn block_len(entries: &[u8]) -> Option<u64> {
+    let mut entries = each_entry(entries);
+    let granules = entries.next().filter(|&entry| is_start(entry))? & !START;
+    if granules != 0 {
+        return Some(u64::from(granules) * GRANULE);
+    }
+    let digits = entries.zip(0..DIGITS).map(|(entry, nth)| u64::from(entry & !INSIDE) << (nth * DIGIT_BITS));
+    Some(digits.sum::<u64>() * PAGE)
+}
+
+/// The whole units, such as cells or runs, that `data` touches.
+pub(super) fn widen(data: &Bytes, unit: u64) -> Bytes {
+    data.start / unit * unit..data.end.next_multiple_of(unit)
+}

@@ -1,0 +1,92 @@
+//! What the heap and the roots need of a try, so that tests can run them on plain memory.
+
+use std::ops::Range;
+
+use super::books::PAGE;
+use crate::{AsyncSection, Result};
+
+/// Some bytes, by protocol offset.
+pub(crate) type Bytes = Range<u64>;
+
+/// One try's view of memory, by protocol offset.
+pub(crate) trait Memory {
+    /// The ranges one after another, fetched side by side. The try fails if they change before it commits.
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>>;
+    /// Like `read`, but only a hint: it conflicts with nobody, and may be stale and lack the try's own
+    /// writes. None if a home is not answering, which does the try no harm.
+    async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>>;
+    /// Fetches ranges side by side, so that reading them waits no more.
+    async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()>;
+    /// Like `prefetch`, for ranges of one home, but gives up and says so if that home is not answering.
+    async fn reach(&mut self, ranges: &[Bytes]) -> Result<bool>;
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()>;
+    fn add(&mut self, offset: u64, delta: i64) -> Result<()>;
+    /// Zeroes whole pages at no cost per byte.
+    fn zero(&mut self, pages: Bytes) -> Result<()>;
+}
+
+impl Memory for AsyncSection {
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
+        if ranges.len() > 1 {
+            Memory::prefetch(self, ranges).await?;
+        }
+        let mut bytes = Vec::new();
+        for range in ranges {
+            let from = bytes.len();
+            bytes.resize(from + len_of(range) as usize, 0);
+            self.read_at(range.start, &mut bytes[from..]).await?;
+        }
+        Ok(bytes)
+    }
+
+    async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {
+        Memory::read(&mut self.space().begin_read_only_async(), ranges).await.ok()
+    }
+
+    async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()> {
+        let ranges: Vec<_> = ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect();
+        self.prefetch_at(&ranges).await
+    }
+
+    async fn reach(&mut self, ranges: &[Bytes]) -> Result<bool> {
+        Memory::prefetch(self, ranges).await.map(|()| true)
+    }
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_at(offset, bytes)
+    }
+
+    fn add(&mut self, offset: u64, delta: i64) -> Result<()> {
+        self.add_at(offset, delta)
+    }
+
+    fn zero(&mut self, pages: Bytes) -> Result<()> {
+        self.zero_pages(pages.start / PAGE, len_of(&pages) / PAGE)
+    }
+}
+
+/// Whether an answer must be true, or need only be likely.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sight {
+    Exact,
+    Peek,
+}
+
+impl Sight {
+    /// Only a peek can come back with nothing.
+    pub async fn look(self, memory: &mut impl Memory, ranges: &[Bytes]) -> Result<Option<Vec<u8>>> {
+        match self {
+            Sight::Exact => memory.read(ranges).await.map(Some),
+            Sight::Peek => Ok(memory.peek(ranges).await),
+        }
+    }
+}
+
+pub(super) fn len_of(range: &Bytes) -> u64 {
+    range.end - range.start
+}
+
+/// The little-endian word at the start of `bytes`.
+pub(super) fn word(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*bytes.first_chunk().expect("the books hold whole words"))
+}

@@ -1,0 +1,27 @@
+//! The heap and the named roots: allocation inside sections, with no allocator process and no owner.
+//!
+//! The books are ordinary shared memory, above the offsets that programs can reach, and are read and written
+//! by the try that allocates. So an allocation is undone with its try, survives whatever the data survives,
+//! and nothing leaks when a process dies.
+//!
+//! - [`books`]: where the books lie and what they mean
+//! - [`block`]: entering one block, and striking it out
+//! - [`allocator`], [`lane`], [`patch`]: choosing where, from hints that keep tries apart
+//! - [`survey`]: searching and walking the whole space
+//! - [`roots`]: names for the ways into the data
+//! - [`api`]: all of that as methods of sections
+
+mod allocator;
+mod api;
+mod block;
+mod books;
+mod lane;
+mod memory;
+mod patch;
+mod roots;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+pub use api::{Allocation, Foresight};
+pub(crate) use api::{SpaceState, TryState};

@@ -1,0 +1,122 @@
+//! Named roots: a hash trie in each slot, so a name lives on one home and no word is shared by all names.
+//!
+//! A name's hash picks a slot and a path. The name takes the first vacant place on its path and keeps it for
+//! good, so a lookup may stop at a vacant place. The eight places below a place make up one page.
+
+use holdfast_protocol::space::{LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::books::{Books, PAGE, ROOT_SHELF};
+use super::memory::{Bytes, Memory, word};
+use crate::Result;
+
+pub(super) const MAX_NAME_BYTES: usize = 255;
+/// A place starts with the name's length, 0 if it is vacant, and the name. Its value has a line of its own, so
+/// setting a root does not disturb lookups that pass by.
+const NAME_BYTES: u64 = 4 * LINE_BYTES as u64;
+const VALUE_BYTES: u64 = 16;
+const PLACE_BYTES: u64 = 512;
+const PLACES_PER_PAGE: u64 = PAGE / PLACE_BYTES;
+/// How many places of a path are fetched at once. Two are enough for tens of names in every slot.
+const PLACES_AHEAD: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RootValue {
+    pub addr: u64,
+    /// Names the type that the root points to; 0 if it has none.
+    pub tag: u64,
+}
+
+impl RootValue {
+    fn parse(bytes: &[u8]) -> RootValue {
+        RootValue { addr: word(bytes), tag: word(&bytes[8..]) }
+    }
+}
+
+/// Place `p` of a slot has the places of page `p + 1` below it. None past the end of the shelf.
+fn place_offset(books: &Books, slot: u64, place: u64) -> Option<u64> {
+    let stripes = (OFFSET_LIMIT - ROOT_SHELF) / (books.slots * RUN_BYTES) - 1;
+    (place * PLACE_BYTES < stripes * RUN_BYTES).then(|| books.shelved(ROOT_SHELF, slot, place * PLACE_BYTES))
+}
+
+/// The offsets of the places where a name may be, in order.
+fn path(books: &Books, name: &[u8]) -> Vec<u64> {
+    let hash = xxh3_128(name);
+    let (slot, mut digits, mut page) = ((hash >> 64) as u64 % books.slots, hash as u64, 0);
+    std::iter::from_fn(|| {
+        let place = page * PLACES_PER_PAGE + digits % PLACES_PER_PAGE;
+        (digits, page) = (digits / PLACES_PER_PAGE, place + 1);
+        place_offset(books, slot, place)
+    })
+    .collect()
+}
+
+fn name_in(place: &[u8]) -> &[u8] {
+    &place[1..=usize::from(place[0])]
+}
+
+/// The name's place, or else the one that it would take, and whether it has it.
+async fn find(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Result<Option<(u64, bool)>> {
+    for places in path(books, name).chunks(PLACES_AHEAD) {
+        let ranges: Vec<Bytes> =
+            places.iter().map(|&place| place..place + NAME_BYTES + VALUE_BYTES).collect();
+        memory.prefetch(&ranges).await?;
+        for &place in places {
+            let key = place..place + NAME_BYTES;
+            match name_in(&memory.read(&[key]).await?) {
+                [] => return Ok(Some((place, false))),
+                found if found == name => return Ok(Some((place, true))),
+                _ => {}
+            }
+        }
+    }
+    Ok(None)
+}
+
+pub(super) async fn get(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Result<RootValue> {
+    let Some((place, true)) = find(books, memory, name).await? else { return Ok(RootValue::default()) };
+    let value = place + NAME_BYTES..place + NAME_BYTES + VALUE_BYTES;
+    Ok(RootValue::parse(&memory.read(&[value]).await?))
+}
+
+/// Returns false if every place on the name's path is taken, which needs many millions of names.
+pub(super) async fn set(
+    books: &Books,
+    memory: &mut impl Memory,
+    name: &[u8],
+    value: RootValue,
+) -> Result<bool> {
+    let Some((place, known)) = find(books, memory, name).await? else { return Ok(false) };
+    if !known {
+        memory.write(place, &[&[name.len() as u8], name].concat())?;
+    }
+    memory.write(place + NAME_BYTES, [value.addr, value.tag].map(u64::to_le_bytes).as_flattened())?;
+    Ok(true)
+}
+
+/// Every root that is not null, by name.
+pub(super) async fn list(books: &Books, memory: &mut impl Memory) -> Result<Vec<(Vec<u8>, RootValue)>> {
+    /// Pages read at once.
+    const BATCH: usize = 1024;
+    let mut roots = Vec::new();
+    let mut unread: Vec<(u64, u64)> = (0..books.slots).map(|slot| (slot, 0)).collect();
+    while !unread.is_empty() {
+        let mut batch = unread.split_off(unread.len().saturating_sub(BATCH));
+        let mut ranges = Vec::new();
+        batch.retain(|&(slot, page)| {
+            let start = place_offset(books, slot, page * PLACES_PER_PAGE);
+            start.inspect(|&start| ranges.push(start..start + PAGE)).is_some()
+        });
+        for ((slot, page), bytes) in batch.into_iter().zip(memory.read(&ranges).await?.chunks(PAGE as usize))
+        {
+            let places = (page * PLACES_PER_PAGE..).zip(bytes.chunks(PLACE_BYTES as usize));
+            for (place, bytes) in places.filter(|(_, bytes)| bytes[0] != 0) {
+                unread.push((slot, place + 1));
+                roots.push((name_in(bytes).to_vec(), RootValue::parse(&bytes[NAME_BYTES as usize..])));
+            }
+        }
+    }
+    roots.retain(|(_, value)| value.addr != 0);
+    roots.sort_by(|a, b| a.0.cmp(&b.0));
+    Ok(roots)
+}

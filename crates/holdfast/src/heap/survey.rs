@@ -1,0 +1,204 @@
+//! Looking over the whole space in address order: for a gap, for every block, or for the block at an address.
+//!
+//! The space is seen as a row of [`Piece`]s. One that is partly in use is opened, which shows its children, only
+//! when its count leaves the question open. So the cost follows how broken up the heap is, not its size.
+
+use holdfast_protocol::space::RUN_BYTES;
+
+use super::books::{
+    self, Books, CELL, COVERED_FIRST, ENTRY_BYTES, FAMILY_BYTES, FAN_OUT, Family, GRANULE, Node, each_entry,
+};
+use super::memory::{Bytes, Memory, Sight, len_of};
+use crate::Result;
+
+/// While walking small blocks, the entries of this many runs are fetched at a time.
+const WALK_AHEAD_RUNS: u64 = 64;
+
+struct Piece {
+    data: Bytes,
+    free_bytes: u64,
+    /// The run or band, if it is partly in use.
+    mixed: Option<Node>,
+}
+
+impl Piece {
+    fn free(data: Bytes) -> Piece {
+        Piece { free_bytes: len_of(&data), data, mixed: None }
+    }
+}
+
+/// The pieces still to be looked at, the lowest last.
+struct Survey {
+    books: Books,
+    sight: Sight,
+    ahead: Vec<Piece>,
+}
+
+impl Survey {
+    fn new(books: Books, sight: Sight) -> Survey {
+        let whole = Piece { mixed: Some(books.top(0)), ..Piece::free(0..books.bytes) };
+        Survey { books, sight, ahead: vec![whole] }
+    }
+
+    /// Puts a node's children ahead. A peek that gets no answer ends the survey.
+    async fn open(&mut self, memory: &mut impl Memory, node: Node) -> Result<()> {
+        let books = self.books;
+        let data = books.extent(node);
+        let ranges = match node.level {
+            0 => vec![books.entries(&data)],
+            _ => (0..books.lanes).map(|lane| books.family(Node { lane, ..node })).collect(),
+        };
+        let Some(bytes) = self.sight.look(memory, &ranges).await? else {
+            self.ahead.clear();
+            return Ok(());
+        };
+        if node.level == 0 {
+            for (nth, entry) in each_entry(&bytes).enumerate().rev() {
+                let start = data.start + nth as u64 * GRANULE;
+                self.push(start..start + GRANULE, if entry == 0 { GRANULE } else { 0 }, node);
+            }
+            return Ok(());
+        }
+        for nth in (0..FAN_OUT).rev() {
+            let families = bytes.chunks(FAMILY_BYTES as usize).enumerate().rev();
+            let children = families.map(|(lane, family)| {
+                let child = Node { lane: lane as u64, ..node.child(nth) };
+                (child, Family(family).free_bytes(&books, child))
+            });
+            if node.level == 1 {
+                children.for_each(|(run, free_bytes)| self.push(books.extent(run), free_bytes, run));
+            } else {
+                let band = node.child(nth);
+                self.push(books.extent(band), children.map(|(_, free_bytes)| free_bytes).sum(), band);
+            }
+        }
+        Ok(())
+    }
+
+    /// Joins the piece to the next if both are wholly free, or both wholly in use.
+    fn push(&mut self, data: Bytes, free_bytes: u64, node: Node) {
+        let mixed = (0 < free_bytes && free_bytes < len_of(&data)).then_some(node);
+        match self.ahead.last_mut() {
+            _ if data.is_empty() => {}
+            Some(next) if mixed.or(next.mixed).is_none() && (next.free_bytes == 0) == (free_bytes == 0) => {
+                next.data.start = data.start;
+                next.free_bytes += free_bytes;
+            }
+            _ => self.ahead.push(Piece { data, free_bytes, mixed }),
+        }
+    }
+}
+
+/// The lowest place at or after `from` with room for `len` bytes.
+pub(super) async fn find_gap(
+    books: Books,
+    memory: &mut impl Memory,
+    sight: Sight,
+    len: u64,
+    align: u64,
+    from: u64,
+) -> Result<Option<u64>> {
+    let mut survey = Survey::new(books, sight);
+    // What is known to be free just behind us, and the unopened piece before that, whose end may be free too.
+    let mut gap = 0..0;
+    let mut behind: Option<Piece> = None;
+    while let Some(piece) = survey.ahead.pop() {
+        if piece.free_bytes == 0 || piece.data.end <= from {
+            (gap, behind) = (piece.data.end..piece.data.end, None);
+            continue;
+        }
+        let at_most = behind.as_ref().map_or(0, |piece| piece.free_bytes) + len_of(&gap) + piece.free_bytes;
+        if at_most >= len
+            && let Some(Piece { data, mixed: Some(node), .. }) = behind.take()
+        {
+            survey.ahead.push(piece);
+            if !gap.is_empty() {
+                survey.ahead.push(Piece::free(gap));
+            }
+            gap = data.start..data.start;
+            survey.open(memory, node).await?;
+        } else if let Some(node) = piece.mixed {
+            if at_most >= len {
+                survey.open(memory, node).await?;
+            } else {
+                (gap, behind) = (piece.data.end..piece.data.end, Some(piece));
+            }
+        } else {
+            gap.end = piece.data.end;
+            let start = gap.start.max(from).next_multiple_of(align);
+            if start + len <= gap.end {
+                return Ok(Some(start));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Every live block, in address order.
+pub(super) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes>> {
+    let mut survey = Survey::new(books, Sight::Exact);
+    let mut used: Vec<Bytes> = Vec::new();
+    while let Some(piece) = survey.ahead.pop() {
+        match (piece.mixed, used.last_mut()) {
+            (Some(band), _) if band.level > 0 => survey.open(memory, band).await?,
+            (None, _) if piece.free_bytes > 0 => {}
+            (_, Some(last)) if last.end == piece.data.start => last.end = piece.data.end,
+            _ => used.push(piece.data),
+        }
+    }
+    let mut found: Vec<Bytes> = Vec::new();
+    for runs in used {
+        let mut at = runs.start;
+        while at < runs.end {
+            let after_long_block = found.last().is_some_and(|block| len_of(block) > RUN_BYTES);
+            let batch_runs = if after_long_block { 1 } else { WALK_AHEAD_RUNS };
+            let batch = at..runs.end.min(at + batch_runs * RUN_BYTES);
+            let starts = batch.clone().step_by(RUN_BYTES as usize);
+            let ranges: Vec<Bytes> = starts.map(|run| books.entries(&(run..run + RUN_BYTES))).collect();
+            let entries = memory.read(&ranges).await?;
+            found.extend(batch.clone().step_by(GRANULE as usize).filter_map(|start| {
+                let len = books::block_len(&entries[((start - at) / GRANULE * ENTRY_BYTES) as usize..])?;
+                Some(start..start + len)
+            }));
+            at = batch.end.max(found.last().map_or(0, |block| block.end / RUN_BYTES * RUN_BYTES));
+        }
+    }
+    Ok(found)
+}
+
+/// The block that starts at `start`, if one does. Reads one line.
+pub(super) async fn block_from(books: Books, memory: &mut impl Memory, start: u64) -> Result<Option<Bytes>> {
+    let Some(header) = header_of(books, start) else { return Ok(None) };
+    Ok(books::block_len(&memory.read(&[header]).await?).map(|len| start..start + len))
+}
+
+/// Where the first entries of a block at `start` would be.
+pub(super) fn header_of(books: Books, start: u64) -> Option<Bytes> {
+    let may_start = start < books.bytes && start.is_multiple_of(GRANULE);
+    may_start.then(|| books.entries(&(start..(start + 1).next_multiple_of(CELL))))
+}
+
+/// The block that holds the byte at `offset`, found by stepping back to its start.
+pub(super) async fn block_at(books: Books, memory: &mut impl Memory, offset: u64) -> Result<Option<Bytes>> {
+    let mut at = offset;
+    while at < books.bytes {
+        let run = at / RUN_BYTES * RUN_BYTES;
+        let path: Vec<Node> = books.path(books.leaf(at)).collect();
+        let mut ranges: Vec<Bytes> = path.iter().map(|&node| books.mark(node)).map(|at| at..at + 1).collect();
+        ranges.push(books.entries(&(run..(at + 1).next_multiple_of(GRANULE))));
+        let bytes = memory.read(&ranges).await?;
+        let (marks, entries) = bytes.split_at(path.len());
+        let inside_from = match path.iter().zip(marks).find(|(_, mark)| **mark != 0) {
+            Some((&node, &COVERED_FIRST)) => {
+                return block_from(books, memory, books.extent(node).start).await;
+            }
+            Some((&node, _)) => books.extent(node).start,
+            None => match each_entry(entries).enumerate().rfind(|&(_, e)| e == 0 || books::is_start(e)) {
+                Some((nth, _)) => return block_from(books, memory, run + nth as u64 * GRANULE).await,
+                None => run,
+            },
+        };
+        at = inside_from.wrapping_sub(1);
+    }
+    Ok(None)
+}

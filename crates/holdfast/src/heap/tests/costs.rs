@@ -1,0 +1,152 @@
+//! Is it cheap? Round trips, homes, conflicts and wasted room. These are counts, so no machine's speed matters.
+
+use std::collections::VecDeque;
+
+use holdfast_protocol::space::{MAX_SPACE_BYTES, RUN_BYTES};
+use rand::Rng;
+
+use super::{Cluster, MIB};
+use crate::block_on;
+use crate::heap::memory::Memory;
+
+#[test]
+fn a_small_block_takes_one_read_at_the_home_that_it_is_near() {
+    let cluster = Cluster::new(8192 * MIB, 12);
+    let process = cluster.process();
+    for len in [16, 48, 256, 1000, 4096] {
+        let mut round_trips = [0, 0];
+        for near in (0..2400).map(|run| run * RUN_BYTES) {
+            let start = cluster.run(&process, |attempt| {
+                let start = attempt.alloc(len, Some(near)).unwrap();
+                assert_eq!(Vec::from_iter(attempt.memory.homes.clone()), [near / RUN_BYTES % 12]);
+                round_trips[0] += attempt.memory.round_trips;
+                start
+            });
+            let mut attempt = cluster.begin(&process);
+            assert!(attempt.free(start));
+            assert_eq!(attempt.memory.homes.len(), 1);
+            round_trips[1] += attempt.memory.round_trips;
+        }
+        println!("{len} bytes: {:.3} round trips an alloc", round_trips[0] as f64 / 2400.0);
+        assert!(round_trips[0] < 2400 * 5 / 4 && round_trips[1] == 2400, "{round_trips:?}");
+    }
+}
+
+#[test]
+fn a_foreseen_block_takes_no_read() {
+    let cluster = Cluster::new(64 * MIB, 3);
+    let process = cluster.process();
+    cluster.run(&process, |attempt| attempt.alloc(64, Some(0)));
+    let mut attempt = cluster.begin(&process);
+    let ranges = attempt.allocator.foresee_alloc(64, Some(0));
+    block_on(attempt.memory.prefetch(&ranges)).unwrap();
+    (0..3).for_each(|_| assert!(attempt.alloc(64, Some(0)).is_some()));
+    assert_eq!(attempt.memory.round_trips, 1);
+}
+
+#[test]
+fn a_terabyte_costs_kilobytes() {
+    let cluster = Cluster::new(MAX_SPACE_BYTES, 12);
+    let process = cluster.process();
+    cluster.run(&process, |attempt| [100, 100_000].map(|len| attempt.alloc(len, None)));
+    let mut attempt = cluster.begin(&process);
+    attempt.alloc(1 << 40, None).unwrap();
+    let (round_trips, bytes) = (attempt.memory.round_trips, attempt.memory.bytes_moved);
+    println!("1 TiB: {round_trips} round trips, {bytes} bytes");
+    assert!(round_trips <= 6 && bytes < MIB / 2);
+}
+
+#[test]
+fn blocks_of_one_size_fill_the_space_and_give_it_all_back() {
+    for len in [16, 80, 272, 2100, 4096, 20_480, 40_960, 65_536, 102_400, MIB] {
+        let cluster = Cluster::new(if len < 100 { MIB } else { 40 * MIB }, 2);
+        let process = cluster.process();
+        let mut starts = Vec::new();
+        let batch = if len < 1000 { 500 } else { 1 };
+        while cluster.run(&process, |attempt| {
+            (0..batch).all(|_| attempt.alloc(len, None).map(|start| starts.push(start)).is_some())
+        }) {}
+        let used = (starts.len() as u64 * len) as f64 / cluster.books.bytes as f64;
+        println!("{len} bytes: {:.1}% of the space", used * 100.0);
+        assert!(used > 0.9);
+        cluster.run(&process, |attempt| starts.iter().for_each(|&start| assert!(attempt.free(start))));
+        assert!(cluster.begin(&cluster.process()).alloc(cluster.books.bytes, None).is_some());
+    }
+}
+
+#[test]
+fn freed_memory_is_reused_before_fresh() {
+    let cluster = Cluster::new(8192 * MIB, 3);
+    let (mut process, mut rng) = (cluster.process(), rand::rng());
+    let (mut live, mut lowest) = (Vec::new(), u64::MAX);
+    for turn in 0..60_000 {
+        if turn % 5000 == 0 {
+            process = cluster.process();
+        }
+        cluster.run(&process, |attempt| {
+            live.push(attempt.alloc(rng.random_range(1..2000), None).unwrap());
+            lowest = lowest.min(live[live.len() - 1]);
+            if live.len() > 2000 {
+                assert!(attempt.free(live.swap_remove(rng.random_range(0..live.len()))));
+            }
+        });
+    }
+    let spread = cluster.books.bytes - lowest;
+    println!("2 MB live and 60 MB in all spread over {spread} bytes");
+    assert!(spread < 8 * MIB);
+}
+
+#[test]
+fn small_blocks_go_round_a_home_that_is_down() {
+    let cluster = Cluster::new(1024 * MIB, 4);
+    let process = cluster.process();
+    for down in [None, Some(2)] {
+        cluster.store.borrow_mut().down = down;
+        for turn in 0..400 {
+            let near = (turn % 2 == 0).then_some(2 * RUN_BYTES);
+            let start = cluster.run(&process, |attempt| attempt.alloc(16 << (turn % 13), near)).unwrap();
+            assert_ne!(Some(start / RUN_BYTES % 4), down);
+        }
+    }
+}
+
+/// In each round all the tries are open at once. Each allocates a block, and frees the oldest of everyone's.
+fn conflict_rate(processes: usize, tries_at_once: usize, len: u64) -> f64 {
+    let cluster = Cluster::new(8192 * MIB, 12);
+    let processes: Vec<_> = (0..processes).map(|_| cluster.process()).collect();
+    let mut queue = VecDeque::new();
+    let (mut tries, mut conflicts) = (0, 0);
+    for round in 0..40 {
+        let open: Vec<_> = (0..tries_at_once)
+            .map(|thread| {
+                let mut attempt = cluster.begin(&processes[thread % processes.len()]);
+                let freed = queue.pop_front().inspect(|&start| assert!(attempt.free(start)));
+                (attempt.alloc(len, None).unwrap(), freed, attempt)
+            })
+            .collect();
+        for (start, freed, attempt) in open {
+            let committed = attempt.memory.commit();
+            if !committed {
+                attempt.allocator.abandon();
+            }
+            queue.extend(if committed { Some(start) } else { freed });
+            if round >= 20 {
+                tries += 1;
+                conflicts += u32::from(!committed);
+            }
+        }
+    }
+    assert_eq!(cluster.blocks().len(), queue.len());
+    f64::from(conflicts) / f64::from(tries)
+}
+
+#[test]
+fn threads_that_free_each_others_blocks_seldom_conflict() {
+    for (processes, tries, len) in
+        [(1, 625, 64), (16, 625, 64), (16, 10_000, 64), (200, 2000, 64), (16, 625, 1024)]
+    {
+        let rate = conflict_rate(processes, tries, len);
+        println!("{processes} processes, {tries} tries at once, {len} bytes: {:.2}% conflict", rate * 100.0);
+        assert!(rate < 0.15);
+    }
+}
