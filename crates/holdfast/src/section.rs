@@ -35,6 +35,10 @@ impl Section {
     pub fn commit(&mut self) -> Result<()> {
         block_on(self.0.commit())
     }
+    /// One turn of [`Space::run`]. Returns false if the next try has begun, and the body must run again.
+    pub fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
+        if body_succeeded { self.commit() } else { self.check() }.map(|()| true)
+    }
     pub fn retry(&mut self) -> Result<()> {
         block_on(self.0.retry())
     }

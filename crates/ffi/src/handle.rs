@@ -1,0 +1,129 @@
+//! C's pointers: the handles that we give out, and the arguments that we take in.
+//!
+//! A forked child has copies of its parent's handles but none of the threads behind them, so using one would
+//! hang. Each handle records how many forks deep it was made, and is refused anywhere else.
+
+use std::cell::UnsafeCell;
+use std::ffi::{CStr, c_char};
+use std::mem::MaybeUninit;
+use std::sync::Once;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use holdfast::{Error, Result, Section, Space};
+
+use crate::status::{Status, contain, report};
+
+static FORK_DEPTH: AtomicU32 = AtomicU32::new(0);
+
+extern "C" fn note_fork() {
+    FORK_DEPTH.fetch_add(1, Ordering::Relaxed);
+}
+
+/// Call before making a process's first handle.
+pub fn watch_forks() {
+    static WATCHING: Once = Once::new();
+    // SAFETY: the handler only adds to an atomic, which a forked child may do.
+    WATCHING.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(note_fork)) });
+    if FORK_DEPTH.load(Ordering::Relaxed) > 0 {
+        // Or else this thread would draw the same numbers as its parent and its siblings.
+        let _ = rand::rng().reseed();
+    }
+}
+
+pub struct Handle<T> {
+    fork_depth: u32,
+    pub value: T,
+}
+
+/// `hf_space`.
+pub type SpaceHandle = Handle<Space>;
+/// `hf_section`.
+pub type SectionHandle = Handle<OpenSection>;
+
+pub struct OpenSection {
+    /// A cell because `hf_id` takes a const pointer, and may have to pick the id.
+    pub section: UnsafeCell<Section>,
+    /// `hf_run` owns it, so its body may not commit, retry or end it.
+    pub lent: bool,
+}
+
+impl<T> Handle<T> {
+    pub fn new(value: T) -> Box<Handle<T>> {
+        Box::new(Handle { fork_depth: FORK_DEPTH.load(Ordering::Relaxed), value })
+    }
+
+    /// `pointer` must be null or a live handle.
+    pub unsafe fn open<'a>(pointer: *const Handle<T>, name: &str) -> Result<&'a T> {
+        // SAFETY: the caller's promise.
+        let handle = unsafe { pointer.as_ref() }.ok_or_else(|| null(name))?;
+        if handle.fork_depth != FORK_DEPTH.load(Ordering::Relaxed) {
+            return Err(Error::Invalid(format!(
+                "`{name}` is from before a fork; call hf_attach in the child"
+            )));
+        }
+        Ok(&handle.value)
+    }
+
+    /// Frees a handle, unless it is null or a parent process's. `pointer` must be null or a live handle.
+    pub unsafe fn close(pointer: *mut Handle<T>) {
+        // SAFETY: a handle that opens came from `new`, and the caller is giving it up.
+        let _ = contain(|| unsafe { Handle::open(pointer, "").map(|_| drop(Box::from_raw(pointer))) });
+    }
+}
+
+/// Runs `work` on a section, whose try fails if `work` does. `pointer` must be null or a live section that no
+/// other thread is using.
+pub unsafe fn with_section(
+    pointer: *const SectionHandle,
+    work: impl FnOnce(&mut Section) -> Result<()>,
+) -> Status {
+    report(|| {
+        // SAFETY: the caller's promise makes this the only reference.
+        let section = unsafe { &mut *Handle::open(pointer, "section")?.section.get() };
+        contain(|| work(section)).map_err(|error| section.fail(error))
+    })
+}
+
+pub fn null(name: &str) -> Error {
+    Error::Invalid(format!("`{name}` is a null pointer"))
+}
+
+/// An argument through which a function returns something. Null becomes `None`.
+pub type Out<'a, T> = Option<&'a mut MaybeUninit<T>>;
+
+/// Checks such an argument and gives it a harmless value, in case the call fails.
+pub fn cleared<'a, T>(out: Out<'a, T>, name: &str, nothing: T) -> Result<&'a mut T> {
+    Ok(out.ok_or_else(|| null(name))?.write(nothing))
+}
+
+fn check_array<T>(start: *const T, count: usize, name: &str) -> Result<()> {
+    match count.checked_mul(size_of::<T>()).and_then(|bytes| isize::try_from(bytes).ok()) {
+        None => Err(Error::Invalid(format!("`{name}` cannot be {count} long"))),
+        Some(_) if start.is_null() => Err(null(name)),
+        Some(_) => Ok(()),
+    }
+}
+
+/// `start` must be null or point to `count` items.
+pub unsafe fn array<'a, T>(start: *const T, count: usize, name: &str) -> Result<&'a [T]> {
+    if count == 0 {
+        return Ok(&[]);
+    }
+    // SAFETY: the caller's promise, and the checks.
+    check_array(start, count, name).map(|()| unsafe { std::slice::from_raw_parts(start, count) })
+}
+
+/// `start` must be null or point to room for `len` bytes.
+pub unsafe fn buffer<'a>(start: *mut u8, len: usize, name: &str) -> Result<&'a mut [u8]> {
+    if len == 0 {
+        return Ok(&mut []);
+    }
+    // SAFETY: the caller's promise, and the checks.
+    check_array(start, len, name).map(|()| unsafe { std::slice::from_raw_parts_mut(start, len) })
+}
+
+/// `start` must be null or a C string.
+pub unsafe fn string<'a>(start: *const c_char, name: &str) -> Result<&'a [u8]> {
+    // SAFETY: the caller's promise, and the check.
+    check_array(start, 1, name).map(|()| unsafe { CStr::from_ptr(start) }.to_bytes())
+}

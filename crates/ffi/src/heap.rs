@@ -1,0 +1,131 @@
+//! Allocation and named roots.
+
+use std::ffi::{CString, c_char, c_void};
+
+use holdfast::{Addr, Section, block_on};
+
+use crate::handle::{Out, SectionHandle, cleared, null, string, with_section};
+use crate::status::Status;
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_alloc(
+    section: *const SectionHandle,
+    len: usize,
+    near: Addr,
+    addr: Out<Addr>,
+) -> Status {
+    let alloc = |section: &mut Section| {
+        let addr = cleared(addr, "addr", Addr::NULL)?;
+        section.alloc(len, near).map(|block| *addr = block)
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, alloc) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_free(section: *const SectionHandle, addr: Addr) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, |section| section.free(addr)) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_root_get(
+    section: *const SectionHandle,
+    name: *const c_char,
+    addr: Out<Addr>,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { hf_root_get_tagged(section, name, addr, None) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_root_set(
+    section: *const SectionHandle,
+    name: *const c_char,
+    addr: Addr,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { hf_root_set_tagged(section, name, addr, 0) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_root_get_tagged(
+    section: *const SectionHandle,
+    name: *const c_char,
+    addr: Out<Addr>,
+    tag: Out<u64>,
+) -> Status {
+    let get = |section: &mut Section| {
+        let addr = cleared(addr, "addr", Addr::NULL)?;
+        // SAFETY: see the crate's rule.
+        let name = unsafe { string(name, "name") }?;
+        let root = block_on(section.as_async().root_get_tagged(name))?;
+        *addr = root.0;
+        tag.map(|tag| tag.write(root.1));
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, get) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_root_set_tagged(
+    section: *const SectionHandle,
+    name: *const c_char,
+    addr: Addr,
+    tag: u64,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe {
+        with_section(section, |section| {
+            block_on(section.as_async().root_set_tagged(string(name, "name")?, addr, tag))
+        })
+    }
+}
+
+/// Lists something in a section, and then visits each item. By then the section is free for the visitor to use.
+/// `section` must be as for [`with_section`].
+unsafe fn each<V: Copy, T>(
+    section: *const SectionHandle,
+    visitor: Option<V>,
+    list: impl FnOnce(&mut Section) -> holdfast::Result<Vec<T>>,
+    visit: impl Fn(V, T),
+) -> Status {
+    let mut items = Vec::new();
+    let gather = |section: &mut Section| {
+        visitor.ok_or_else(|| null("visit"))?;
+        list(section).map(|listed| items = listed)
+    };
+    // SAFETY: the caller's promise.
+    let status = unsafe { with_section(section, gather) };
+    if let Some(visitor) = visitor {
+        items.into_iter().for_each(|item| visit(visitor, item));
+    }
+    status
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_each_allocation(
+    section: *const SectionHandle,
+    visit: Option<unsafe extern "C" fn(Addr, usize, *mut c_void)>,
+    arg: *mut c_void,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe {
+        each(section, visit, Section::allocations, |visit, block| visit(block.addr, block.len as usize, arg))
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_each_root(
+    section: *const SectionHandle,
+    visit: Option<unsafe extern "C" fn(*const c_char, Addr, *mut c_void)>,
+    arg: *mut c_void,
+) -> Status {
+    // SAFETY: see the crate's rule. A name that holds a zero byte, as only Rust can set, shows as empty.
+    unsafe {
+        each(section, visit, Section::roots, |visit, (name, addr)| {
+            visit(CString::new(name).unwrap_or_default().as_ptr(), addr, arg)
+        })
+    }
+}

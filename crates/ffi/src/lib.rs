@@ -1,0 +1,16 @@
+//! `libholdfast.so`: the functions of `include/holdfast.h`, which says what each one does.
+//!
+//! Each function turns C's arguments into Rust's, calls the `holdfast` library, and turns the result into a
+//! status and this thread's last error. A bad argument or a panic is a failure like any other: it fails the
+//! try, and never unwinds into C.
+//!
+//! # Safety
+//! Every function asks the same of its caller. A pointer is null or points to what the header says, and a
+//! section is used by one thread at a time.
+#![allow(clippy::missing_safety_doc)]
+
+mod handle;
+mod heap;
+mod section;
+mod space;
+mod status;

@@ -1,0 +1,205 @@
+//! The life of an `hf_section`, and its reads and writes.
+
+use std::ffi::{c_int, c_uint, c_void};
+use std::ptr::null_mut;
+use std::time::Duration;
+
+use holdfast::{Addr, Error, Result, Section, SectionId};
+
+use crate::handle::{
+    Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, null, with_section,
+};
+use crate::status::{Status, report};
+
+const READ_ONLY: c_uint = 1;
+
+/// `hf_range`.
+#[repr(C)]
+pub struct Range {
+    addr: Addr,
+    len: usize,
+}
+
+type Body = unsafe extern "C" fn(*mut SectionHandle, *mut c_void) -> Status;
+
+/// `space` must be null or a live space.
+unsafe fn begin(space: *const SpaceHandle, flags: c_uint, lent: bool) -> Result<Box<SectionHandle>> {
+    // SAFETY: the caller's promise.
+    let space = unsafe { Handle::open(space, "space") }?;
+    let section = match flags {
+        0 => space.begin()?,
+        READ_ONLY => space.begin_read_only()?,
+        _ => return Err(Error::Invalid(format!("the flags must be 0 or HF_READ_ONLY, not {flags:#x}"))),
+    };
+    Ok(Handle::new(OpenSection { section: section.into(), lent }))
+}
+
+/// Like [`with_section`], for what only a section's owner may do.
+unsafe fn as_owner(section: *const SectionHandle, work: impl FnOnce(&mut Section) -> Result<()>) -> Status {
+    let refusal =
+        || Error::Invalid("hf_run commits, retries and ends its section; its body must only return".into());
+    // SAFETY: the caller's promise, as for `with_section`.
+    unsafe {
+        let lent = Handle::open(section, "section").is_ok_and(|open| open.lent);
+        with_section(section, |section| if lent { Err(refusal()) } else { work(section) })
+    }
+}
+
+/// Ends a try by `hf_run`'s rules. Returns false if the next try has begun.
+fn finish(section: &mut Section, body_status: Status) -> Result<bool> {
+    // The library's own words say more than the status that the body passed on.
+    let result = match section.check() {
+        Err(error) if Status::of(&error) == body_status => Err(error),
+        _ => body_status.meaning(),
+    };
+    if let Err(error) = &result
+        && error.is_retryable()
+    {
+        section.fail(error.clone());
+    }
+    if section.finish(result.is_ok())? { result.map(|()| true) } else { Ok(false) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_begin(
+    space: *const SpaceHandle,
+    flags: c_uint,
+    section: Out<*mut SectionHandle>,
+) -> Status {
+    report(|| {
+        let section = cleared(section, "section", null_mut())?;
+        // SAFETY: see the crate's rule.
+        *section = Box::into_raw(unsafe { begin(space, flags, false) }?);
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_read(
+    section: *const SectionHandle,
+    addr: Addr,
+    into: *mut u8,
+    len: usize,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, |section| section.read(addr, buffer(into, len, "into")?)) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_prefetch(
+    section: *const SectionHandle,
+    ranges: *const Range,
+    count: usize,
+) -> Status {
+    let pairs = |ranges: &[Range]| ranges.iter().map(|range| (range.addr, range.len)).collect::<Vec<_>>();
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, |section| section.prefetch(&pairs(array(ranges, count, "ranges")?))) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_write(
+    section: *const SectionHandle,
+    addr: Addr,
+    from: *const u8,
+    len: usize,
+) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, |section| section.write(addr, array(from, len, "from")?)) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_add(section: *const SectionHandle, addr: Addr, delta: i64) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, |section| section.add(addr, delta)) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_wait_for_change(
+    section: *const SectionHandle,
+    ms: u32,
+    changed: Out<c_int>,
+) -> Status {
+    let wait = |section: &mut Section| {
+        let changed = cleared(changed, "changed", 0)?;
+        *changed = section.wait_for_change(Duration::from_millis(ms.into()))?.into();
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, wait) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_commit(section: *const SectionHandle) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { as_owner(section, Section::commit) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_retry(section: *const SectionHandle) -> Status {
+    // SAFETY: see the crate's rule.
+    unsafe { as_owner(section, Section::retry) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_finish(
+    section: *const SectionHandle,
+    body_status: Status,
+    again: Out<c_int>,
+) -> Status {
+    let mut result = Ok(());
+    let turn = |section: &mut Section| {
+        let again = cleared(again, "again", 0)?;
+        // Kept apart from the try's own failure, which may differ from what the body made of it.
+        result = finish(section, body_status).map(|done| *again = (!done).into());
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    match unsafe { as_owner(section, turn) } {
+        Status::OK => report(|| result),
+        refused => refused,
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_end(section: *mut SectionHandle) {
+    // SAFETY: see the crate's rule.
+    unsafe {
+        match Handle::open(section, "section") {
+            Ok(open) if open.lent => _ = as_owner(section, |_| Ok(())),
+            _ => Handle::close(section),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_id(section: *const SectionHandle) -> SectionId {
+    let mut id = SectionId::default();
+    let take = |section: &mut Section| {
+        id = section.id();
+        Ok(())
+    };
+    // SAFETY: see the crate's rule.
+    unsafe { with_section(section, take) };
+    id
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_run(
+    space: *const SpaceHandle,
+    flags: c_uint,
+    body: Option<Body>,
+    arg: *mut c_void,
+) -> Status {
+    report(|| {
+        let body = body.ok_or_else(|| null("body"))?;
+        // SAFETY: see the crate's rule.
+        let mut handle = unsafe { begin(space, flags, true) }?;
+        loop {
+            // SAFETY: the handle outlives the call, and the body cannot free it.
+            let status = unsafe { body(&raw mut *handle, arg) };
+            if finish(handle.value.section.get_mut(), status)? {
+                return Ok(());
+            }
+        }
+    })
+}

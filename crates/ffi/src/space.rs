@@ -1,0 +1,67 @@
+//! The functions on an `hf_space`.
+
+use std::ffi::{OsStr, c_char};
+use std::os::unix::ffi::OsStrExt;
+use std::ptr::null_mut;
+use std::time::Duration;
+
+use holdfast::{Addr, Error, SectionId, Space};
+
+use crate::handle::{Handle, Out, SpaceHandle, cleared, string, watch_forks};
+use crate::status::{Status, contain, report};
+
+/// For the functions that return no status. `space` must be null or a live space.
+unsafe fn ask<T>(space: *const SpaceHandle, question: impl FnOnce(&Space) -> T) -> Option<T> {
+    // SAFETY: the caller's promise.
+    contain(|| unsafe { Handle::open(space, "space") }.map(question)).ok()
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_attach(cluster_file: *const c_char, space: Out<*mut SpaceHandle>) -> Status {
+    report(|| {
+        let space = cleared(space, "space", null_mut())?;
+        // SAFETY: see the crate's rule.
+        let path = OsStr::from_bytes(unsafe { string(cluster_file, "cluster_file") }?);
+        watch_forks();
+        *space = Box::into_raw(Handle::new(Space::attach(path)?));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_detach(space: *mut SpaceHandle) {
+    // SAFETY: see the crate's rule.
+    unsafe { Handle::close(space) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_set_timeout_ms(space: *const SpaceHandle, ms: u32) {
+    // SAFETY: see the crate's rule.
+    unsafe { ask(space, |space| space.set_timeout(Duration::from_millis(ms.into()))) };
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_home_of(space: *const SpaceHandle, addr: Addr) -> u32 {
+    // SAFETY: see the crate's rule.
+    unsafe { ask(space, |space| space.home_of(addr)) }.flatten().unwrap_or(u32::MAX)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_home_count(space: *const SpaceHandle) -> u32 {
+    // SAFETY: see the crate's rule.
+    unsafe { ask(space, Space::home_count) }.unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_space_bytes(space: *const SpaceHandle) -> u64 {
+    // SAFETY: see the crate's rule.
+    unsafe { ask(space, Space::len_bytes) }.unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_outcome(space: *const SpaceHandle, id: SectionId) -> Status {
+    // SAFETY: see the crate's rule.
+    report(|| {
+        unsafe { Handle::open(space, "space") }?.outcome(id)?.then_some(()).ok_or(Error::Conflict(None))
+    })
+}

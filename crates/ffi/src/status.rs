@@ -1,0 +1,91 @@
+//! Results as C sees them: a status, and words kept for `hf_last_error`.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, c_char, c_uint};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use holdfast::{Error, Result};
+
+/// `hf_status`. Not an enum, since a body may return any number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(transparent)]
+pub struct Status(c_uint);
+
+const NAMES: [&CStr; 10] = [
+    c"HF_OK",
+    c"HF_CONFLICT",
+    c"HF_FENCED",
+    c"HF_UNAVAILABLE",
+    c"HF_UNKNOWN",
+    c"HF_INVALID",
+    c"HF_NO_SPACE",
+    c"HF_DENIED",
+    c"HF_FORGOTTEN",
+    c"HF_CANCELLED",
+];
+
+impl Status {
+    pub const OK: Status = Status(0);
+
+    pub fn of(error: &Error) -> Status {
+        Status(match error {
+            Error::Conflict(_) => 1,
+            Error::Fenced => 2,
+            Error::Unavailable(_) => 3,
+            Error::Unknown => 4,
+            Error::Invalid(_) => 5,
+            Error::NoSpace(_) => 6,
+            Error::Denied(_) => 7,
+            Error::Forgotten => 8,
+            Error::Cancelled => 9,
+        })
+    }
+
+    /// What a body means by returning this status of its own accord.
+    pub fn meaning(self) -> Result<()> {
+        let words = || format!("the section's body returned {}", NAMES[self.0 as usize].to_string_lossy());
+        Err(match self.0 {
+            0 => return Ok(()),
+            1 => Error::Conflict(None),
+            2 => Error::Fenced,
+            3 => Error::Unavailable(words()),
+            4 => Error::Unknown,
+            5 => Error::Invalid(words()),
+            6 => Error::NoSpace(words()),
+            7 => Error::Denied(words()),
+            8 => Error::Forgotten,
+            9 => Error::Cancelled,
+            other => Error::Invalid(format!("the section's body returned {other}, which is no hf_status")),
+        })
+    }
+}
+
+thread_local! {
+    static LAST_ERROR: RefCell<CString> = RefCell::default();
+}
+
+/// Turns a panic into an error.
+pub fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(Error::Invalid(format!("a bug in Holdfast, please report it: {}", words.unwrap_or("a panic"))))
+    })
+}
+
+pub fn report(work: impl FnOnce() -> Result<()>) -> Status {
+    let Err(error) = contain(work) else { return Status::OK };
+    let words = CString::new(error.to_string().replace('\0', " ")).unwrap_or_default();
+    // A thread that is exiting may have lost its place for the words already.
+    let _ = LAST_ERROR.try_with(|last| last.replace(words));
+    Status::of(&error)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn hf_last_error() -> *const c_char {
+    LAST_ERROR.try_with(|last| last.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn hf_status_name(status: Status) -> *const c_char {
+    NAMES.get(status.0 as usize).unwrap_or(&c"not an hf_status").as_ptr()
+}

@@ -1,0 +1,127 @@
+/* Holdfast's C interface: one shared memory space across many machines, updated in
+ * failure-atomic sections. Link with -lholdfast. docs/guide-c.md shows how to use it. */
+#ifndef HOLDFAST_H
+#define HOLDFAST_H
+#include <stddef.h>
+#include <stdint.h>
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define HF_PAGE_SIZE 4096
+#define HF_SPACE_BASE UINT64_C(0x200000000000) /* the address of the space's first byte */
+#define HF_READ_ONLY 1u /* flag of hf_begin and hf_run */
+
+/* An address in the shared space: the same on every machine and after every restart. 0 is null. */
+typedef uint64_t hf_addr;
+typedef struct hf_range { hf_addr addr; size_t len; } hf_range;
+/* Names one try of one section, across the cluster and across restarts. */
+typedef struct hf_section_id { uint8_t bytes[32]; } hf_section_id;
+
+/* A process's membership of the cluster: it is one compute node. Shared by all its threads;
+ * a forked child attaches anew. */
+typedef struct hf_space hf_space;
+/* A failure-atomic section. Used by one thread at a time; a thread may hold several. */
+typedef struct hf_section hf_section;
+
+/* Once a call on a section returns anything but HF_OK or HF_UNKNOWN, none of the try's writes
+ * ever appears. After any failure, only hf_retry, hf_id and hf_end are of use. */
+typedef enum hf_status {
+  HF_OK = 0,
+  HF_CONFLICT = 1,    /* lost to another section or to a failover: retry */
+  HF_FENCED = 2,      /* open while this node was fenced; the node rejoins by itself: retry */
+  HF_UNAVAILABLE = 3, /* a home could not be reached within the timeout */
+  HF_UNKNOWN = 4,     /* a commit's answer was lost: all or nothing happened; ask hf_outcome */
+  HF_INVALID = 5,     /* bad argument, address outside the space, double free, section too large */
+  HF_NO_SPACE = 6,    /* the space or a home's disk is full */
+  HF_DENIED = 7,      /* the cluster file's secret is not this cluster's */
+  HF_FORGOTTEN = 8,   /* from hf_outcome: too old to know; never a guess */
+  HF_CANCELLED = 9    /* for a body to return from hf_run: drop the writes, and do not retry */
+} hf_status;
+
+/* What went wrong in this thread's last failed call, in words. */
+const char *hf_last_error(void);
+/* "HF_OK", "HF_CONFLICT" and so on. */
+const char *hf_status_name(hf_status status);
+
+/* Waits up to 10 s for the cluster. End all sections before hf_detach. */
+hf_status hf_attach(const char *cluster_file, hf_space **space);
+void hf_detach(hf_space *space);
+/* The longest that any one call waits. 10,000 unless set. */
+void hf_set_timeout_ms(hf_space *space, uint32_t ms);
+/* The home of a page by this node's own map, with no network, numbered as in `holdfast status`.
+ * UINT32_MAX outside the space. */
+uint32_t hf_home_of(hf_space *space, hf_addr addr);
+uint32_t hf_home_count(hf_space *space);
+uint64_t hf_space_bytes(hf_space *space);
+
+/* All reads of a try, even one that later fails, see one state that whole sections
+ * produced (a prefix of the one serial order), plus the try's own writes. A writing try's
+ * state is known to be current only once hf_commit returns HF_OK. A read-only try sees
+ * every commit that returned before it began, and for 30 s neither blocks writers nor
+ * loses to them, unless a home runs out of room for old versions (then HF_CONFLICT).
+ * Ranges may have any alignment and may cross pages. Sections conflict only where they
+ * touch the same 64-byte line. A try may write at least 16 MiB. A section that keeps
+ * retrying commits in the end, however wide or slow it is. */
+hf_status hf_begin(hf_space *space, unsigned flags, hf_section **section);
+hf_status hf_read(hf_section *section, hf_addr addr, void *into, size_t len);
+/* A hint: fetches these ranges side by side, so that reading them waits no more. */
+hf_status hf_prefetch(hf_section *section, const hf_range *ranges, size_t count);
+hf_status hf_write(hf_section *section, hf_addr addr, const void *from, size_t len);
+/* Adds to the aligned int64_t at addr, wrapping, without reading it: adds never conflict with
+ * each other. A later read in the same try sees the sum. */
+hf_status hf_add(hf_section *section, hf_addr addr, int64_t delta);
+/* Sleeps until something that the try has read changes, or for ms at most, and says which. This
+ * is how an idle worker waits for work. Afterwards, end the section or retry it. */
+hf_status hf_wait_for_change(hf_section *section, uint32_t ms, int *changed);
+
+/* Zeroed memory, 16-byte aligned; from one page up, page aligned, and striped over the homes in
+ * runs of at most 64 KiB. Any size up to the free space, at no cost per byte. `near` is a
+ * placement hint, or 0. Undone if the try fails. What freed memory reads as is unspecified. */
+hf_status hf_alloc(hf_section *section, size_t len, hf_addr near, hf_addr *addr);
+/* addr must be what hf_alloc returned. Anything else, 0 included, is HF_INVALID. */
+hf_status hf_free(hf_section *section, hf_addr addr);
+/* Named entry points to the data: names of 1 to 255 bytes. One never set reads as 0. */
+hf_status hf_root_get(hf_section *section, const char *name, hf_addr *addr);
+hf_status hf_root_set(hf_section *section, const char *name, hf_addr addr);
+/* The same with a tag, by which typed interfaces name the type at addr. hf_root_set stores 0. */
+hf_status hf_root_get_tagged(hf_section *section, const char *name, hf_addr *addr, uint64_t *tag);
+hf_status hf_root_set_tagged(hf_section *section, const char *name, hf_addr addr, uint64_t tag);
+/* For leak checks, best in a read-only section: visit every live block in address order, with
+ * its length rounded up, or every root that is not 0. visit may use the section. */
+hf_status hf_each_allocation(hf_section *section, void (*visit)(hf_addr addr, size_t len, void *arg),
+                             void *arg);
+hf_status hf_each_root(hf_section *section, void (*visit)(const char *name, hf_addr addr, void *arg),
+                       void *arg);
+
+/* HF_OK: saved, and in the one serial order. */
+hf_status hf_commit(hf_section *section);
+/* Drops the failed try and starts the next, keeping the section's place in line. */
+hf_status hf_retry(hf_section *section);
+/* Frees the section, dropping whatever was not committed. */
+void hf_end(hf_section *section);
+
+/* The present try's id; it may be taken, and stored, before hf_commit. */
+hf_section_id hf_id(const hf_section *section);
+/* From any node, for a try that wrote. Asking settles a try that is still open, so it may make
+ * it fail. HF_OK: it committed. HF_CONFLICT: it did not and never will. HF_UNAVAILABLE: ask
+ * again. HF_FORGOTTEN: not within 2 minutes of the try, nor, for the tries of a fenced node's
+ * last 2 minutes, within a day. */
+hf_status hf_outcome(hf_space *space, hf_section_id id);
+
+/* Runs body and commits, retrying on HF_CONFLICT and HF_FENCED and settling a lost answer,
+ * so that HF_OK means exactly once. body returns the first status that was not HF_OK.
+ * HF_CANCELLED and HF_INVALID come back only if what the body read was current. The timeout
+ * bounds each step, not the whole; if a lost answer cannot be settled within it, the result is
+ * HF_UNKNOWN, and the id that the body took with hf_id is the one to ask about.
+ * body must return: no longjmp, no exception, and no hf_commit, hf_retry or hf_end. */
+hf_status hf_run(hf_space *space, unsigned flags,
+                 hf_status (*body)(hf_section *section, void *arg), void *arg);
+/* One turn of hf_run, for a body that is not a function. Give it what the body would return. If
+ * it sets *again, the next try has begun; otherwise it returns what hf_run would. */
+hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
+
+#ifdef __cplusplus
+}
+#endif
+#endif
