@@ -21,6 +21,8 @@ mod outbox;
 mod records;
 mod resolver;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub use cluster_file::{

@@ -112,3 +112,12 @@ impl Endpoint {
         }
     }
 }
+
+#[cfg(test)]
+impl Endpoint {
+    /// The listener and every connection, for a test to put faults on.
+    pub(crate) fn sockets(&self) -> impl Iterator<Item = socket2::SockRef<'_>> {
+        let connections = self.connections.iter().map(|(_, connection)| (&connection.stream).into());
+        self.door.iter().map(|door| (&door.listener).into()).chain(connections)
+    }
+}

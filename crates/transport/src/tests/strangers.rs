@@ -1,10 +1,10 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
+use crate::{ClusterFile, Event, Refusal};
 use holdfast_protocol::Peer;
-use holdfast_transport::{ClusterFile, Event, Refusal};
 
-use crate::{Process, cluster, deliver, numbered, run};
+use super::{Process, cluster, deliver, numbered, run};
 
 fn connect(cluster: &ClusterFile) -> TcpStream {
     let stream = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();

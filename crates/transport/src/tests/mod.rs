@@ -1,16 +1,18 @@
 //! Endpoints on real sockets, all driven by the test's own thread.
 
 mod cluster_file;
+mod faults;
 mod links;
 mod strangers;
+mod wire;
 
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
+use crate::{ClusterFile, Endpoint, Event};
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::message::{ReplicaBody, ReplicaMessage};
 use holdfast_protocol::{GroupId, Layout, Message};
-use holdfast_transport::{ClusterFile, Endpoint, Event};
 
 /// Generous, since it only bounds a test that is failing.
 const PATIENCE: Duration = Duration::from_secs(30);

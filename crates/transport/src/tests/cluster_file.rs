@@ -1,9 +1,9 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use holdfast_transport::ClusterFile;
+use crate::ClusterFile;
 
-use crate::{Process, cluster, deliver};
+use super::{Process, cluster, deliver};
 
 #[test]
 fn a_saved_file_is_private_and_admits_its_reader() {

@@ -1,10 +1,10 @@
 use std::time::{Duration, Instant};
 
+use crate::{Endpoint, EndpointError, Event};
 use holdfast_protocol::Peer;
 use holdfast_protocol::message::MAX_MESSAGE_BYTES;
-use holdfast_transport::{Endpoint, EndpointError, Event};
 
-use crate::{PATIENCE, Process, cluster, deliver, numbered, run, run_for};
+use super::{PATIENCE, Process, cluster, deliver, numbered, run, run_for};
 
 #[test]
 fn messages_of_every_size_arrive_in_order_both_ways() {

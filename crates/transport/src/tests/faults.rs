@@ -1,0 +1,105 @@
+//! Cuts and packet loss, made by a filter on the receiving sockets, which needs no privileges.
+
+use std::time::Duration;
+
+use holdfast_protocol::Peer;
+use socket2::SockFilter;
+
+use super::{Process, cluster, deliver, numbered, run, run_for};
+use crate::Event;
+
+impl Process {
+    /// Drops this share of the packets for its present sockets, and for those that it will accept.
+    pub(super) fn lose(&self, percent: u32) {
+        const LOAD_RANDOM: (u32, i32) =
+            (libc::BPF_LD | libc::BPF_ABS, libc::SKF_AD_OFF + libc::SKF_AD_RANDOM);
+        let program = [
+            SockFilter::new(LOAD_RANDOM.0 as u16, 0, 0, LOAD_RANDOM.1 as u32),
+            SockFilter::new((libc::BPF_ALU | libc::BPF_MOD) as u16, 0, 0, 100),
+            SockFilter::new((libc::BPF_JMP | libc::BPF_JGE) as u16, 0, 1, percent),
+            SockFilter::new(libc::BPF_RET as u16, 0, 0, u32::MAX),
+            SockFilter::new(libc::BPF_RET as u16, 0, 0, 0),
+        ];
+        self.endpoint.sockets().for_each(|socket| socket.attach_filter(&program).unwrap());
+    }
+}
+
+fn linked_nodes() -> [Process; 2] {
+    let cluster = cluster(2);
+    let [mut low, mut high] = [0, 1].map(|id| Process::node(&cluster, id));
+    deliver(&mut low, &mut high);
+    [low, high]
+}
+
+/// Each sends the other a message.
+fn chat(pair: &mut [&mut Process; 2], number: u64) {
+    pair[0].endpoint.send(Peer::Node(1), &numbered(number, 100));
+    pair[1].endpoint.send(Peer::Node(0), &numbered(number, 100));
+}
+
+/// Cuts the pair until both have given up their link, and heals it.
+fn cut_and_heal(losses: [u32; 2]) {
+    let [mut low, mut high] = linked_nodes();
+    run([&mut low, &mut high], |pair| {
+        pair.iter().zip(losses).for_each(|(process, percent)| process.lose(percent));
+        chat(pair, 1);
+        !pair[0].endpoint.is_linked(Peer::Node(1)) && !pair[1].endpoint.is_linked(Peer::Node(0))
+    });
+    run([&mut low, &mut high], |pair| {
+        pair.iter().for_each(|process| process.lose(0));
+        chat(pair, 2);
+        let healed = |event: &Event| matches!(event, Event::Message(_, it) if *it == numbered(2, 100));
+        pair.iter().all(|process| process.heard.last().is_some_and(healed))
+    });
+    // Where packets do pass, the reset of a link that one end gave up reaches the other.
+    for (process, _) in [low, high].iter().zip(losses).filter(|&(_, percent)| percent == 100) {
+        assert!(process.heard.iter().all(|event| matches!(event, Event::Message(..))), "nobody died");
+    }
+}
+
+#[test]
+fn a_cut_link_is_given_up_silently_and_made_again() {
+    cut_and_heal([100, 100]);
+}
+
+#[test]
+fn so_is_a_link_that_is_cut_one_way() {
+    cut_and_heal([0, 100]);
+}
+
+#[test]
+fn a_connection_that_alone_is_dead_is_replaced_without_a_death_report() {
+    let [mut low, mut high] = linked_nodes();
+    high.lose(100);
+    high.endpoint.sockets().next().unwrap().detach_filter().unwrap();
+    low.endpoint.send(Peer::Node(1), &numbered(1, 1));
+    run([&mut low, &mut high], |[low, _]| low.endpoint.counters().links_made == 2);
+    deliver(&mut low, &mut high);
+    deliver(&mut high, &mut low);
+}
+
+#[test]
+fn ten_percent_packet_loss_loses_no_message() {
+    let [mut low, mut high] = linked_nodes();
+    low.lose(10);
+    high.lose(10);
+    for number in 0..500 {
+        chat(&mut [&mut low, &mut high], number);
+        run_for([&mut low, &mut high], Duration::from_millis(4));
+    }
+    run([&mut low, &mut high], |pair| pair.iter().all(|process| process.heard.len() >= 500));
+    let all_from = |node| (0..500).map(move |number| Event::Message(Peer::Node(node), numbered(number, 100)));
+    assert!(low.heard.into_iter().eq(all_from(1)) && high.heard.into_iter().eq(all_from(0)));
+}
+
+#[test]
+fn messages_for_a_silent_machine_do_not_pile_up() {
+    let cluster = cluster(1);
+    let (node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    node.lose(100);
+    compute.endpoint.send(Peer::Node(0), &numbered(1, 1));
+    run([&mut compute], |[compute]| {
+        compute.endpoint.waiting_bytes(Peer::Node(0)) == 0 && compute.endpoint.sockets().count() == 0
+    });
+    assert_eq!(compute.heard, []);
+}

@@ -1,0 +1,176 @@
+//! An endpoint against a peer built on stock rustls, which follows `docs/wire-format.md` or breaks it.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+
+use holdfast_protocol::message::{MAX_MESSAGE_BYTES, WIRE_VERSION};
+use holdfast_protocol::{Message, Peer};
+use proptest::prelude::*;
+use rustls::{ClientConfig, ClientConnection, ServerConnection, StreamOwned};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{PATIENCE, Process, cluster, deliver, numbered, run};
+use crate::frames::{self, FrameError, Splitter};
+use crate::greeting::{Hello, Mark, Verdict};
+use crate::tls::Credentials;
+use crate::{ClusterFile, Event, Refusal};
+
+const PEER: Peer = Peer::Compute(77);
+
+type Stream = StreamOwned<ClientConnection, TcpStream>;
+
+fn send<T: Serialize>(stream: &mut impl Write, value: &T) {
+    let mut frame = Vec::new();
+    frames::encode(value, &mut frame).unwrap();
+    stream.write_all(&frame).unwrap();
+}
+
+fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
+    let mut len = [0; 4];
+    stream.read_exact(&mut len)?;
+    let mut body = vec![0; u32::from_le_bytes(len) as usize];
+    stream.read_exact(&mut body)?;
+    Ok(frames::decode(&body).unwrap())
+}
+
+fn connect_with(cluster: &ClusterFile, config: Arc<ClientConfig>) -> Stream {
+    let socket = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    StreamOwned::new(ClientConnection::new(config, "holdfast".try_into().unwrap()).unwrap(), socket)
+}
+
+fn greet(cluster: &ClusterFile, wire_version: u32) -> io::Result<Stream> {
+    let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
+    assert_eq!(receive::<Hello>(&mut stream)?.from, Peer::Node(0));
+    send(
+        &mut stream,
+        &Hello { wire_version, cluster: cluster.id, from: PEER, mark: Mark { life: 1, dials: 1 } },
+    );
+    assert!(matches!(receive(&mut stream)?, Verdict::Welcome(_)));
+    Ok(stream)
+}
+
+fn assert_hung_up<T>(result: io::Result<T>) {
+    let kind = result.err().expect("it was answered").kind();
+    assert!(matches!(kind, io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset), "{kind}");
+}
+
+/// Runs `peer` against a node that echoes messages, and then checks that the node still serves.
+fn against_node(peer: impl FnOnce(&ClusterFile) + Send) {
+    let cluster = cluster(1);
+    let mut node = Process::node(&cluster, 0);
+    thread::scope(|scope| {
+        let peer = scope.spawn(|| peer(&cluster));
+        run([&mut node], |[node]| {
+            for event in node.heard.drain(..) {
+                if let Event::Message(from, message) = event {
+                    node.endpoint.send(from, &message);
+                }
+            }
+            peer.is_finished() && !node.endpoint.is_linked(PEER)
+        });
+    });
+    deliver(&mut Process::compute(&cluster), &mut node);
+}
+
+#[test]
+fn our_records_are_tls_and_so_are_our_key_updates() {
+    against_node(|cluster| {
+        let mut stream = greet(cluster, WIRE_VERSION).unwrap();
+        // Under test a key lasts for 16 records, so the echo takes several.
+        let message = numbered(1, 1_000_000);
+        send(&mut stream, &message);
+        assert!(receive::<Message>(&mut stream).unwrap() == message);
+    });
+}
+
+#[test]
+fn a_dialler_that_trusts_us_but_lacks_the_secret_is_told_nothing() {
+    against_node(|cluster| {
+        let mut config = (*Credentials::new(&cluster.secret).client).clone();
+        let ours = config.client_auth_cert_resolver.resolve(&[], &[]).unwrap();
+        let theirs = Credentials::new(&super::cluster(1).secret).client.client_auth_cert_resolver.clone();
+        // The public key is no secret: any dialler is shown it.
+        let mut forged = (*theirs.resolve(&[], &[]).unwrap()).clone();
+        forged.cert = ours.cert.clone();
+        let forged = Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(Arc::new(forged)));
+        for identity in [theirs, forged] {
+            config.client_auth_cert_resolver = identity;
+            assert_hung_up(receive::<Hello>(&mut connect_with(cluster, Arc::new(config.clone()))));
+        }
+    });
+}
+
+#[test]
+fn a_dialler_of_another_version_is_refused() {
+    against_node(|cluster| assert_hung_up(greet(cluster, WIRE_VERSION + 1)));
+}
+
+#[test]
+fn a_listener_of_another_version_is_reported() {
+    let cluster = cluster(1);
+    let listener = TcpListener::bind(&cluster.layout.nodes[0].address).unwrap();
+    let tls = ServerConnection::new(Credentials::new(&cluster.secret).server).unwrap();
+    let future = thread::spawn(move || {
+        let mut stream = StreamOwned::new(tls, listener.accept().unwrap().0);
+        send(&mut stream, &(WIRE_VERSION + 1, "a hello of a shape that we do not know"));
+        assert_hung_up(receive::<Hello>(&mut stream));
+    });
+    let mut compute = Process::compute(&cluster);
+    compute.endpoint.send(Peer::Node(0), &numbered(0, 1));
+    run([&mut compute], |[compute]| !compute.heard.is_empty());
+    assert_eq!(compute.heard, [Event::Denied(0, Refusal::OtherVersion(WIRE_VERSION + 1))]);
+    future.join().unwrap();
+}
+
+#[test]
+fn an_oversized_or_malformed_frame_ends_the_link() {
+    let oversized = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
+    for frame in [&oversized[..], &[0, 0, 0, 0], &[2, 0, 0, 0, 200, 200]] {
+        against_node(|cluster| {
+            let mut stream = greet(cluster, WIRE_VERSION).unwrap();
+            stream.write_all(frame).unwrap();
+            assert_hung_up(receive::<Message>(&mut stream));
+        });
+    }
+}
+
+#[test]
+fn a_record_that_is_changed_or_replayed_ends_the_link() {
+    for replayed in [false, true] {
+        against_node(|cluster| {
+            let mut stream = greet(cluster, WIRE_VERSION).unwrap();
+            let mut record = Vec::new();
+            send(&mut stream.conn.writer(), &numbered(1, 100));
+            stream.conn.write_tls(&mut record).unwrap();
+            if replayed {
+                stream.sock.write_all(&record).unwrap();
+                assert_eq!(receive::<Message>(&mut stream).unwrap(), numbered(1, 100));
+            } else {
+                record[60] ^= 1;
+            }
+            stream.sock.write_all(&record).unwrap();
+            assert_hung_up(receive::<Message>(&mut stream));
+        });
+    }
+}
+
+proptest! {
+    #[test]
+    fn frames_survive_any_cutting(texts: Vec<String>, cuts in prop::collection::vec(0..40usize, 1..20)) {
+        let mut stream = Vec::new();
+        texts.iter().for_each(|text| send(&mut stream, text));
+        let (mut splitter, mut rest, mut found) = (Splitter::default(), &stream[..], Vec::<String>::new());
+        for &cut in cuts.iter().chain([&1]).cycle() {
+            let piece = rest.split_off(..cut.min(rest.len())).unwrap();
+            splitter.feed::<FrameError>(piece, |body| frames::decode(body).map(|text| found.push(text)))?;
+            if rest.is_empty() {
+                break;
+            }
+        }
+        prop_assert_eq!(found, texts);
+    }
+}
