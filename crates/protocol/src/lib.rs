@@ -6,8 +6,10 @@
 //!
 //! - the vocabulary: [`ids`], [`time`], [`space`], [`layout`], [`view`], [`ops`], [`message`], [`disk`]
 //! - [`stamps`]: how anyone gets a stamp from the root
+//! - [`compute`]: a compute node, which runs sections inside a program
 //! - [`node`]: a node, which hosts replicas of homes and of the root
 
+pub mod compute;
 pub mod disk;
 pub mod ids;
 pub mod layout;

@@ -1,0 +1,127 @@
+//! A try's use of the [`Cache`](crate::compute::Cache).
+//!
+//! A read-only try takes whole pages as of its stamp, and fetches and subscribes those that are missing. The more often
+//! it has had to wait, the more it fetches besides: pages that have changed under earlier readers, and the neighbours
+//! of those that it reads. So a small section pays for nothing but its own pages, and a search through a large
+//! structure that is changing waits a handful of times.
+//!
+//! A writing try adds nothing to the cache, but takes from it as of its stamp, which is as fresh as a read from the
+//! home. A retry does not, since it needs the claims.
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+
+use super::Try;
+use super::reading::{Data, MAX_FETCH_BYTES};
+use crate::compute::cache::Lookup;
+use crate::compute::port::{Failure, Port, Query, Question, Task};
+use crate::message::{Read, When};
+use crate::space::{Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use crate::time::Time;
+
+/// After this many round trips a try counts as wide: it will read more, and use a page more than once.
+const WIDE_AFTER: u32 = 3;
+/// Using the cache costs a writing try a round trip, which pays only if it then saves some.
+const CACHEABLE_FETCHES_BEFORE_USE: u32 = 2;
+
+impl<P: Port> Try<P> {
+    /// Looks the pages up as of `at`, after having the cache extended if that can help.
+    async fn look_up(&mut self, extents: &[Extent], at: Time) -> Result<Vec<Lookup>, Failure> {
+        let look = |this: &Self, page| this.shared.cache.look_up(this.this.chart.home_of(page), page, at);
+        let mut found: Vec<Lookup> = extents.iter().map(|extent| look(self, extent.page)).collect();
+        let behind = extents.iter().zip(&found).filter(|(_, found)| matches!(found, Lookup::Behind));
+        let mut homes: Vec<_> = behind.map(|(extent, _)| self.this.chart.home_of(extent.page)).collect();
+        if !homes.is_empty() {
+            homes.sort_unstable();
+            homes.dedup();
+            self.this.extensions += 1;
+            self.call(Task::Extend { at, homes, wide: self.this.extensions == WIDE_AFTER }).await?;
+            for (extent, found) in extents.iter().zip(&mut found).filter(|(_, found)| matches!(found, Lookup::Behind)) {
+                *found = look(self, extent.page);
+            }
+        }
+        Ok(found)
+    }
+
+    /// For a read-only try: pins the pages that the cache has, and returns the reads of those to fetch whole. Leaves in
+    /// `extents` what is better fetched by range.
+    pub(super) async fn plan_from_cache(
+        &mut self,
+        extents: &mut Vec<Extent>,
+        stamp: Time,
+        cacheable: bool,
+    ) -> Result<Vec<Question>, Failure> {
+        let mut found = self.look_up(extents, stamp).await?.into_iter();
+        let is_wide = self.this.round_trips >= WIDE_AFTER;
+        let mut needed = Vec::new();
+        extents.retain(|extent| {
+            match found.next() {
+                Some(Lookup::Hit(bytes, _)) => drop(self.this.pinned.insert(extent.page, bytes)),
+                Some(Lookup::Hot) if !is_wide && self.this.reads.fetched(extent.page).1 == 0 => return true,
+                _ if !cacheable => return true,
+                _ => needed.push(extent.page),
+            }
+            false
+        });
+        let besides = if needed.is_empty() { Vec::new() } else { self.worth_fetching_with(&needed, stamp, is_wide) };
+        let mut asked = FxHashSet::default();
+        let pages = needed.iter().map(|&page| (page, false)).chain(besides.into_iter().map(|page| (page, true)));
+        // One read for each page: a home subscribes all of a read's pages or none.
+        let reads = pages.filter(|&(page, _)| asked.insert(page)).map(|(page, optional)| {
+            let read = Read { when: When::Snapshot(stamp), extents: [Extent::whole(page)][..].into(), subscribe: true };
+            Question { optional, ..Question::new(self.this.chart.home_of(page), Query::Read(read)) }
+        });
+        Ok(reads.collect())
+    }
+
+    fn worth_fetching_with(&self, needed: &[PageNo], stamp: Time, is_wide: bool) -> Vec<PageNo> {
+        let (cache, chart, pinned) = (&self.shared.cache, &self.this.chart, &self.this.pinned);
+        // The pages that it has taken from the cache show its width as well as those that it has waited for.
+        let limit = (4usize.saturating_pow(self.this.round_trips) - 1 + pinned.len()).min(MAX_FETCH_BYTES / PAGE_BYTES);
+        let mut pages = if limit > 0 { cache.stale_pages(stamp, limit) } else { Vec::new() };
+        if let ([page], true) = (needed, is_wide) {
+            let first = page / PAGES_PER_RUN * PAGES_PER_RUN;
+            let run = first..first + PAGES_PER_RUN;
+            if run.clone().any(|page| pinned.contains_key(&page)) {
+                pages.extend(run.filter(|&page| !cache.may_hold(chart.home_of(page), page, stamp)));
+            }
+        }
+        pages.retain(|&page| !pinned.contains_key(&page) && self.shared.is_reachable(chart.home_of(page)));
+        pages
+    }
+
+    /// An optional page is not pinned: the cache learns that it was worth fetching only when it is looked up.
+    pub(super) fn keep_page(&mut self, data: Data, optional: bool) {
+        let page = data.read.extents[0].page;
+        // A copy, so that the page does not keep alive the larger buffer that it may have arrived in.
+        let bytes = Bytes::copy_from_slice(&data.bytes);
+        if !optional {
+            self.this.pinned.insert(page, bytes.clone());
+        }
+        let used = !optional && self.this.round_trips > WIDE_AFTER;
+        self.shared.cache.insert(data.home, page, (bytes, data.span), data.cursor, used);
+    }
+
+    /// For a writing try: takes from the cache what it can, and leaves the rest in `extents`.
+    pub(super) async fn borrow_from_cache(&mut self, extents: &mut Vec<Extent>) -> Result<(), Failure> {
+        // A page that is fetched a second time has changed since the stamp.
+        let is_cached = |extent: &Extent| {
+            self.shared.cache.is_subscribed(self.this.chart.home_of(extent.page), extent.page)
+                && self.this.reads.fetched(extent.page).1 == 0
+        };
+        if self.history.failed_tries > 0 || !extents.iter().all(is_cached) {
+            return Ok(());
+        }
+        self.this.cacheable_fetches += 1;
+        if self.this.cacheable_fetches > CACHEABLE_FETCHES_BEFORE_USE {
+            let stamp = self.stamp(false).await?;
+            let mut found = self.look_up(extents, stamp).await?.into_iter();
+            extents.retain(|extent| {
+                let Some(Lookup::Hit(bytes, span)) = found.next() else { return true };
+                self.this.reads.insert(Extent::whole(extent.page), bytes, span);
+                false
+            });
+        }
+        Ok(())
+    }
+}

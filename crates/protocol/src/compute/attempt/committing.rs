@@ -1,0 +1,127 @@
+//! The end of a try: packing its ops by home for the coordinator or, if it wrote nothing, confirming its reads.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::reading::{MAX_FETCH_BYTES, covering};
+use super::write_buffer::{Page, runs};
+use super::{Mode, State, TOO_LARGE, Try};
+use crate::compute::port::{Commit, Failure, Port, Task};
+use crate::ids::HomeId;
+use crate::message::{Claim, MAX_TRY_BYTES};
+use crate::ops::{Op, Ops, OpsBuilder};
+use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+
+/// What a try did at one home, in the order of packing.
+enum Part<'a> {
+    Zeroed(Range<PageNo>),
+    Written(PageNo, &'a Page),
+    OnlyRead(Lines),
+}
+
+impl<P: Port> Try<P> {
+    pub async fn commit(&mut self) -> Result<(), Failure> {
+        self.begin_call()?;
+        self.this.ran_through = true;
+        let result = if self.shared.epoch() != Some(self.this.caller.epoch) {
+            Err(Failure::Fenced)
+        } else if self.this.writes.is_empty() {
+            self.confirm_reads(false).await
+        } else {
+            self.commit_writes().await
+        };
+        result.map_err(|failure| self.fail(failure))?;
+        self.this.state = State::Committed;
+        self.this.pinned.clear();
+        self.end();
+        Ok(())
+    }
+
+    /// For a try that is open or invalid, and is to be dropped: succeeds if what it read is current, so that a decision
+    /// which the program drew from that can be trusted. Otherwise the try has failed, and may be retried.
+    pub async fn confirm_current(&mut self) -> Result<(), Failure> {
+        if !matches!(self.this.state, State::Failed(Failure::Invalid(_))) {
+            self.check()?;
+        }
+        (self.this.deadline, self.this.ran_through) = (None, true);
+        let result = self.confirm_reads(true).await;
+        result.map_err(|failure| {
+            self.this.state = State::Open;
+            self.fail(failure)
+        })
+    }
+
+    async fn confirm_reads(&mut self, fresh: bool) -> Result<(), Failure> {
+        if self.mode() == Mode::ReadOnly || self.this.reads.read().next().is_none() {
+            return Ok(());
+        }
+        let stamp = self.stamp(fresh).await?;
+        self.confirm_up_to(stamp).await
+    }
+
+    async fn commit_writes(&mut self) -> Result<(), Failure> {
+        let mut shares = self.pack();
+        if shares.iter().map(|(_, ops)| ops.len_bytes()).sum::<usize>() > MAX_TRY_BYTES {
+            return Err(TOO_LARGE);
+        }
+        self.claim_blind_writes().await?;
+        let (chart, number) = (&self.this.chart, self.this.caller.number);
+        let id = *self.this.id.get_or_insert_with(|| chart.new_id(shares[number as usize % shares.len()].0));
+        if shares.iter().all(|&(home, _)| home != id.witness) {
+            shares.push((id.witness, Ops::default()));
+        }
+        let read_at = self.this.reads.read().next().map(|_| self.read_at());
+        // This is how things stand if the program drops the future that awaits the answer.
+        self.this.state = State::Failed(Failure::Unknown);
+        self.this.round_trips += 1;
+        let result = self.call(Task::Commit(self.this.caller, Commit { id, read_at, shares })).await;
+        // The coordinator ends a try that it has begun to commit.
+        (self.this.state, self.this.known) = (State::Open, matches!(result, Err(Failure::Overloaded)));
+        result.map(drop)
+    }
+
+    fn pack(&self) -> Vec<(HomeId, Ops)> {
+        let (chart, reads, writes) = (&self.this.chart, &self.this.reads, &self.this.writes);
+        let mut parts = SmallVec::<[(HomeId, Part); 24]>::new();
+        for pages in writes.zeroed() {
+            let runs = (pages.start / PAGES_PER_RUN..pages.end.div_ceil(PAGES_PER_RUN)).take(chart.slots.len());
+            let mut homes: Vec<HomeId> = runs.map(|run| chart.home_of(run * PAGES_PER_RUN)).collect();
+            homes.sort_unstable();
+            homes.dedup();
+            parts.extend(homes.into_iter().map(|home| (home, Part::Zeroed(pages.clone()))));
+        }
+        parts.extend(writes.pages().map(|(number, page)| (chart.home_of(number), Part::Written(number, page))));
+        let only_read = reads.read().filter(|lines| writes.page(lines.page).is_none());
+        parts.extend(only_read.map(|lines| (chart.home_of(lines.page), Part::OnlyRead(lines))));
+        parts.sort_by_key(|&(home, _)| home);
+
+        let mut shares = Vec::with_capacity(parts.len().min(16));
+        for share in parts.chunk_by(|a, b| a.0 == b.0) {
+            let size = |(_, part): &(_, Part)| if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 };
+            let mut ops = OpsBuilder::with_capacity(share.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES));
+            for (_, part) in share {
+                match *part {
+                    Part::Zeroed(Range { start, end }) => ops.push(Op::Zero { first: start, count: end - start }),
+                    Part::Written(number, page) => page.pack(number, reads.read_lines(number), &mut ops),
+                    Part::OnlyRead(lines) => ops.push(Op::Read(lines)),
+                }
+            }
+            shares.push((share[0].0, ops.finish()));
+        }
+        shares
+    }
+
+    /// Only a read can claim, so a retry that writes without reading reads just for that, and ignores the bytes.
+    async fn claim_blind_writes(&mut self) -> Result<(), Failure> {
+        let blind = self.history.blind_claims(&self.this.reads, &self.this.writes);
+        let each_run = |Lines { page, mask }| {
+            runs(mask).map(move |run| covering(Lines { page, mask: 1 << run.start | 1 << (run.end - 1) }))
+        };
+        let extents: Vec<Extent> = blind.into_iter().flat_map(each_run).collect();
+        for extents in extents.chunks(MAX_FETCH_BYTES / PAGE_BYTES) {
+            self.ask(self.reads_of(extents, |_| self.latest(Claim::Exclusive))).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! What a section's failed tries tell its next one: which lines to claim, and how.
+//!
+//! A shared claim is enough for the oldest section to win. An exclusive one also keeps others from wasting a try on a
+//! line that this one will write, but on a line that everybody only reads it would stop them all. Lines that a try only
+//! adds to are claimed as a last resort: one claim refuses every other adder, whose retries would then claim too.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::read_set::ReadSet;
+use super::write_buffer::WriteBuffer;
+use crate::message::Claim;
+use crate::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
+
+/// Backing off this often takes over a second, in which a queue of claiming adders drains.
+const LOSSES_BEFORE_ADDS_ARE_CLAIMED: u32 = 24;
+const MAX_LOST_LINES: usize = 256;
+const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
+
+#[derive(Default)]
+pub struct History {
+    pub failed_tries: u32,
+    uses: FxHashMap<PageNo, Use>,
+    /// Some try got as far as its commit, so it showed which lines are only read.
+    ran_through: bool,
+    /// The lines on which tries lost.
+    lost: Vec<Lines>,
+    lost_on_blind_write: bool,
+    losses_on_adds: u32,
+    /// Losses in a row that no claim would have prevented.
+    idle_losses: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Use {
+    written: LineMask,
+    only_read: LineMask,
+}
+
+impl History {
+    pub fn learn(&mut self, reads: &ReadSet, writes: &WriteBuffer, ran_through: bool, lost_at: Option<u64>) {
+        self.failed_tries += 1;
+        if ran_through {
+            self.ran_through = true;
+            self.uses = reads.read().map(|lines| (lines.page, Use { written: 0, only_read: lines.mask })).collect();
+        }
+        for (number, page) in writes.pages() {
+            self.uses.entry(number).or_default().written |= page.put_lines() | page.added_lines();
+        }
+        self.idle_losses += 1;
+        let lost = lost_at.filter(|&offset| offset < OFFSET_LIMIT).and_then(|offset| Extent::split(offset, 1).next());
+        let Some(lost) = lost.map(Lines::from) else { return };
+        let (was_read, page) = (reads.read_lines(lost.page) & lost.mask != 0, writes.page(lost.page));
+        let was_put = page.is_some_and(|page| page.put_lines() & lost.mask != 0);
+        if !was_read && !was_put && page.is_some_and(|page| page.added_lines() & lost.mask != 0) {
+            self.losses_on_adds += 1;
+            return;
+        }
+        self.idle_losses = 0;
+        self.lost_on_blind_write |= was_put && !was_read;
+        if self.lost.len() < MAX_LOST_LINES && !self.lost.contains(&lost) {
+            self.lost.push(lost);
+        }
+    }
+
+    /// How long to wait before the next try.
+    pub fn back_off(&self) -> Duration {
+        match self.idle_losses {
+            0 | 1 => Duration::ZERO,
+            losses => Duration::from_micros(125 << losses.min(16)).min(LONGEST_BACK_OFF),
+        }
+    }
+
+    pub fn claim(&self, Lines { page, mask }: Lines) -> Claim {
+        if self.failed_tries == 0 {
+            return Claim::IfContended;
+        }
+        let known = self.uses.get(&page).copied().unwrap_or_default();
+        let may_write = mask & !known.only_read != 0
+            && (self.ran_through
+                || self.failed_tries > 1
+                || self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0));
+        if mask & known.written != 0 || may_write { Claim::Exclusive } else { Claim::Shared }
+    }
+
+    /// The lines to claim just before the commit, because the try changes them without having read them.
+    pub fn blind_claims(&self, reads: &ReadSet, writes: &WriteBuffer) -> Vec<Lines> {
+        let mut lines: Vec<Lines> = self.lost.iter().copied().filter(|lost| writes.is_zeroed(lost.page)).collect();
+        let claims_adds = self.losses_on_adds >= LOSSES_BEFORE_ADDS_ARE_CLAIMED;
+        if self.lost_on_blind_write || claims_adds {
+            lines.extend(writes.pages().map(|(number, page)| {
+                let changed = page.put_lines() | if claims_adds { page.added_lines() } else { 0 };
+                Lines { page: number, mask: changed & !reads.read_lines(number) }
+            }));
+        }
+        lines
+    }
+}

@@ -1,0 +1,338 @@
+//! A try: one attempt at a section, on the program's own thread.
+//!
+//! It reads through [`reading`], which keeps what it has seen consistent, and through [`caching`]; it writes into a
+//! private buffer; and [`committing`] splits both by home for the coordinator. Its first failure sticks. A retry
+//! starts with nothing but the section's age, and what [`history`] has learnt about the lines to claim.
+
+mod caching;
+mod committing;
+mod history;
+mod read_set;
+mod reading;
+mod write_buffer;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use self::history::History;
+use self::read_set::ReadSet;
+use self::write_buffer::WriteBuffer;
+use super::Shared;
+use super::port::{self, Caller, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Task};
+use super::shared::Chart;
+use crate::ids::{Age, HomeId, TryId};
+use crate::message::HomeReply;
+use crate::space::{Extent, OFFSET_LIMIT, PAGE_BYTES, PageNo};
+use crate::time::{Now, Time};
+
+/// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
+const MAX_BUFFER_BYTES: usize = 1 << 30;
+const TOO_LARGE: Failure = Failure::Invalid("the section writes too much; split it into smaller ones");
+/// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
+const AGE_EPOCH_BITS: u32 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Writing,
+    ReadOnly,
+}
+
+/// What a try has touched, and how often it has waited for homes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    pub pages: usize,
+    pub homes: usize,
+    pub round_trips: u32,
+}
+
+/// A section's present try. Dropping it drops whatever was not committed.
+pub struct Try<P: Port> {
+    port: P,
+    shared: Arc<Shared>,
+    history: History,
+    /// A home that the section's last try touched: a witness that this one will probably need anyway.
+    last_home: Option<HomeId>,
+    this: Progress,
+}
+
+/// Everything that a retry starts afresh.
+struct Progress {
+    chart: Arc<Chart>,
+    caller: Caller,
+    state: State,
+    id: Option<TryId>,
+    stamp: Option<Time>,
+    reads: ReadSet,
+    writes: WriteBuffer,
+    /// A read-only try's whole pages, as of its stamp. Empty once the try is over.
+    pinned: FxHashMap<PageNo, Bytes>,
+    /// A read-only try has let go of some of what it read.
+    forgot_reads: bool,
+    /// Fetches by a writing try that the cache could have served.
+    cacheable_fetches: u32,
+    /// How often the try has had the cache extended.
+    extensions: u32,
+    round_trips: u32,
+    ran_through: bool,
+    /// It failed because a change that it waited for came, which is no loss.
+    woken: bool,
+    /// The coordinator has a record of the try, and must be told when it ends.
+    known: bool,
+    /// Of the program's call under way, once that has had to wait.
+    deadline: Option<Now>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Open,
+    Failed(Failure),
+    Committed,
+}
+
+impl Progress {
+    /// Without an `age`, it is a section's first try.
+    fn new(shared: &Shared, mode: Mode, age: Option<Age>) -> Progress {
+        let (chart, number) = (shared.chart(), shared.new_try());
+        let role = match (mode, age) {
+            (Mode::ReadOnly, _) => Role::Reader,
+            (Mode::Writing, None) => Role::FirstTry,
+            (Mode::Writing, Some(_)) => Role::Retry,
+        };
+        let tie_break = number << AGE_EPOCH_BITS | chart.epoch % (1 << AGE_EPOCH_BITS);
+        let age = age.unwrap_or(Age { born: shared.latest(), tie_break });
+        Progress {
+            caller: Caller { number, epoch: chart.epoch, age, role },
+            chart,
+            state: State::Open,
+            id: None,
+            stamp: None,
+            reads: ReadSet::default(),
+            writes: WriteBuffer::default(),
+            pinned: FxHashMap::default(),
+            forgot_reads: false,
+            cacheable_fetches: 0,
+            extensions: 0,
+            round_trips: 0,
+            ran_through: false,
+            woken: false,
+            known: false,
+            deadline: None,
+        }
+    }
+}
+
+impl<P: Port> Try<P> {
+    /// Never waits. A try that begins while the compute node has no epoch fails as fenced.
+    pub fn begin(port: P, shared: Arc<Shared>, mode: Mode) -> Try<P> {
+        Try { port, this: Progress::new(&shared, mode, None), shared, history: History::default(), last_home: None }
+    }
+
+    pub fn port(&self) -> &P {
+        &self.port
+    }
+
+    pub fn mode(&self) -> Mode {
+        if self.this.caller.role == Role::Reader { Mode::ReadOnly } else { Mode::Writing }
+    }
+
+    /// When the section joined the line.
+    pub fn born(&self) -> Time {
+        self.this.caller.age.born
+    }
+
+    /// Puts a section that has just begun ahead of one that was born at `born`, so that it never waits for that one.
+    pub fn precede(&mut self, born: Time) {
+        self.this.caller.age.born = self.born().min(born.previous());
+    }
+
+    /// Whether the try is still open.
+    #[inline]
+    pub fn check(&self) -> Result<(), Failure> {
+        match self.this.state {
+            State::Open => Ok(()),
+            State::Failed(failure) => Err(failure),
+            State::Committed => Err(Failure::Invalid("the section has committed; begin another")),
+        }
+    }
+
+    pub fn has_committed(&self) -> bool {
+        self.this.state == State::Committed
+    }
+
+    /// Fails the try, unless it is over already.
+    pub fn fail(&mut self, failure: Failure) -> Failure {
+        if self.this.state == State::Open {
+            self.this.state = State::Failed(failure);
+            self.this.pinned.clear();
+            // An invalid try's reads may yet be confirmed, and keep their claims for that.
+            if !matches!(failure, Failure::Invalid(_)) {
+                self.end();
+            }
+        }
+        failure
+    }
+
+    fn end(&mut self) {
+        if std::mem::take(&mut self.this.known) {
+            let Caller { number, role, .. } = self.this.caller;
+            self.port.tell(Note(News::Ended { number, urgent: role != Role::Reader }));
+        }
+    }
+
+    /// The try's id. The first call fixes its witness.
+    pub fn id(&mut self) -> TryId {
+        if let Some(id) = self.this.id {
+            return id;
+        }
+        let touched = self.touched_home().or(self.last_home.filter(|&home| self.shared.is_reachable(home)));
+        let id = self.this.chart.new_id(touched.unwrap_or_else(|| self.shared.any_reachable(self.this.caller.number)));
+        (self.this.id, self.this.known) = (Some(id), true);
+        self.port.tell(Note(News::Named(self.this.caller, id)));
+        id
+    }
+
+    fn touched_pages(&self) -> impl Iterator<Item = PageNo> {
+        let Progress { reads, writes, pinned, .. } = &self.this;
+        let written = writes.pages().map(|(page, _)| page).chain(writes.zeroed().map(|pages| pages.start));
+        reads.read().map(|lines| lines.page).chain(written).chain(pinned.keys().copied())
+    }
+
+    fn touched_home(&self) -> Option<HomeId> {
+        self.touched_pages().next().map(|page| self.this.chart.home_of(page))
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let pages: BTreeSet<PageNo> = self.touched_pages().collect();
+        let homes: BTreeSet<HomeId> = pages.iter().map(|&page| self.this.chart.home_of(page)).collect();
+        Footprint { pages: pages.len(), homes: homes.len(), round_trips: self.this.round_trips }
+    }
+
+    pub fn write(&mut self, offset: u64, mut from: &[u8]) -> Result<(), Failure> {
+        self.check_write(offset, from.len() as u64)?;
+        if from.len() > crate::message::MAX_TRY_BYTES {
+            return Err(self.fail(TOO_LARGE));
+        }
+        for extent in Extent::split(offset, from.len() as u64) {
+            let (here, rest) = from.split_at(extent.len.into());
+            self.this.writes.write(extent, here);
+            from = rest;
+        }
+        Ok(())
+    }
+
+    /// Adds, wrapping, to the little-endian `i64` at `offset`, without reading it.
+    pub fn add(&mut self, offset: u64, delta: i64) -> Result<(), Failure> {
+        self.check_write(offset, 8)?;
+        if !offset.is_multiple_of(8) {
+            return Err(self.fail(Failure::Invalid("an add needs an address that is a multiple of 8")));
+        }
+        Extent::split(offset, 8).for_each(|word| self.this.writes.add(word, delta));
+        Ok(())
+    }
+
+    /// Zeroes whole pages, at no cost per byte.
+    pub fn zero(&mut self, first: PageNo, count: u64) -> Result<(), Failure> {
+        self.check_write(first.saturating_mul(PAGE_BYTES as u64), count.saturating_mul(PAGE_BYTES as u64))?;
+        if count > 0 {
+            self.this.writes.zero(first..first + count);
+        }
+        Ok(())
+    }
+
+    fn check_write(&mut self, offset: u64, len: u64) -> Result<(), Failure> {
+        self.check_range(offset, len)?;
+        if self.mode() == Mode::ReadOnly {
+            Err(self.fail(Failure::Invalid("a read-only section cannot write")))
+        } else if self.this.writes.held_bytes > MAX_BUFFER_BYTES {
+            Err(self.fail(TOO_LARGE))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_range(&mut self, offset: u64, len: u64) -> Result<(), Failure> {
+        self.check()?;
+        match offset.checked_add(len) {
+            Some(..=OFFSET_LIMIT) => Ok(()),
+            _ => Err(self.fail(Failure::Invalid("the range lies outside the space"))),
+        }
+    }
+
+    /// Drops this try and begins the next, in the same place in line. After a commit it begins a new section.
+    /// Waits for an epoch if the compute node has none.
+    pub async fn retry(&mut self) -> Result<(), Failure> {
+        let (age, mode) = (self.this.caller.age, self.mode());
+        if self.has_committed() || self.this.woken {
+            self.history = History::default();
+        } else {
+            let lost_at = if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
+            self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
+        }
+        self.last_home = self.touched_home();
+        self.fail(Failure::Conflict(None));
+        self.end();
+        let back_off = self.history.back_off().min(self.port.timeout());
+        if back_off > Duration::ZERO {
+            let until = self.port.now() + back_off;
+            port::call(&mut self.port, until, Task::Sleep).await?;
+        }
+        let joined = if self.shared.epoch().is_none() { port::joined(&mut self.port).await } else { Ok(()) };
+        self.this = Progress::new(&self.shared, mode, (self.history.failed_tries > 0).then_some(age));
+        joined.map_err(|failure| self.fail(failure))
+    }
+
+    /// Begins one of the program's calls that may wait.
+    fn begin_call(&mut self) -> Result<(), Failure> {
+        self.this.deadline = None;
+        self.check()
+    }
+
+    async fn call(&mut self, task: Task) -> Result<Done, Failure> {
+        let deadline = *self.this.deadline.get_or_insert_with(|| port::deadline(&self.port));
+        self.this.known = true;
+        port::call(&mut self.port, deadline, task).await
+    }
+
+    /// A stamp that was asked for after the try began or, if `fresh`, after now.
+    async fn stamp(&mut self, fresh: bool) -> Result<Time, Failure> {
+        match self.this.stamp {
+            Some(stamp) if !fresh => Ok(stamp),
+            _ => match self.call(Task::Stamp { caller: self.this.caller, fresh }).await? {
+                Done::Stamp(stamp) => Ok(*self.this.stamp.insert(stamp)),
+                _ => unreachable!("a stamp was asked for"),
+            },
+        }
+    }
+
+    /// Returns the questions with their answers. Only optional ones may be unanswered or refused.
+    async fn ask(&mut self, mut questions: Vec<Question>) -> Result<Vec<Question>, Failure> {
+        let mut answered = Vec::new();
+        while !questions.is_empty() {
+            let later = if questions.len() > MAX_QUESTIONS { questions.split_off(MAX_QUESTIONS) } else { Vec::new() };
+            let task = Task::Ask(Some(self.this.caller), std::mem::replace(&mut questions, later));
+            self.this.round_trips += 1;
+            let Done::Answers(mut answers) = self.call(task).await? else { unreachable!("questions were asked") };
+            for question in answers.iter().filter(|question| !question.optional) {
+                if let Some(HomeReply::Failed(_, refusal)) = question.answer {
+                    return Err(refusal.into());
+                }
+            }
+            if answered.is_empty() {
+                answered = answers;
+            } else {
+                answered.append(&mut answers);
+            }
+        }
+        Ok(answered)
+    }
+}
+
+impl<P: Port> Drop for Try<P> {
+    fn drop(&mut self) {
+        self.end();
+    }
+}

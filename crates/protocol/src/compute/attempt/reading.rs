@@ -1,0 +1,344 @@
+//! Reading: fetching what is missing, and keeping all that the program has seen true at one time.
+//!
+//! A read-only try fetches as of its stamp, so its pieces always agree. A writing try fetches the newest bytes. When
+//! a piece's span does not meet the try's, the try moves up to the later of the two: the homes confirm that what it has
+//! read still holds then, or it fails before the program sees the new bytes. The same round trip moves up the pieces
+//! that were prefetched and are still unread, and those that have changed are simply dropped.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::read_set::{ALWAYS, ReadSet};
+use super::{Mode, Try};
+use crate::compute::port::{Failure, Port, Query, Question};
+use crate::ids::HomeId;
+use crate::message::{Claim, FeedCursor, HomeReply, MAX_READ_BYTES, Read, When};
+use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
+use crate::time::{Span, Time};
+
+/// The most that a try asks for at once.
+pub const MAX_FETCH_BYTES: usize = 4 << 20;
+/// Beyond this a try lets go of the bytes that it has fetched.
+const MAX_HELD_BYTES: usize = 256 << 20;
+const MAX_LINES_PER_QUESTION: usize = 1 << 15;
+/// A writing try that has fetched from a page this often is walking through it, and gets the rest.
+const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
+/// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
+const GARBLED: Failure = Failure::Conflict(None);
+
+impl<P: Port> Try<P> {
+    /// A read-only try's quickest way: whether the bytes lay on one page that it holds, and have been read.
+    #[inline]
+    pub fn read_pinned(&self, offset: u64, into: &mut [u8]) -> bool {
+        let start = (offset % PAGE_BYTES as u64) as usize;
+        let page = self.this.pinned.get(&(offset / PAGE_BYTES as u64));
+        page.and_then(|page| page.get(start..start + into.len())).map(|bytes| into.copy_from_slice(bytes)).is_some()
+    }
+
+    /// Reads if that needs no waiting. Otherwise `into` holds nothing of meaning, and [`Try::read`] is next.
+    pub fn read_at_hand(&mut self, offset: u64, mut into: &mut [u8]) -> Result<bool, Failure> {
+        self.check_range(offset, into.len() as u64)?;
+        for extent in Extent::split(offset, into.len() as u64) {
+            let (here, rest) = into.split_at_mut(extent.len.into());
+            if !self.read_extent(extent, here) {
+                return Ok(false);
+            }
+            into = rest;
+        }
+        Ok(true)
+    }
+
+    fn read_extent(&mut self, extent: Extent, into: &mut [u8]) -> bool {
+        if self.read_pinned(extent.offset(), into) {
+            return true;
+        }
+        let (reads, writes) = (&mut self.this.reads, &self.this.writes);
+        let unsettled = writes.unsettled(extent);
+        if unsettled != 0 && !reads.join(Lines { page: extent.page, mask: unsettled }) {
+            return false;
+        }
+        let base = |extent: Extent, into: &mut [u8]| match unsettled {
+            0 => into.fill(0),
+            _ => reads.copy(extent, unsettled, into),
+        };
+        let Some(page) = writes.page(extent.page) else {
+            base(extent, into);
+            return true;
+        };
+        let wide = page.widen(extent.bytes());
+        if wide == extent.bytes() {
+            base(extent, into);
+            page.overlay(wide.start, into);
+        } else {
+            let mut words = vec![0; wide.len()];
+            base(Extent { page: extent.page, start: wide.start as u16, len: wide.len() as u16 }, &mut words);
+            page.overlay(wide.start, &mut words);
+            into.copy_from_slice(&words[extent.bytes().start - wide.start..][..into.len()]);
+        }
+        true
+    }
+
+    pub async fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
+        self.begin_call()?;
+        // A read that would fill much of the cache is a scan, and would only push out what is worth keeping.
+        let cacheable = into.len() <= self.shared.cache.capacity_bytes() / 4;
+        for (offset, into) in (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES)) {
+            self.limit_memory();
+            while !self.read_at_hand(offset, into)? {
+                let missing = self.missing(&[(offset, into.len())]);
+                let step = match missing.is_empty() {
+                    false => self.fetch(missing, cacheable).await,
+                    true => self.move_up().await,
+                };
+                step.map_err(|failure| self.fail(failure))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches the ranges side by side. They join the read set only if they are read.
+    pub async fn prefetch(&mut self, ranges: &[(u64, usize)]) -> Result<(), Failure> {
+        self.begin_call()?;
+        let (mut room, mut wanted) = (MAX_HELD_BYTES / 2, SmallVec::<[(u64, usize); 24]>::new());
+        for &(offset, len) in ranges {
+            self.check_range(offset, len as u64)?;
+            wanted.push((offset, len.min(room)));
+            room = room.saturating_sub(len);
+        }
+        self.limit_memory();
+        let missing = self.missing(&wanted);
+        self.fetch(missing, true).await.map_err(|failure| self.fail(failure))
+    }
+
+    /// The newest bytes of the ranges, one after another, as a hint: they need not agree with each other or with the
+    /// try, nothing is validated, and a failure leaves the try open.
+    pub async fn peek(&mut self, ranges: &[(u64, usize)]) -> Result<Vec<u8>, Failure> {
+        self.begin_call()?;
+        let mut questions = Vec::new();
+        for &(offset, len) in ranges {
+            self.check_range(offset, len as u64)?;
+            questions.extend(Extent::split(offset, len as u64).map(|extent| {
+                let read = Read { when: self.latest(Claim::IfContended), extents: [extent][..].into(), subscribe: false };
+                Question::new(self.this.chart.home_of(extent.page), Query::Read(read))
+            }));
+        }
+        let answers = self.ask(questions).await?.into_iter().map(|question| Data::of(question).map(|data| data.bytes));
+        Ok(answers.collect::<Option<Vec<Bytes>>>().ok_or(GARBLED)?.concat())
+    }
+
+    fn limit_memory(&mut self) {
+        if self.this.reads.held_bytes + self.this.pinned.len() * PAGE_BYTES <= MAX_HELD_BYTES {
+            return;
+        }
+        match self.mode() {
+            Mode::Writing => self.this.reads.drop_pieces(),
+            Mode::ReadOnly => {
+                self.this.pinned.clear();
+                (self.this.reads, self.this.forgot_reads) = (ReadSet::default(), true);
+            }
+        }
+    }
+
+    /// For each page of the ranges, the run of lines to fetch before they can be read.
+    fn missing(&self, ranges: &[(u64, usize)]) -> Vec<Extent> {
+        let mut missing = Vec::with_capacity(ranges.len());
+        for extent in ranges.iter().flat_map(|&(offset, len)| Extent::split(offset, len as u64)) {
+            let (fetched, fetches) = self.this.reads.fetched(extent.page);
+            let mask = self.this.writes.unsettled(extent) & !fetched;
+            if mask != 0 && !self.this.pinned.contains_key(&extent.page) {
+                // A retry would claim the whole page.
+                let whole = fetches == FETCHES_BEFORE_WHOLE_PAGE && self.history.failed_tries == 0;
+                missing.push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
+            }
+        }
+        missing
+    }
+
+    async fn fetch(&mut self, mut missing: Vec<Extent>, cacheable: bool) -> Result<(), Failure> {
+        while !missing.is_empty() {
+            let later = missing.split_off(missing.len().min(MAX_FETCH_BYTES / PAGE_BYTES));
+            let mut extents = std::mem::replace(&mut missing, later);
+            let questions = match self.mode() {
+                Mode::ReadOnly => {
+                    let stamp = self.stamp(false).await?;
+                    let mut questions = self.plan_from_cache(&mut extents, stamp, cacheable).await?;
+                    questions.extend(self.reads_of(&extents, |_| When::Snapshot(stamp)));
+                    questions
+                }
+                Mode::Writing => {
+                    self.borrow_from_cache(&mut extents).await?;
+                    self.reads_of(&extents, |lines| self.latest(self.history.claim(lines)))
+                }
+            };
+            self.this.reads.reserve(extents.len());
+            for question in self.ask(questions).await? {
+                let optional = question.optional;
+                match Data::of(question) {
+                    Some(data) => self.keep(data, optional)?,
+                    None if optional => {}
+                    None => return Err(GARBLED),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn latest(&self, claim: Claim) -> When {
+        let at_least = self.shared.latest().max(self.this.reads.newest);
+        When::Latest { at_least, age: self.this.caller.age, claim }
+    }
+
+    /// As few reads as will fetch the extents.
+    pub(super) fn reads_of(&self, extents: &[Extent], when: impl Fn(Lines) -> When) -> Vec<Question> {
+        let mut sorted: SmallVec<[_; 24]> =
+            extents.iter().map(|&extent| (self.this.chart.home_of(extent.page), self.claim_rank(extent), extent)).collect();
+        sorted.sort_unstable_by_key(|&(home, rank, _)| (home, rank));
+        let alike = sorted.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+        let mut questions = Vec::with_capacity(sorted.len().min(16));
+        questions.extend(alike.flat_map(|alike| alike.chunks(MAX_READ_BYTES / PAGE_BYTES)).map(|group| {
+            let (home, _, first) = group[0];
+            let extents = group.iter().map(|&(.., extent)| extent).collect();
+            Question::new(home, Query::Read(Read { when: when(first.into()), extents, subscribe: false }))
+        }));
+        questions
+    }
+
+    fn claim_rank(&self, extent: Extent) -> u8 {
+        self.history.claim(extent.into()) as u8
+    }
+
+    fn keep(&mut self, data: Data, optional: bool) -> Result<(), Failure> {
+        let span = match data.read.when {
+            When::Snapshot(stamp) if !(data.span.from..=data.span.until).contains(&stamp) => return Err(GARBLED),
+            When::Snapshot(_) if data.read.subscribe => {
+                self.keep_page(data, optional);
+                return Ok(());
+            }
+            When::Snapshot(_) => ALWAYS,
+            When::Latest { .. } => data.span,
+        };
+        let mut bytes = data.bytes;
+        for &extent in &data.read.extents {
+            self.this.reads.insert(extent, bytes.split_to(extent.len.into()), span);
+        }
+        Ok(())
+    }
+
+    /// Brings everything that is at hand up to the start of the newest piece.
+    async fn move_up(&mut self) -> Result<(), Failure> {
+        let target = self.this.reads.newest;
+        let at = target.max(self.shared.latest());
+        let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
+        for (lines, until) in self.this.reads.unread_until(target.previous()) {
+            unread.entry((self.this.chart.home_of(lines.page), until)).or_default().push(lines);
+        }
+        let mut questions = self.confirmations(target, at);
+        for ((home, read_at), lines) in unread {
+            let confirm = |lines: &[Lines]| Query::Confirm { read_at, at, lines: lines.to_vec() };
+            questions.extend(lines.chunks(MAX_LINES_PER_QUESTION).map(|lines| Question::optional(home, confirm(lines))));
+        }
+        self.confirm(questions).await
+    }
+
+    /// Fails unless everything that was read still holds at `time`.
+    pub(super) async fn confirm_up_to(&mut self, time: Time) -> Result<(), Failure> {
+        self.confirm(self.confirmations(time, time)).await
+    }
+
+    /// Asks whether the lines that were read, and are not known to hold at `target`, hold at `at`.
+    fn confirmations(&self, target: Time, at: Time) -> Vec<Question> {
+        let read_at = self.read_at();
+        self.questions_on(self.this.reads.read_until(target.previous()), |lines| Query::Confirm { read_at, at, lines })
+    }
+
+    /// A time within every span that was read. A late one needs the least of the homes' memory.
+    pub(super) fn read_at(&self) -> Time {
+        let Span { from, until } = self.this.reads.span;
+        self.shared.latest().clamp(from, until)
+    }
+
+    fn questions_on(&self, lines: impl Iterator<Item = Lines>, query: impl Fn(Vec<Lines>) -> Query) -> Vec<Question> {
+        let mut by_home = BTreeMap::<HomeId, Vec<Lines>>::new();
+        lines.for_each(|lines| by_home.entry(self.this.chart.home_of(lines.page)).or_default().push(lines));
+        let chunks = by_home.iter().flat_map(|(&home, all)| all.chunks(MAX_LINES_PER_QUESTION).map(move |c| (home, c)));
+        chunks.map(|(home, lines)| Question::new(home, query(lines.to_vec()))).collect()
+    }
+
+    async fn confirm(&mut self, questions: Vec<Question>) -> Result<(), Failure> {
+        for question in self.ask(questions).await? {
+            let Query::Confirm { lines, at, .. } = question.query else { unreachable!("only confirmations were asked") };
+            let until = match question.answer {
+                Some(HomeReply::Confirmed { until, .. }) if until >= at => Some(until),
+                _ => None,
+            };
+            if question.optional {
+                lines.into_iter().for_each(|lines| self.this.reads.confirm_unread(lines, until));
+            } else {
+                self.this.reads.confirm_read(&lines, until.ok_or(GARBLED)?);
+            }
+        }
+        self.this.reads.widen();
+        Ok(())
+    }
+
+    /// Waits until something that the try has read changes, and returns whether it did within `timeout`. If so the try
+    /// has failed with a conflict, and its retry is a new section. A read-only try watches whole pages.
+    pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool, Failure> {
+        self.check()?;
+        let pinned = self.this.pinned.keys().map(|&page| Extent::whole(page).into());
+        let read_at = if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
+        let mut watches = self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch { read_at, lines });
+        if watches.is_empty() || self.this.forgot_reads {
+            return Err(self.fail(Failure::Invalid("to wait for a change, a section must have read something, and under 256 MiB")));
+        }
+        self.this.deadline = Some(self.port.now().saturating_add(timeout));
+        loop {
+            watches = match self.ask(watches).await {
+                Ok(watches) => watches,
+                Err(Failure::Unavailable(_) | Failure::Overloaded) => return Ok(false),
+                Err(changed @ Failure::Conflict(_)) => {
+                    self.this.woken = true;
+                    self.fail(changed);
+                    return Ok(true);
+                }
+                Err(failure) => return Err(self.fail(failure)),
+            };
+            for watch in &mut watches {
+                if let (Query::Watch { read_at, .. }, Some(HomeReply::Confirmed { until, .. })) =
+                    (&mut watch.query, watch.answer.take())
+                {
+                    *read_at = until.max(*read_at);
+                }
+            }
+        }
+    }
+}
+
+/// The shortest run of whole lines that covers these.
+pub fn covering(Lines { page, mask }: Lines) -> Extent {
+    let (first, end) = (mask.trailing_zeros() as usize, 64 - mask.leading_zeros() as usize);
+    Extent { page, start: (first * LINE_BYTES) as u16, len: ((end - first) * LINE_BYTES) as u16 }
+}
+
+/// A read with its answer.
+pub struct Data {
+    pub home: HomeId,
+    pub read: Read,
+    pub bytes: Bytes,
+    pub span: Span,
+    pub cursor: Option<FeedCursor>,
+}
+
+impl Data {
+    fn of(question: Question) -> Option<Data> {
+        let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, .. })) = (question.query, question.answer)
+        else {
+            return None;
+        };
+        let asked_bytes: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
+        (bytes.len() == asked_bytes && span.from <= span.until).then_some(Data { home: question.home, read, bytes, span, cursor })
+    }
+}

@@ -1,0 +1,299 @@
+//! The page cache that a process's threads share.
+//!
+//! Each cached version of a page carries the span over which it is known to hold, so the cache is never wrong,
+//! only out of date. The newest version may be subscribed at its home. Then it also holds up to the home's last
+//! notice, and one notice extends all such pages at no cost per page. A page keeps a few older versions, for
+//! readers with older stamps. A try takes a home's lock once for each page, and then keeps the bytes itself.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::ids::HomeId;
+use crate::message::{FeedCursor, Notice};
+use crate::space::{PAGE_BYTES, PageNo};
+use crate::time::{Span, Time};
+
+const MAX_VERSIONS: usize = 3;
+/// Feed entries kept, for a page whose bytes reach the cache after a notice that followed them.
+const MAX_RECENT_CHANGES: usize = 1024;
+/// A page counts as write-hot once this many versions in a row were fetched and never used again.
+const HOT_AFTER_WASTED: u8 = 2;
+/// One miss in this many fetches a write-hot page whole, to see whether it has cooled.
+const HOT_RETRY_EVERY: u8 = 16;
+
+#[derive(Debug)]
+pub struct Cache {
+    shelves: Box<[RwLock<Shelf>]>,
+    versions_per_home: usize,
+    in_use: AtomicBool,
+}
+
+/// One home's pages.
+#[derive(Debug, Default)]
+struct Shelf {
+    /// The feed is applied up to here.
+    cursor: Option<FeedCursor>,
+    /// Every subscribed page holds until this time.
+    until: Time,
+    /// The feed's last entries, ending at the cursor.
+    recent: VecDeque<PageNo>,
+    pages: FxHashMap<PageNo, Entry>,
+    /// Every page once, in the order in which eviction looks at them.
+    ring: VecDeque<PageNo>,
+    /// Pages that were useful and have changed: worth fetching again before anyone misses them.
+    stale: BTreeSet<PageNo>,
+    versions: usize,
+}
+
+#[derive(Debug, Default)]
+struct Entry {
+    /// Oldest first.
+    versions: SmallVec<[(Bytes, Span); 1]>,
+    /// Where the feed stood when the newest version was subscribed.
+    subscribed_at: Option<u64>,
+    /// Whether the newest version has been of use.
+    used: AtomicBool,
+    /// Whether it has been looked up since eviction last passed.
+    touched: AtomicBool,
+    wasted: u8,
+    hot_misses: AtomicU8,
+}
+
+pub(super) enum Lookup {
+    Hit(Bytes, Span),
+    /// Subscribed, but the home's last notice is too old to tell.
+    Behind,
+    Miss,
+    /// A miss on a page that changes faster than it is read.
+    Hot,
+}
+
+impl Cache {
+    pub fn new(homes: u32, capacity_bytes: usize) -> Cache {
+        Cache {
+            shelves: (0..homes).map(|_| RwLock::default()).collect(),
+            versions_per_home: (capacity_bytes / PAGE_BYTES).div_ceil(homes as usize),
+            in_use: AtomicBool::new(false),
+        }
+    }
+
+    pub(super) fn capacity_bytes(&self) -> usize {
+        self.versions_per_home * self.shelves.len() * PAGE_BYTES
+    }
+
+    fn shelf(&self, home: HomeId) -> RwLockReadGuard<'_, Shelf> {
+        self.shelves[home as usize].read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn shelf_mut(&self, home: HomeId) -> RwLockWriteGuard<'_, Shelf> {
+        self.shelves[home as usize].write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn is_subscribed(&self, home: HomeId, page: PageNo) -> bool {
+        self.in_use.load(Relaxed)
+            && self.shelf(home).pages.get(&page).is_some_and(|entry| entry.subscribed_at.is_some())
+    }
+
+    /// The page as of `at`.
+    pub(super) fn look_up(&self, home: HomeId, page: PageNo, at: Time) -> Lookup {
+        let shelf = self.shelf(home);
+        let Some(entry) = shelf.pages.get(&page) else { return Lookup::Miss };
+        entry.touched.store(true, Relaxed);
+        if let Some((bytes, span)) = entry.version_at(at, shelf.until) {
+            entry.used.store(true, Relaxed);
+            Lookup::Hit(bytes.clone(), span)
+        } else if entry.subscribed_at.is_some() && entry.newest().from <= at {
+            Lookup::Behind
+        } else if entry.is_hot() && entry.hot_misses.fetch_add(1, Relaxed) % HOT_RETRY_EVERY != HOT_RETRY_EVERY - 1 {
+            Lookup::Hot
+        } else {
+            Lookup::Miss
+        }
+    }
+
+    /// Whether the page is known as of `at`, or may be after a notice.
+    pub(super) fn may_hold(&self, home: HomeId, page: PageNo, at: Time) -> bool {
+        let shelf = self.shelf(home);
+        shelf.pages.get(&page).is_some_and(|entry| entry.version_at(at, Time::MAX).is_some())
+    }
+
+    /// Up to `limit` pages that were of use and are not known as of `at`.
+    pub(super) fn stale_pages(&self, at: Time, limit: usize) -> Vec<PageNo> {
+        let mut found = Vec::new();
+        for home in 0..self.shelves.len() as HomeId {
+            let shelf = self.shelf(home);
+            let unknown = shelf.stale.iter().filter(|page| shelf.pages[page].version_at(at, shelf.until).is_none());
+            found.extend(unknown.take(limit - found.len()));
+        }
+        found
+    }
+
+    /// Adds a page as a home sent it. `used`: it has paid for its fetching already.
+    pub(super) fn insert(&self, home: HomeId, page: PageNo, version: (Bytes, Span), cursor: Option<FeedCursor>, used: bool) {
+        self.in_use.store(true, Relaxed);
+        let mut shelf = self.shelf_mut(home);
+        let subscribed_at = cursor.and_then(|cursor| shelf.follow(page, cursor));
+        shelf.insert(page, version, subscribed_at, used);
+        while shelf.versions > self.versions_per_home {
+            shelf.evict_one();
+        }
+    }
+
+    /// The cursor to ask the home's changes from, if its pages need a notice to reach `at`.
+    pub(super) fn cursor_if_behind(&self, home: HomeId, at: Time) -> Option<FeedCursor> {
+        let shelf = self.shelf(home);
+        shelf.cursor.filter(|_| shelf.until < at && !shelf.pages.is_empty())
+    }
+
+    pub(super) fn apply(&self, home: HomeId, notice: &Notice) {
+        self.shelf_mut(home).apply(notice);
+    }
+}
+
+impl Shelf {
+    /// Where a page's new subscription stands in the feed, unless it has ended already or may have.
+    fn follow(&mut self, page: PageNo, subscribed: FeedCursor) -> Option<u64> {
+        let cursor = match self.cursor {
+            Some(cursor) if cursor.term > subscribed.term => return None,
+            Some(cursor) if cursor.term == subscribed.term => cursor,
+            _ => {
+                self.restart(subscribed);
+                subscribed
+            }
+        };
+        let missed = usize::try_from(cursor.sequence.saturating_sub(subscribed.sequence)).ok()?;
+        let unchanged = missed <= self.recent.len() && !self.recent.iter().rev().take(missed).any(|&p| p == page);
+        unchanged.then_some(subscribed.sequence)
+    }
+
+    /// Voids every subscription, and follows the feed from `cursor`.
+    fn restart(&mut self, cursor: FeedCursor) {
+        for (&page, entry) in &mut self.pages {
+            if entry.unsubscribe(self.until) && !entry.is_hot() {
+                self.stale.insert(page);
+            }
+        }
+        (self.cursor, self.until) = (Some(cursor), Time::ZERO);
+        self.recent.clear();
+    }
+
+    /// Notices may come twice or out of order, since each of a process's coordinators asks for its own.
+    fn apply(&mut self, notice: &Notice) {
+        let Some(cursor) = self.cursor.filter(|cursor| cursor.term <= notice.cursor.term) else { return };
+        let follows_on = |changed: &&Vec<(PageNo, Time)>| {
+            cursor.term == notice.cursor.term
+                && notice.cursor.sequence.checked_sub(changed.len() as u64).is_some_and(|from| from <= cursor.sequence)
+        };
+        let Some(changed) = notice.changed.as_ref().filter(follows_on) else {
+            if notice.cursor > cursor {
+                self.restart(notice.cursor);
+            }
+            return;
+        };
+        let unseen = notice.cursor.sequence.saturating_sub(cursor.sequence) as usize;
+        for (sequence, &(page, held_until)) in (cursor.sequence..).zip(&changed[changed.len() - unseen..]) {
+            if self.recent.len() == MAX_RECENT_CHANGES {
+                self.recent.pop_front();
+            }
+            self.recent.push_back(page);
+            if let Some(entry) = self.pages.get_mut(&page)
+                && entry.subscribed_at.is_some_and(|since| since <= sequence)
+                && entry.unsubscribe(held_until)
+                && !entry.is_hot()
+            {
+                self.stale.insert(page);
+            }
+        }
+        self.cursor = Some(cursor.max(notice.cursor));
+        self.until = self.until.max(notice.until);
+    }
+
+    fn insert(&mut self, page: PageNo, (bytes, span): (Bytes, Span), subscribed_at: Option<u64>, used: bool) {
+        let entry = self.pages.entry(page).or_insert_with(|| {
+            self.ring.push_back(page);
+            Entry::default()
+        });
+        self.versions -= entry.versions.len();
+        let newest = entry.versions.len().checked_sub(1).map(|index| entry.span_of(index, self.until));
+        match newest {
+            Some(newest) if span.until < newest.from => {
+                let place = entry.versions.partition_point(|(_, older)| older.from <= span.from);
+                entry.versions.insert(place, (bytes, span));
+            }
+            // Spans that meet are of the same bytes.
+            Some(newest) if span.from <= newest.until => {
+                *entry.newest_mut() = Span { from: newest.from.min(span.from), until: newest.until.max(span.until) };
+                entry.subscribed_at = entry.subscribed_at.max(subscribed_at);
+            }
+            _ => {
+                entry.unsubscribe(self.until);
+                let was_wasted = !entry.used.swap(used, Relaxed) && newest.is_some();
+                entry.wasted = if was_wasted { entry.wasted.saturating_add(1) } else { 0 };
+                entry.versions.push((bytes, span));
+                entry.subscribed_at = subscribed_at;
+            }
+        }
+        if entry.versions.len() > MAX_VERSIONS {
+            entry.versions.remove(0);
+        }
+        self.versions += entry.versions.len();
+        if entry.subscribed_at.is_some() || entry.is_hot() {
+            self.stale.remove(&page);
+        } else {
+            self.stale.insert(page);
+        }
+    }
+
+    /// One step of the clock algorithm.
+    fn evict_one(&mut self) {
+        let page = self.ring.pop_front().expect("every version belongs to a page in the ring");
+        if self.pages[&page].touched.swap(false, Relaxed) {
+            self.ring.push_back(page);
+        } else if let Some(entry) = self.pages.remove(&page) {
+            self.versions -= entry.versions.len();
+            self.stale.remove(&page);
+        }
+    }
+}
+
+impl Entry {
+    fn newest(&self) -> Span {
+        self.versions[self.versions.len() - 1].1
+    }
+
+    fn newest_mut(&mut self) -> &mut Span {
+        &mut self.versions.last_mut().expect("an entry has a version").1
+    }
+
+    /// `noticed`: the time until which subscribed pages hold.
+    fn span_of(&self, index: usize, noticed: Time) -> Span {
+        let span = self.versions[index].1;
+        let subscribed = self.subscribed_at.is_some() && index + 1 == self.versions.len();
+        if subscribed { Span { until: span.until.max(noticed), ..span } } else { span }
+    }
+
+    fn version_at(&self, at: Time, noticed: Time) -> Option<(&Bytes, Span)> {
+        let versions = (0..self.versions.len()).rev().map(|i| (&self.versions[i].0, self.span_of(i, noticed)));
+        versions.into_iter().find(|(_, span)| span.from <= at && at <= span.until)
+    }
+
+    /// Returns whether it was subscribed.
+    fn unsubscribe(&mut self, held_until: Time) -> bool {
+        let subscribed = self.subscribed_at.take().is_some();
+        if subscribed {
+            let span = self.newest_mut();
+            span.until = span.until.max(held_until);
+        }
+        subscribed
+    }
+
+    fn is_hot(&self) -> bool {
+        self.wasted >= HOT_AFTER_WASTED && !self.used.load(Relaxed)
+    }
+}

@@ -1,0 +1,94 @@
+//! The limit on writing tries in flight.
+//!
+//! Beyond what the cluster can serve, more tries at once only conflict more. So a section's first try waits its turn,
+//! first come first served, before its first read. A retry goes straight in, since it has a place in line at the homes.
+//! A try stops counting when it ends or after [`LAPSE`], so slow, stuck and idle ones hold nobody up for long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::compute::port::{Caller, Failure, Request, Role, TryNo};
+use crate::time::Now;
+
+const LAPSE: Duration = Duration::from_millis(100);
+
+pub struct Admission<T> {
+    in_flight: usize,
+    /// The tries let in during the last [`LAPSE`], oldest first.
+    admitted: VecDeque<(TryNo, Now)>,
+    /// At most one request for each open section.
+    queue: VecDeque<(Caller, T, Request)>,
+}
+
+impl<T> Admission<T> {
+    pub fn new() -> Admission<T> {
+        Admission { in_flight: 0, admitted: VecDeque::new(), queue: VecDeque::new() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+}
+
+impl<T> Coordinator<T> {
+    pub(super) fn admit(&mut self, caller: Caller, ticket: T, request: Request) {
+        let Some(open) = self.open(caller) else { return self.complete(ticket, Err(Failure::Fenced)) };
+        if open.admitted || caller.role == Role::Reader {
+            self.start(ticket, request);
+        } else if caller.role == Role::Retry || (self.admission.is_idle() && self.has_room()) {
+            self.let_in(caller, ticket, request);
+        } else {
+            self.admission.queue.push_back((caller, ticket, request));
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.admission.in_flight < self.config.tries_in_flight
+    }
+
+    fn let_in(&mut self, caller: Caller, ticket: T, request: Request) {
+        // Without a record, the try was fenced or dropped while it queued.
+        let Some(open) = self.tries.get_mut(caller.number) else {
+            return self.complete(ticket, Err(Failure::Fenced));
+        };
+        if !std::mem::replace(&mut open.admitted, true) {
+            open.in_flight = true;
+            self.admission.in_flight += 1;
+            self.admission.admitted.push_back((caller.number, self.now));
+        }
+        self.start(ticket, request);
+    }
+
+    pub(super) fn leave_flight(&mut self, number: TryNo) {
+        if self.tries.get_mut(number).is_some_and(|open| std::mem::take(&mut open.in_flight)) {
+            self.admission.in_flight -= 1;
+        }
+    }
+
+    pub(super) fn admit_waiting(&mut self) {
+        while self.has_room()
+            && let Some((caller, ticket, request)) = self.admission.queue.pop_front()
+        {
+            self.let_in(caller, ticket, request);
+        }
+    }
+
+    pub(super) fn sweep_admission(&mut self) {
+        while let Some(&(number, at)) = self.admission.admitted.front()
+            && self.since(at) >= LAPSE
+        {
+            self.admission.admitted.pop_front();
+            self.leave_flight(number);
+        }
+        if self.admission.queue.iter().any(|(.., request)| self.has_passed(request.deadline)) {
+            for (caller, ticket, request) in std::mem::take(&mut self.admission.queue) {
+                if self.has_passed(request.deadline) {
+                    self.complete(ticket, Err(Failure::Overloaded));
+                } else {
+                    self.admission.queue.push_back((caller, ticket, request));
+                }
+            }
+        }
+    }
+}

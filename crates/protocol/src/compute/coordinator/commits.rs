@@ -1,0 +1,287 @@
+//! Committing: one round of prepares, then the decision.
+//!
+//! Nothing is sent until the try has a young stamp and every participant a leader that is alive, so a try that cannot
+//! get through fails cleanly and locks nothing. Once the prepares are out, only the homes can end the try: all say yes,
+//! or one says no, or the witness tells. A timeout decides nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::routes::SUSPECT_AFTER;
+use super::{Coordinator, Direct};
+use crate::compute::port::{Caller, Commit, Done, Failure};
+use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
+use crate::message::{Decision, HomeRequest, Outcome, Participant, Prepare, Refusal, RequestId, Vote, Witness};
+use crate::time::{Now, Time};
+
+/// With no more commits than this under way, latency matters more than the number of messages.
+const LIGHT_LOAD: usize = 4;
+const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
+/// How much longer each MiB of a try is given to reach the disks.
+const PATIENCE_PER_MIB: Duration = Duration::from_millis(100);
+/// How long to wait for a witness that the try does not otherwise need. The next try picks another.
+const IDLE_WITNESS_PATIENCE: Duration = Duration::from_millis(250);
+
+pub struct Commits<T> {
+    /// Waiting for a stamp.
+    unstamped: Vec<Unsent<T>>,
+    /// Waiting for a leader.
+    unrouted: Vec<Unsent<T>>,
+    sent: FxHashMap<TryKey, Sent<T>>,
+    /// The requests by which witnesses were asked.
+    settling: FxHashMap<RequestId, TryKey>,
+    last_key: TryKey,
+}
+
+struct Unsent<T> {
+    ticket: T,
+    caller: Caller,
+    commit: Commit,
+    since: Now,
+    deadline: Now,
+}
+
+struct Sent<T> {
+    ticket: T,
+    caller: Caller,
+    id: TryId,
+    ballots: Vec<Ballot>,
+    /// The largest proposal so far.
+    time: Time,
+    sent_at: Now,
+    /// When to ask the witness, or to ask again.
+    settle_at: Now,
+    /// The request to the witness, and the generation of the route that it last took.
+    asked: Option<(RequestId, Option<u32>)>,
+    deadline: Now,
+}
+
+struct Ballot {
+    home: HomeId,
+    sent_on: Option<u32>,
+    yes: bool,
+    holders: SmallVec<[NodeId; 4]>,
+}
+
+impl<T> Commits<T> {
+    pub fn new() -> Commits<T> {
+        Commits {
+            unstamped: Vec::new(),
+            unrouted: Vec::new(),
+            sent: FxHashMap::default(),
+            settling: FxHashMap::default(),
+            last_key: TryKey { epoch: 0, order: 0 },
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unstamped.is_empty() && self.unrouted.is_empty() && self.sent.is_empty()
+    }
+
+    pub fn is_settling(&self, request: RequestId) -> bool {
+        self.settling.contains_key(&request)
+    }
+}
+
+impl<T> Coordinator<T> {
+    pub(super) fn commit(&mut self, ticket: T, deadline: Now, caller: Caller, commit: Commit) {
+        if let Some(open) = self.tries.get_mut(caller.number) {
+            (open.committing, open.id) = (true, Some(commit.id));
+        }
+        self.send_when_ready(Unsent { ticket, caller, commit, since: self.now, deadline });
+    }
+
+    pub(super) fn send_stamped_commits(&mut self) {
+        std::mem::take(&mut self.commits.unstamped).into_iter().for_each(|unsent| self.send_when_ready(unsent));
+    }
+
+    fn send_when_ready(&mut self, unsent: Unsent<T>) {
+        let Some(first_ask) = self.tries.get_mut(unsent.caller.number).map(|open| open.first_ask) else {
+            return self.complete(unsent.ticket, Err(Failure::Fenced));
+        };
+        let (mut missing, mut is_needed) = (None, false);
+        for (home, ops) in &unsent.commit.shares {
+            if !self.is_alive(*home) {
+                self.probe(*home);
+                (missing, is_needed) = (Some(*home), is_needed || ops.len_bytes() > 0);
+            }
+        }
+        let expired = self.has_passed(unsent.deadline);
+        let failure = match (missing, self.stamper.stamp_for(first_ask, self.now)) {
+            (None, Some(stamp)) => return self.send_prepares(unsent, stamp),
+            (None, None) if expired => Failure::Unavailable(GroupId::Root),
+            (None, None) => return self.commits.unstamped.push(unsent),
+            (Some(_), _) if !is_needed && (expired || self.since(unsent.since) > IDLE_WITNESS_PATIENCE) => {
+                Failure::Conflict(None)
+            }
+            (Some(home), _) if expired => Failure::Unavailable(GroupId::Home(home)),
+            (Some(_), _) => return self.commits.unrouted.push(unsent),
+        };
+        self.end_commit(unsent.ticket, unsent.caller, Err(failure));
+    }
+
+    fn send_prepares(&mut self, Unsent { ticket, caller, commit, deadline, .. }: Unsent<T>, stamp: Time) {
+        let Commit { id, read_at, shares } = commit;
+        let last = self.commits.last_key;
+        let key = TryKey { epoch: caller.epoch, order: if last.epoch == caller.epoch { last.order + 1 } else { 1 } };
+        self.commits.last_key = key;
+        let participants: Arc<[Participant]> =
+            shares.iter().map(|&(home, _)| Participant { home, term: self.routes.get(home).term }).collect();
+        let size_mib = (shares.iter().map(|(_, ops)| ops.len_bytes()).sum::<usize>() >> 20) as u8;
+        let direct = match self.config.direct {
+            Direct::WhenLight => self.commits.sent.len() < LIGHT_LOAD,
+            forced => forced == Direct::Always,
+        };
+        let read_at = read_at.unwrap_or(stamp);
+        let witness = Witness { serial: id.serial, forget_below: self.tries.forget_below(id.witness) };
+        let mut ballots = Vec::with_capacity(shares.len());
+        for (home, ops) in shares {
+            let prepare = Prepare {
+                key,
+                participants: participants.clone(),
+                after: read_at.max(stamp),
+                read_at,
+                age: caller.age,
+                witness: (home == id.witness).then_some(witness),
+                direct,
+                size_mib,
+                ops,
+            };
+            let sent_on = self.send(home, HomeRequest::Prepare(prepare));
+            ballots.push(Ballot { home, sent_on, yes: false, holders: SmallVec::new() });
+        }
+        if let Some(open) = self.tries.get_mut(caller.number) {
+            open.claims.retain(|home| ballots.iter().all(|ballot| ballot.home != *home));
+        }
+        let settle_at = self.now + self.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
+        let sent = Sent { ticket, caller, id, ballots, time: stamp, sent_at: self.now, settle_at, asked: None, deadline };
+        self.commits.sent.insert(key, sent);
+    }
+
+    pub(super) fn handle_vote(&mut self, home: HomeId, key: TryKey, vote: Vote) {
+        match vote {
+            Vote::Yes(proposal) => self.count_yes(home, key, proposal, |_| true),
+            Vote::No(refusal) => {
+                self.decide(key, Decision::Abort, Err(refusal.into()));
+                match refusal {
+                    Refusal::Fenced(epoch) if self.membership.epoch == Some(epoch) => self.fence(),
+                    Refusal::WrongHome => self.beat_now(),
+                    _ => {}
+                }
+            }
+            Vote::Unsure => {
+                let Some(sent) = self.commits.sent.get_mut(&key) else { return };
+                sent.settle_at = self.now;
+                // The same node may be leading in a new term.
+                self.probe(home);
+                self.sweep_now();
+            }
+        }
+    }
+
+    pub(super) fn handle_held(&mut self, from: NodeId, home: HomeId, key: TryKey, proposal: Time, quorum: u8) {
+        self.count_yes(home, key, proposal, |ballot| {
+            if !ballot.holders.contains(&from) {
+                ballot.holders.push(from);
+            }
+            ballot.holders.len() >= usize::from(quorum)
+        });
+    }
+
+    fn count_yes(&mut self, home: HomeId, key: TryKey, proposal: Time, is_durable: impl FnOnce(&mut Ballot) -> bool) {
+        let Some(sent) = self.commits.sent.get_mut(&key) else { return };
+        let Some(ballot) = sent.ballots.iter_mut().find(|ballot| ballot.home == home) else { return };
+        if !is_durable(ballot) {
+            return;
+        }
+        ballot.yes = true;
+        sent.time = sent.time.max(proposal);
+        if sent.ballots.iter().all(|ballot| ballot.yes) {
+            let time = sent.time;
+            self.shared.learn_time(time);
+            self.decide(key, Decision::Commit(time), Ok(Done::Nothing));
+        }
+    }
+
+    pub(super) fn handle_outcome(&mut self, request: RequestId, outcome: Outcome) {
+        let Some(&key) = self.commits.settling.get(&request) else { return };
+        match outcome {
+            // Whoever settled it knows the time, and has told the participants.
+            Outcome::Committed => self.finish(key, Ok(Done::Nothing)),
+            Outcome::Aborted => {
+                let is_fenced = self.membership.epoch != Some(key.epoch);
+                self.decide(key, Decision::Abort, Err(if is_fenced { Failure::Fenced } else { Failure::Conflict(None) }));
+            }
+            Outcome::Forgotten => self.finish(key, Err(Failure::Unknown)),
+        }
+    }
+
+    fn decide(&mut self, key: TryKey, decision: Decision, result: Result<Done, Failure>) {
+        let Some(sent) = self.commits.sent.get_mut(&key) else { return };
+        for ballot in std::mem::take(&mut sent.ballots) {
+            self.send_decision(ballot.home, key, decision);
+        }
+        self.finish(key, result);
+    }
+
+    fn finish(&mut self, key: TryKey, result: Result<Done, Failure>) {
+        let Some(sent) = self.commits.sent.remove(&key) else { return };
+        if let Some((request, _)) = sent.asked {
+            self.commits.settling.remove(&request);
+        }
+        self.end_commit(sent.ticket, sent.caller, result);
+    }
+
+    fn end_commit(&mut self, ticket: T, caller: Caller, result: Result<Done, Failure>) {
+        if let Some(open) = self.tries.get_mut(caller.number) {
+            open.committing = false;
+        }
+        self.end_try(caller.number);
+        self.complete(ticket, result);
+    }
+
+    pub(super) fn sweep_commits(&mut self) {
+        self.send_stamped_commits();
+        std::mem::take(&mut self.commits.unrouted).into_iter().for_each(|unsent| self.send_when_ready(unsent));
+        let mut sent = std::mem::take(&mut self.commits.sent);
+        let mut expired = Vec::new();
+        for (&key, sent) in &mut sent {
+            if self.has_passed(sent.deadline) {
+                expired.push(key);
+            } else {
+                self.chase_commit(key, sent);
+            }
+        }
+        self.commits.sent = sent;
+        expired.into_iter().for_each(|key| self.finish(key, Err(Failure::Unknown)));
+    }
+
+    /// Asks the witness if a vote is overdue or may be lost. Votes still count meanwhile.
+    fn chase_commit(&mut self, key: TryKey, sent: &mut Sent<T>) {
+        let is_late = self.since(sent.sent_at) > SUSPECT_AFTER;
+        let mut may_be_lost = !self.is_current(sent.caller);
+        for ballot in sent.ballots.iter().filter(|ballot| !ballot.yes) {
+            may_be_lost |= ballot.sent_on != Some(self.routes.get(ballot.home).generation);
+            if is_late {
+                self.probe(ballot.home);
+            }
+        }
+        let witness = sent.id.witness;
+        let is_due = match sent.asked {
+            None => may_be_lost,
+            Some((_, asked_on)) => {
+                self.probe(witness);
+                asked_on != Some(self.routes.get(witness).generation)
+            }
+        };
+        if is_due || sent.settle_at <= self.now {
+            let request = sent.asked.map_or_else(|| self.new_request(), |(request, _)| request);
+            self.commits.settling.insert(request, key);
+            sent.asked = Some((request, self.send(witness, HomeRequest::AskOutcome(request, sent.id))));
+            sent.settle_at = self.now + ASK_WITNESS_EVERY;
+        }
+    }
+}

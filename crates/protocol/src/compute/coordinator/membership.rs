@@ -1,0 +1,165 @@
+//! Joining, beating, and being fenced.
+
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::compute::port::{Done, Failure};
+use crate::ids::{Epoch, GroupId, NodeId, Peer};
+use crate::message::{BEAT_INTERVAL, Beat, Message, RootReply, RootRequest};
+use crate::time::Now;
+use crate::view::ViewUpdate;
+
+/// After this long without a word from the root's leader, its other replicas are tried too.
+const LEADER_SILENCE: Duration = Duration::from_millis(250);
+/// After this long the root may have moved to nodes that the view does not name.
+const ROOT_SILENCE: Duration = Duration::from_secs(2);
+
+pub struct Membership<T> {
+    pub epoch: Option<Epoch>,
+    pub next_beat: Now,
+    pub has_left: bool,
+    last_epoch: Epoch,
+    root_leader: Option<NodeId>,
+    heard_at: Now,
+    beats: usize,
+    /// Tickets that wait for an epoch, with their deadlines.
+    joiners: Vec<(T, Now)>,
+}
+
+impl<T> Membership<T> {
+    pub fn new(now: Now) -> Membership<T> {
+        Membership {
+            epoch: None,
+            next_beat: now,
+            has_left: false,
+            last_epoch: 0,
+            root_leader: None,
+            heard_at: now,
+            beats: 0,
+            joiners: Vec::new(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.joiners.is_empty()
+    }
+}
+
+impl<T> Coordinator<T> {
+    /// Ends the epoch for good. Only the messages are still to be drained.
+    pub fn leave(&mut self) {
+        if let Some(epoch) = self.membership.epoch {
+            self.tell_root(RootRequest::Leave(epoch));
+            self.fence();
+        }
+        self.membership.has_left = true;
+    }
+
+    pub(super) fn await_epoch(&mut self, ticket: T, deadline: Now) {
+        match self.membership.epoch {
+            Some(_) => self.complete(ticket, Ok(Done::Nothing)),
+            None => self.membership.joiners.push((ticket, deadline)),
+        }
+    }
+
+    pub(super) fn sweep_joiners(&mut self) {
+        for (ticket, deadline) in std::mem::take(&mut self.membership.joiners) {
+            if self.has_passed(deadline) {
+                self.complete(ticket, Err(Failure::Unavailable(GroupId::Root)));
+            } else {
+                self.await_epoch(ticket, deadline);
+            }
+        }
+    }
+
+    pub(super) fn beat_if_due(&mut self) {
+        if self.now < self.membership.next_beat {
+            return;
+        }
+        self.membership.next_beat = self.now + BEAT_INTERVAL;
+        self.membership.beats += 1;
+        let view_version = self.view.version;
+        let request = match self.membership.epoch {
+            Some(epoch) => {
+                let (readers, open_sections) = (self.readers(), self.tries.len() as u32);
+                RootRequest::Beat(Beat { epoch, view_version, readers, open_sections })
+            }
+            None => RootRequest::Join { name: self.config.name.clone(), view_version },
+        };
+        self.tell_root(request);
+        self.mark_ended_tries();
+    }
+
+    fn tell_root(&mut self, request: RootRequest) {
+        let silence = self.since(self.membership.heard_at);
+        let mut nodes = Vec::from_iter(self.membership.root_leader);
+        if nodes.is_empty() || silence > LEADER_SILENCE {
+            nodes.extend(self.view.root.hosts());
+        }
+        if silence > ROOT_SILENCE {
+            nodes.push((self.membership.beats % self.view.nodes.len()) as NodeId);
+        }
+        nodes.sort_unstable();
+        nodes.dedup();
+        self.messages.extend(nodes.into_iter().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
+    }
+
+    pub(super) fn handle_root(&mut self, from: NodeId, reply: RootReply) {
+        match reply {
+            RootReply::Stamp { ask, term, grant } => self.handle_stamp(from, ask, term, grant),
+            RootReply::Joined { epoch, view } => {
+                self.follow_root(Some(from));
+                self.update_view(&view);
+                let is_new = epoch > self.membership.last_epoch && !self.view.is_fenced(epoch);
+                if is_new && self.membership.epoch.is_none() && !self.membership.has_left {
+                    (self.membership.epoch, self.membership.last_epoch) = (Some(epoch), epoch);
+                    self.shared.begin_epoch(epoch, &self.view);
+                    self.beat_now();
+                    self.sweep_now();
+                }
+            }
+            RootReply::Beaten { latest, view } => {
+                self.follow_root(Some(from));
+                self.shared.learn_time(latest);
+                self.update_view(&view);
+            }
+            RootReply::Pulse(_) => {}
+        }
+    }
+
+    pub(super) fn follow_root(&mut self, leader: Option<NodeId>) {
+        (self.membership.root_leader, self.membership.heard_at) = (leader, self.now);
+    }
+
+    pub(super) fn handle_not_root(&mut self, from: NodeId, hint: Option<NodeId>) {
+        let hint = hint.filter(|&node| node != from && (node as usize) < self.view.nodes.len());
+        let doubted = self.since(self.membership.heard_at) > LEADER_SILENCE && hint.is_some();
+        if doubted || self.membership.root_leader.is_none_or(|leader| leader == from) {
+            self.membership.root_leader = hint;
+        }
+    }
+
+    pub(super) fn beat_now(&mut self) {
+        self.membership.next_beat = self.now;
+    }
+
+    fn update_view(&mut self, update: &ViewUpdate) {
+        if self.view.update(update) {
+            self.shared.follow_map(&self.view);
+            self.follow_view();
+            if self.membership.epoch.is_some_and(|epoch| self.view.is_fenced(epoch)) {
+                self.fence();
+            }
+        }
+    }
+
+    /// The epoch is over. The sweep fails its open tries, and settles those that were in mid-commit.
+    pub(super) fn fence(&mut self) {
+        self.membership.epoch = None;
+        self.shared.end_epoch();
+        self.end_all_tries();
+        self.stamper.reset();
+        self.beat_now();
+        self.sweep_now();
+    }
+}

@@ -1,0 +1,281 @@
+//! The coordinator: one epoch's dealings with the cluster, on behalf of any number of tries.
+//!
+//! A round is any number of `submit`, `tell` and `handle_*` calls, then [`Coordinator::advance`], then the two
+//! drains. Every request completes, by its deadline at the latest. The common path keeps no timers: while anything
+//! is outstanding a sweep runs every [`SWEEP_EVERY`], or at once when a leader changes, and finds what is late.
+
+mod admission;
+mod commits;
+mod membership;
+mod notices;
+mod open_tries;
+mod questions;
+mod routes;
+mod stamper;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::admission::Admission;
+use self::commits::Commits;
+use self::membership::Membership;
+use self::notices::Notices;
+use self::open_tries::OpenTries;
+use self::questions::Questions;
+use self::routes::Routes;
+use self::stamper::Stamper;
+use super::port::{Caller, Completion, Done, Failure, News, Note, Request, Task};
+use super::{Cache, Shared};
+use crate::ids::{GroupId, HomeId, NodeId, Peer};
+use crate::layout::Layout;
+use crate::message::{HomeReply, Message, RequestId};
+use crate::time::Now;
+use crate::view::View;
+
+const SWEEP_EVERY: Duration = Duration::from_millis(15);
+/// Rounds are a beat apart at most, so a gap this long means that the process was paused.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Time that the process slept through says nothing of the cluster, which gets this long to answer afterwards.
+const GRACE_AFTER_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub layout: Layout,
+    /// For the operator: host, program and process id.
+    pub name: String,
+    /// Writing tries beyond this many wait their turn: more would only add conflicts.
+    pub tries_in_flight: usize,
+    /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
+    pub stamp_asks_in_flight: usize,
+    pub direct: Direct,
+}
+
+impl Config {
+    pub fn new(layout: Layout, name: String) -> Config {
+        Config { layout, name, tries_in_flight: 512, stamp_asks_in_flight: 2, direct: Direct::WhenLight }
+    }
+}
+
+/// When followers report a prepare straight to the coordinator: that saves half a round trip, and costs messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direct {
+    Never,
+    WhenLight,
+    Always,
+}
+
+/// `T` is a ticket: whatever the owner needs to deliver a request's completion.
+pub struct Coordinator<T> {
+    config: Config,
+    shared: Arc<Shared>,
+    view: View,
+    now: Now,
+    /// No deadline counts as passed before this.
+    grace_until: Now,
+    membership: Membership<T>,
+    stamper: Stamper<T>,
+    routes: Routes,
+    tries: OpenTries,
+    admission: Admission<T>,
+    questions: Questions<T>,
+    commits: Commits<T>,
+    notices: Notices<T>,
+    sleepers: BTreeMap<(Now, RequestId), T>,
+    requests: u64,
+    next_sweep: Now,
+    messages: Vec<(Peer, Message)>,
+    completions: Vec<(T, Completion)>,
+}
+
+impl<T> Coordinator<T> {
+    /// Starts to join at the first [`Coordinator::advance`].
+    pub fn new(config: Config, cache: Arc<Cache>, now: Now) -> Coordinator<T> {
+        let view = View::initial(&config.layout);
+        Coordinator {
+            shared: Arc::new(Shared::new(&view, cache)),
+            now,
+            grace_until: now,
+            membership: Membership::new(now),
+            stamper: Stamper::new(),
+            routes: Routes::new(view.homes.len()),
+            tries: OpenTries::default(),
+            admission: Admission::new(),
+            questions: Questions::default(),
+            commits: Commits::new(),
+            notices: Notices::new(),
+            sleepers: BTreeMap::new(),
+            requests: 0,
+            next_sweep: now,
+            messages: Vec::new(),
+            completions: Vec::new(),
+            view,
+            config,
+        }
+    }
+
+    pub fn shared(&self) -> Arc<Shared> {
+        self.shared.clone()
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn submit(&mut self, now: Now, ticket: T, request: Request) {
+        self.set_clock(now);
+        match request.task {
+            Task::Ask(Some(caller), _) | Task::Commit(caller, _) => self.admit(caller, ticket, request),
+            _ => self.start(ticket, request),
+        }
+    }
+
+    fn start(&mut self, ticket: T, Request { deadline, task }: Request) {
+        match task {
+            Task::Join => self.await_epoch(ticket, deadline),
+            Task::Sleep => {
+                let number = self.new_request();
+                self.sleepers.insert((deadline, number), ticket);
+            }
+            Task::Stamp { caller, fresh } => self.await_stamp(ticket, deadline, caller, fresh),
+            Task::Ask(caller, questions) => self.ask(ticket, deadline, caller, questions),
+            Task::Extend { at, homes, wide } => self.extend_cache(ticket, deadline, at, &homes, wide),
+            Task::Commit(caller, commit) => self.commit(ticket, deadline, caller, commit),
+        }
+    }
+
+    pub fn tell(&mut self, now: Now, note: Note) {
+        self.set_clock(now);
+        match note.0 {
+            News::Named(caller, id) => {
+                if let Some(open) = self.open(caller) {
+                    open.id = Some(id);
+                }
+            }
+            News::Ended { number, .. } => self.end_try(number),
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
+        self.set_clock(now);
+        let Peer::Node(from) = from else { return };
+        let is_home = |home: HomeId| (home as usize) < self.view.homes.len();
+        match message {
+            Message::FromHome(home, reply) if is_home(home) => self.handle_reply(from, home, reply),
+            Message::FromRoot(reply) => self.handle_root(from, reply),
+            Message::Leads(GroupId::Home(home), term) if is_home(home) => self.handle_leads(from, home, term),
+            Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => self.handle_not_leader(from, home, hint),
+            Message::Leads(GroupId::Root, _) => self.follow_root(Some(from)),
+            Message::NotLeader(GroupId::Root, hint) => self.handle_not_root(from, hint),
+            _ => {}
+        }
+    }
+
+    fn handle_reply(&mut self, from: NodeId, home: HomeId, reply: HomeReply) {
+        self.heard_from(from, home);
+        match reply {
+            HomeReply::Vote(key, vote) => self.handle_vote(home, key, vote),
+            HomeReply::Held { key, proposal, quorum } => self.handle_held(from, home, key, proposal, quorum),
+            HomeReply::Notice(request, notice) => self.handle_notice(home, request, &notice),
+            HomeReply::Outcome(request, outcome) if self.commits.is_settling(request) => {
+                self.handle_outcome(request, outcome)
+            }
+            HomeReply::Data { request, .. }
+            | HomeReply::Confirmed { request, .. }
+            | HomeReply::Failed(request, _)
+            | HomeReply::Outcome(request, _) => self.handle_answer(home, request, reply),
+        }
+    }
+
+    /// The connection closed or was refused, so what was sent on it may be lost.
+    pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
+        self.set_clock(now);
+        if let Peer::Node(node) = peer {
+            self.lose_node(node);
+            self.handle_not_root(node, None);
+        }
+    }
+
+    /// Runs the timers, and sends what the round's requests have in common.
+    pub fn advance(&mut self, now: Now) {
+        self.set_clock(now);
+        if self.membership.has_left {
+            return;
+        }
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.sweep_joiners();
+            self.sweep_stamp_waiters();
+            self.sweep_admission();
+            self.sweep_questions();
+            self.sweep_commits();
+            self.sweep_notices();
+            self.renew_claims();
+        }
+        while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
+            self.completions.push((sleeper.remove(), Completion(Ok(Done::Nothing))));
+        }
+        self.admit_waiting();
+        self.ask_for_notices();
+        self.ask_for_stamp();
+        self.beat_if_due();
+    }
+
+    pub fn next_wake(&self) -> Now {
+        if self.membership.has_left {
+            return Now::MAX;
+        }
+        let idle = self.membership.is_idle()
+            && self.stamper.is_idle()
+            && self.admission.is_idle()
+            && self.questions.is_empty()
+            && self.commits.is_idle()
+            && self.notices.is_idle();
+        let sweep = if idle { Now::MAX } else { self.next_sweep };
+        let sleeper = self.sleepers.first_key_value().map_or(Now::MAX, |((at, _), _)| *at);
+        self.membership.next_beat.min(sweep).min(sleeper)
+    }
+
+    pub fn drain_messages(&mut self) -> impl Iterator<Item = (Peer, Message)> {
+        self.messages.drain(..)
+    }
+
+    /// Deliver these after the round's messages are on their way, so that a program that exits as soon as its
+    /// commit returns leaves no locks behind.
+    pub fn drain_completions(&mut self) -> impl Iterator<Item = (T, Completion)> {
+        self.completions.drain(..)
+    }
+
+    fn complete(&mut self, ticket: T, result: Result<Done, Failure>) {
+        self.completions.push((ticket, Completion(result)));
+    }
+
+    fn is_current(&self, caller: Caller) -> bool {
+        self.membership.epoch == Some(caller.epoch)
+    }
+
+    /// A request id, with room in its low bits for the place of a question.
+    fn new_request(&mut self) -> RequestId {
+        self.requests += 1;
+        self.requests * super::port::MAX_QUESTIONS as u64
+    }
+
+    fn set_clock(&mut self, now: Now) {
+        if now.saturating_sub(self.now) > PAUSE {
+            self.grace_until = now + GRACE_AFTER_PAUSE;
+        }
+        self.now = now;
+    }
+
+    fn has_passed(&self, deadline: Now) -> bool {
+        deadline.max(self.grace_until) <= self.now
+    }
+
+    fn sweep_now(&mut self) {
+        self.next_sweep = self.now;
+    }
+
+    fn since(&self, then: Now) -> Duration {
+        self.now.saturating_sub(then)
+    }
+}

@@ -1,0 +1,135 @@
+//! Questions to homes: reads, confirmations, watches and outcomes.
+//!
+//! A caller's questions go out side by side and come back as one completion, so its thread wakes once. They change
+//! nothing that matters, so they are sent again to each new leader, and after a while to the same one.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Coordinator;
+use super::routes::SUSPECT_AFTER;
+use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question};
+use crate::ids::{GroupId, HomeId};
+use crate::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
+use crate::time::Now;
+
+const FIRST_RESEND: Duration = Duration::from_millis(400);
+const LONGEST_RESEND: Duration = Duration::from_secs(2);
+/// How long optional questions may keep their caller waiting.
+const OPTIONAL_PATIENCE: Duration = Duration::from_millis(60);
+/// A home sits on a watch for about this long.
+const WATCH_HELD_FOR: Duration = Duration::from_millis(1100);
+
+/// By the request id of the first question; the others follow on.
+pub type Questions<T> = FxHashMap<RequestId, Round<T>>;
+
+/// One caller's questions.
+pub struct Round<T> {
+    ticket: T,
+    caller: Option<Caller>,
+    questions: Vec<Question>,
+    unanswered: usize,
+    /// When the answers could first be expected.
+    due_at: Now,
+    resend_at: Now,
+    deadline: Now,
+}
+
+impl<T> Coordinator<T> {
+    pub(super) fn ask(&mut self, ticket: T, deadline: Now, caller: Option<Caller>, mut questions: Vec<Question>) {
+        assert!((1..=MAX_QUESTIONS).contains(&questions.len()));
+        if questions.iter().any(|question| question.home as usize >= self.view.homes.len()) {
+            return self.complete(ticket, Err(Failure::Invalid("this cluster has no such home")));
+        }
+        let is_watch = matches!(questions[0].query, Query::Watch { .. });
+        if let Some(caller) = caller {
+            if is_watch {
+                self.stand_aside(caller.number);
+            }
+            self.note_claims(caller, &questions);
+        }
+        let first = self.new_request();
+        for (request, question) in (first..).zip(&mut questions) {
+            question.sent_on = self.send(question.home, question.query.to_request(request));
+        }
+        let due_at = if is_watch { self.now + WATCH_HELD_FOR } else { self.now };
+        let (unanswered, resend_at) = (questions.len(), due_at + FIRST_RESEND);
+        self.questions.insert(first, Round { ticket, caller, questions, unanswered, due_at, resend_at, deadline });
+    }
+
+    fn note_claims(&mut self, caller: Caller, questions: &[Question]) {
+        for question in questions {
+            if let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = question.query
+                && claim != Claim::IfContended
+                && let Some(open) = self.tries.get_mut(caller.number)
+                && !open.claims.contains(&question.home)
+            {
+                open.claims.push(question.home);
+            }
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, home: HomeId, request: RequestId, answer: HomeReply) {
+        if matches!(answer, HomeReply::Failed(_, Refusal::WrongHome)) {
+            self.beat_now();
+        }
+        let place = request % MAX_QUESTIONS as u64;
+        let Some(round) = self.questions.get_mut(&(request - place)) else { return };
+        let question = round.questions.get_mut(place as usize);
+        let Some(question) = question.filter(|question| question.home == home && question.answer.is_none()) else {
+            return;
+        };
+        let settles_it = matches!(answer, HomeReply::Failed(..)) && !question.optional;
+        question.answer = Some(answer);
+        round.unanswered -= 1;
+        if (settles_it || round.unanswered == 0)
+            && let Some(round) = self.questions.remove(&(request - place))
+        {
+            self.complete(round.ticket, Ok(Done::Answers(round.questions)));
+        }
+    }
+
+    pub(super) fn sweep_questions(&mut self) {
+        let mut rounds = std::mem::take(&mut self.questions);
+        let over: Vec<_> =
+            rounds.iter_mut().filter_map(|(&first, round)| Some((first, self.chase(first, round)?))).collect();
+        for (first, result) in over {
+            let round = rounds.remove(&first).expect("it was just seen");
+            self.complete(round.ticket, result.map(|()| Done::Answers(round.questions)));
+        }
+        self.questions = rounds;
+    }
+
+    /// Sends again what may be lost. Returns how the round ends, if it does.
+    fn chase(&mut self, first: RequestId, round: &mut Round<T>) -> Option<Result<(), Failure>> {
+        if round.caller.is_some_and(|caller| !self.is_current(caller)) {
+            return Some(Err(Failure::Fenced));
+        }
+        let (late_by, expired) = (self.since(round.due_at), self.has_passed(round.deadline));
+        let needed = || round.questions.iter().filter(|question| question.answer.is_none() && !question.optional);
+        if needed().next().is_none() {
+            return (expired || late_by > OPTIONAL_PATIENCE).then_some(Ok(()));
+        }
+        if expired {
+            let culprit = needed().min_by_key(|question| self.is_alive(question.home))?;
+            return Some(Err(Failure::Unavailable(GroupId::Home(culprit.home))));
+        }
+        let resend = round.resend_at <= self.now;
+        if resend {
+            round.resend_at = self.now + late_by.min(LONGEST_RESEND);
+        }
+        for (request, question) in (first..).zip(&mut round.questions) {
+            if question.answer.is_some() || question.optional {
+                continue;
+            }
+            if resend || question.sent_on != Some(self.routes.get(question.home).generation) {
+                question.sent_on = self.send(question.home, question.query.to_request(request));
+            }
+            if late_by > SUSPECT_AFTER {
+                self.probe(question.home);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,159 @@
+//! Who leads each home.
+//!
+//! A route is learnt from the view and from `Leads`, and the higher term wins. It is lost when the link goes down or
+//! the node says that it does not lead. Each change starts a new generation, and whatever was sent on an earlier one
+//! may be lost. A leader that falls silent is not given up, but the home's replicas are asked who leads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::ids::{GroupId, HomeId, NodeId, Peer, Term, TryKey};
+use crate::message::{Decision, HomeRequest, Message};
+use crate::time::Now;
+
+/// A request that is unanswered for this long raises the question of who leads.
+pub const SUSPECT_AFTER: Duration = Duration::from_millis(100);
+const PROBE_EVERY: Duration = Duration::from_millis(40);
+/// A leader counts as alive for this long after its last word.
+const ALIVE_FOR: Duration = Duration::from_millis(400);
+/// After this long without a word any leader is believed, since the operator may have started the group anew.
+const TERM_FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
+/// Decisions kept for a home's next leader, which otherwise has to settle those tries before it unlocks.
+const MAX_KEPT_DECISIONS: usize = 1024;
+const KEEP_DECISIONS_FOR: Duration = Duration::from_secs(3);
+
+pub struct Routes(Vec<Route>);
+
+#[derive(Default)]
+pub struct Route {
+    pub leader: Option<NodeId>,
+    pub term: Term,
+    pub generation: u32,
+    heard_at: Option<Now>,
+    probed_at: Option<Now>,
+    decisions: VecDeque<(TryKey, Decision, Now)>,
+}
+
+impl Routes {
+    pub fn new(homes: usize) -> Routes {
+        Routes((0..homes).map(|_| Route::default()).collect())
+    }
+
+    pub fn get(&self, home: HomeId) -> &Route {
+        &self.0[home as usize]
+    }
+
+    fn get_mut(&mut self, home: HomeId) -> &mut Route {
+        &mut self.0[home as usize]
+    }
+}
+
+impl<T> Coordinator<T> {
+    /// Sends to the home's leader, and returns the route's generation. Without a leader, looks for one.
+    pub(super) fn send(&mut self, home: HomeId, request: HomeRequest) -> Option<u32> {
+        let route = self.routes.get(home);
+        let Some(leader) = route.leader else {
+            self.probe(home);
+            return None;
+        };
+        self.messages.push((Peer::Node(leader), Message::ToHome(home, request)));
+        Some(route.generation)
+    }
+
+    pub(super) fn send_decision(&mut self, home: HomeId, key: TryKey, decision: Decision) {
+        let kept = &mut self.routes.get_mut(home).decisions;
+        while kept.len() >= MAX_KEPT_DECISIONS || kept.front().is_some_and(|old| old.2 + KEEP_DECISIONS_FOR < self.now) {
+            kept.pop_front();
+        }
+        kept.push_back((key, decision, self.now));
+        self.send(home, HomeRequest::Decide(key, decision));
+    }
+
+    pub(super) fn is_alive(&self, home: HomeId) -> bool {
+        let route = self.routes.get(home);
+        route.leader.is_some() && route.heard_at.is_some_and(|at| self.since(at) < ALIVE_FOR)
+    }
+
+    pub(super) fn probe(&mut self, home: HomeId) {
+        if self.routes.get(home).probed_at.is_some_and(|at| self.since(at) < PROBE_EVERY) {
+            return;
+        }
+        self.routes.get_mut(home).probed_at = Some(self.now);
+        self.shared.set_reachable(home, self.is_alive(home));
+        let hosts = self.view.homes[home as usize].hosts();
+        self.messages.extend(hosts.map(|node| (Peer::Node(node), Message::WhoLeads(GroupId::Home(home)))));
+    }
+
+    pub(super) fn heard_from(&mut self, node: NodeId, home: HomeId) {
+        let route = self.routes.get_mut(home);
+        if route.leader == Some(node) {
+            route.heard_at = Some(self.now);
+            self.shared.set_reachable(home, true);
+        }
+    }
+
+    pub(super) fn handle_leads(&mut self, node: NodeId, home: HomeId, term: Term) {
+        let route = self.routes.get(home);
+        let is_forgotten = route.heard_at.is_some_and(|at| self.since(at) > TERM_FORGOTTEN_AFTER);
+        if term < route.term && !is_forgotten {
+            return;
+        }
+        if (route.leader, route.term) != (Some(node), term) {
+            self.reroute(home, Some(node), term);
+        }
+        if !self.is_alive(home) {
+            self.sweep_now();
+        }
+        self.heard_from(node, home);
+    }
+
+    pub(super) fn handle_not_leader(&mut self, node: NodeId, home: HomeId, hint: Option<NodeId>) {
+        if self.routes.get(home).leader == Some(node) {
+            self.lose_leader(home);
+            let is_news = |&hint: &NodeId| {
+                (hint as usize) < self.view.nodes.len() && self.view.homes[home as usize].hosts().all(|host| host != hint)
+            };
+            if let Some(hint) = hint.filter(is_news) {
+                self.messages.push((Peer::Node(hint), Message::WhoLeads(GroupId::Home(home))));
+            }
+        }
+    }
+
+    pub(super) fn lose_node(&mut self, node: NodeId) {
+        for home in 0..self.view.homes.len() as HomeId {
+            if self.routes.get(home).leader == Some(node) {
+                self.lose_leader(home);
+            }
+        }
+    }
+
+    pub(super) fn lose_leader(&mut self, home: HomeId) {
+        self.reroute(home, None, self.routes.get(home).term);
+    }
+
+    pub(super) fn follow_view(&mut self) {
+        for home in 0..self.view.homes.len() as HomeId {
+            if let Some((leader, term)) = self.view.homes[home as usize].leader
+                && term > self.routes.get(home).term
+            {
+                self.reroute(home, Some(leader), term);
+            }
+        }
+    }
+
+    fn reroute(&mut self, home: HomeId, leader: Option<NodeId>, term: Term) {
+        let route = self.routes.get_mut(home);
+        if route.term != term {
+            route.heard_at = None;
+        }
+        (route.leader, route.term, route.generation) = (leader, term, route.generation.wrapping_add(1));
+        if let Some(leader) = leader {
+            let recent = route.decisions.iter().filter(|(.., at)| self.now < *at + KEEP_DECISIONS_FOR);
+            let again = recent.map(|&(key, decision, _)| Message::ToHome(home, HomeRequest::Decide(key, decision)));
+            self.messages.extend(again.map(|message| (Peer::Node(leader), message)));
+        }
+        self.shared.set_reachable(home, leader.is_some());
+        self.sweep_now();
+    }
+}

@@ -1,0 +1,156 @@
+//! Stamps: one ask serves every try that began before it was sent.
+//!
+//! Asks are numbered. A try notes the number of the next ask when the coordinator first hears of it, and may use the
+//! stamp of that ask or of any later one. So a writing try's stamp arrives while it is reading.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::compute::port::{Caller, Done, Failure, Role};
+use crate::ids::{GroupId, NodeId, Peer, Term};
+use crate::message::{Grant, Message, RootRequest};
+use crate::stamps::Tally;
+use crate::time::{Now, Time};
+
+/// A try must commit with a stamp this young, so that a fenced compute node cannot use one that it had before.
+const STAMP_LIFE: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(60);
+/// Unanswered asks that are remembered, in case the root is only slow.
+const MAX_OPEN_ASKS: usize = 32;
+
+pub struct Stamper<T> {
+    next_ask: u64,
+    /// The highest ask number that somebody needs.
+    wanted: u64,
+    /// Oldest first.
+    asks: VecDeque<Ask>,
+    granted: Option<Granted>,
+    waiters: Vec<Waiter<T>>,
+}
+
+struct Ask {
+    number: u64,
+    sent_at: Now,
+    /// Its stamp will exceed this.
+    floor: Time,
+    tally: Tally,
+}
+
+#[derive(Clone, Copy)]
+struct Granted {
+    ask: u64,
+    sent_at: Now,
+    stamp: Time,
+}
+
+struct Waiter<T> {
+    ticket: T,
+    deadline: Now,
+    caller: Caller,
+    first_ask: u64,
+}
+
+impl<T> Stamper<T> {
+    pub fn new() -> Stamper<T> {
+        Stamper { next_ask: 1, wanted: 0, asks: VecDeque::new(), granted: None, waiters: Vec::new() }
+    }
+
+    /// Sees to it that another ask is sent, and returns its number.
+    pub fn want(&mut self) -> u64 {
+        self.wanted = self.next_ask;
+        self.wanted
+    }
+
+    /// A young stamp from ask `first_ask` or a later one. If there is none, one is on its way.
+    pub fn stamp_for(&mut self, first_ask: u64, now: Now) -> Option<Time> {
+        let granted = self.granted.filter(|granted| granted.ask >= first_ask)?;
+        let is_young = now.saturating_sub(granted.sent_at) < STAMP_LIFE;
+        if !is_young && self.wanted <= granted.ask {
+            self.want();
+        }
+        is_young.then_some(granted.stamp)
+    }
+
+    /// No stamp that is yet to be handed out is below this, if any ask is out.
+    pub fn floor(&self) -> Option<Time> {
+        self.asks.front().map(|ask| ask.floor)
+    }
+
+    pub fn reset(&mut self) {
+        (self.wanted, self.granted) = (0, None);
+        self.asks.clear();
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.wanted > self.granted.map_or(0, |granted| granted.ask)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_wanted() && self.waiters.is_empty()
+    }
+}
+
+impl<T> Coordinator<T> {
+    pub(super) fn await_stamp(&mut self, ticket: T, deadline: Now, caller: Caller, fresh: bool) {
+        let Some(first_ask) = self.open(caller).map(|open| open.first_ask) else {
+            return self.complete(ticket, Err(Failure::Fenced));
+        };
+        // A reader gets its stamp as it is granted, before the horizon can have passed it.
+        let first_ask = if fresh || caller.role == Role::Reader { self.stamper.want() } else { first_ask };
+        self.serve(Waiter { ticket, deadline, caller, first_ask });
+    }
+
+    fn serve(&mut self, waiter: Waiter<T>) {
+        let result = if !self.is_current(waiter.caller) {
+            Err(Failure::Fenced)
+        } else if let Some(stamp) = self.stamper.stamp_for(waiter.first_ask, self.now) {
+            if waiter.caller.role == Role::Reader {
+                self.tries.reads_at(waiter.caller.number, stamp);
+            }
+            Ok(Done::Stamp(stamp))
+        } else if self.has_passed(waiter.deadline) {
+            Err(Failure::Unavailable(GroupId::Root))
+        } else {
+            return self.stamper.waiters.push(waiter);
+        };
+        self.complete(waiter.ticket, result);
+    }
+
+    pub(super) fn sweep_stamp_waiters(&mut self) {
+        std::mem::take(&mut self.stamper.waiters).into_iter().for_each(|waiter| self.serve(waiter));
+    }
+
+    pub(super) fn ask_for_stamp(&mut self) {
+        let stamper = &mut self.stamper;
+        let Some(epoch) = self.membership.epoch.filter(|_| stamper.is_wanted()) else { return };
+        let has_room = stamper.wanted == stamper.next_ask && stamper.asks.len() < self.config.stamp_asks_in_flight;
+        if !has_room && stamper.asks.back().is_some_and(|ask| self.now < ask.sent_at + ASK_AGAIN_AFTER) {
+            return;
+        }
+        if stamper.asks.len() >= MAX_OPEN_ASKS {
+            stamper.asks.pop_front();
+        }
+        let (number, floor) = (stamper.next_ask, self.shared.latest());
+        stamper.next_ask += 1;
+        stamper.asks.push_back(Ask { number, sent_at: self.now, floor, tally: Tally::default() });
+        let request = RootRequest::AskStamp { ask: number, epoch: Some(epoch), above: floor };
+        self.messages.extend(self.view.root.hosts().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
+    }
+
+    pub(super) fn handle_stamp(&mut self, from: NodeId, number: u64, term: Term, grant: Option<Grant>) {
+        let Some(place) = self.stamper.asks.iter().position(|ask| ask.number == number) else { return };
+        let ask = &mut self.stamper.asks[place];
+        let Some((leader, grant)) = ask.tally.count(from, term, grant) else { return };
+        let granted = Granted { ask: number, sent_at: ask.sent_at, stamp: grant.stamp };
+        self.follow_root(Some(leader));
+        if grant.fenced {
+            return self.fence();
+        }
+        self.stamper.asks.drain(..=place);
+        self.stamper.granted = Some(granted);
+        self.shared.learn_time(grant.stamp);
+        self.sweep_stamp_waiters();
+        self.send_stamped_commits();
+    }
+}

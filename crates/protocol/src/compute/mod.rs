@@ -1,0 +1,20 @@
+//! A compute node: the half of the protocol that runs inside a program.
+//!
+//! A [`Try`] belongs to the program's thread. It buffers writes, keeps what it read consistent, and does all
+//! the work that needs no network. For the rest it makes calls through a [`Port`] to the [`Coordinator`],
+//! which holds the epoch, gets stamps, finds leaders, merges the tries' traffic and runs their commits.
+//! A try is async code that awaits nothing but its port, so threads, futures and the simulator share it.
+//!
+//! The two also have a little memory in common: [`Shared`] and the [`Cache`].
+
+mod attempt;
+mod cache;
+mod coordinator;
+mod port;
+mod shared;
+
+pub use attempt::{Footprint, Mode, Try};
+pub use cache::Cache;
+pub use coordinator::{Config, Coordinator, Direct};
+pub use port::{Completion, Failure, Note, Port, Request, joined, outcome};
+pub use shared::Shared;

@@ -1,0 +1,196 @@
+//! What passes between a try and its coordinator. A port's owner only carries these, in order.
+
+use std::time::Duration;
+
+use crate::ids::{Age, Epoch, GroupId, HomeId, TryId};
+use crate::message::{HomeReply, HomeRequest, Outcome, Read, Refusal, RequestId};
+use crate::ops::Ops;
+use crate::space::Lines;
+use crate::time::{Now, Time};
+
+/// A try's way to its coordinator.
+pub trait Port {
+    /// The coordinator's clock.
+    fn now(&self) -> Now;
+    /// The longest that one of the program's calls may wait.
+    fn timeout(&self) -> Duration;
+    /// Hands the request to [`Coordinator::submit`](super::Coordinator::submit), and awaits its completion.
+    fn call(&mut self, request: Request) -> impl Future<Output = Completion>;
+    /// Hands the note to [`Coordinator::tell`](super::Coordinator::tell).
+    fn tell(&mut self, note: Note);
+}
+
+/// Why a try is over. After any of these but `Unknown`, none of its writes ever appears.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// With the offset of the line that it lost on, if there was one.
+    Conflict(Option<u64>),
+    Fenced,
+    /// This group did not answer within the timeout.
+    Unavailable(GroupId),
+    /// The timeout passed while the try waited for this compute node's other tries.
+    Overloaded,
+    Unknown,
+    Invalid(&'static str),
+    NoSpace,
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Failure {
+        match refusal {
+            Refusal::Conflict(offset) => Failure::Conflict(Some(offset)),
+            Refusal::Stale | Refusal::WrongHome => Failure::Conflict(None),
+            Refusal::Fenced(_) => Failure::Fenced,
+            Refusal::NoSpace => Failure::NoSpace,
+            Refusal::Malformed => Failure::Invalid("a home found the request malformed"),
+        }
+    }
+}
+
+/// Counts a coordinator's tries.
+pub(super) type TryNo = u64;
+
+/// The try that a request is made for.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Caller {
+    pub number: TryNo,
+    /// The epoch in which it began.
+    pub epoch: Epoch,
+    pub age: Age,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Reader,
+    FirstTry,
+    Retry,
+}
+
+#[derive(Debug)]
+pub struct Request {
+    pub(super) deadline: Now,
+    pub(super) task: Task,
+}
+
+#[derive(Debug)]
+pub(super) enum Task {
+    /// Waits until the compute node has an epoch.
+    Join,
+    /// Waits for the deadline.
+    Sleep,
+    /// Gets a stamp asked for after the try began or, if `fresh`, after this request.
+    Stamp { caller: Caller, fresh: bool },
+    /// Puts questions to homes side by side; at most [`MAX_QUESTIONS`].
+    Ask(Option<Caller>, Vec<Question>),
+    /// Has the cache's pages extended to `at`, and waits for these homes' only. `wide`: however many homes
+    /// that takes.
+    Extend { at: Time, homes: Vec<HomeId>, wide: bool },
+    Commit(Caller, Commit),
+}
+
+pub(super) const MAX_QUESTIONS: usize = 1 << 12;
+
+#[derive(Debug)]
+pub(super) struct Question {
+    pub home: HomeId,
+    pub query: Query,
+    /// The caller can do without the answer, so a slow home does not hold it up.
+    pub optional: bool,
+    pub answer: Option<HomeReply>,
+    /// The coordinator's note of the route's generation when it last sent the question.
+    pub sent_on: Option<u32>,
+}
+
+impl Question {
+    pub fn new(home: HomeId, query: Query) -> Question {
+        Question { home, query, optional: false, answer: None, sent_on: None }
+    }
+
+    pub fn optional(home: HomeId, query: Query) -> Question {
+        Question { optional: true, ..Question::new(home, query) }
+    }
+}
+
+/// A [`HomeRequest`] that may be repeated until it is answered.
+#[derive(Clone, Debug)]
+pub(super) enum Query {
+    Read(Read),
+    Confirm { read_at: Time, at: Time, lines: Vec<Lines> },
+    Watch { read_at: Time, lines: Vec<Lines> },
+    Outcome(TryId),
+}
+
+impl Query {
+    pub fn to_request(&self, request: RequestId) -> HomeRequest {
+        match self.clone() {
+            Query::Read(read) => HomeRequest::Read(request, read),
+            Query::Confirm { read_at, at, lines } => HomeRequest::Confirm { request, read_at, at, lines },
+            Query::Watch { read_at, lines } => HomeRequest::Watch { request, read_at, lines },
+            Query::Outcome(id) => HomeRequest::AskOutcome(request, id),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Commit {
+    pub id: TryId,
+    /// A time within every span that the try read; none if it read nothing.
+    pub read_at: Option<Time>,
+    /// Each participant's ops. The witness is among them.
+    pub shares: Vec<(HomeId, Ops)>,
+}
+
+#[derive(Debug)]
+pub struct Completion(pub(super) Result<Done, Failure>);
+
+#[derive(Debug)]
+pub(super) enum Done {
+    Nothing,
+    Stamp(Time),
+    Answers(Vec<Question>),
+}
+
+/// Something that a try tells its coordinator without waiting.
+#[derive(Debug)]
+pub struct Note(pub(super) News);
+
+#[derive(Debug)]
+pub(super) enum News {
+    /// The program has the try's id, so its outcome must be kept.
+    Named(Caller, TryId),
+    Ended { number: TryNo, urgent: bool },
+}
+
+impl Note {
+    /// Whether others may be waiting for this. If not, it can wait for the coordinator's next round.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.0, News::Ended { urgent: true, .. })
+    }
+}
+
+pub(super) async fn call(port: &mut impl Port, deadline: Now, task: Task) -> Result<Done, Failure> {
+    port.call(Request { deadline, task }).await.0
+}
+
+pub(super) fn deadline(port: &impl Port) -> Now {
+    port.now().saturating_add(port.timeout())
+}
+
+/// Waits until the compute node has an epoch.
+pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
+    call(port, deadline(port), Task::Join).await.map(drop)
+}
+
+/// Asks a try's witness for its outcome, which settles the try if it is open.
+pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure> {
+    let task = Task::Ask(None, vec![Question::new(id.witness, Query::Outcome(id))]);
+    let Done::Answers(mut answers) = call(port, deadline(port), task).await? else {
+        unreachable!("questions are answered with answers")
+    };
+    match answers.pop().and_then(|question| question.answer) {
+        Some(HomeReply::Outcome(_, outcome)) => Ok(outcome),
+        // A refusal is no verdict, and a conflict would read as one.
+        _ => Err(Failure::Unavailable(GroupId::Home(id.witness))),
+    }
+}

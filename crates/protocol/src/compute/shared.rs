@@ -1,0 +1,126 @@
+//! What tries can learn of their coordinator without asking it.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use super::Cache;
+use super::port::TryNo;
+use crate::ids::{Epoch, HomeId, TryId};
+use crate::space::{PageNo, slot_of};
+use crate::time::Time;
+use crate::view::View;
+
+/// The memory that a coordinator has in common with its tries.
+#[derive(Debug)]
+pub struct Shared {
+    chart: RwLock<Arc<Chart>>,
+    /// The live epoch, or 0 between epochs.
+    epoch: AtomicU64,
+    /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
+    latest: AtomicU64,
+    tries: AtomicU64,
+    /// For each home, whether its leader seems to be up.
+    reachable: Box<[AtomicBool]>,
+    pub(super) cache: Arc<Cache>,
+}
+
+/// The epoch and the map that a try begins under, and keeps.
+#[derive(Debug)]
+pub(super) struct Chart {
+    pub epoch: Epoch,
+    /// For each witness, the serial of the epoch's next id.
+    pub serials: Arc<[AtomicU64]>,
+    pub slots: Vec<HomeId>,
+}
+
+impl Chart {
+    fn new(epoch: Epoch, view: &View) -> Chart {
+        let serials = view.homes.iter().map(|_| AtomicU64::new(0)).collect();
+        Chart { epoch, serials, slots: view.slots.clone() }
+    }
+
+    pub fn home_of(&self, page: PageNo) -> HomeId {
+        self.slots[slot_of(page, self.slots.len()) as usize]
+    }
+
+    pub fn new_id(&self, witness: HomeId) -> TryId {
+        TryId { epoch: self.epoch, witness, serial: self.serials[witness as usize].fetch_add(1, Relaxed) }
+    }
+}
+
+impl Shared {
+    pub(super) fn new(view: &View, cache: Arc<Cache>) -> Shared {
+        Shared {
+            chart: RwLock::new(Arc::new(Chart::new(0, view))),
+            epoch: AtomicU64::new(0),
+            latest: AtomicU64::new(0),
+            tries: AtomicU64::new(0),
+            reachable: view.homes.iter().map(|_| AtomicBool::new(false)).collect(),
+            cache,
+        }
+    }
+
+    /// None before the compute node has joined, and from a fence until it has joined again.
+    pub fn epoch(&self) -> Option<Epoch> {
+        Some(self.epoch.load(Acquire)).filter(|&epoch| epoch != 0)
+    }
+
+    pub fn home_of(&self, page: PageNo) -> HomeId {
+        self.chart.read().unwrap_or_else(PoisonError::into_inner).home_of(page)
+    }
+
+    pub(super) fn chart(&self) -> Arc<Chart> {
+        self.chart.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(super) fn begin_epoch(&self, epoch: Epoch, view: &View) {
+        *self.chart.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(Chart::new(epoch, view));
+        self.epoch.store(epoch, Release);
+    }
+
+    pub(super) fn end_epoch(&self) {
+        self.epoch.store(0, Release);
+    }
+
+    pub(super) fn follow_map(&self, view: &View) {
+        let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
+        if chart.slots != view.slots {
+            let serials = chart.serials.clone();
+            *chart = Arc::new(Chart { epoch: chart.epoch, serials, slots: view.slots.clone() });
+        }
+    }
+
+    pub(super) fn latest(&self) -> Time {
+        Time(self.latest.load(Acquire))
+    }
+
+    pub(super) fn learn_time(&self, time: Time) {
+        if time > self.latest() {
+            self.latest.fetch_max(time.0, Release);
+        }
+    }
+
+    pub(super) fn new_try(&self) -> TryNo {
+        self.tries.fetch_add(1, Relaxed)
+    }
+
+    /// Whether the home has a leader that has not fallen silent, as far as this compute node has noticed.
+    pub fn is_reachable(&self, home: HomeId) -> bool {
+        self.reachable[home as usize].load(Relaxed)
+    }
+
+    pub(super) fn set_reachable(&self, home: HomeId, reachable: bool) {
+        // Most calls change nothing, and a store would take the cache line from every thread.
+        if self.is_reachable(home) != reachable {
+            self.reachable[home as usize].store(reachable, Relaxed);
+        }
+    }
+
+    /// Some home that seems to be up, if any does. Different numbers spread over the homes.
+    pub(super) fn any_reachable(&self, number: u64) -> HomeId {
+        let homes = self.reachable.len() as u64;
+        let mut candidates = (0..homes).map(|step| ((number + step) % homes) as HomeId);
+        candidates.find(|&home| self.is_reachable(home)).unwrap_or((number % homes) as HomeId)
+    }
+}
