@@ -110,7 +110,9 @@ impl Cache {
             Lookup::Hit(bytes.clone(), span)
         } else if entry.subscribed_at.is_some() && entry.newest().from <= at {
             Lookup::Behind
-        } else if entry.is_hot() && entry.hot_misses.fetch_add(1, Relaxed) % HOT_RETRY_EVERY != HOT_RETRY_EVERY - 1 {
+        } else if entry.is_hot()
+            && entry.hot_misses.fetch_add(1, Relaxed) % HOT_RETRY_EVERY != HOT_RETRY_EVERY - 1
+        {
             Lookup::Hot
         } else {
             Lookup::Miss
@@ -128,14 +130,22 @@ impl Cache {
         let mut found = Vec::new();
         for home in 0..self.shelves.len() as HomeId {
             let shelf = self.shelf(home);
-            let unknown = shelf.stale.iter().filter(|page| shelf.pages[page].version_at(at, shelf.until).is_none());
+            let unknown =
+                shelf.stale.iter().filter(|page| shelf.pages[page].version_at(at, shelf.until).is_none());
             found.extend(unknown.take(limit - found.len()));
         }
         found
     }
 
     /// Adds a page as a home sent it. `used`: it has paid for its fetching already.
-    pub(super) fn insert(&self, home: HomeId, page: PageNo, version: (Bytes, Span), cursor: Option<FeedCursor>, used: bool) {
+    pub(super) fn insert(
+        &self,
+        home: HomeId,
+        page: PageNo,
+        version: (Bytes, Span),
+        cursor: Option<FeedCursor>,
+        used: bool,
+    ) {
         self.in_use.store(true, Relaxed);
         let mut shelf = self.shelf_mut(home);
         let subscribed_at = cursor.and_then(|cursor| shelf.follow(page, cursor));
@@ -168,7 +178,8 @@ impl Shelf {
             }
         };
         let missed = usize::try_from(cursor.sequence.saturating_sub(subscribed.sequence)).ok()?;
-        let unchanged = missed <= self.recent.len() && !self.recent.iter().rev().take(missed).any(|&p| p == page);
+        let unchanged =
+            missed <= self.recent.len() && !self.recent.iter().rev().take(missed).any(|&p| p == page);
         unchanged.then_some(subscribed.sequence)
     }
 
@@ -188,7 +199,11 @@ impl Shelf {
         let Some(cursor) = self.cursor.filter(|cursor| cursor.term <= notice.cursor.term) else { return };
         let follows_on = |changed: &&Vec<(PageNo, Time)>| {
             cursor.term == notice.cursor.term
-                && notice.cursor.sequence.checked_sub(changed.len() as u64).is_some_and(|from| from <= cursor.sequence)
+                && notice
+                    .cursor
+                    .sequence
+                    .checked_sub(changed.len() as u64)
+                    .is_some_and(|from| from <= cursor.sequence)
         };
         let Some(changed) = notice.changed.as_ref().filter(follows_on) else {
             if notice.cursor > cursor {
@@ -228,7 +243,8 @@ impl Shelf {
             }
             // Spans that meet are of the same bytes.
             Some(newest) if span.from <= newest.until => {
-                *entry.newest_mut() = Span { from: newest.from.min(span.from), until: newest.until.max(span.until) };
+                *entry.newest_mut() =
+                    Span { from: newest.from.min(span.from), until: newest.until.max(span.until) };
                 entry.subscribed_at = entry.subscribed_at.max(subscribed_at);
             }
             _ => {
@@ -279,7 +295,8 @@ impl Entry {
     }
 
     fn version_at(&self, at: Time, noticed: Time) -> Option<(&Bytes, Span)> {
-        let versions = (0..self.versions.len()).rev().map(|i| (&self.versions[i].0, self.span_of(i, noticed)));
+        let versions =
+            (0..self.versions.len()).rev().map(|i| (&self.versions[i].0, self.span_of(i, noticed)));
         versions.into_iter().find(|(_, span)| span.from <= at && at <= span.until)
     }
 

@@ -80,12 +80,19 @@ pub(super) enum Task {
     /// Waits for the deadline.
     Sleep,
     /// Gets a stamp asked for after the try began or, if `fresh`, after this request.
-    Stamp { caller: Caller, fresh: bool },
+    Stamp {
+        caller: Caller,
+        fresh: bool,
+    },
     /// Puts questions to homes side by side; at most [`MAX_QUESTIONS`].
     Ask(Option<Caller>, Vec<Question>),
     /// Has the cache's pages extended to `at`, and waits for these homes' only. `wide`: however many homes
     /// that takes.
-    Extend { at: Time, homes: Vec<HomeId>, wide: bool },
+    Extend {
+        at: Time,
+        homes: Vec<HomeId>,
+        wide: bool,
+    },
     Commit(Caller, Commit),
 }
 
@@ -159,7 +166,10 @@ pub struct Note(pub(super) News);
 pub(super) enum News {
     /// The program has the try's id, so its outcome must be kept.
     Named(Caller, TryId),
-    Ended { number: TryNo, urgent: bool },
+    Ended {
+        number: TryNo,
+        urgent: bool,
+    },
 }
 
 impl Note {

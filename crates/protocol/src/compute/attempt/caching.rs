@@ -36,7 +36,9 @@ impl<P: Port> Try<P> {
             homes.dedup();
             self.this.extensions += 1;
             self.call(Task::Extend { at, homes, wide: self.this.extensions == WIDE_AFTER }).await?;
-            for (extent, found) in extents.iter().zip(&mut found).filter(|(_, found)| matches!(found, Lookup::Behind)) {
+            for (extent, found) in
+                extents.iter().zip(&mut found).filter(|(_, found)| matches!(found, Lookup::Behind))
+            {
                 *found = look(self, extent.page);
             }
         }
@@ -63,12 +65,18 @@ impl<P: Port> Try<P> {
             }
             false
         });
-        let besides = if needed.is_empty() { Vec::new() } else { self.worth_fetching_with(&needed, stamp, is_wide) };
+        let besides =
+            if needed.is_empty() { Vec::new() } else { self.worth_fetching_with(&needed, stamp, is_wide) };
         let mut asked = FxHashSet::default();
-        let pages = needed.iter().map(|&page| (page, false)).chain(besides.into_iter().map(|page| (page, true)));
+        let pages =
+            needed.iter().map(|&page| (page, false)).chain(besides.into_iter().map(|page| (page, true)));
         // One read for each page: a home subscribes all of a read's pages or none.
         let reads = pages.filter(|&(page, _)| asked.insert(page)).map(|(page, optional)| {
-            let read = Read { when: When::Snapshot(stamp), extents: [Extent::whole(page)][..].into(), subscribe: true };
+            let read = Read {
+                when: When::Snapshot(stamp),
+                extents: [Extent::whole(page)][..].into(),
+                subscribe: true,
+            };
             Question { optional, ..Question::new(self.this.chart.home_of(page), Query::Read(read)) }
         });
         Ok(reads.collect())
@@ -77,7 +85,8 @@ impl<P: Port> Try<P> {
     fn worth_fetching_with(&self, needed: &[PageNo], stamp: Time, is_wide: bool) -> Vec<PageNo> {
         let (cache, chart, pinned) = (&self.shared.cache, &self.this.chart, &self.this.pinned);
         // The pages that it has taken from the cache show its width as well as those that it has waited for.
-        let limit = (4usize.saturating_pow(self.this.round_trips) - 1 + pinned.len()).min(MAX_FETCH_BYTES / PAGE_BYTES);
+        let limit = (4usize.saturating_pow(self.this.round_trips) - 1 + pinned.len())
+            .min(MAX_FETCH_BYTES / PAGE_BYTES);
         let mut pages = if limit > 0 { cache.stale_pages(stamp, limit) } else { Vec::new() };
         if let ([page], true) = (needed, is_wide) {
             let first = page / PAGES_PER_RUN * PAGES_PER_RUN;

@@ -85,24 +85,31 @@ impl<P: Port> Try<P> {
         let (chart, reads, writes) = (&self.this.chart, &self.this.reads, &self.this.writes);
         let mut parts = SmallVec::<[(HomeId, Part); 24]>::new();
         for pages in writes.zeroed() {
-            let runs = (pages.start / PAGES_PER_RUN..pages.end.div_ceil(PAGES_PER_RUN)).take(chart.slots.len());
+            let runs =
+                (pages.start / PAGES_PER_RUN..pages.end.div_ceil(PAGES_PER_RUN)).take(chart.slots.len());
             let mut homes: Vec<HomeId> = runs.map(|run| chart.home_of(run * PAGES_PER_RUN)).collect();
             homes.sort_unstable();
             homes.dedup();
             parts.extend(homes.into_iter().map(|home| (home, Part::Zeroed(pages.clone()))));
         }
-        parts.extend(writes.pages().map(|(number, page)| (chart.home_of(number), Part::Written(number, page))));
+        parts.extend(
+            writes.pages().map(|(number, page)| (chart.home_of(number), Part::Written(number, page))),
+        );
         let only_read = reads.read().filter(|lines| writes.page(lines.page).is_none());
         parts.extend(only_read.map(|lines| (chart.home_of(lines.page), Part::OnlyRead(lines))));
         parts.sort_by_key(|&(home, _)| home);
 
         let mut shares = Vec::with_capacity(parts.len().min(16));
         for share in parts.chunk_by(|a, b| a.0 == b.0) {
-            let size = |(_, part): &(_, Part)| if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 };
+            let size = |(_, part): &(_, Part)| {
+                if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 }
+            };
             let mut ops = OpsBuilder::with_capacity(share.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES));
             for (_, part) in share {
                 match *part {
-                    Part::Zeroed(Range { start, end }) => ops.push(Op::Zero { first: start, count: end - start }),
+                    Part::Zeroed(Range { start, end }) => {
+                        ops.push(Op::Zero { first: start, count: end - start })
+                    }
                     Part::Written(number, page) => page.pack(number, reads.read_lines(number), &mut ops),
                     Part::OnlyRead(lines) => ops.push(Op::Read(lines)),
                 }

@@ -43,13 +43,16 @@ impl History {
         self.failed_tries += 1;
         if ran_through {
             self.ran_through = true;
-            self.uses = reads.read().map(|lines| (lines.page, Use { written: 0, only_read: lines.mask })).collect();
+            self.uses =
+                reads.read().map(|lines| (lines.page, Use { written: 0, only_read: lines.mask })).collect();
         }
         for (number, page) in writes.pages() {
             self.uses.entry(number).or_default().written |= page.put_lines() | page.added_lines();
         }
         self.idle_losses += 1;
-        let lost = lost_at.filter(|&offset| offset < OFFSET_LIMIT).and_then(|offset| Extent::split(offset, 1).next());
+        let lost = lost_at
+            .filter(|&offset| offset < OFFSET_LIMIT)
+            .and_then(|offset| Extent::split(offset, 1).next());
         let Some(lost) = lost.map(Lines::from) else { return };
         let (was_read, page) = (reads.read_lines(lost.page) & lost.mask != 0, writes.page(lost.page));
         let was_put = page.is_some_and(|page| page.put_lines() & lost.mask != 0);
@@ -86,7 +89,8 @@ impl History {
 
     /// The lines to claim just before the commit, because the try changes them without having read them.
     pub fn blind_claims(&self, reads: &ReadSet, writes: &WriteBuffer) -> Vec<Lines> {
-        let mut lines: Vec<Lines> = self.lost.iter().copied().filter(|lost| writes.is_zeroed(lost.page)).collect();
+        let mut lines: Vec<Lines> =
+            self.lost.iter().copied().filter(|lost| writes.is_zeroed(lost.page)).collect();
         let claims_adds = self.losses_on_adds >= LOSSES_BEFORE_ADDS_ARE_CLAIMED;
         if self.lost_on_blind_write || claims_adds {
             lines.extend(writes.pages().map(|(number, page)| {

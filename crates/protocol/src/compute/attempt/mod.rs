@@ -102,7 +102,7 @@ impl Progress {
             (Mode::Writing, None) => Role::FirstTry,
             (Mode::Writing, Some(_)) => Role::Retry,
         };
-        let tie_break = number << AGE_EPOCH_BITS | chart.epoch % (1 << AGE_EPOCH_BITS);
+        let tie_break = (number << AGE_EPOCH_BITS) | (chart.epoch % (1 << AGE_EPOCH_BITS));
         let age = age.unwrap_or(Age { born: shared.latest(), tie_break });
         Progress {
             caller: Caller { number, epoch: chart.epoch, age, role },
@@ -128,7 +128,13 @@ impl Progress {
 impl<P: Port> Try<P> {
     /// Never waits. A try that begins while the compute node has no epoch fails as fenced.
     pub fn begin(port: P, shared: Arc<Shared>, mode: Mode) -> Try<P> {
-        Try { port, this: Progress::new(&shared, mode, None), shared, history: History::default(), last_home: None }
+        Try {
+            port,
+            this: Progress::new(&shared, mode, None),
+            shared,
+            history: History::default(),
+            last_home: None,
+        }
     }
 
     pub fn port(&self) -> &P {
@@ -189,7 +195,10 @@ impl<P: Port> Try<P> {
             return id;
         }
         let touched = self.touched_home().or(self.last_home.filter(|&home| self.shared.is_reachable(home)));
-        let id = self.this.chart.new_id(touched.unwrap_or_else(|| self.shared.any_reachable(self.this.caller.number)));
+        let id = self
+            .this
+            .chart
+            .new_id(touched.unwrap_or_else(|| self.shared.any_reachable(self.this.caller.number)));
         (self.this.id, self.this.known) = (Some(id), true);
         self.port.tell(Note(News::Named(self.this.caller, id)));
         id
@@ -269,7 +278,8 @@ impl<P: Port> Try<P> {
         if self.has_committed() || self.this.woken {
             self.history = History::default();
         } else {
-            let lost_at = if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
+            let lost_at =
+                if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
         }
         self.last_home = self.touched_home();
@@ -312,10 +322,13 @@ impl<P: Port> Try<P> {
     async fn ask(&mut self, mut questions: Vec<Question>) -> Result<Vec<Question>, Failure> {
         let mut answered = Vec::new();
         while !questions.is_empty() {
-            let later = if questions.len() > MAX_QUESTIONS { questions.split_off(MAX_QUESTIONS) } else { Vec::new() };
+            let later =
+                if questions.len() > MAX_QUESTIONS { questions.split_off(MAX_QUESTIONS) } else { Vec::new() };
             let task = Task::Ask(Some(self.this.caller), std::mem::replace(&mut questions, later));
             self.this.round_trips += 1;
-            let Done::Answers(mut answers) = self.call(task).await? else { unreachable!("questions were asked") };
+            let Done::Answers(mut answers) = self.call(task).await? else {
+                unreachable!("questions were asked")
+            };
             for question in answers.iter().filter(|question| !question.optional) {
                 if let Some(HomeReply::Failed(_, refusal)) = question.answer {
                     return Err(refusal.into());

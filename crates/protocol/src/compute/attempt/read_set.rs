@@ -81,7 +81,10 @@ impl ReadSet {
     /// The lines that were fetched but not read, and are not known to hold after `time`, each with its span's end.
     pub fn unread_until(&self, time: Time) -> impl Iterator<Item = (Lines, Time)> {
         self.pages.iter().flat_map(move |(&page, state)| {
-            let short = state.pieces.iter().filter(move |piece| piece.lines != piece.joined && piece.span.until <= time);
+            let short = state
+                .pieces
+                .iter()
+                .filter(move |piece| piece.lines != piece.joined && piece.span.until <= time);
             short.map(move |piece| (Lines { page, mask: piece.lines & !piece.joined }, piece.span.until))
         })
     }
@@ -101,9 +104,14 @@ impl ReadSet {
 
     /// Adds the lines to the read set. False if some are not at hand, or their span does not meet the try's.
     pub fn join(&mut self, Lines { page, mask }: Lines) -> bool {
-        let Some(page) = self.pages.get_mut(&page).filter(|page| mask & !page.fetched() == 0) else { return false };
+        let Some(page) = self.pages.get_mut(&page).filter(|page| mask & !page.fetched() == 0) else {
+            return false;
+        };
         for piece in page.pieces.iter_mut().filter(|piece| mask & piece.lines & !piece.joined != 0) {
-            let span = Span { from: self.span.from.max(piece.span.from), until: self.span.until.min(piece.span.until) };
+            let span = Span {
+                from: self.span.from.max(piece.span.from),
+                until: self.span.until.min(piece.span.until),
+            };
             if span.from > span.until {
                 return false;
             }
@@ -120,7 +128,8 @@ impl ReadSet {
         let wanted = extent.bytes();
         for piece in self.pages.get(&extent.page).into_iter().flat_map(|page| &page.pieces) {
             for run in runs(lines & piece.lines) {
-                let (from, to) = ((run.start * LINE_BYTES).max(wanted.start), (run.end * LINE_BYTES).min(wanted.end));
+                let (from, to) =
+                    ((run.start * LINE_BYTES).max(wanted.start), (run.end * LINE_BYTES).min(wanted.end));
                 let source = &piece.bytes[from - piece.start..to - piece.start];
                 into[from - wanted.start..to - wanted.start].copy_from_slice(source);
             }

@@ -35,7 +35,9 @@ impl<P: Port> Try<P> {
     pub fn read_pinned(&self, offset: u64, into: &mut [u8]) -> bool {
         let start = (offset % PAGE_BYTES as u64) as usize;
         let page = self.this.pinned.get(&(offset / PAGE_BYTES as u64));
-        page.and_then(|page| page.get(start..start + into.len())).map(|bytes| into.copy_from_slice(bytes)).is_some()
+        page.and_then(|page| page.get(start..start + into.len()))
+            .map(|bytes| into.copy_from_slice(bytes))
+            .is_some()
     }
 
     /// Reads if that needs no waiting. Otherwise `into` holds nothing of meaning, and [`Try::read`] is next.
@@ -85,7 +87,9 @@ impl<P: Port> Try<P> {
         self.begin_call()?;
         // A read that would fill much of the cache is a scan, and would only push out what is worth keeping.
         let cacheable = into.len() <= self.shared.cache.capacity_bytes() / 4;
-        for (offset, into) in (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES)) {
+        for (offset, into) in
+            (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES))
+        {
             self.limit_memory();
             while !self.read_at_hand(offset, into)? {
                 let missing = self.missing(&[(offset, into.len())]);
@@ -121,11 +125,16 @@ impl<P: Port> Try<P> {
         for &(offset, len) in ranges {
             self.check_range(offset, len as u64)?;
             questions.extend(Extent::split(offset, len as u64).map(|extent| {
-                let read = Read { when: self.latest(Claim::IfContended), extents: [extent][..].into(), subscribe: false };
+                let read = Read {
+                    when: self.latest(Claim::IfContended),
+                    extents: [extent][..].into(),
+                    subscribe: false,
+                };
                 Question::new(self.this.chart.home_of(extent.page), Query::Read(read))
             }));
         }
-        let answers = self.ask(questions).await?.into_iter().map(|question| Data::of(question).map(|data| data.bytes));
+        let answers =
+            self.ask(questions).await?.into_iter().map(|question| Data::of(question).map(|data| data.bytes));
         Ok(answers.collect::<Option<Vec<Bytes>>>().ok_or(GARBLED)?.concat())
     }
 
@@ -151,7 +160,8 @@ impl<P: Port> Try<P> {
             if mask != 0 && !self.this.pinned.contains_key(&extent.page) {
                 // A retry would claim the whole page.
                 let whole = fetches == FETCHES_BEFORE_WHOLE_PAGE && self.history.failed_tries == 0;
-                missing.push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
+                missing
+                    .push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
             }
         }
         missing
@@ -193,8 +203,10 @@ impl<P: Port> Try<P> {
 
     /// As few reads as will fetch the extents.
     pub(super) fn reads_of(&self, extents: &[Extent], when: impl Fn(Lines) -> When) -> Vec<Question> {
-        let mut sorted: SmallVec<[_; 24]> =
-            extents.iter().map(|&extent| (self.this.chart.home_of(extent.page), self.claim_rank(extent), extent)).collect();
+        let mut sorted: SmallVec<[_; 24]> = extents
+            .iter()
+            .map(|&extent| (self.this.chart.home_of(extent.page), self.claim_rank(extent), extent))
+            .collect();
         sorted.sort_unstable_by_key(|&(home, rank, _)| (home, rank));
         let alike = sorted.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
         let mut questions = Vec::with_capacity(sorted.len().min(16));
@@ -212,7 +224,9 @@ impl<P: Port> Try<P> {
 
     fn keep(&mut self, data: Data, optional: bool) -> Result<(), Failure> {
         let span = match data.read.when {
-            When::Snapshot(stamp) if !(data.span.from..=data.span.until).contains(&stamp) => return Err(GARBLED),
+            When::Snapshot(stamp) if !(data.span.from..=data.span.until).contains(&stamp) => {
+                return Err(GARBLED);
+            }
             When::Snapshot(_) if data.read.subscribe => {
                 self.keep_page(data, optional);
                 return Ok(());
@@ -238,7 +252,9 @@ impl<P: Port> Try<P> {
         let mut questions = self.confirmations(target, at);
         for ((home, read_at), lines) in unread {
             let confirm = |lines: &[Lines]| Query::Confirm { read_at, at, lines: lines.to_vec() };
-            questions.extend(lines.chunks(MAX_LINES_PER_QUESTION).map(|lines| Question::optional(home, confirm(lines))));
+            questions.extend(
+                lines.chunks(MAX_LINES_PER_QUESTION).map(|lines| Question::optional(home, confirm(lines))),
+            );
         }
         self.confirm(questions).await
     }
@@ -251,7 +267,11 @@ impl<P: Port> Try<P> {
     /// Asks whether the lines that were read, and are not known to hold at `target`, hold at `at`.
     fn confirmations(&self, target: Time, at: Time) -> Vec<Question> {
         let read_at = self.read_at();
-        self.questions_on(self.this.reads.read_until(target.previous()), |lines| Query::Confirm { read_at, at, lines })
+        self.questions_on(self.this.reads.read_until(target.previous()), |lines| Query::Confirm {
+            read_at,
+            at,
+            lines,
+        })
     }
 
     /// A time within every span that was read. A late one needs the least of the homes' memory.
@@ -260,16 +280,24 @@ impl<P: Port> Try<P> {
         self.shared.latest().clamp(from, until)
     }
 
-    fn questions_on(&self, lines: impl Iterator<Item = Lines>, query: impl Fn(Vec<Lines>) -> Query) -> Vec<Question> {
+    fn questions_on(
+        &self,
+        lines: impl Iterator<Item = Lines>,
+        query: impl Fn(Vec<Lines>) -> Query,
+    ) -> Vec<Question> {
         let mut by_home = BTreeMap::<HomeId, Vec<Lines>>::new();
         lines.for_each(|lines| by_home.entry(self.this.chart.home_of(lines.page)).or_default().push(lines));
-        let chunks = by_home.iter().flat_map(|(&home, all)| all.chunks(MAX_LINES_PER_QUESTION).map(move |c| (home, c)));
+        let chunks = by_home
+            .iter()
+            .flat_map(|(&home, all)| all.chunks(MAX_LINES_PER_QUESTION).map(move |c| (home, c)));
         chunks.map(|(home, lines)| Question::new(home, query(lines.to_vec()))).collect()
     }
 
     async fn confirm(&mut self, questions: Vec<Question>) -> Result<(), Failure> {
         for question in self.ask(questions).await? {
-            let Query::Confirm { lines, at, .. } = question.query else { unreachable!("only confirmations were asked") };
+            let Query::Confirm { lines, at, .. } = question.query else {
+                unreachable!("only confirmations were asked")
+            };
             let until = match question.answer {
                 Some(HomeReply::Confirmed { until, .. }) if until >= at => Some(until),
                 _ => None,
@@ -289,10 +317,14 @@ impl<P: Port> Try<P> {
     pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool, Failure> {
         self.check()?;
         let pinned = self.this.pinned.keys().map(|&page| Extent::whole(page).into());
-        let read_at = if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
-        let mut watches = self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch { read_at, lines });
+        let read_at =
+            if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
+        let mut watches =
+            self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch { read_at, lines });
         if watches.is_empty() || self.this.forgot_reads {
-            return Err(self.fail(Failure::Invalid("to wait for a change, a section must have read something, and under 256 MiB")));
+            return Err(self.fail(Failure::Invalid(
+                "to wait for a change, a section must have read something, and under 256 MiB",
+            )));
         }
         self.this.deadline = Some(self.port.now().saturating_add(timeout));
         loop {
@@ -334,11 +366,18 @@ pub struct Data {
 
 impl Data {
     fn of(question: Question) -> Option<Data> {
-        let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, .. })) = (question.query, question.answer)
+        let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, .. })) =
+            (question.query, question.answer)
         else {
             return None;
         };
         let asked_bytes: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
-        (bytes.len() == asked_bytes && span.from <= span.until).then_some(Data { home: question.home, read, bytes, span, cursor })
+        (bytes.len() == asked_bytes && span.from <= span.until).then_some(Data {
+            home: question.home,
+            read,
+            bytes,
+            span,
+            cursor,
+        })
     }
 }

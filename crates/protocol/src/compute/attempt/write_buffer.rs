@@ -106,7 +106,9 @@ impl WriteBuffer {
         while let Some((&number, _)) = self.pages.range(start..end).next() {
             self.pages.remove(&number);
         }
-        while let Some((&first, &last)) = self.zeroed.range(..=end).next_back().filter(|(_, last)| **last >= start) {
+        while let Some((&first, &last)) =
+            self.zeroed.range(..=end).next_back().filter(|(_, last)| **last >= start)
+        {
             self.zeroed.remove(&first);
             (start, end) = (start.min(first), end.max(last));
         }
@@ -119,7 +121,8 @@ impl WriteBuffer {
             return 0;
         }
         let Some(page) = self.page(extent.page) else { return extent.lines() };
-        let open = by_line(page.widen(extent.bytes())).filter(|&(line, bits)| bits & !page.written_in(line) != 0);
+        let open =
+            by_line(page.widen(extent.bytes())).filter(|&(line, bits)| bits & !page.written_in(line) != 0);
         open.fold(0, |mask, (line, _)| mask | 1 << line)
     }
 }
@@ -153,7 +156,8 @@ impl Page {
 
     /// The indices of the steps on words that start within `range`.
     fn steps_in(&self, range: Range<usize>) -> Range<usize> {
-        self.steps.partition_point(|step| step.word < range.start)..self.steps.partition_point(|step| step.word < range.end)
+        self.steps.partition_point(|step| step.word < range.start)
+            ..self.steps.partition_point(|step| step.word < range.end)
     }
 
     fn has_steps(&self, at: usize) -> bool {

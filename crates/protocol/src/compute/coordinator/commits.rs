@@ -14,7 +14,9 @@ use super::routes::SUSPECT_AFTER;
 use super::{Coordinator, Direct};
 use crate::compute::port::{Caller, Commit, Done, Failure};
 use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
-use crate::message::{Decision, HomeRequest, Outcome, Participant, Prepare, Refusal, RequestId, Vote, Witness};
+use crate::message::{
+    Decision, HomeRequest, Outcome, Participant, Prepare, Refusal, RequestId, Vote, Witness,
+};
 use crate::time::{Now, Time};
 
 /// With no more commits than this under way, latency matters more than the number of messages.
@@ -95,7 +97,9 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn send_stamped_commits(&mut self) {
-        std::mem::take(&mut self.commits.unstamped).into_iter().for_each(|unsent| self.send_when_ready(unsent));
+        std::mem::take(&mut self.commits.unstamped)
+            .into_iter()
+            .for_each(|unsent| self.send_when_ready(unsent));
     }
 
     fn send_when_ready(&mut self, unsent: Unsent<T>) {
@@ -126,7 +130,10 @@ impl<T> Coordinator<T> {
     fn send_prepares(&mut self, Unsent { ticket, caller, commit, deadline, .. }: Unsent<T>, stamp: Time) {
         let Commit { id, read_at, shares } = commit;
         let last = self.commits.last_key;
-        let key = TryKey { epoch: caller.epoch, order: if last.epoch == caller.epoch { last.order + 1 } else { 1 } };
+        let key = TryKey {
+            epoch: caller.epoch,
+            order: if last.epoch == caller.epoch { last.order + 1 } else { 1 },
+        };
         self.commits.last_key = key;
         let participants: Arc<[Participant]> =
             shares.iter().map(|&(home, _)| Participant { home, term: self.routes.get(home).term }).collect();
@@ -156,8 +163,19 @@ impl<T> Coordinator<T> {
         if let Some(open) = self.tries.get_mut(caller.number) {
             open.claims.retain(|home| ballots.iter().all(|ballot| ballot.home != *home));
         }
-        let settle_at = self.now + self.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
-        let sent = Sent { ticket, caller, id, ballots, time: stamp, sent_at: self.now, settle_at, asked: None, deadline };
+        let settle_at =
+            self.now + self.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
+        let sent = Sent {
+            ticket,
+            caller,
+            id,
+            ballots,
+            time: stamp,
+            sent_at: self.now,
+            settle_at,
+            asked: None,
+            deadline,
+        };
         self.commits.sent.insert(key, sent);
     }
 
@@ -182,7 +200,14 @@ impl<T> Coordinator<T> {
         }
     }
 
-    pub(super) fn handle_held(&mut self, from: NodeId, home: HomeId, key: TryKey, proposal: Time, quorum: u8) {
+    pub(super) fn handle_held(
+        &mut self,
+        from: NodeId,
+        home: HomeId,
+        key: TryKey,
+        proposal: Time,
+        quorum: u8,
+    ) {
         self.count_yes(home, key, proposal, |ballot| {
             if !ballot.holders.contains(&from) {
                 ballot.holders.push(from);
@@ -191,7 +216,13 @@ impl<T> Coordinator<T> {
         });
     }
 
-    fn count_yes(&mut self, home: HomeId, key: TryKey, proposal: Time, is_durable: impl FnOnce(&mut Ballot) -> bool) {
+    fn count_yes(
+        &mut self,
+        home: HomeId,
+        key: TryKey,
+        proposal: Time,
+        is_durable: impl FnOnce(&mut Ballot) -> bool,
+    ) {
         let Some(sent) = self.commits.sent.get_mut(&key) else { return };
         let Some(ballot) = sent.ballots.iter_mut().find(|ballot| ballot.home == home) else { return };
         if !is_durable(ballot) {
@@ -213,7 +244,11 @@ impl<T> Coordinator<T> {
             Outcome::Committed => self.finish(key, Ok(Done::Nothing)),
             Outcome::Aborted => {
                 let is_fenced = self.membership.epoch != Some(key.epoch);
-                self.decide(key, Decision::Abort, Err(if is_fenced { Failure::Fenced } else { Failure::Conflict(None) }));
+                self.decide(
+                    key,
+                    Decision::Abort,
+                    Err(if is_fenced { Failure::Fenced } else { Failure::Conflict(None) }),
+                );
             }
             Outcome::Forgotten => self.finish(key, Err(Failure::Unknown)),
         }
@@ -245,7 +280,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn sweep_commits(&mut self) {
         self.send_stamped_commits();
-        std::mem::take(&mut self.commits.unrouted).into_iter().for_each(|unsent| self.send_when_ready(unsent));
+        std::mem::take(&mut self.commits.unrouted)
+            .into_iter()
+            .for_each(|unsent| self.send_when_ready(unsent));
         let mut sent = std::mem::take(&mut self.commits.sent);
         let mut expired = Vec::new();
         for (&key, sent) in &mut sent {

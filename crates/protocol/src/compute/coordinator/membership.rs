@@ -101,7 +101,8 @@ impl<T> Coordinator<T> {
         }
         nodes.sort_unstable();
         nodes.dedup();
-        self.messages.extend(nodes.into_iter().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
+        self.messages
+            .extend(nodes.into_iter().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
     }
 
     pub(super) fn handle_root(&mut self, from: NodeId, reply: RootReply) {

@@ -164,7 +164,9 @@ impl<T> Coordinator<T> {
             Message::FromHome(home, reply) if is_home(home) => self.handle_reply(from, home, reply),
             Message::FromRoot(reply) => self.handle_root(from, reply),
             Message::Leads(GroupId::Home(home), term) if is_home(home) => self.handle_leads(from, home, term),
-            Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => self.handle_not_leader(from, home, hint),
+            Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => {
+                self.handle_not_leader(from, home, hint)
+            }
             Message::Leads(GroupId::Root, _) => self.follow_root(Some(from)),
             Message::NotLeader(GroupId::Root, hint) => self.handle_not_root(from, hint),
             _ => {}

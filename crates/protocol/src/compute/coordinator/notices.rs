@@ -89,7 +89,8 @@ impl<T> Coordinator<T> {
         while let Some(key @ (home, request)) = self.notices.unsent.pop() {
             let Some(at) = self.notices.asks.get(&key).map(|ask| ask.at) else { continue };
             let cursor = self.shared.cache.cursor_if_behind(home, at);
-            let sent_on = cursor.and_then(|cursor| self.send(home, HomeRequest::AskChanges { request, cursor, at }));
+            let sent_on =
+                cursor.and_then(|cursor| self.send(home, HomeRequest::AskChanges { request, cursor, at }));
             match self.notices.asks.get_mut(&key) {
                 Some(ask) if sent_on.is_some() => ask.sent = Some((self.now, sent_on)),
                 _ => self.end_ask(key),
@@ -119,8 +120,10 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn sweep_notices(&mut self) {
-        let is_lost = |(&(home, _), ask): &(&(HomeId, RequestId), &Ask)| {
-            ask.sent.is_some_and(|(at, on)| self.since(at) > PATIENCE || on != Some(self.routes.get(home).generation))
+        let is_lost = |&(&(home, _), ask): &(&(HomeId, RequestId), &Ask)| {
+            ask.sent.is_some_and(|(at, on)| {
+                self.since(at) > PATIENCE || on != Some(self.routes.get(home).generation)
+            })
         };
         let lost: Vec<_> = self.notices.asks.iter().filter(is_lost).map(|(&key, _)| key).collect();
         for key in lost {
@@ -128,6 +131,10 @@ impl<T> Coordinator<T> {
             self.end_ask(key);
         }
         let expired = self.notices.waiters.iter().filter(|(_, waiter)| self.has_passed(waiter.deadline));
-        expired.map(|(&number, _)| number).collect::<Vec<_>>().into_iter().for_each(|number| self.release_waiter(number));
+        expired
+            .map(|(&number, _)| number)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|number| self.release_waiter(number));
     }
 }

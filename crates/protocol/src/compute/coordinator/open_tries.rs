@@ -144,7 +144,9 @@ impl<T> Coordinator<T> {
     /// A serial may be forgotten once every mark of the last [`KEEP_OUTCOMES_FOR`] has passed it. One mark would not
     /// do, since a thread takes its id a moment before the coordinator hears of it.
     pub(super) fn mark_ended_tries(&mut self) {
-        if self.membership.epoch.is_none() || self.tries.marks.back().is_some_and(|(at, _)| self.since(*at) < MARK_EVERY) {
+        if self.membership.epoch.is_none()
+            || self.tries.marks.back().is_some_and(|(at, _)| self.since(*at) < MARK_EVERY)
+        {
             return;
         }
         let mut mark: Vec<u64> = self.shared.chart().serials.iter().map(|next| next.load(Relaxed)).collect();
@@ -153,12 +155,15 @@ impl<T> Coordinator<T> {
             mark[id.witness as usize] = mark[id.witness as usize].min(id.serial);
         }
         let (marks, now) = (&mut self.tries.marks, self.now);
-        let is_old = |marked: Option<&(Now, Vec<u64>)>| marked.is_some_and(|(at, _)| *at + KEEP_OUTCOMES_FOR <= now);
+        let is_old =
+            |marked: Option<&(Now, Vec<u64>)>| marked.is_some_and(|(at, _)| *at + KEEP_OUTCOMES_FOR <= now);
         while is_old(marks.get(1)) {
             marks.pop_front();
         }
         if is_old(marks.front()) {
-            let lowest = |(witness, &serial): (usize, &u64)| marks.iter().map(|(_, m)| m[witness]).fold(serial, u64::min);
+            let lowest = |(witness, &serial): (usize, &u64)| {
+                marks.iter().map(|(_, m)| m[witness]).fold(serial, u64::min)
+            };
             self.tries.forget_below = mark.iter().enumerate().map(lowest).collect();
         }
         marks.push_back((now, mark));

@@ -37,7 +37,13 @@ pub struct Round<T> {
 }
 
 impl<T> Coordinator<T> {
-    pub(super) fn ask(&mut self, ticket: T, deadline: Now, caller: Option<Caller>, mut questions: Vec<Question>) {
+    pub(super) fn ask(
+        &mut self,
+        ticket: T,
+        deadline: Now,
+        caller: Option<Caller>,
+        mut questions: Vec<Question>,
+    ) {
         assert!((1..=MAX_QUESTIONS).contains(&questions.len()));
         if questions.iter().any(|question| question.home as usize >= self.view.homes.len()) {
             return self.complete(ticket, Err(Failure::Invalid("this cluster has no such home")));
@@ -55,7 +61,8 @@ impl<T> Coordinator<T> {
         }
         let due_at = if is_watch { self.now + WATCH_HELD_FOR } else { self.now };
         let (unanswered, resend_at) = (questions.len(), due_at + FIRST_RESEND);
-        self.questions.insert(first, Round { ticket, caller, questions, unanswered, due_at, resend_at, deadline });
+        self.questions
+            .insert(first, Round { ticket, caller, questions, unanswered, due_at, resend_at, deadline });
     }
 
     fn note_claims(&mut self, caller: Caller, questions: &[Question]) {
@@ -77,7 +84,8 @@ impl<T> Coordinator<T> {
         let place = request % MAX_QUESTIONS as u64;
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
         let question = round.questions.get_mut(place as usize);
-        let Some(question) = question.filter(|question| question.home == home && question.answer.is_none()) else {
+        let Some(question) = question.filter(|question| question.home == home && question.answer.is_none())
+        else {
             return;
         };
         let settles_it = matches!(answer, HomeReply::Failed(..)) && !question.optional;
@@ -92,8 +100,10 @@ impl<T> Coordinator<T> {
 
     pub(super) fn sweep_questions(&mut self) {
         let mut rounds = std::mem::take(&mut self.questions);
-        let over: Vec<_> =
-            rounds.iter_mut().filter_map(|(&first, round)| Some((first, self.chase(first, round)?))).collect();
+        let over: Vec<_> = rounds
+            .iter_mut()
+            .filter_map(|(&first, round)| Some((first, self.chase(first, round)?)))
+            .collect();
         for (first, result) in over {
             let round = rounds.remove(&first).expect("it was just seen");
             self.complete(round.ticket, result.map(|()| Done::Answers(round.questions)));
@@ -107,7 +117,8 @@ impl<T> Coordinator<T> {
             return Some(Err(Failure::Fenced));
         }
         let (late_by, expired) = (self.since(round.due_at), self.has_passed(round.deadline));
-        let needed = || round.questions.iter().filter(|question| question.answer.is_none() && !question.optional);
+        let needed =
+            || round.questions.iter().filter(|question| question.answer.is_none() && !question.optional);
         if needed().next().is_none() {
             return (expired || late_by > OPTIONAL_PATIENCE).then_some(Ok(()));
         }

@@ -63,7 +63,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn send_decision(&mut self, home: HomeId, key: TryKey, decision: Decision) {
         let kept = &mut self.routes.get_mut(home).decisions;
-        while kept.len() >= MAX_KEPT_DECISIONS || kept.front().is_some_and(|old| old.2 + KEEP_DECISIONS_FOR < self.now) {
+        while kept.len() >= MAX_KEPT_DECISIONS
+            || kept.front().is_some_and(|old| old.2 + KEEP_DECISIONS_FOR < self.now)
+        {
             kept.pop_front();
         }
         kept.push_back((key, decision, self.now));
@@ -112,7 +114,8 @@ impl<T> Coordinator<T> {
         if self.routes.get(home).leader == Some(node) {
             self.lose_leader(home);
             let is_news = |&hint: &NodeId| {
-                (hint as usize) < self.view.nodes.len() && self.view.homes[home as usize].hosts().all(|host| host != hint)
+                (hint as usize) < self.view.nodes.len()
+                    && self.view.homes[home as usize].hosts().all(|host| host != hint)
             };
             if let Some(hint) = hint.filter(is_news) {
                 self.messages.push((Peer::Node(hint), Message::WhoLeads(GroupId::Home(home))));
@@ -150,7 +153,8 @@ impl<T> Coordinator<T> {
         (route.leader, route.term, route.generation) = (leader, term, route.generation.wrapping_add(1));
         if let Some(leader) = leader {
             let recent = route.decisions.iter().filter(|(.., at)| self.now < *at + KEEP_DECISIONS_FOR);
-            let again = recent.map(|&(key, decision, _)| Message::ToHome(home, HomeRequest::Decide(key, decision)));
+            let again =
+                recent.map(|&(key, decision, _)| Message::ToHome(home, HomeRequest::Decide(key, decision)));
             self.messages.extend(again.map(|message| (Peer::Node(leader), message)));
         }
         self.shared.set_reachable(home, leader.is_some());

@@ -124,7 +124,8 @@ impl<T> Coordinator<T> {
     pub(super) fn ask_for_stamp(&mut self) {
         let stamper = &mut self.stamper;
         let Some(epoch) = self.membership.epoch.filter(|_| stamper.is_wanted()) else { return };
-        let has_room = stamper.wanted == stamper.next_ask && stamper.asks.len() < self.config.stamp_asks_in_flight;
+        let has_room =
+            stamper.wanted == stamper.next_ask && stamper.asks.len() < self.config.stamp_asks_in_flight;
         if !has_room && stamper.asks.back().is_some_and(|ask| self.now < ask.sent_at + ASK_AGAIN_AFTER) {
             return;
         }
@@ -135,7 +136,8 @@ impl<T> Coordinator<T> {
         stamper.next_ask += 1;
         stamper.asks.push_back(Ask { number, sent_at: self.now, floor, tally: Tally::default() });
         let request = RootRequest::AskStamp { ask: number, epoch: Some(epoch), above: floor };
-        self.messages.extend(self.view.root.hosts().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
+        self.messages
+            .extend(self.view.root.hosts().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
     }
 
     pub(super) fn handle_stamp(&mut self, from: NodeId, number: u64, term: Term, grant: Option<Grant>) {
