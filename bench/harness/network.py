@@ -15,10 +15,14 @@ INSIDE = "HOLDFAST_BOX_HAS_NAMESPACE"
 PORTS_PER_NODE = 4
 
 
+def is_in_own_namespace():
+    return INSIDE in os.environ
+
+
 def enter_own_namespace():
     """Starts this program again in a new network namespace. Returns whether it runs in one."""
     os.environ["PATH"] += ":/usr/sbin:/sbin"
-    if INSIDE in os.environ:
+    if is_in_own_namespace():
         ip("link set lo up")
         return True
     unshare = ["unshare", "--net"] + (["--map-root-user"] if os.geteuid() else [])

@@ -53,22 +53,30 @@ def proc_fields(pid, name):
     return {key: int(value) for key, value in re.findall(r"^(\w+):\s+(\d+)", text, re.M)}
 
 
+def stat_of(pid):
+    """The fields of /proc/PID/stat from the third on."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
 def cost_of(pid):
     """What a process and the children that it has waited for have used so far."""
-    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15]
-    cpu_us = sum(map(int, ticks)) * 1e6 / os.sysconf("SC_CLK_TCK")
+    cpu_us = sum(map(int, stat_of(pid)[11:15])) * 1e6 / os.sysconf("SC_CLK_TCK")
     return Counter(cpu_us=cpu_us, bytes_written=proc_fields(pid, "io")["write_bytes"])
 
 
-def children_of(pid):
-    return Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+def children_of(parent):
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if int(stat_of(pid)[1]) == parent:
+                yield pid
 
 
 class Process:
     """Its output goes to NAME.out and NAME.log in the directory."""
 
-    def __init__(self, directory, name, command, user=None):
-        self.name, self.command, self.user = name, [str(word) for word in command], user
+    def __init__(self, directory, name, command, user=None, stop_signal=signal.SIGKILL, forks=False):
+        self.name, self.command = name, [str(word) for word in command]
+        self.user, self.stop_signal, self.forks = user, stop_signal, forks
         self.output, self.log = directory / f"{name}.out", directory / f"{name}.log"
         self.earlier_lives, self.this_life = Counter(), Counter()
         self.start()
@@ -81,7 +89,7 @@ class Process:
             self.child = subprocess.Popen(
                 self.command, stdin=subprocess.DEVNULL, stdout=output, stderr=log, cwd=self.log.parent,
                 user=self.user, start_new_session=True,
-                preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGKILL))
+                preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, self.stop_signal))
 
     def is_running(self):
         return self.child.poll() is None
@@ -89,14 +97,14 @@ class Process:
     def kill(self):
         if self.is_running():
             self.cost()
-            self.child.kill()
+            self.child.send_signal(self.stop_signal)
             self.child.wait()
 
     def cost(self):
-        """Over all its lives, with its children."""
+        """Over all its lives, with its children if it forks."""
         if self.is_running():
             self.this_life = Counter()
-            for pid in [self.child.pid, *children_of(self.child.pid)]:
+            for pid in [self.child.pid, *(children_of(self.child.pid) if self.forks else [])]:
                 with contextlib.suppress(OSError):
                     self.this_life += cost_of(pid)
         return self.earlier_lives + self.this_life

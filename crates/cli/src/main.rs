@@ -3,6 +3,7 @@
 //! Results go to standard output; warnings, errors and logs to standard error. The exit code is 0 for
 //! success, 1 for failure and 2 for a command line that cannot be parsed.
 
+mod bench;
 mod down;
 mod init;
 mod logging;
@@ -39,6 +40,7 @@ enum Command {
     Up(up::Args),
     Down(down::Args),
     Status(status::Args),
+    Bench(bench::Args),
     /// Print a script that makes a shell complete this command
     #[command(after_help = "Example:\n  holdfast completions bash > /etc/bash_completion.d/holdfast")]
     Completions {
@@ -54,6 +56,7 @@ fn main() -> ExitCode {
         Command::Up(args) => up::run(args),
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),
+        Command::Bench(args) => bench::run(args),
         Command::Completions { shell } => print_completions(shell),
     };
     match result {

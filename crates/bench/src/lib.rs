@@ -1,0 +1,10 @@
+//! `holdfast bench`: workloads that check their own results, on the public library alone.
+//!
+//! - [`runner`] paces blocking threads and measures them. It knows no workload.
+//! - [`team`] lets processes on many machines meet, share work and merge results, through the space.
+//! - [`rewrite`] is the main job, and [`counter`] the worst case of contention.
+
+pub mod counter;
+pub mod rewrite;
+pub mod runner;
+pub mod team;

@@ -1,0 +1,165 @@
+//! The records in the space: finding, loading, rewriting and scanning them.
+//!
+//! Each size of data has its own named root. It points to one allocation: the directory of runs, the job of
+//! loading, and then the records.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytemuck::Zeroable;
+use holdfast::{Addr, Section, Space};
+use rand::{RngCore, SeedableRng};
+use rand_xoshiro::SplitMix64;
+use smallvec::SmallVec;
+
+use super::audit::{Pieces, Sums};
+use super::picks::{MAX_PICKS, PAGES_PER_STRIPE, Pick};
+use super::record::{LANES, Lane, RECORD_BYTES, RECORDS_PER_PAGE, Record, Sealed};
+use crate::runner::{Lap, commit_once, look, update};
+use crate::team::cells::{get, get_many};
+use crate::team::job::Job;
+use crate::team::{Directory, MAX_CHECK_TASKS};
+
+const STRIPE_RECORDS: u64 = PAGES_PER_STRIPE * RECORDS_PER_PAGE;
+const STRIPE_BYTES: u64 = STRIPE_RECORDS * RECORD_BYTES as u64;
+const MIN_BYTES: u64 = 1 << 20;
+/// The records that one section loads or scans.
+const BATCH_RECORDS: u64 = 4 * STRIPE_RECORDS;
+/// How long no piece may get done before the missing ones are taken to be a dead process's.
+pub const PIECE_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+pub struct Data<'a> {
+    pub space: &'a Space,
+    pub pieces: Pieces,
+    pub directory: Directory<'a>,
+    records: Addr,
+}
+
+impl<'a> Data<'a> {
+    /// Finds the data of this size, rounded up to whole stripes, and loads whatever is missing of it.
+    pub fn open(space: &'a Space, bytes: u64) -> Result<Data<'a>> {
+        ensure!((MIN_BYTES..=1 << 50).contains(&bytes), "--data must be 1MiB or more, and fit in the space");
+        let bytes = bytes.next_multiple_of(STRIPE_BYTES);
+        let name = format!("bench/rewrite/{bytes}");
+        let header_bytes = Directory::BYTES + Job::bytes(MAX_CHECK_TASKS);
+        let base = update(space, |section| {
+            let mut base = section.root_get(&name)?;
+            if base.is_null() {
+                base = section.alloc((header_bytes + STRIPE_BYTES + bytes) as usize, Addr::NULL)?;
+                section.root_set(&name, base)?;
+            }
+            Ok(base)
+        })
+        .with_context(|| format!("cannot find or allocate --data {}", bytesize::ByteSize(bytes)))?;
+
+        let data = Data {
+            space,
+            pieces: Pieces::new(bytes / RECORD_BYTES as u64),
+            directory: Directory { space, addr: base, preferred_places: LANES },
+            records: Addr((base.0 + header_bytes).next_multiple_of(STRIPE_BYTES)),
+        };
+        let job = Job { space, addr: base + Directory::BYTES, tasks: data.pieces.count(), owner: None };
+        job.share("loading", PIECE_PATIENCE, |piece| data.load(piece).map(|()| Vec::new()))?;
+        Ok(data)
+    }
+
+    pub fn addr_of(&self, record: u64) -> Addr {
+        self.records + record * RECORD_BYTES as u64
+    }
+
+    /// The home of each stripe.
+    pub fn homes(&self) -> Result<Vec<u32>> {
+        let firsts = (0..self.pieces.records).step_by(STRIPE_RECORDS as usize);
+        firsts.map(|record| self.space.home_of(self.addr_of(record)).context("a page has no home")).collect()
+    }
+
+    fn batches(&self, piece: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+        let records = self.pieces.records_of(piece);
+        let end = records.end;
+        records.step_by(BATCH_RECORDS as usize).map(move |first| first..end.min(first + BATCH_RECORDS))
+    }
+
+    fn load(&self, piece: u64) -> Result<()> {
+        let mut rng = SplitMix64::from_rng(&mut rand::rng());
+        for batch in self.batches(piece) {
+            let addr = self.addr_of(batch.start);
+            let records: Vec<Sealed> =
+                batch.map(|number| Record::opening().seal(number, rng.next_u64())).collect();
+            // A slow loader may get here after others have finished its piece and begun to run.
+            update(self.space, |section| match get::<[u64; 2]>(section, addr)? {
+                [0, 0] => section.write(addr, bytemuck::cast_slice(&records)),
+                _ => Ok(()),
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn scan(&self, piece: u64, audited: Option<Lane>, owners: &[Lane]) -> Result<Sums> {
+        let mut sums = Sums::for_piece(self.pieces);
+        for batch in self.batches(piece) {
+            let (addr, count) = (self.addr_of(batch.start), batch.end - batch.start);
+            let records: Vec<Sealed> = look(self.space, |section| get_many(section, addr, count))?;
+            batch.zip(&records).for_each(|(number, sealed)| sums.count(number, sealed, audited, owners));
+        }
+        Ok(sums)
+    }
+}
+
+/// One thread's means of committing the measured section.
+pub struct Rewriter<'a> {
+    data: &'a Data<'a>,
+    lane: Option<Lane>,
+    nonces: SplitMix64,
+    /// Holds what is rewritten for one pick: its record, or its whole page.
+    buffer: Vec<Sealed>,
+}
+
+impl<'a> Rewriter<'a> {
+    pub fn new(data: &'a Data<'a>, lane: Option<Lane>, whole_pages: bool) -> Rewriter<'a> {
+        let buffer = vec![Sealed::zeroed(); if whole_pages { RECORDS_PER_PAGE as usize } else { 1 }];
+        Rewriter { data, lane, nonces: SplitMix64::from_rng(&mut rand::rng()), buffer }
+    }
+
+    pub fn commit(&mut self, picks: &[Pick], lap: &mut Lap) -> Result<()> {
+        let (space, len) = (self.data.space, size_of_val(&self.buffer[..]));
+        let ranges: SmallVec<[(Addr, usize); MAX_PICKS]> =
+            picks.iter().map(|pick| (self.data.addr_of(self.first_record(pick)), len)).collect();
+        ranges.iter().for_each(|&(addr, _)| lap.touch(space.home_of(addr)));
+        let mut damaged = None;
+        let result = commit_once(space, lap, |section| {
+            section.prefetch(&ranges)?;
+            picks.iter().try_for_each(|pick| self.rewrite(section, pick, &mut damaged))
+        });
+        // Even a try that fails must read whole records.
+        if let Some(number) = damaged {
+            bail!("a section read record {number} with a wrong checksum");
+        }
+        result
+    }
+
+    fn first_record(&self, pick: &Pick) -> u64 {
+        pick.record & !(self.buffer.len() as u64 - 1)
+    }
+
+    fn rewrite(
+        &mut self,
+        section: &mut Section,
+        pick: &Pick,
+        damaged: &mut Option<u64>,
+    ) -> holdfast::Result<()> {
+        let first = self.first_record(pick);
+        section.read(self.data.addr_of(first), bytemuck::cast_slice_mut(&mut self.buffer))?;
+        for (number, sealed) in (first..).zip(&mut self.buffer) {
+            let Some(mut record) = sealed.open(number) else {
+                *damaged = Some(number);
+                continue;
+            };
+            if number == pick.record {
+                record.credit(pick.amount, self.lane);
+            }
+            *sealed = record.seal(number, self.nonces.next_u64());
+        }
+        section.write(self.data.addr_of(first), bytemuck::cast_slice(&self.buffer))
+    }
+}

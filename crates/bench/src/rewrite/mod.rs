@@ -1,0 +1,91 @@
+//! `rewrite`, the main job: each section moves balance among 3 to 20 records on 4 to 12 homes.
+//!
+//! [`picks`] draws the sections, `data` commits them to [`record`]s, and the `ledger` counts those that were
+//! acknowledged. Afterwards `verify` scans all the data, and [`audit`] compares it with the counts.
+//! `journal/bench-verification.md` says what that can and cannot see.
+
+pub mod audit;
+pub mod data;
+mod ledger;
+pub mod picks;
+pub mod record;
+mod verify;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use holdfast::Space;
+
+use crate::runner::{Lap, Pace, Report};
+use crate::team::{Member, Teaming};
+use data::{Data, Rewriter};
+use ledger::{Files, Ledger};
+use picks::{Mix, Picker, Plan};
+use verify::{Charter, Verifier, lane_of};
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    pub pace: Pace,
+    /// How much data to work on; it is loaded if it is missing
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub data: ByteSize,
+    /// Draws the sections, together with the number of earlier runs on the data [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    #[command(flatten)]
+    pub mix: Mix,
+    #[command(flatten)]
+    pub teaming: Teaming,
+    /// Also count acknowledged sections in files here, so that even a killed process's last ones must be found
+    #[arg(long, value_name = "DIR")]
+    pub ledger: Option<PathBuf>,
+    /// Run nothing: load what is missing, and verify the data and every run that did not finish
+    #[arg(long)]
+    pub verify_only: bool,
+}
+
+pub fn run(space: &Space, options: &Options) -> Result<Report> {
+    let data = &Data::open(space, options.data.as_u64())?;
+    let verifier = Verifier { data, ledgers: options.ledger.as_deref() };
+    if options.verify_only {
+        let mut report = Report::default();
+        verifier.judge(None, None, &mut report)?;
+        return Ok(report);
+    }
+
+    let plan = Plan::new(options.seed.unwrap_or_else(rand::random), options.mix.clone(), &data.homes()?);
+    let proposal = postcard::to_stdvec(&Charter { plan, token: rand::random() })?;
+    let workload = format!("{:?}", options.mix);
+    let member = Member::join(data.directory, &options.teaming, &options.pace, &workload, &proposal)?;
+    let (run, seat) = (member.run, member.seat);
+    let Charter { plan, token } = Charter::of(run)?;
+    let picker = &Picker::new(&plan, run.generation);
+    let file = verifier.ledgers.map(|directory| Files { directory, run, token }.path(seat));
+    let ledger = Ledger::create(file.as_deref(), options.pace.threads)?;
+
+    member.measure(
+        space.home_count(),
+        || ledger.progress(),
+        |thread| {
+            let mut account = ledger.account(thread);
+            let mut rewriter = Rewriter::new(data, lane_of(run), plan.mix.whole_pages);
+            move |lap: &mut Lap| {
+                account.next(|sequence| rewriter.commit(&picker.picks(seat, thread.into(), sequence), lap))
+            }
+        },
+    )?;
+    // The space has this process's final counts now.
+    file.map(std::fs::remove_file).transpose()?;
+
+    verifier.publish_ledgers(run)?;
+    let is_shared = options.teaming.part.count > 1;
+    if is_shared {
+        verifier.share_scan(run)?;
+    }
+    member.report(|report| {
+        report.set("seed", plan.seed);
+        verifier.judge(Some(run), is_shared.then(|| verifier.shared_sums(run)).transpose()?, report)
+    })
+}

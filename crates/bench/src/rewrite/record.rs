@@ -1,0 +1,100 @@
+//! One record of 256 bytes.
+//!
+//! Besides its balance and write count, a record has a few **lanes**. Each open run owns one lane of every
+//! record, and tallies there what it did to the record. So a run can be checked by itself, whatever came before
+//! it and whatever runs beside it.
+//!
+//! Everything is masked with a stream of random bits that starts from a fresh nonce, so every write changes all
+//! 256 bytes and none of them compress.
+
+use bytemuck::{Pod, Zeroable};
+use rand::{RngCore, SeedableRng};
+use rand_xoshiro::SplitMix64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub const RECORD_BYTES: usize = 256;
+pub const RECORDS_PER_PAGE: u64 = 16;
+pub const LANES: usize = 8;
+pub const OPENING_BALANCE: u64 = 1_000_000;
+
+/// What one run did to a record.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Tally {
+    generation: u32,
+    pub writes: u32,
+    /// The sum of the amounts that the run added to the balance.
+    pub moved: u64,
+}
+
+/// A run's claim on a lane. A lane's later owners have higher generations.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lane {
+    pub index: usize,
+    pub generation: u32,
+}
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct Record {
+    /// Amounts are random 64-bit numbers and sums wrap, so no two mistakes cancel.
+    pub balance: u64,
+    pub writes: u64,
+    lanes: [Tally; LANES],
+    filler: [u64; 12],
+}
+
+/// A record as it is stored. The checksum covers the record's number too, so a misplaced one is damaged.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct Sealed {
+    nonce: u64,
+    masked: [u64; 30],
+    checksum: u64,
+}
+
+const _: () = assert!(size_of::<Sealed>() == RECORD_BYTES);
+
+impl Record {
+    pub fn opening() -> Record {
+        Record { balance: OPENING_BALANCE, ..Record::zeroed() }
+    }
+
+    pub fn credit(&mut self, amount: u64, lane: Option<Lane>) {
+        self.balance = self.balance.wrapping_add(amount);
+        self.writes += 1;
+        // A process that outslept its run leaves the lane to its new owner.
+        if let Some(lane) = lane.filter(|lane| self.lanes[lane.index].generation <= lane.generation) {
+            let Tally { writes, moved, .. } = self.tally(lane);
+            let (writes, moved) = (writes.wrapping_add(1), moved.wrapping_add(amount));
+            self.lanes[lane.index] = Tally { generation: lane.generation, writes, moved };
+        }
+    }
+
+    pub fn tally(&self, lane: Lane) -> Tally {
+        Some(self.lanes[lane.index]).filter(|tally| tally.generation == lane.generation).unwrap_or_default()
+    }
+
+    pub fn seal(self, number: u64, nonce: u64) -> Sealed {
+        let mut sealed = Sealed { nonce, masked: mask(bytemuck::cast(self), nonce), checksum: 0 };
+        sealed.checksum = sealed.compute_checksum(number);
+        sealed
+    }
+}
+
+impl Sealed {
+    /// `None` if it is damaged.
+    pub fn open(&self, number: u64) -> Option<Record> {
+        (self.checksum == self.compute_checksum(number))
+            .then(|| bytemuck::cast(mask(self.masked, self.nonce)))
+    }
+
+    fn compute_checksum(&self, number: u64) -> u64 {
+        xxh3_64_with_seed(&bytemuck::bytes_of(self)[..RECORD_BYTES - 8], number)
+    }
+}
+
+fn mask(words: [u64; 30], nonce: u64) -> [u64; 30] {
+    let mut stream = SplitMix64::seed_from_u64(nonce);
+    words.map(|word| word ^ stream.next_u64())
+}

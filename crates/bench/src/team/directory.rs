@@ -1,0 +1,230 @@
+//! The table of recent runs, and each run's block of shared state.
+//!
+//! A run keeps its entry after it has closed, until a later run needs the place and frees the block. A process
+//! that slept through that must not touch the block, so every section on it first reads the entry.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytemuck::{Pod, Zeroable};
+use holdfast::{Addr, Section, Space};
+
+use super::cells::{Blob, LINE, get, get_many, line, put};
+use super::job::Job;
+use super::unix_ms;
+use crate::runner::{look, update};
+
+/// Runs that may be open at once.
+const ENTRIES: u64 = 256;
+/// Processes that may join one run. A part that restarts takes a new seat.
+pub(super) const MAX_SEATS: u64 = 8_192;
+pub const MAX_CHECK_TASKS: u64 = 4_096;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Entry {
+    /// Counts the directory's runs from 1.
+    pub generation: u64,
+    /// A hash of what the parts of the run have in common.
+    pub key: u64,
+    block: u64,
+    pub open: u64,
+    padding: [u64; 4],
+}
+
+/// The first line of a run's block. The seats and two jobs follow.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Head {
+    pub plan: Blob,
+    pub seats: u64,
+    pub created_unix_ms: u64,
+    /// 0 until the parts have met.
+    pub start_unix_ms: u64,
+    padding: [u64; 3],
+}
+
+/// One life of one part.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Seat {
+    pub part: u64,
+    pub(super) beats: u64,
+    pub(super) beat_unix_ms: u64,
+    pub(super) finished: u64,
+    /// One number for each thread, which only rises.
+    pub(super) progress: Blob,
+    pub(super) measurement: Blob,
+}
+
+impl Seat {
+    /// How long ago its process was last heard of, as far as two machines' clocks agree.
+    pub fn silence(&self) -> Duration {
+        Duration::from_millis(unix_ms().saturating_sub(self.beat_unix_ms))
+    }
+}
+
+/// Line 0 counts the generations, and each further line is an entry. It starts as zeros.
+#[derive(Clone, Copy)]
+pub struct Directory<'a> {
+    pub space: &'a Space,
+    pub addr: Addr,
+    /// New runs take one of the first so many places if they can.
+    pub preferred_places: usize,
+}
+
+impl<'a> Directory<'a> {
+    pub const BYTES: u64 = (1 + ENTRIES) * LINE;
+
+    /// Every place that has been used, with its latest run and whether that is open.
+    pub fn runs(&self) -> Result<Vec<(Run<'a>, bool)>> {
+        let entries = look(self.space, |section| self.entries(section))?;
+        let used = entries.iter().enumerate().filter(|(_, entry)| entry.generation != 0);
+        Ok(used.map(|(place, entry)| (self.run(place, entry), entry.open != 0)).collect())
+    }
+
+    pub(super) fn entries(&self, section: &mut Section) -> holdfast::Result<Vec<Entry>> {
+        get_many(section, line(self.addr, 1), ENTRIES)
+    }
+
+    pub(super) fn run(&self, place: usize, entry: &Entry) -> Run<'a> {
+        let (generation, block) = (entry.generation, Addr(entry.block));
+        Run { space: self.space, entry: line(self.addr, 1 + place as u64), block, place, generation }
+    }
+
+    /// Opens a run in the place that has been closed for longest. `None` if all are open.
+    pub(super) fn open(
+        &self,
+        section: &mut Section,
+        entries: &[Entry],
+        key: u64,
+        plan: &[u8],
+    ) -> holdfast::Result<Option<Run<'a>>> {
+        let closed = entries.iter().enumerate().filter(|(_, entry)| entry.open == 0);
+        let Some((place, old)) =
+            closed.min_by_key(|(place, entry)| (*place >= self.preferred_places, entry.generation))
+        else {
+            return Ok(None);
+        };
+        if old.generation != 0 {
+            self.run(place, old).free(section)?;
+        }
+        let generation = get::<u64>(section, self.addr)? + 1;
+        put(section, self.addr, &generation)?;
+        let block = section.alloc(Run::BYTES as usize, Addr::NULL)?;
+        let head = Head { plan: Blob::store(section, plan)?, created_unix_ms: unix_ms(), ..Head::zeroed() };
+        put(section, block, &head)?;
+        let entry = Entry { generation, key, block: block.0, open: 1, padding: [0; 4] };
+        let run = self.run(place, &entry);
+        put(section, run.entry, &entry)?;
+        Ok(Some(run))
+    }
+}
+
+/// A handle on one run, which any process may hold.
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    space: &'a Space,
+    entry: Addr,
+    pub(super) block: Addr,
+    /// Its place in the directory. No two open runs have the same.
+    pub place: usize,
+    pub generation: u64,
+}
+
+const REPLACED: &str = "this process was away for so long that later runs took its run's place; run it again";
+
+impl<'a> Run<'a> {
+    const BYTES: u64 = (1 + MAX_SEATS) * LINE + Job::bytes(1) + Job::bytes(MAX_CHECK_TASKS);
+
+    fn guarded<T>(
+        &self,
+        section: &mut Section,
+        body: impl FnOnce(&mut Section) -> holdfast::Result<T>,
+    ) -> holdfast::Result<Option<T>> {
+        let entry: Entry = get(section, self.entry)?;
+        (entry.generation == self.generation).then(|| body(section)).transpose()
+    }
+
+    pub(super) fn update<T>(&self, mut body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
+        update(self.space, |section| self.guarded(section, &mut body))?.context(REPLACED)
+    }
+
+    pub(super) fn look<T>(&self, mut body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
+        look(self.space, |section| self.guarded(section, &mut body))?.context(REPLACED)
+    }
+
+    pub(super) fn seat(&self, index: u64) -> Addr {
+        line(self.block, 1 + index)
+    }
+
+    pub(super) fn read_seats(&self, section: &mut Section) -> holdfast::Result<Vec<Seat>> {
+        let head: Head = get(section, self.block)?;
+        get_many(section, self.seat(0), head.seats)
+    }
+
+    pub fn seats(&self) -> Result<Vec<Seat>> {
+        self.look(|section| self.read_seats(section))
+    }
+
+    /// What the process that opened the run wanted all to know.
+    pub fn plan(&self) -> Result<Vec<u8>> {
+        self.look(|section| get::<Head>(section, self.block)?.plan.load(section))
+    }
+
+    /// For each seat, what its threads last published.
+    pub fn progress(&self) -> Result<Vec<Vec<u64>>> {
+        self.look(|section| {
+            self.read_seats(section)?.iter().map(|seat| seat.progress.load(section)).collect()
+        })
+    }
+
+    /// Publishes progress on a seat's behalf.
+    pub fn raise_progress(&self, seat: u64, progress: &[u64]) -> Result<()> {
+        self.update(|section| {
+            let seat = get(section, self.seat(seat))?;
+            raise_progress(section, &seat, progress)
+        })
+    }
+
+    /// The job of writing the one report.
+    pub(super) fn report_job(&self) -> Job<'a> {
+        Job { space: self.space, addr: self.seat(MAX_SEATS), tasks: 1, owner: Some(*self) }
+    }
+
+    /// A job for the workload to check its result with, of at most [`MAX_CHECK_TASKS`].
+    pub fn check_job(&self, tasks: u64) -> Job<'a> {
+        assert!(tasks <= MAX_CHECK_TASKS);
+        let first = self.report_job();
+        Job { addr: first.addr + Job::bytes(1), tasks, ..first }
+    }
+
+    /// Lets a later run take its place.
+    pub fn close(&self) -> Result<()> {
+        let close = |section: &mut Section| {
+            let entry: Entry = get(section, self.entry)?;
+            put(section, self.entry, &Entry { open: 0, ..entry })
+        };
+        update(self.space, |section| self.guarded(section, close)).map(drop)
+    }
+
+    fn free(&self, section: &mut Section) -> holdfast::Result<()> {
+        for seat in self.read_seats(section)? {
+            seat.progress.free(section)?;
+            seat.measurement.free(section)?;
+        }
+        self.report_job().free_results(section)?;
+        self.check_job(MAX_CHECK_TASKS).free_results(section)?;
+        get::<Head>(section, self.block)?.plan.free(section)?;
+        section.free(self.block)
+    }
+}
+
+pub(super) fn raise_progress(section: &mut Section, seat: &Seat, progress: &[u64]) -> holdfast::Result<()> {
+    let mut known: Vec<u64> = seat.progress.load(section)?;
+    if known.len() != progress.len() {
+        return Ok(());
+    }
+    known.iter_mut().zip(progress).for_each(|(known, new)| *known = (*known).max(*new));
+    section.write(seat.progress.addr(), bytemuck::cast_slice(&known))
+}

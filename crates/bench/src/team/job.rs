@@ -1,0 +1,171 @@
+//! A list of tasks in the space, shared out among whichever processes turn up.
+//!
+//! A cursor hands each task out once. Whoever finds the cursor at the end waits for the rest to be done, and if
+//! nothing gets done for a while, does the missing tasks itself. So tasks must bear being done twice, even at the
+//! same time. The first result is kept.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytemuck::{Pod, Zeroable};
+use holdfast::{Addr, Section, Space};
+use indicatif::{ProgressBar, ProgressStyle};
+use rand::seq::SliceRandom;
+
+use super::cells::{Blob, LINE, get, get_many, line, put};
+use super::{POLL_PERIOD, Run};
+use crate::runner::{look, update};
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Task {
+    done: u64,
+    result: Blob,
+    padding: [u64; 5],
+}
+
+/// Line 0 is the cursor, line 1 counts the tasks done, and each further line is a task. It starts as zeros.
+#[derive(Clone, Copy)]
+pub struct Job<'a> {
+    pub space: &'a Space,
+    pub addr: Addr,
+    pub tasks: u64,
+    /// The run whose memory holds the job, if that can be freed.
+    pub owner: Option<Run<'a>>,
+}
+
+impl Job<'_> {
+    pub const fn bytes(tasks: u64) -> u64 {
+        (2 + tasks) * LINE
+    }
+
+    fn task(&self, index: u64) -> Addr {
+        line(self.addr, 2 + index)
+    }
+
+    fn update<T>(&self, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
+        match self.owner {
+            Some(run) => run.update(body),
+            None => update(self.space, body),
+        }
+    }
+
+    fn look<T>(&self, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
+        match self.owner {
+            Some(run) => run.look(body),
+            None => look(self.space, body),
+        }
+    }
+
+    fn done(&self) -> Result<u64> {
+        self.look(|section| get(section, line(self.addr, 1)))
+    }
+
+    /// Helps until every task is done. `patience` is how long nothing may happen before tasks are done again.
+    pub fn share(
+        &self,
+        label: &'static str,
+        patience: Duration,
+        work: impl Fn(u64) -> Result<Vec<u8>> + Sync,
+    ) -> Result<()> {
+        if self.done()? == self.tasks {
+            return Ok(());
+        }
+        let bar = progress_bar(label, self.tasks);
+        let perform = |index| {
+            self.finish(index, &work(index)?)?;
+            self.done().map(|done| bar.set_position(done))
+        };
+        in_parallel(self.tasks, || {
+            while let Some(index) = self.claim()? {
+                perform(index)?;
+            }
+            Ok(())
+        })?;
+        let (mut seen, mut since) = (0, Instant::now());
+        while seen < self.tasks {
+            let done = self.done()?;
+            if done != seen {
+                (seen, since) = (done, Instant::now());
+                bar.set_position(done);
+            } else if since.elapsed() < patience {
+                thread::sleep(POLL_PERIOD);
+            } else {
+                self.redo_missing(perform)?;
+            }
+        }
+        bar.finish_and_clear();
+        Ok(())
+    }
+
+    fn claim(&self) -> Result<Option<u64>> {
+        self.update(|section| match get(section, self.addr)? {
+            next if next < self.tasks => put(section, self.addr, &(next + 1)).map(|()| Some(next)),
+            _ => Ok(None),
+        })
+    }
+
+    fn finish(&self, index: u64, result: &[u8]) -> Result<()> {
+        self.update(|section| {
+            if get::<Task>(section, self.task(index))?.done != 0 {
+                return Ok(());
+            }
+            let task = Task { done: 1, result: Blob::store(section, result)?, padding: [0; 5] };
+            put(section, self.task(index), &task)?;
+            section.add(line(self.addr, 1), 1)
+        })
+    }
+
+    fn redo_missing(&self, perform: impl Fn(u64) -> Result<()> + Sync) -> Result<()> {
+        let tasks: Vec<Task> = self.look(|section| get_many(section, self.task(0), self.tasks))?;
+        let mut missing: Vec<u64> = (0..self.tasks).filter(|&i| tasks[i as usize].done == 0).collect();
+        // Other processes are doing the same, and should start elsewhere.
+        missing.shuffle(&mut rand::rng());
+        map_in_parallel(missing.len(), |place| {
+            let task: Task = self.look(|section| get(section, self.task(missing[place])))?;
+            if task.done == 0 { perform(missing[place]) } else { Ok(()) }
+        })
+        .map(drop)
+    }
+
+    /// The tasks' results, in order.
+    pub fn results(&self) -> Result<Vec<Vec<u8>>> {
+        map_in_parallel(self.tasks as usize, |index| {
+            self.look(|section| get::<Task>(section, self.task(index as u64))?.result.load(section))
+        })
+    }
+
+    pub(super) fn free_results(&self, section: &mut Section) -> holdfast::Result<()> {
+        let tasks: Vec<Task> = get_many(section, self.task(0), self.tasks)?;
+        tasks.iter().try_for_each(|task| task.result.free(section))
+    }
+}
+
+/// Draws on a terminal only.
+pub fn progress_bar(label: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left");
+    ProgressBar::new(length).with_style(style.expect("the template is valid")).with_message(label)
+}
+
+/// Runs `work` on as many threads as keep a machine busy while each waits for the network, but at most `limit`.
+pub fn in_parallel<T: Send>(limit: u64, work: impl Fn() -> Result<T> + Sync) -> Result<Vec<T>> {
+    let cores = thread::available_parallelism().map_or(1, usize::from) as u64;
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..(2 * cores).min(16).min(limit)).map(|_| scope.spawn(&work)).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a worker panicked")).collect()
+    })
+}
+
+/// The results of `work(0..count)`, in order.
+pub fn map_in_parallel<T: Send>(count: usize, work: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let next = AtomicUsize::new(0);
+    let batches = in_parallel(count as u64, || {
+        let indices = std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&i| i < count);
+        indices.map(|index| Ok((index, work(index)?))).collect::<Result<Vec<_>>>()
+    })?;
+    let mut results: Vec<_> = batches.into_iter().flatten().collect();
+    results.sort_by_key(|(index, _)| *index);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}

@@ -1,0 +1,51 @@
+//! `holdfast bench`: runs a workload, checks its result, and fails unless that is right.
+
+use holdfast::Space;
+use holdfast_bench::{counter, rewrite};
+
+use crate::options::ClusterOption;
+
+const EXAMPLES: &str = "\
+Examples:
+  holdfast bench rewrite --threads 625 --seconds 30 --json
+  holdfast bench rewrite --threads 625 --rate 20000                open loop
+  holdfast bench rewrite --data 16GiB --part 3/16 --run monday     on the fourth of 16 machines
+  holdfast bench rewrite --verify-only                             after a power loss";
+
+/// Measure a workload on a cluster, and verify its result
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    workload: Workload,
+}
+
+#[derive(clap::Subcommand)]
+enum Workload {
+    /// The main job: move balance among 3 to 20 records on 4 to 12 homes
+    #[command(after_help = EXAMPLES)]
+    Rewrite(Invocation<rewrite::Options>),
+    /// Every thread increments one counter: rate, tries and fairness
+    Counter(Invocation<counter::Options>),
+}
+
+#[derive(clap::Args)]
+struct Invocation<Options: clap::Args> {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    options: Options,
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.workload {
+        Workload::Rewrite(Invocation { cluster, options, json }) => {
+            rewrite::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
+        }
+        Workload::Counter(Invocation { cluster, options, json }) => {
+            counter::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
+        }
+    }
+}
