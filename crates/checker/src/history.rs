@@ -148,11 +148,23 @@ pub struct Fault {
     pub kind: String,
     pub detail: String,
     pub from: Micros,
+    /// When it was undone.
+    pub healed: Micros,
     pub to: Micros,
-    /// Recording processes that it killed, paused or cut off from any node. No time bound holds for them.
+    /// Recording processes that it killed, paused or cut off from any node. They may be slow until `healed`.
     pub victims: Vec<u16>,
-    /// The victims could reach no node at all from the first time to the second.
+    /// The victims could reach no group's majority from the first time to the second.
     pub silenced: Option<(Micros, Micros)>,
+}
+
+impl Fault {
+    /// A silent process's open sections are settled within this (P3).
+    pub(crate) const SETTLING_BOUND: Micros = 5_000_000;
+
+    /// When the victims fell silent, if they stayed so for long enough that they must have been fenced.
+    pub(crate) fn fenced_from(&self) -> Option<Micros> {
+        self.silenced.filter(|&(from, to)| to >= from + Fault::SETTLING_BOUND).map(|(from, _)| from)
+    }
 }
 
 /// A time in which some groups may have had no majority. No time bound holds for sections that need them.

@@ -13,6 +13,8 @@ use crate::report::{Anomaly, Report};
 
 /// An outcome must be remembered for this long.
 const OUTCOME_MEMORY: Micros = 120_000_000;
+/// And for this long if its process was fenced meanwhile.
+const FENCED_OUTCOME_MEMORY: Micros = 24 * 3_600_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -170,7 +172,7 @@ fn weigh_answer(
     let fate = match answer {
         Answer::Committed => Fate::Committed,
         Answer::NotCommitted => Fate::Failed,
-        Answer::Forgotten if at < entry.record.began + OUTCOME_MEMORY => {
+        Answer::Forgotten if at < entry.record.began + outcome_memory(history, &entry.record) => {
             return report.flag(Anomaly::ForgottenEarly, told);
         }
         Answer::Forgotten => return,
@@ -188,6 +190,13 @@ fn weigh_answer(
     if asker == about.client.process && entry.ending == Ending::Unknown {
         entry.learnt.get_or_insert(at);
     }
+}
+
+fn outcome_memory(history: &History, record: &Try) -> Micros {
+    let own_faults = history.faults.iter().filter(|fault| fault.victims.contains(&record.id.client.process));
+    let remembered = record.began..record.began + OUTCOME_MEMORY - Fault::SETTLING_BOUND;
+    let fenced = own_faults.filter_map(Fault::fenced_from).any(|from| remembered.contains(&from));
+    if fenced { FENCED_OUTCOME_MEMORY } else { OUTCOME_MEMORY }
 }
 
 /// A write that was seen has committed, or else should not have been seen.

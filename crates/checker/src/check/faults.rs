@@ -11,8 +11,9 @@ use crate::report::{Anomaly, Report, Span};
 
 /// The longest that a section of a surviving, connected process may take (P6).
 const SECTION_BOUND: Micros = 2_000_000;
-/// A silent process's open sections are settled within this (P3).
-const SETTLING_BOUND: Micros = 5_000_000;
+/// A section that had an excuse must end within this of the excuse's end. No document promises a figure; this is
+/// one call's default timeout, and the bound above.
+const RECOVERY_BOUND: Micros = 10_000_000 + SECTION_BOUND;
 /// A read-only try loses to no writer for this long.
 const READER_PROTECTION: Micros = 30_000_000;
 /// The row of the figures for sections that overlap no fault.
@@ -27,9 +28,9 @@ fn overlaps(during: &During, from: Micros, to: Micros) -> bool {
 pub fn check(history: &History, rules: &Rules, report: &mut Report) {
     for fault in &history.faults {
         report.by_fault.entry(fault.kind.clone()).or_default().faults += 1;
-        if let Some(silence) = fault.silenced {
-            check_fence(history, fault, silence, report);
-            check_settling(history, fault, silence.0, report);
+        if let Some(silent_from) = fault.fenced_from() {
+            check_fence(history, fault, silent_from, report);
+            check_settling(history, fault, silent_from, report);
         }
     }
     let same_section = |a: &Entry, b: &Entry| b.record.retry && a.record.id.client == b.record.id.client;
@@ -56,9 +57,15 @@ fn check_speed(history: &History, tries: &[Entry], rules: &Rules, report: &mut R
     let faults = || history.faults.iter().filter(|fault| overlaps(&during, fault.from, fault.to));
     let outages = || history.outages.iter().filter(|outage| overlaps(&during, outage.from, outage.to));
     let spared = |lost: &Vec<u32>| first.only_home.is_some_and(|home| !lost.contains(&home));
-    if faults().any(|fault| fault.victims.contains(&first.id.client.process))
-        || outages().any(|outage| !outage.homes.as_ref().is_some_and(spared))
-    {
+    let struck = faults().filter(|fault| fault.victims.contains(&first.id.client.process) && first.began < fault.healed);
+    let needed = outages().filter(|outage| !outage.homes.as_ref().is_some_and(spared));
+    if let Some(excused_to) = struck.map(|fault| fault.healed).chain(needed.map(|outage| outage.to)).max() {
+        if first.began + took > excused_to + RECOVERY_BOUND {
+            report.flag(Anomaly::NoRecovery, || {
+                let (last, healed) = (history.describe(&tries[tries.len() - 1]), history.clock(excused_to));
+                format!("a section was stuck until {last}, though its fault was over at {healed} s")
+            });
+        }
         return;
     }
     let bystander = outages().next().is_some();
@@ -136,15 +143,12 @@ fn of_victims<'a>(history: &'a History, fault: &'a Fault) -> impl Iterator<Item 
 }
 
 /// A try that was open when its process fell silent is discarded within the bound, so a later commit must fail.
-fn check_fence(history: &History, fault: &Fault, (from, to): (Micros, Micros), report: &mut Report) {
-    if to < from + SETTLING_BOUND {
-        return;
-    }
+fn check_fence(history: &History, fault: &Fault, from: Micros, report: &mut Report) {
     for entry in of_victims(history, fault).filter(|entry| !entry.record.read_only) {
         let at = |since_began: Option<Micros>| since_began.map(|since| entry.record.began + since);
         let open_before = at(entry.record.first_read).is_some_and(|read| read < from);
         let until = at(entry.record.commit_called).or(entry.ended);
-        if open_before && until.is_some_and(|until| until > from + SETTLING_BOUND) {
+        if open_before && until.is_some_and(|until| until > from + Fault::SETTLING_BOUND) {
             report.counts.outlived_fence += 1;
             if entry.committed() && entry.record.changes_anything() {
                 report.flag(Anomaly::FencedWrite, || {
@@ -161,7 +165,7 @@ fn check_fence(history: &History, fault: &Fault, (from, to): (Micros, Micros), r
 
 /// A register that a silenced process was committing to can be read by others only once the try is settled.
 fn check_settling(history: &History, fault: &Fault, silent_from: Micros, report: &mut Report) {
-    let deadline = silent_from + SETTLING_BOUND;
+    let deadline = silent_from + Fault::SETTLING_BOUND;
     if history.outages.iter().any(|outage| overlaps(&(silent_from..=deadline), outage.from, outage.to)) {
         return;
     }
@@ -185,7 +189,7 @@ fn check_settling(history: &History, fault: &Fault, silent_from: Micros, report:
     for (register, (first_read, orphan)) in first_reads {
         let took = first_read.min(fault.to.max(deadline + 1)) - silent_from;
         report.counts.slowest_settling = report.counts.slowest_settling.max(took);
-        if took > SETTLING_BOUND {
+        if took > Fault::SETTLING_BOUND {
             report.flag(Anomaly::SlowSettling, || {
                 let (orphan, fault) = (history.describe(orphan), describe(history, fault));
                 format!(

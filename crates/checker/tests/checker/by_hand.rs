@@ -87,7 +87,7 @@ fn order(sketches: &[Sketch]) -> Vec<Anomaly> {
 
 fn fault(victims: &[u16], from: Micros, to: Micros) -> Event {
     let (kind, detail) = ("pause".to_owned(), String::new());
-    Event::Fault(Fault { kind, detail, from, to, victims: victims.to_vec(), silenced: Some((from, to)) })
+    Event::Fault(Fault { kind, detail, from, healed: to, to, victims: victims.to_vec(), silenced: Some((from, to)) })
 }
 
 #[test]
@@ -196,6 +196,8 @@ fn outcomes_agree_with_everything() {
     assert_eq!(found(&LAX, &[section(1, 10, 50).writes(X)], &[no]), [ContradictoryOutcome]);
     assert_eq!(with_reader(1, &[told(119 * SECOND, Answer::Forgotten)]), [ForgottenEarly]);
     assert_eq!(with_reader(1, &[told(121 * SECOND, Answer::Forgotten)]), []);
+    let fenced = fault(&[1], SECOND, 9 * SECOND);
+    assert_eq!(with_reader(1, &[told(121 * SECOND, Answer::Forgotten), fenced]), [ForgottenEarly]);
 }
 
 #[test]
@@ -219,6 +221,7 @@ fn a_section_is_timed_across_its_retries_unless_its_process_is_the_victim() {
     assert_eq!(found(&TIMED, &slow, &[]), [SlowSection]);
     assert_eq!(found(&TIMED, &slow, &[fault(&[2], 0, SECOND)]), [SlowSection]);
     assert_eq!(found(&TIMED, &slow, &[fault(&[1], 0, SECOND)]), []);
+    assert_eq!(found(&TIMED, &[retried(20 * SECOND)], &[fault(&[1], 0, 2 * SECOND)]), [NoRecovery]);
 }
 
 #[test]

@@ -1,0 +1,248 @@
+//! A cluster to experiment on: hosts that each run one process, a node or a recorder.
+//!
+//! The lab reaches the system only as an operator would, through the `holdfast` command.
+
+pub mod disk;
+pub mod network;
+pub mod shim;
+pub mod status;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, fmt, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use holdfast_transport::ClusterFile;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::run::Args;
+use shim::Shim;
+use status::Status;
+
+/// Under the run's directory.
+pub const DISKS: &str = "disks";
+pub const RECORDS: &str = "records";
+const LOGS: &str = "logs";
+/// In place of the default two minutes, and still longer than any other fault keeps a node away.
+pub const REPAIR_AFTER: Duration = Duration::from_secs(25);
+/// How long anything may take that no promise puts a figure on.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+const PORT: u16 = 7000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Host {
+    Node(usize),
+    Compute(usize),
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Host::Node(index) => write!(f, "node{index}"),
+            Host::Compute(index) => write!(f, "compute{index}"),
+        }
+    }
+}
+
+struct Machine {
+    shim: Shim,
+    child: Option<Child>,
+    /// The number of the recorder that runs, or last ran, on a compute host.
+    process: Option<u16>,
+}
+
+pub struct Lab<'a> {
+    args: &'a Args,
+    dir: &'a Path,
+    program: PathBuf,
+    cluster_file: PathBuf,
+    machines: BTreeMap<Host, Machine>,
+    recorders_started: u16,
+}
+
+impl<'a> Lab<'a> {
+    /// Starts nothing.
+    pub fn create(args: &'a Args, dir: &'a Path) -> Result<Lab<'a>> {
+        for name in [DISKS, RECORDS, LOGS] {
+            fs::create_dir(dir.join(name))?;
+        }
+        let nodes = (0..args.nodes.into()).map(Host::Node);
+        let hosts: Vec<_> = nodes.clone().chain((0..args.computes.into()).map(Host::Compute)).collect();
+        network::create(&hosts).context("cannot set up the network")?;
+        let mut machines = BTreeMap::new();
+        for host in hosts {
+            let shim = Shim::create(&dir.join(DISKS), &host.to_string())?;
+            machines.insert(host, Machine { shim, child: None, process: None });
+        }
+
+        // A copy, so that a rebuild in mid-run cannot change the program under test.
+        let (program, cluster_file) = (dir.join(DISKS).join("holdfast"), dir.join(DISKS).join("cluster.toml"));
+        fs::copy("/proc/self/exe", &program)?;
+        let addresses: Vec<_> = nodes.map(|node| format!("{}:{PORT}", network::address(node))).collect();
+        let layout = ["--nodes", &addresses.join(","), "--homes", &args.homes.to_string(), "--space", "8GiB"];
+        run(Command::new(&program).arg("init").args(layout).arg("--out").arg(&cluster_file))?;
+        let mut cluster = ClusterFile::load(&cluster_file)?;
+        cluster.layout.timing.repair_ms = REPAIR_AFTER.as_millis() as u64;
+        cluster.save(&cluster_file)?;
+        Ok(Lab { args, dir, program, cluster_file, machines, recorders_started: 0 })
+    }
+
+    pub fn hosts(&self) -> Vec<Host> {
+        self.machines.keys().copied().collect()
+    }
+
+    pub fn nodes(&self) -> Vec<Host> {
+        (0..self.args.nodes.into()).map(Host::Node).collect()
+    }
+
+    pub fn computes(&self) -> Vec<Host> {
+        (0..self.args.computes.into()).map(Host::Compute).collect()
+    }
+
+    pub fn process_on(&self, host: Host) -> Option<u16> {
+        self.machines[&host].process
+    }
+
+    pub fn shim(&self, host: Host) -> &Shim {
+        &self.machines[&host].shim
+    }
+
+    pub fn disk(&self, host: Host) -> PathBuf {
+        self.dir.join(DISKS).join(host.to_string())
+    }
+
+    pub fn log(&self, host: Host) -> PathBuf {
+        self.dir.join(LOGS).join(format!("{host}.log"))
+    }
+
+    pub fn start(&mut self, host: Host) -> Result<()> {
+        self.start_with(host, &[])
+    }
+
+    pub fn start_with(&mut self, host: Host, more_arguments: &[&str]) -> Result<()> {
+        let mut command = network::command_on(host);
+        command.arg(&self.program);
+        let process = match host {
+            Host::Node(index) => {
+                command.args(["node", "--id", &index.to_string(), "--dir"]).arg(self.disk(host));
+                None
+            }
+            Host::Compute(_) => {
+                self.recorders_started += 1;
+                command.args(["chaos", "record", "--machine-clock", "--dir"]).arg(self.dir.join(RECORDS));
+                command.args(self.args.load.to_arguments()).arg(format!("--seed={}", self.args.seed));
+                command.arg(format!("--process={}", self.recorders_started));
+                Some(self.recorders_started)
+            }
+        };
+        let log = File::options().create(true).append(true).open(self.log(host))?;
+        command.arg("--cluster").arg(&self.cluster_file).args(more_arguments).env("RUST_BACKTRACE", "1");
+        self.shim(host).preload(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log));
+        let machine = self.machine(host);
+        (machine.child, machine.process) = (Some(command.spawn()?), process);
+        Ok(())
+    }
+
+    pub fn signal(&mut self, host: Host, signal: Signal) -> Result<()> {
+        let child = self.machine(host).child.as_ref().with_context(|| format!("{host} is not running"))?;
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
+    /// Signals them all before it waits for any, so that they die together.
+    pub fn kill(&mut self, hosts: &[Host]) -> Result<()> {
+        self.check_alive()?;
+        hosts.iter().try_for_each(|&host| self.signal(host, Signal::KILL))?;
+        hosts.iter().try_for_each(|&host| self.await_exit(host).map(drop))
+    }
+
+    pub fn await_exit(&mut self, host: Host) -> Result<ExitStatus> {
+        let mut child = self.machine(host).child.take().with_context(|| format!("{host} is not running"))?;
+        poll(PATIENCE, || Ok(child.try_wait()?))?.with_context(|| format!("{host} did not stop in {PATIENCE:?}"))
+    }
+
+    /// The first process that has ended without being told to.
+    pub fn take_dead(&mut self) -> Option<(Host, ExitStatus)> {
+        self.machines.iter_mut().find_map(|(&host, machine)| {
+            let status = machine.child.as_mut()?.try_wait().ok()??;
+            machine.child = None;
+            Some((host, status))
+        })
+    }
+
+    pub fn check_alive(&mut self) -> Result<()> {
+        match self.take_dead() {
+            Some((host, status)) => bail!("{host} ended by itself ({status}); see {}", self.log(host).display()),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until every group has a leader and all its replicas, and `also` holds.
+    pub fn await_whole(&mut self, also: impl Fn(&Status) -> bool) -> Result<Status> {
+        let whole = poll(PATIENCE, || {
+            self.check_alive()?;
+            let output = self.status_command().arg("--json").output()?;
+            if !output.status.success() {
+                return Ok(None);
+            }
+            let status: Status = serde_json::from_slice(&output.stdout).context("cannot parse the status")?;
+            Ok((status.is_whole() && also(&status)).then_some(status))
+        })?;
+        whole.with_context(|| {
+            let last = run(&mut self.status_command()).unwrap_or_else(|error| error.to_string());
+            format!("the cluster was not whole after {PATIENCE:?}:\n{last}")
+        })
+    }
+
+    /// Waits until the recorder has attached, which is when it creates its history.
+    pub fn await_recorder(&mut self, host: Host) -> Result<()> {
+        let process = self.process_on(host).context("no recorder was started")?;
+        let history = crate::record::history_path(&self.dir.join(RECORDS), process);
+        poll(PATIENCE, || self.check_alive().map(|()| history.exists().then_some(())))?
+            .with_context(|| format!("{host} did not attach in {PATIENCE:?}"))
+    }
+
+    fn status_command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(["status", "--cluster"]).arg(&self.cluster_file);
+        command
+    }
+
+    fn machine(&mut self, host: Host) -> &mut Machine {
+        self.machines.get_mut(&host).expect("hosts come from this lab")
+    }
+}
+
+/// `None` if `probe` found nothing within `limit`.
+pub fn poll<T>(limit: Duration, mut probe: impl FnMut() -> Result<Option<T>>) -> Result<Option<T>> {
+    let deadline = Instant::now() + limit;
+    loop {
+        let found = probe()?;
+        if found.is_some() || Instant::now() >= deadline {
+            return Ok(found);
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A system tool. Some are in directories that only root has on its path.
+pub fn tool(program: &str) -> Command {
+    let mut command = Command::new(program);
+    command.env("PATH", format!("{}:/usr/sbin:/sbin", env::var("PATH").unwrap_or_default()));
+    command
+}
+
+fn run(command: &mut Command) -> Result<String> {
+    run_with_input(command, "")
+}
+
+fn run_with_input(command: &mut Command, input: &str) -> Result<String> {
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
+    let output = child.wait_with_output()?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}

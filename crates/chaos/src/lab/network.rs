@@ -1,0 +1,72 @@
+//! Each host is a network namespace, wired to a router: the sandbox's own namespace.
+//!
+//! All traffic between hosts passes the router's forward hook, so one nftables transaction makes or heals any cut at
+//! once, and a sender gets no error. The router's own traffic is never cut, so `holdfast status` sees every node.
+
+use std::fmt::Write;
+use std::process::Command;
+
+use anyhow::Result;
+
+use super::{Host, run, run_with_input, tool};
+
+/// Packets from any of the first to any of the second.
+pub type Direction<'a> = (&'a [Host], &'a [Host]);
+
+fn subnet(host: Host) -> String {
+    match host {
+        Host::Node(index) => format!("10.77.{index}"),
+        Host::Compute(index) => format!("10.78.{index}"),
+    }
+}
+
+pub fn address(host: Host) -> String {
+    format!("{}.2", subnet(host))
+}
+
+pub fn create(hosts: &[Host]) -> Result<()> {
+    // `ip netns` keeps its names under /run, and these must not be the machine's.
+    run(tool("mount").args(["-t", "tmpfs", "tmpfs", "/run"]))?;
+    std::fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+    for &host in hosts {
+        let net = subnet(host);
+        let outside = format!(
+            "netns add {host}\nlink add name {host} type veth peer name eth0 netns {host}\n\
+             address add {net}.1/24 dev {host}\nlink set dev {host} up\n"
+        );
+        run_with_input(tool("ip").args(["-batch", "-"]), &outside)?;
+        let inside = format!(
+            "link set dev lo up\naddress add {net}.2/24 dev eth0\nlink set dev eth0 up\nroute add default via {net}.1\n"
+        );
+        run_with_input(command_on(host).args(["ip", "-batch", "-"]), &inside)?;
+    }
+    heal()
+}
+
+/// Takes the program as its first argument, and becomes it, so that signals reach it.
+pub fn command_on(host: Host) -> Command {
+    let mut command = tool("nsenter");
+    command.arg(format!("--net=/run/netns/{host}"));
+    command
+}
+
+/// Replaces the last fault.
+pub fn drop_packets(directions: &[Direction], percent: u32) -> Result<()> {
+    let set = |hosts: &[Host]| hosts.iter().map(|&host| address(host)).collect::<Vec<_>>().join(", ");
+    let chance = if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
+    let mut rules = "flush ruleset\ntable ip chaos {\nchain faults {\ntype filter hook forward priority 0\n".to_owned();
+    for (from, to) in directions {
+        writeln!(rules, "ip saddr {{ {} }} ip daddr {{ {} }} {chance} counter drop", set(from), set(to))?;
+    }
+    run_with_input(tool("nft").args(["-f", "-"]), &(rules + "}\n}\n")).map(drop)
+}
+
+/// How many packets the present fault has dropped.
+pub fn dropped() -> Result<u64> {
+    let rules = run(tool("nft").args(["list", "ruleset"]))?;
+    Ok(rules.split("packets ").skip(1).filter_map(|rest| rest.split(' ').next()?.parse::<u64>().ok()).sum())
+}
+
+pub fn heal() -> Result<()> {
+    drop_packets(&[], 0)
+}

@@ -1,0 +1,43 @@
+//! What `holdfast status --json` says. It only aims faults and tells when to go on; no verdict on data rests on it.
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    healthy: bool,
+    pub root: Group,
+    /// In order of their numbers.
+    pub homes: Vec<Group>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Group {
+    pub leader: Option<usize>,
+    pub term: u64,
+    pub replicas: Vec<usize>,
+    caught_up: Vec<usize>,
+}
+
+impl Group {
+    pub fn has_majority_without(&self, nodes: &[usize]) -> bool {
+        2 * self.replicas.iter().filter(|node| !nodes.contains(node)).count() > self.replicas.len()
+    }
+}
+
+impl Status {
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.homes.iter().chain([&self.root])
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.healthy && self.root.leader.is_some() && self.root.caught_up.len() == self.root.replicas.len()
+    }
+
+    pub fn terms(&self) -> Vec<u64> {
+        self.groups().map(|group| group.term).collect()
+    }
+
+    pub fn homes_without_majority(&self, away: &[usize]) -> Vec<u32> {
+        (0..).zip(&self.homes).filter(|(_, home)| !home.has_majority_without(away)).map(|(id, _)| id).collect()
+    }
+}

@@ -1,0 +1,120 @@
+//! A whole run: start the cluster and its load, go through the faults one at a time, read everything, and judge.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use holdfast_checker::Anomaly;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+
+use crate::history_file::{self, Writer};
+use crate::lab::{Host, Lab, RECORDS};
+use crate::record::Load;
+use crate::scenario::{Scenario, Trial};
+use crate::verdict;
+
+#[derive(clap::Args, Debug)]
+#[group(id = "run")]
+pub struct Args {
+    /// The faults to go through, in this order [default: all, shuffled]
+    #[arg(long, value_delimiter = ',', value_name = "FAULT,...")]
+    faults: Vec<Scenario>,
+    /// Go through them again and again for this long, in place of once
+    #[arg(long)]
+    seconds: Option<u64>,
+    /// Decides the load, the order of the faults and whom they strike
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..))]
+    pub nodes: u8,
+    #[arg(long, default_value_t = 12)]
+    pub homes: u32,
+    /// Recording compute nodes
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(2..))]
+    pub computes: u8,
+    #[command(flatten)]
+    pub load: Load,
+    /// Keep the records and logs in this new directory [default: a temporary one, kept only after a failure]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    #[arg(long, hide = true)]
+    pub sandboxed_in: Option<PathBuf>,
+}
+
+/// Returns whether every promise held.
+pub fn main(args: &Args, dir: &Path) -> Result<bool> {
+    // The next steps replace /run and the firewall's rules, which must never be the machine's own.
+    ensure!(std::process::id() == 1, "--sandboxed-in is not for use by hand");
+    let mut lab = Lab::create(args, dir)?;
+    let records = dir.join(RECORDS);
+    let faults = Writer::create(&records.join("faults").with_extension(history_file::EXTENSION), args.load.shape())?;
+    println!("{} nodes, {} homes, {} compute nodes, seed {}", args.nodes, args.homes, args.computes, args.seed);
+    start(&mut lab).context("the cluster did not start")?;
+
+    let mut findings = Vec::new();
+    let outcome = inflict(args, &mut lab, &faults, &mut findings).and_then(|()| finish(&mut lab));
+    findings.extend(outcome.err().map(|error| (Anomaly::NoRecovery, format!("{error:#}"))));
+    for host in lab.hosts() {
+        // Most have ended already. The rest must not add to the record while it is read.
+        let _ = lab.signal(host, Signal::KILL).and_then(|()| lab.await_exit(host));
+    }
+
+    println!("Checking the record\n");
+    let mut report = verdict::judge(&[records], 0)?;
+    for (anomaly, explanation) in findings {
+        report.flag(anomaly, || explanation);
+    }
+    println!("{report}");
+    Ok(report.passed())
+}
+
+fn start(lab: &mut Lab) -> Result<()> {
+    lab.nodes().into_iter().try_for_each(|node| lab.start(node))?;
+    lab.await_whole(|_| true)?;
+    lab.computes().into_iter().try_for_each(|compute| lab.start(compute))?;
+    lab.computes().into_iter().try_for_each(|compute| lab.await_recorder(compute))
+}
+
+fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anomaly, String)>) -> Result<()> {
+    let mut rng = SmallRng::seed_from_u64(args.seed);
+    let started = Instant::now();
+    let time_is_up = || args.seconds.is_some_and(|seconds| started.elapsed() > Duration::from_secs(seconds));
+    loop {
+        let mut round = args.faults.clone();
+        if round.is_empty() {
+            round = Scenario::value_variants().iter().copied().filter(|one| args.nodes >= one.least_nodes()).collect();
+            round.shuffle(&mut rng);
+        }
+        for scenario in round.into_iter().take_while(|_| !time_is_up()) {
+            ensure!(args.nodes >= scenario.least_nodes(), "{scenario} needs {} nodes", scenario.least_nodes());
+            let at = started.elapsed().as_secs_f64();
+            let mut trial = Trial::new(lab, scenario, SmallRng::from_rng(&mut rng))?;
+            let outcome = trial.run();
+            println!("{at:>7.1} s  {:<22}{}", scenario.to_string(), trial.summary());
+            findings.append(&mut trial.findings);
+            faults.append(trial.into_events())?;
+            outcome.with_context(|| format!("in {scenario}"))?;
+        }
+        if args.seconds.is_none() || time_is_up() {
+            return Ok(());
+        }
+    }
+}
+
+/// Stops the load, and has a new recorder settle what is open and read everything.
+fn finish(lab: &mut Lab) -> Result<()> {
+    let await_success = |lab: &mut Lab, host| {
+        let status = lab.await_exit(host)?;
+        ensure!(status.success(), "{host} failed ({status}); see {}", lab.log(host).display());
+        Ok(())
+    };
+    lab.computes().into_iter().try_for_each(|compute| lab.signal(compute, Signal::TERM))?;
+    lab.computes().into_iter().try_for_each(|compute| await_success(lab, compute))?;
+    lab.start_with(Host::Compute(0), &["--seconds=0"])?;
+    await_success(lab, Host::Compute(0))?;
+    lab.check_alive()
+}

@@ -1,0 +1,87 @@
+//! Disks that are slow, fail, or come back as something other than they were.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+
+use super::trial::{A_WHILE, SILENCE, Trial};
+use crate::lab::shim::Knob;
+use crate::lab::{Host, disk, poll};
+
+impl Trial<'_, '_> {
+    pub(super) fn slow_disk(&mut self, node: Host) -> Result<()> {
+        let delay_ms = self.pick(&[300, 1000, 3000, 10_000]);
+        self.say(format_args!("{delay_ms} ms a flush at {node}"));
+        self.with_knob(node, Knob::FlushDelayMs, delay_ms, |trial| trial.hold(SILENCE))
+    }
+
+    /// The node may stop itself or stay up. Either way it is restarted once its disk works again.
+    pub(super) fn fail_flushes(&mut self, node: Host) -> Result<()> {
+        self.say(node);
+        self.with_knob(node, Knob::FailingFlushes, 1, |trial| {
+            match poll(A_WHILE, || Ok(trial.lab.take_dead()))? {
+                Some((dead, status)) => ensure!(dead == node, "{dead} ended by itself ({status})"),
+                None => trial.lab.kill(&[node])?,
+            }
+            trial.hold(A_WHILE)
+        })?;
+        self.restart(&[node])
+    }
+
+    pub(super) fn empty_disk(&mut self, node: Host) -> Result<()> {
+        self.say(node);
+        self.lab.kill(&[node])?;
+        disk::wipe(&self.lab.disk(node))?;
+        self.come_back(node)
+    }
+
+    pub(super) fn old_disk(&mut self, node: Host) -> Result<()> {
+        self.say(node);
+        self.copy_disk(node)?;
+        self.lab.kill(&[node])?;
+        disk::go_back_to_copy(&self.lab.disk(node))?;
+        self.come_back(node)
+    }
+
+    pub(super) fn damaged_disk(&mut self, node: Host) -> Result<()> {
+        self.say(node);
+        self.lab.kill(&[node])?;
+        let files = disk::damage(&self.lab.disk(node), &mut self.rng)?;
+        self.require_effect(files.len() as u64, "files damaged");
+        self.say(format_args!("among them {}", files.iter().min().map_or("none", String::as_str)));
+        self.come_back(node)
+    }
+
+    /// Copies a running node's disk, and then lets the same life of the node acknowledge more.
+    pub(super) fn copy_disk(&mut self, node: Host) -> Result<()> {
+        self.lab.signal(node, Signal::STOP)?;
+        // A call that was under way still finishes.
+        self.hold(Duration::from_millis(50))?;
+        disk::save_copy(&self.lab.disk(node))?;
+        self.lab.signal(node, Signal::CONT)?;
+        self.hold(A_WHILE)?;
+        self.lab.await_whole(|_| true).map(drop)
+    }
+
+    fn come_back(&mut self, node: Host) -> Result<()> {
+        let away = self.pick(&[Duration::ZERO, A_WHILE]);
+        self.hold(away)?;
+        self.restart(&[node])
+    }
+
+    fn with_knob(
+        &mut self,
+        node: Host,
+        knob: Knob,
+        value: i64,
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.lab.shim(node).set(Knob::AffectedCalls, 0)?;
+        self.lab.shim(node).set(knob, value)?;
+        meanwhile(self)?;
+        self.lab.shim(node).set(knob, 0)?;
+        self.require_effect(self.lab.shim(node).get(Knob::AffectedCalls)? as u64, "flushes affected");
+        Ok(())
+    }
+}

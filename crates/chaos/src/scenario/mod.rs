@@ -1,0 +1,124 @@
+//! The faults. Each finds the cluster whole, hurts it, undoes the harm, and waits until it is whole again.
+
+mod disks;
+mod majorities;
+mod networks;
+mod processes;
+mod trial;
+
+use std::fmt;
+
+use clap::ValueEnum;
+
+pub use trial::Trial;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Scenario {
+    /// No fault: nobody may be replaced or fenced
+    Calm,
+    /// kill -9 a home's leader
+    KillLeader,
+    /// kill -9 the root's leader
+    KillRoot,
+    /// kill -9 a compute node in mid-commit
+    KillCompute,
+    /// kill -9 every process at once
+    KillAll,
+    /// kill -9 every node at once, under running compute nodes
+    KillAllNodes,
+    /// Stop a home's leader for 10 s
+    PauseLeader,
+    /// Stop the root's leader for 10 s
+    PauseRoot,
+    /// Stop a compute node for 10 s
+    PauseCompute,
+    /// Cut a leader off from everybody
+    CutNode,
+    /// A leader can send but not receive
+    DeafNode,
+    /// A leader can receive but not send
+    MuteNode,
+    /// Cut a leader from one follower, one way or both
+    CutLink,
+    /// Cut a compute node off, one way or both
+    CutCompute,
+    /// Cut a compute node from one leader only, one way or both
+    CutComputeLink,
+    /// Cut a leader off together with some of its clients
+    CutWithClients,
+    /// Lose 1% to 20% of a leader's packets
+    PacketLoss,
+    /// Each of a leader's flushes takes 0.3 s to 10 s
+    SlowDisk,
+    /// A leader's flushes fail
+    FailedFlush,
+    /// Every process's time of day jumps by hours, each its own way
+    ClockJump,
+    /// One process's monotonic clock jumps ahead by an hour
+    TimerJump,
+    /// A leader restarts with nothing
+    EmptyDisk,
+    /// A leader restarts with a copy from earlier in its life
+    OldDisk,
+    /// A leader restarts with damaged blocks
+    DamagedDisk,
+    /// Two of a home's three replicas go: it must block, and other homes go on
+    LoseMajority,
+    /// Only an old and an old or empty replica of a home are up: it must block
+    NewestAway,
+    /// A node stays away until its replicas are rebuilt, and then another is killed
+    MachineAway,
+}
+
+impl Scenario {
+    pub fn least_nodes(self) -> u8 {
+        match self {
+            // The root's five replicas need somewhere to go, and must outlast the home.
+            Scenario::MachineAway | Scenario::NewestAway => 6,
+            Scenario::LoseMajority => 5,
+            _ => 3,
+        }
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is skipped").get_name())
+    }
+}
+
+impl Trial<'_, '_> {
+    fn play(&mut self, scenario: Scenario) -> anyhow::Result<()> {
+        let (leader, root, compute) = (self.home_leader(), self.root_leader(), self.compute());
+        let any_leader = self.pick(&[leader, root]);
+        match scenario {
+            Scenario::Calm => self.calm(),
+            Scenario::KillLeader => self.kill_one(leader),
+            Scenario::KillRoot => self.kill_one(root),
+            Scenario::KillCompute => self.kill_one(compute),
+            Scenario::KillAll => self.kill_together(&self.lab.hosts()),
+            Scenario::KillAllNodes => self.kill_together(&self.lab.nodes()),
+            Scenario::PauseLeader => self.pause(leader),
+            Scenario::PauseRoot => self.pause(root),
+            Scenario::PauseCompute => self.pause(compute),
+            Scenario::CutNode => self.cut_off(&[any_leader], networks::Way::Both),
+            Scenario::DeafNode => self.cut_off(&[any_leader], networks::Way::In),
+            Scenario::MuteNode => self.cut_off(&[any_leader], networks::Way::Out),
+            Scenario::CutLink => self.cut_follower(),
+            Scenario::CutCompute => self.cut_compute(compute),
+            Scenario::CutComputeLink => self.cut_link(compute, any_leader),
+            Scenario::CutWithClients => self.cut_with_clients(any_leader),
+            Scenario::PacketLoss => self.lose_packets(any_leader),
+            Scenario::SlowDisk => self.slow_disk(any_leader),
+            Scenario::FailedFlush => self.fail_flushes(any_leader),
+            Scenario::ClockJump => self.jump_clocks(),
+            Scenario::TimerJump => self.jump_timer(&[leader, root, compute]),
+            Scenario::EmptyDisk => self.empty_disk(any_leader),
+            Scenario::OldDisk => self.old_disk(any_leader),
+            Scenario::DamagedDisk => self.damaged_disk(any_leader),
+            Scenario::LoseMajority => self.lose_majority(),
+            Scenario::NewestAway => self.newest_away(),
+            Scenario::MachineAway => self.machine_away(any_leader),
+        }
+    }
+}
