@@ -69,7 +69,8 @@ mod tests {
     fn a_torn_tail_is_dropped_and_a_hole_is_an_error() {
         let dir = tempfile::tempdir().unwrap();
         let (path, shape) = (dir.path().join("p1.history"), Shape::new(8, 1, 2));
-        let events: Vec<_> = (1..4).map(|n| Event::Blocked { homes: vec![n; 9], from: 300, to: 400 }).collect();
+        let events: Vec<_> =
+            (1..4).map(|n| Event::Blocked { homes: vec![n; 9], from: 300, to: 400 }).collect();
         Writer::create(&path, shape).unwrap().append(events.clone()).unwrap();
         let whole = fs::read(&path).unwrap();
         let reread = |bytes: &[u8]| {

@@ -3,7 +3,7 @@
 //! - [`record`]: a compute node that runs the checker's load through the public library, and writes down what it saw
 //! - [`lab`]: a cluster with each process in a network namespace of its own, and the means to hurt it
 //! - [`scenario`]: the faults, one function each
-//! - [`run`]: a whole run: set up, go through the faults, read everything, judge
+//! - [`mod@run`]: a whole run: set up, go through the faults, read everything, judge
 //! - [`verdict`]: hands the files to `holdfast-checker`
 //!
 //! Recording and judging are also commands of their own, for clusters on real machines.
@@ -16,8 +16,6 @@ mod run;
 mod sandbox;
 mod scenario;
 mod verdict;
-
-use std::process::ExitCode;
 
 #[derive(clap::Args, Debug)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -39,15 +37,14 @@ enum Part {
     Check(verdict::Args),
 }
 
-/// Fails with status 1 if a promise was broken.
-pub fn main(args: Args) -> anyhow::Result<ExitCode> {
-    let passed = match args.part {
-        Some(Part::Record(args)) => record::main(&args).map(|()| true),
+/// Fails if a promise was broken.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.part {
+        Some(Part::Record(args)) => record::main(&args),
         Some(Part::Check(args)) => verdict::main(&args),
         None => match &args.run.sandboxed_in {
             Some(dir) => run::main(&args.run, dir),
             None => sandbox::enter(args.run.dir.as_deref()),
         },
-    };
-    Ok(if passed? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
 }

@@ -45,14 +45,17 @@ pub struct Args {
     pub sandboxed_in: Option<PathBuf>,
 }
 
-/// Returns whether every promise held.
-pub fn main(args: &Args, dir: &Path) -> Result<bool> {
+pub fn main(args: &Args, dir: &Path) -> Result<()> {
     // The next steps replace /run and the firewall's rules, which must never be the machine's own.
     ensure!(std::process::id() == 1, "--sandboxed-in is not for use by hand");
     let mut lab = Lab::create(args, dir)?;
     let records = dir.join(RECORDS);
-    let faults = Writer::create(&records.join("faults").with_extension(history_file::EXTENSION), args.load.shape())?;
-    println!("{} nodes, {} homes, {} compute nodes, seed {}", args.nodes, args.homes, args.computes, args.seed);
+    let faults =
+        Writer::create(&records.join("faults").with_extension(history_file::EXTENSION), args.load.shape())?;
+    println!(
+        "{} nodes, {} homes, {} compute nodes, seed {}",
+        args.nodes, args.homes, args.computes, args.seed
+    );
     start(&mut lab).context("the cluster did not start")?;
 
     let mut findings = Vec::new();
@@ -68,8 +71,7 @@ pub fn main(args: &Args, dir: &Path) -> Result<bool> {
     for (anomaly, explanation) in findings {
         report.flag(anomaly, || explanation);
     }
-    println!("{report}");
-    Ok(report.passed())
+    verdict::announce(&report)
 }
 
 fn start(lab: &mut Lab) -> Result<()> {
@@ -86,11 +88,19 @@ fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anom
     loop {
         let mut round = args.faults.clone();
         if round.is_empty() {
-            round = Scenario::value_variants().iter().copied().filter(|one| args.nodes >= one.least_nodes()).collect();
+            round = Scenario::value_variants()
+                .iter()
+                .copied()
+                .filter(|one| args.nodes >= one.least_nodes())
+                .collect();
             round.shuffle(&mut rng);
         }
         for scenario in round.into_iter().take_while(|_| !time_is_up()) {
-            ensure!(args.nodes >= scenario.least_nodes(), "{scenario} needs {} nodes", scenario.least_nodes());
+            ensure!(
+                args.nodes >= scenario.least_nodes(),
+                "{scenario} needs {} nodes",
+                scenario.least_nodes()
+            );
             let at = started.elapsed().as_secs_f64();
             let mut trial = Trial::new(lab, scenario, SmallRng::from_rng(&mut rng))?;
             let outcome = trial.run();

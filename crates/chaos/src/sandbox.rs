@@ -17,8 +17,8 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::lab::{self, tool};
 
-/// Returns whether the run passed. Its records and logs are kept if it did not, or if `dir` was given.
-pub fn enter(dir: Option<&Path>) -> Result<bool> {
+/// The run's records and logs are kept if it fails, or if `dir` is given.
+pub fn enter(dir: Option<&Path>) -> Result<()> {
     check_tools()?;
     let interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGHUP, SIGINT, SIGTERM] {
@@ -54,7 +54,8 @@ pub fn enter(dir: Option<&Path>) -> Result<bool> {
     if keep {
         println!("The records and logs are in {}", path.display());
     }
-    Ok(passed)
+    ensure!(passed, "the run did not pass");
+    Ok(())
 }
 
 fn unshare() -> Command {

@@ -21,21 +21,32 @@ pub struct Args {
     clock_error_ms: u64,
 }
 
-pub fn main(args: &Args) -> Result<bool> {
-    let report = judge(&args.paths, args.clock_error_ms * 1000)?;
+pub fn main(args: &Args) -> Result<()> {
+    announce(&judge(&args.paths, args.clock_error_ms * 1000)?)
+}
+
+pub fn announce(report: &Report) -> Result<()> {
     println!("{report}");
-    Ok(report.passed())
+    ensure!(report.passed(), "the check found {:?}", report.anomalies.keys());
+    Ok(())
 }
 
 pub fn judge(paths: &[PathBuf], clock_error: Micros) -> Result<Report> {
     let (mut events, mut shape) = (Vec::new(), None);
     for path in histories_among(paths)? {
         let found = history_file::read(&path, &mut events)?;
-        ensure!(*shape.get_or_insert(found) == found, "{} was recorded with other --registers", path.display());
+        ensure!(
+            *shape.get_or_insert(found) == found,
+            "{} was recorded with other --registers",
+            path.display()
+        );
     }
     let shape = shape.context("there is no history there")?;
     let faults_recorded = events.iter().any(|event| matches!(event, Event::Fault(_)));
-    Ok(check(events, &Rules { final_read: Some(shape), least_writers: LEAST_WRITERS, clock_error, faults_recorded }))
+    Ok(check(
+        events,
+        &Rules { final_read: Some(shape), least_writers: LEAST_WRITERS, clock_error, faults_recorded },
+    ))
 }
 
 fn histories_among(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
@@ -46,7 +57,9 @@ fn histories_among(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
             continue;
         }
         let mut inside = path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-        inside.retain(|path| path.is_dir() || path.extension().is_some_and(|end| end == history_file::EXTENSION));
+        inside.retain(|path| {
+            path.is_dir() || path.extension().is_some_and(|end| end == history_file::EXTENSION)
+        });
         found.extend(histories_among(&inside)?);
     }
     Ok(found)

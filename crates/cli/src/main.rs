@@ -41,6 +41,12 @@ enum Command {
     Down(down::Args),
     Status(status::Args),
     Bench(bench::Args),
+    /// Put a throwaway cluster under load and faults, and check every promise
+    #[command(after_help = "Examples:
+  holdfast chaos                                   every fault once, in about five minutes
+  holdfast chaos --faults kill-leader,old-disk     only these
+  holdfast chaos --seconds 3600 --seed 7           for an hour")]
+    Chaos(holdfast_chaos::Args),
     /// Print a script that makes a shell complete this command
     #[command(after_help = "Example:\n  holdfast completions bash > /etc/bash_completion.d/holdfast")]
     Completions {
@@ -57,6 +63,7 @@ fn main() -> ExitCode {
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Chaos(args) => holdfast_chaos::run(args),
         Command::Completions { shell } => print_completions(shell),
     };
     match result {

@@ -46,8 +46,11 @@ pub fn damage(dir: &Path, rng: &mut impl Rng) -> Result<Vec<String>> {
             continue;
         }
         let bytes = fs::read(&path)?;
-        let used: Vec<_> =
-            bytes.chunks(BLOCK_BYTES).enumerate().filter(|(_, block)| block.iter().any(|&byte| byte != 0)).collect();
+        let used: Vec<_> = bytes
+            .chunks(BLOCK_BYTES)
+            .enumerate()
+            .filter(|(_, block)| block.iter().any(|&byte| byte != 0))
+            .collect();
         let file = File::options().write(true).open(&path)?;
         for &(index, block) in used.choose_multiple(rng, DAMAGED_BLOCKS) {
             let mut block = block.to_vec();

@@ -80,7 +80,8 @@ impl<'a> Lab<'a> {
         }
 
         // A copy, so that a rebuild in mid-run cannot change the program under test.
-        let (program, cluster_file) = (dir.join(DISKS).join("holdfast"), dir.join(DISKS).join("cluster.toml"));
+        let (program, cluster_file) =
+            (dir.join(DISKS).join("holdfast"), dir.join(DISKS).join("cluster.toml"));
         fs::copy("/proc/self/exe", &program)?;
         let addresses: Vec<_> = nodes.map(|node| format!("{}:{PORT}", network::address(node))).collect();
         let layout = ["--nodes", &addresses.join(","), "--homes", &args.homes.to_string(), "--space", "8GiB"];
@@ -161,7 +162,8 @@ impl<'a> Lab<'a> {
 
     pub fn await_exit(&mut self, host: Host) -> Result<ExitStatus> {
         let mut child = self.machine(host).child.take().with_context(|| format!("{host} is not running"))?;
-        poll(PATIENCE, || Ok(child.try_wait()?))?.with_context(|| format!("{host} did not stop in {PATIENCE:?}"))
+        poll(PATIENCE, || Ok(child.try_wait()?))?
+            .with_context(|| format!("{host} did not stop in {PATIENCE:?}"))
     }
 
     /// The first process that has ended without being told to.
@@ -175,7 +177,9 @@ impl<'a> Lab<'a> {
 
     pub fn check_alive(&mut self) -> Result<()> {
         match self.take_dead() {
-            Some((host, status)) => bail!("{host} ended by itself ({status}); see {}", self.log(host).display()),
+            Some((host, status)) => {
+                bail!("{host} ended by itself ({status}); see {}", self.log(host).display())
+            }
             None => Ok(()),
         }
     }
@@ -189,7 +193,7 @@ impl<'a> Lab<'a> {
                 return Ok(None);
             }
             let status: Status = serde_json::from_slice(&output.stdout).context("cannot parse the status")?;
-            Ok((status.is_whole() && also(&status)).then_some(status))
+            Ok((status.healthy && also(&status)).then_some(status))
         })?;
         whole.with_context(|| {
             let last = run(&mut self.status_command()).unwrap_or_else(|error| error.to_string());
@@ -243,6 +247,10 @@ fn run_with_input(command: &mut Command, input: &str) -> Result<String> {
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
     let output = child.wait_with_output()?;
-    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    ensure!(
+        output.status.success(),
+        "{command:?} failed: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }

@@ -54,7 +54,8 @@ pub fn command_on(host: Host) -> Command {
 pub fn drop_packets(directions: &[Direction], percent: u32) -> Result<()> {
     let set = |hosts: &[Host]| hosts.iter().map(|&host| address(host)).collect::<Vec<_>>().join(", ");
     let chance = if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };
-    let mut rules = "flush ruleset\ntable ip chaos {\nchain faults {\ntype filter hook forward priority 0\n".to_owned();
+    let mut rules =
+        "flush ruleset\ntable ip chaos {\nchain faults {\ntype filter hook forward priority 0\n".to_owned();
     for (from, to) in directions {
         writeln!(rules, "ip saddr {{ {} }} ip daddr {{ {} }} {chance} counter drop", set(from), set(to))?;
     }

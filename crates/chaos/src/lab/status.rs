@@ -4,7 +4,7 @@ use serde::Deserialize;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
-    healthy: bool,
+    pub healthy: bool,
     pub root: Group,
     /// In order of their numbers.
     pub homes: Vec<Group>,
@@ -15,7 +15,6 @@ pub struct Group {
     pub leader: Option<usize>,
     pub term: u64,
     pub replicas: Vec<usize>,
-    caught_up: Vec<usize>,
 }
 
 impl Group {
@@ -29,15 +28,15 @@ impl Status {
         self.homes.iter().chain([&self.root])
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.healthy && self.root.leader.is_some() && self.root.caught_up.len() == self.root.replicas.len()
-    }
-
     pub fn terms(&self) -> Vec<u64> {
         self.groups().map(|group| group.term).collect()
     }
 
     pub fn homes_without_majority(&self, away: &[usize]) -> Vec<u32> {
-        (0..).zip(&self.homes).filter(|(_, home)| !home.has_majority_without(away)).map(|(id, _)| id).collect()
+        (0..)
+            .zip(&self.homes)
+            .filter(|(_, home)| !home.has_majority_without(away))
+            .map(|(id, _)| id)
+            .collect()
     }
 }

@@ -44,7 +44,11 @@ impl From<Error> for Stop {
 impl<'a> Driver<'a> {
     pub fn new(recorder: &'a Recorder<'a>, thread: u16) -> Driver<'a> {
         let id = ClientId { process: recorder.args.process, thread };
-        Driver { recorder, client: Client::new(recorder.shape, id, recorder.args.seed), dawdle: Duration::ZERO }
+        Driver {
+            recorder,
+            client: Client::new(recorder.shape, id, recorder.args.seed),
+            dawdle: Duration::ZERO,
+        }
     }
 
     pub fn dawdling(self, dawdle: Duration) -> Driver<'a> {
@@ -73,7 +77,9 @@ impl<'a> Driver<'a> {
         let result = (|| {
             let section = match section {
                 Some(section) => section.retry().map(|()| section)?,
-                None => section.insert(if plan.read_only { space.begin_read_only()? } else { space.begin()? }),
+                None => {
+                    section.insert(if plan.read_only { space.begin_read_only()? } else { space.begin()? })
+                }
             };
             // A try on one home must not make another its witness.
             let take_id = match rand::rng().random_range(0..10) {
@@ -84,7 +90,10 @@ impl<'a> Driver<'a> {
             self.body(plan, &mut open, section, take_id)?;
             Ok(section.commit()?)
         })();
-        let id = section.as_mut().filter(|_| matches!(result, Err(Stop::Library(Error::Unknown)))).map(Section::id);
+        let id = section
+            .as_mut()
+            .filter(|_| matches!(result, Err(Stop::Library(Error::Unknown))))
+            .map(Section::id);
         self.finish(open, result, id)
     }
 
@@ -119,7 +128,9 @@ impl<'a> Driver<'a> {
         let Recorder { args, base, clock, history, ids, .. } = self.recorder;
         let early_id = (take_id == TakeId::AtOnce && !plan.read_only).then(|| section.id());
         if plan.steps.len() > WIDE || rand::random() {
-            section.prefetch(&open.reads_ahead().map(|(offset, len)| (*base + offset, len)).collect::<Vec<_>>())?;
+            section.prefetch(
+                &open.reads_ahead().map(|(offset, len)| (*base + offset, len)).collect::<Vec<_>>(),
+            )?;
         }
         let (mut bytes, mut wrote) = (Vec::new(), false);
         while let Some(op) = open.next_op() {

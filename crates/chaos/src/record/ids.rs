@@ -51,5 +51,6 @@ fn parse(slot: &[u8]) -> Option<(TryId, SectionId)> {
     let (body, hash) = slot.split_last_chunk()?;
     let (name, id) = body.split_first_chunk()?;
     let name = TryId::from_bits(u64::from_le_bytes(*name))?;
-    (FxBuildHasher.hash_one(body) == u64::from_le_bytes(*hash)).then_some((name, SectionId(id.try_into().ok()?)))
+    (FxBuildHasher.hash_one(body) == u64::from_le_bytes(*hash))
+        .then_some((name, SectionId(id.try_into().ok()?)))
 }

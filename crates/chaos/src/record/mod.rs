@@ -117,8 +117,9 @@ impl Recorder<'_> {
         let space = Space::attach(&args.cluster)?;
         let base = find_or_allocate(&space, &format!("{}/{}", args.name, args.load.registers), shape)?;
         std::fs::create_dir_all(&args.dir)?;
-        let ids = ids::Slots::create(&args.dir, args.process)
-            .with_context(|| format!("cannot record as process {}; has the number been used?", args.process))?;
+        let ids = ids::Slots::create(&args.dir, args.process).with_context(|| {
+            format!("cannot record as process {}; has the number been used?", args.process)
+        })?;
         let history = Writer::create(&history_path(&args.dir, args.process), shape)?;
         let clock = if args.machine_clock { Clock::MACHINE } else { Clock::time_of_day() };
         let deadline = args.seconds.map_or(Micros::MAX, |seconds| clock.now() + seconds * 1_000_000);
@@ -161,7 +162,9 @@ impl Recorder<'_> {
     fn local_plans(&self) -> Vec<Plan> {
         let pages = self.shape.pages();
         let mut plans: Vec<Plan> = Vec::new();
-        for page in (0..pages).map(|step| (step + u32::from(self.args.process) * MAX_LOCAL_THREADS as u32) % pages) {
+        for page in
+            (0..pages).map(|step| (step + u32::from(self.args.process) * MAX_LOCAL_THREADS as u32) % pages)
+        {
             let home = self.space.home_of(self.base + self.shape.page_offset(page));
             if plans.len() < MAX_LOCAL_THREADS && plans.iter().all(|plan| plan.only_home != home) {
                 plans.extend(home.map(|home| Plan::local(&self.shape, page, home)));
@@ -195,7 +198,12 @@ impl Recorder<'_> {
             Err(Error::Unavailable(_)) => return Ok(None),
             Err(error) => return Err(error).with_context(|| format!("asking for the outcome of {about}")),
         };
-        self.history.append([Event::Answer { about, asker: self.args.process, at: self.clock.now(), answer }])?;
+        self.history.append([Event::Answer {
+            about,
+            asker: self.args.process,
+            at: self.clock.now(),
+            answer,
+        }])?;
         Ok(Some(answer))
     }
 }

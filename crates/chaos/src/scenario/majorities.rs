@@ -23,7 +23,11 @@ impl Trial<'_, '_> {
         let replicas = self.replicas_of_a_home();
         let (lost, by_kill) = (hosts(&replicas[..2]), self.rng.random());
         let homes = self.status.homes_without_majority(&replicas[..2]);
-        self.say(format_args!("{} {}, blocking homes {homes:?}", names(&lost), if by_kill { "killed" } else { "cut" }));
+        self.say(format_args!(
+            "{} {}, blocking homes {homes:?}",
+            names(&lost),
+            if by_kill { "killed" } else { "cut" }
+        ));
         self.with_outage(Some(homes.clone()), |trial| {
             if by_kill {
                 trial.lab.kill(&lost)?;
@@ -44,10 +48,14 @@ impl Trial<'_, '_> {
         let replicas = self.replicas_of_a_home();
         let [newest, forgetful, behind] = [0, 1, 2].map(|index| Host::Node(replicas[index]));
         let emptied = self.rng.random();
-        let same_nodes = (0..).zip(&self.status.homes).filter(|(_, home)| home.replicas.iter().all(|n| replicas.contains(n)));
+        let same_nodes = (0..)
+            .zip(&self.status.homes)
+            .filter(|(_, home)| home.replicas.iter().all(|n| replicas.contains(n)));
         let blocked: Vec<u32> = same_nodes.map(|(id, _)| id).collect();
         let disk = if emptied { "empty" } else { "old" };
-        self.say(format_args!("{newest} away, {forgetful} {disk}, {behind} behind, blocking homes {blocked:?}"));
+        self.say(format_args!(
+            "{newest} away, {forgetful} {disk}, {behind} behind, blocking homes {blocked:?}"
+        ));
         if !emptied {
             self.copy_disk(forgetful)?;
         }
@@ -78,7 +86,9 @@ impl Trial<'_, '_> {
         self.lab.kill(&[node])?;
         self.hold(REPAIR_AFTER)?;
         let due = now();
-        self.lab.await_whole(|status| sizes(status) == full && !status.groups().any(|g| hosted_by(&g.replicas)))?;
+        self.lab.await_whole(|status| {
+            sizes(status) == full && !status.groups().any(|g| hosted_by(&g.replicas))
+        })?;
         self.say(format_args!("rebuilt in {:.1?}, then {second} killed", Duration::from_micros(now() - due)));
         self.lab.kill(&[second])?;
         self.hold(A_WHILE)?;
@@ -89,7 +99,9 @@ impl Trial<'_, '_> {
     fn replicas_of_a_home(&mut self) -> Vec<usize> {
         let mut homes = self.status.homes.clone();
         homes.shuffle(&mut self.rng);
-        homes.sort_by_key(|home| home.replicas.iter().filter(|node| self.status.root.replicas.contains(node)).count());
+        homes.sort_by_key(|home| {
+            home.replicas.iter().filter(|node| self.status.root.replicas.contains(node)).count()
+        });
         let mut replicas = homes.swap_remove(0).replicas;
         replicas.shuffle(&mut self.rng);
         replicas

@@ -29,7 +29,8 @@ impl Trial<'_, '_> {
         self.hold(SILENCE)?;
         let after = self.lab.await_whole(|_| true)?.terms();
         if after != terms {
-            let explanation = format!("with no fault, the homes' and the root's terms went from {terms:?} to {after:?}");
+            let explanation =
+                format!("with no fault, the homes' and the root's terms went from {terms:?} to {after:?}");
             self.findings.push((Anomaly::FailureWithoutFault, explanation));
         }
         Ok(())

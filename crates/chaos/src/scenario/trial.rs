@@ -44,7 +44,16 @@ impl<'a, 'lab> Trial<'a, 'lab> {
         let (from, kind, detail) = (now(), scenario.to_string(), String::new());
         let fault = Fault { kind, detail, from, healed: 0, to: 0, victims: Vec::new(), silenced: None };
         let status = lab.await_whole(|_| true)?;
-        Ok(Trial { lab, rng, status, fault, events: Vec::new(), findings: Vec::new(), scenario, recovery: None })
+        Ok(Trial {
+            lab,
+            rng,
+            status,
+            fault,
+            events: Vec::new(),
+            findings: Vec::new(),
+            scenario,
+            recovery: None,
+        })
     }
 
     pub fn run(&mut self) -> Result<()> {
@@ -56,7 +65,8 @@ impl<'a, 'lab> Trial<'a, 'lab> {
     }
 
     pub fn summary(&self) -> String {
-        let recovery = self.recovery.map_or("never whole again".to_owned(), |took| format!("whole after {took:.1?}"));
+        let recovery =
+            self.recovery.map_or("never whole again".to_owned(), |took| format!("whole after {took:.1?}"));
         format!("{}; {recovery}", self.fault.detail)
     }
 
@@ -113,7 +123,8 @@ impl<'a, 'lab> Trial<'a, 'lab> {
     pub(super) fn require_effect(&mut self, affected: u64, what: &str) {
         self.say(format_args!("{affected} {what}"));
         if affected == 0 {
-            self.findings.push((Anomaly::EmptyRun, format!("{} had no effect: {}", self.scenario, self.fault.detail)));
+            self.findings
+                .push((Anomaly::EmptyRun, format!("{} had no effect: {}", self.scenario, self.fault.detail)));
         }
     }
 

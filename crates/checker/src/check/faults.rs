@@ -57,7 +57,8 @@ fn check_speed(history: &History, tries: &[Entry], rules: &Rules, report: &mut R
     let faults = || history.faults.iter().filter(|fault| overlaps(&during, fault.from, fault.to));
     let outages = || history.outages.iter().filter(|outage| overlaps(&during, outage.from, outage.to));
     let spared = |lost: &Vec<u32>| first.only_home.is_some_and(|home| !lost.contains(&home));
-    let struck = faults().filter(|fault| fault.victims.contains(&first.id.client.process) && first.began < fault.healed);
+    let struck = faults()
+        .filter(|fault| fault.victims.contains(&first.id.client.process) && first.began < fault.healed);
     let needed = outages().filter(|outage| !outage.homes.as_ref().is_some_and(spared));
     if let Some(excused_to) = struck.map(|fault| fault.healed).chain(needed.map(|outage| outage.to)).max() {
         if first.began + took > excused_to + RECOVERY_BOUND {

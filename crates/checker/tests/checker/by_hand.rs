@@ -87,7 +87,15 @@ fn order(sketches: &[Sketch]) -> Vec<Anomaly> {
 
 fn fault(victims: &[u16], from: Micros, to: Micros) -> Event {
     let (kind, detail) = ("pause".to_owned(), String::new());
-    Event::Fault(Fault { kind, detail, from, healed: to, to, victims: victims.to_vec(), silenced: Some((from, to)) })
+    Event::Fault(Fault {
+        kind,
+        detail,
+        from,
+        healed: to,
+        to,
+        victims: victims.to_vec(),
+        silenced: Some((from, to)),
+    })
 }
 
 #[test]
