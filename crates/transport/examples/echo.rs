@@ -6,8 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::message::{ReplicaBody, ReplicaMessage};
-use holdfast_protocol::{GroupId, Layout, Message, Peer};
+use holdfast_protocol::message::RootRequest;
+use holdfast_protocol::{Layout, Message, Peer};
 use holdfast_transport::{ClusterFile, Endpoint, Event};
 
 const RUN_TIME: Duration = Duration::from_secs(1);
@@ -25,9 +25,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut endpoint = Endpoint::dial_only(&cluster)?;
     println!("messages   bytes   round trip   MB/s each way   CPU a message, one end");
     for (count, len) in SHAPES {
-        let body = ReplicaBody::Copy { term: 1, copy: 1, part: 1, bytes: vec![7; len].into(), end: None };
-        let message = ReplicaMessage { group: GroupId::Root, from_life: 1, to_life: 2, body };
-        let message = Message::Replica(Box::new(message));
+        let message = Message::ToRoot(RootRequest::Join { name: "x".repeat(len), view_version: 1 });
         let (start, cpu_before, mut rounds) = (Instant::now(), cpu_time()?, 0);
         while start.elapsed() < RUN_TIME {
             (0..count).for_each(|_| endpoint.send(Peer::Node(0), &message));

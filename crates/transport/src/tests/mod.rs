@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use crate::{ClusterFile, Endpoint, Event};
 use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::message::{ReplicaBody, ReplicaMessage};
-use holdfast_protocol::{GroupId, Layout, Message};
+use holdfast_protocol::message::RootRequest;
+use holdfast_protocol::{Layout, Message};
 
 /// Generous, since it only bounds a test that is failing.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -37,9 +37,8 @@ fn cluster(nodes: usize) -> ClusterFile {
 
 /// A message that carries `number`, and `len` bytes that depend on it.
 fn numbered(number: u64, len: usize) -> Message {
-    let bytes = (0..len).map(|at| (at as u64 % 251 + number) as u8).collect();
-    let body = ReplicaBody::Copy { term: 1, copy: 1, part: number, bytes, end: None };
-    Message::Replica(Box::new(ReplicaMessage { group: GroupId::Root, from_life: 1, to_life: 2, body }))
+    let name = (0..len as u64).map(|at| char::from(((at + number) % 127) as u8)).collect();
+    Message::ToRoot(RootRequest::Join { name, view_version: number })
 }
 
 /// An endpoint, and all that it has heard.
