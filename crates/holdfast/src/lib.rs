@@ -6,18 +6,22 @@
 
 mod addr;
 mod async_section;
+pub mod collections;
 mod error;
 mod heap;
 mod id;
 mod section;
 mod space;
+mod typed;
 mod wait;
 
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use async_section::AsyncSection;
+pub use bytemuck;
 pub use error::{Error, Result};
 pub use heap::{Allocation, Foresight};
 pub use id::SectionId;
 pub use section::Section;
 pub use space::Space;
+pub use typed::{Plain, Ptr, fingerprint};
 pub use wait::block_on;

@@ -1,0 +1,152 @@
+//! The functions of `include/holdfast/collections.h`. They only forward to the code that Rust's collections
+//! use, so there is one layout.
+
+use std::time::Duration;
+
+use holdfast::bytemuck::Zeroable;
+use holdfast::collections::raw::{self, Contents, Handle, whole};
+use holdfast::{AsyncSection, Result, block_on};
+
+use crate::handle::{Out, SectionHandle, array, buffer, cleared, null, with_section};
+use crate::status::Status;
+
+/// Receives a walk's entries. They are valid until it returns.
+type Visitor = Option<unsafe extern "C" fn(entries: *const u8, count: usize, arg: *mut u8)>;
+
+/// Runs one operation. `section` must be as for [`with_section`].
+unsafe fn operate(
+    section: *const SectionHandle,
+    operation: impl AsyncFnOnce(&mut AsyncSection) -> Result<()>,
+) -> Status {
+    // SAFETY: the caller's promise.
+    unsafe { with_section(section, |section| block_on(whole(section.as_async(), operation))) }
+}
+
+fn given(collection: Option<&Handle>) -> Result<&Handle> {
+    collection.ok_or_else(|| null("collection"))
+}
+
+/// Checks the caller's idea of an entry before showing it any. `visit` must be safe to call with `arg`.
+unsafe fn show(
+    collection: &Handle,
+    contents: Contents,
+    sizes: (usize, usize),
+    visit: Visitor,
+    arg: *mut u8,
+) -> Result<()> {
+    collection.expect_sizes(sizes.0, sizes.1)?;
+    let (visit, count) = (visit.ok_or_else(|| null("visit"))?, contents.entries.len() / (sizes.0 + sizes.1));
+    // SAFETY: the caller's promise.
+    unsafe { visit(contents.entries.as_ptr(), count, arg) };
+    Ok(())
+}
+
+/// Defines functions that take a section, run a body with it, and return a status.
+macro_rules! export {
+    ($(fn $name:ident($section:ident $(, $arg:ident: $type:ty)*) $body:block)*) => {$(
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C" fn $name(section: *const SectionHandle $(, $arg: $type)*) -> Status {
+            // SAFETY: the caller's promise covers the section, and every pointer that the body follows.
+            unsafe { operate(section, async move |$section| $body) }
+        }
+    )*};
+}
+
+export! {
+    fn hf_array_create(section, element_len: usize, count: u64, created: Out<Handle>) {
+        let created = cleared(created, "array", Handle::zeroed())?;
+        raw::array::create(section, element_len, count).await.map(|handle| *created = handle)
+    }
+
+    fn hf_array_locate(
+        _section, collection: Option<&Handle>, element_len: usize, start: u64, count: u64, addr: Out<u64>
+    ) {
+        let addr = cleared(addr, "addr", 0)?;
+        raw::array::locate(given(collection)?, element_len, start, count).map(|found| *addr = found.0)
+    }
+
+    fn hf_array_destroy(section, collection: Option<&Handle>) {
+        raw::array::destroy(section, given(collection)?).await
+    }
+
+    fn hf_map_create(section, key_len: usize, value_len: usize, expected: u64, created: Out<Handle>) {
+        let created = cleared(created, "map", Handle::zeroed())?;
+        raw::map::create(section, key_len, value_len, expected).await.map(|handle| *created = handle)
+    }
+
+    fn hf_map_get(
+        section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
+        found: Out<bool>
+    ) {
+        let found = cleared(found, "found", false)?;
+        let (key, value) = (array(key, key_len, "key")?, buffer(value, value_len, "value")?);
+        raw::map::get(section, given(map)?, key, value).await.map(|was| *found = was)
+    }
+
+    fn hf_map_insert(
+        section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
+        found: Out<bool>
+    ) {
+        let found = cleared(found, "found", false)?;
+        let (key, value) = (array(key, key_len, "key")?, buffer(value, value_len, "value")?);
+        raw::map::insert(section, given(map)?, key, value).await.map(|was| *found = was)
+    }
+
+    fn hf_map_remove(
+        section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
+        found: Out<bool>
+    ) {
+        let found = cleared(found, "found", false)?;
+        let (key, value) = (array(key, key_len, "key")?, buffer(value, value_len, "value")?);
+        raw::map::remove(section, given(map)?, key, value).await.map(|was| *found = was)
+    }
+
+    fn hf_map_walk(
+        section, map: Option<&Handle>, key_len: usize, value_len: usize, visit: Visitor, arg: *mut u8
+    ) {
+        show(given(map)?, raw::map::walk(section, given(map)?).await?, (key_len, value_len), visit, arg)
+    }
+
+    fn hf_map_destroy(section, map: Option<&Handle>) {
+        raw::map::destroy(section, given(map)?).await
+    }
+
+    fn hf_queue_create(section, value_len: usize, shards: u64, created: Out<Handle>) {
+        let created = cleared(created, "queue", Handle::zeroed())?;
+        raw::queue::create(section, value_len, shards).await.map(|handle| *created = handle)
+    }
+
+    fn hf_queue_push(section, queue: Option<&Handle>, priority: u64, value: *const u8, value_len: usize) {
+        raw::queue::push(section, given(queue)?, priority, array(value, value_len, "value")?).await
+    }
+
+    fn hf_queue_pop(
+        section, queue: Option<&Handle>, wait_ms: u32, priority: Out<u64>, value: *mut u8, value_len: usize,
+        found: Out<bool>
+    ) {
+        let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
+        let (value, wait) = (buffer(value, value_len, "value")?, Duration::from_millis(wait_ms.into()));
+        let popped = raw::queue::pop_wait(section, given(queue)?, value, wait).await?;
+        (*found, *priority) = (popped.is_some(), popped.unwrap_or(0));
+        Ok(())
+    }
+
+    fn hf_queue_peek(
+        section, queue: Option<&Handle>, priority: Out<u64>, value: *mut u8, value_len: usize,
+        found: Out<bool>
+    ) {
+        let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
+        let seen = raw::queue::peek(section, given(queue)?, buffer(value, value_len, "value")?).await?;
+        (*found, *priority) = (seen.is_some(), seen.unwrap_or(0));
+        Ok(())
+    }
+
+    fn hf_queue_walk(section, queue: Option<&Handle>, value_len: usize, visit: Visitor, arg: *mut u8) {
+        let contents = raw::queue::walk(section, given(queue)?).await?;
+        show(given(queue)?, contents, (size_of::<u64>(), value_len), visit, arg)
+    }
+
+    fn hf_queue_destroy(section, queue: Option<&Handle>) {
+        raw::queue::destroy(section, given(queue)?).await
+    }
+}

@@ -1,0 +1,144 @@
+//! The 32 bytes that name a collection.
+//!
+//! A handle never changes, and says all that an operation needs in order to find its first block. So no
+//! operation spends a round trip on a header, and no header is there for everybody to conflict on.
+
+use crate::{Addr, AsyncSection, Error, Result};
+
+/// The largest key, and the largest value, of a map or a queue. Store a pointer to anything larger.
+pub const MAX_ITEM_BYTES: usize = 1024;
+/// The layout in docs/collections.md.
+const LAYOUT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Array = 1,
+    Map = 2,
+    Queue = 3,
+    /// One shard of a queue, which works as a queue but does not own its first blocks.
+    Shard = 4,
+}
+
+crate::plain! {
+    /// Names a collection, in any language: `hf_collection` in C.
+    #[derive(Debug, PartialEq, Eq)]
+    pub struct Handle {
+        pub(super) addr: u64,
+        /// An array's elements, a map's first buckets or a queue's shards.
+        pub(super) count: u64,
+        pub(super) kind: u32,
+        pub(super) key_bytes: u32,
+        pub(super) value_bytes: u32,
+        version: u32,
+    }
+}
+
+impl Handle {
+    /// A handle that has no memory yet: see [`Handle::allocate`].
+    pub(super) fn new(kind: Kind, count: u64, key_bytes: usize, value_bytes: usize) -> Result<Handle> {
+        let narrow = |bytes| u32::try_from(bytes).map_err(|_| invalid("an element must be under 4 GiB"));
+        let (key_bytes, value_bytes) = (narrow(key_bytes)?, narrow(value_bytes)?);
+        Ok(Handle { addr: 0, count, kind: kind as u32, key_bytes, value_bytes, version: LAYOUT_VERSION })
+    }
+
+    /// Gives it `count` zeroed units, which is an empty collection of every kind.
+    pub(super) async fn allocate(self, section: &mut AsyncSection, unit_bytes: usize) -> Result<Handle> {
+        let bytes = usize::try_from(self.count).ok().and_then(|count| count.checked_mul(unit_bytes));
+        let bytes = bytes.ok_or_else(|| invalid("this collection would be larger than any space"))?;
+        Ok(Handle { addr: section.alloc(bytes.max(1), Addr(0)).await?.0, ..self })
+    }
+
+    /// Where its first allocation starts.
+    pub fn addr(&self) -> Addr {
+        Addr(self.addr)
+    }
+
+    /// The `index`th of its first units. A damaged handle gives a wild address, which the section refuses.
+    pub(super) fn unit(&self, index: u64, unit_bytes: usize) -> Addr {
+        Addr(self.addr.wrapping_add(index.wrapping_mul(unit_bytes as u64)))
+    }
+
+    /// Handles are stored in the space, so they are input: check one before computing with it.
+    #[inline]
+    pub(super) fn expect(&self, kind: Kind) -> Result<()> {
+        let right_kind = self.kind == kind as u32 || (kind == Kind::Queue && self.kind == Kind::Shard as u32);
+        if !right_kind || self.version != LAYOUT_VERSION {
+            return Err(invalid(format!(
+                "this handle (kind {}, layout {}) names no {kind:?} of layout {LAYOUT_VERSION}: \
+                 use the handle that creating the collection returned",
+                self.kind, self.version
+            )));
+        }
+        let oversized = self.key_bytes.max(self.value_bytes) as usize > MAX_ITEM_BYTES;
+        if kind != Kind::Array && (oversized || self.key_bytes == 0 || self.count == 0) {
+            return Err(invalid(format!(
+                "a key takes 1 to {MAX_ITEM_BYTES} bytes, a value at most {MAX_ITEM_BYTES} \
+                 (store a pointer to a larger one), and a queue at least one shard"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Checks the sizes that the caller has in mind against those that the collection was created with.
+    #[inline]
+    pub fn expect_sizes(&self, key_bytes: usize, value_bytes: usize) -> Result<()> {
+        if (key_bytes, value_bytes) == (self.key_bytes as usize, self.value_bytes as usize) {
+            return Ok(());
+        }
+        Err(invalid(format!(
+            "this collection has keys of {} bytes and values of {}, not {key_bytes} and {value_bytes}: \
+             use the types that it was created with",
+            self.key_bytes, self.value_bytes
+        )))
+    }
+
+    pub(super) fn entry_bytes(&self) -> usize {
+        self.key_bytes as usize + self.value_bytes as usize
+    }
+}
+
+/// All that a walk of a map or a queue found.
+#[derive(Debug, Default)]
+pub struct Contents {
+    /// Each entry's key (or priority) and then its value, with no gaps.
+    pub entries: Vec<u8>,
+    /// Every allocation that the collection owns.
+    pub allocations: Vec<Addr>,
+}
+
+impl Contents {
+    pub(super) async fn free(&self, section: &mut AsyncSection) -> Result<()> {
+        for &allocation in &self.allocations {
+            section.free(allocation).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Runs an operation so that half of it can never be committed: if it fails, panics or is dropped unfinished,
+/// the try fails.
+pub async fn whole<T>(
+    section: &mut AsyncSection,
+    operation: impl AsyncFnOnce(&mut AsyncSection) -> Result<T>,
+) -> Result<T> {
+    struct Unfinished<'a>(&'a mut AsyncSection);
+    impl Drop for Unfinished<'_> {
+        fn drop(&mut self) {
+            self.0
+                .fail(invalid("an operation on a collection was left unfinished: retry or end the section"));
+        }
+    }
+    let unfinished = Unfinished(section);
+    let result = operation(unfinished.0).await;
+    std::mem::forget(unfinished);
+    result.map_err(|error| section.fail(error))
+}
+
+#[cold]
+pub(super) fn invalid(why: impl Into<String>) -> Error {
+    Error::Invalid(why.into())
+}
+
+pub(super) fn damaged(addr: Addr, what: &str) -> Error {
+    invalid(format!("the collection's block at {:#x} {what}: it was freed or written over", addr.0))
+}

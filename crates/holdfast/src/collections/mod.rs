@@ -1,0 +1,42 @@
+//! Collections that live in the space: [`Array`], [`Map`], [`Queue`] and [`ShardedQueue`].
+//!
+//! Each type is a handle: a small [`Plain`](crate::Plain) value that never changes. Keep it in a struct in the
+//! space or under a root, and copy it freely. Its operations take a section, and commit or vanish with it.
+//! Each comes for a blocking section and, ending in `_async`, for an async one.
+//!
+//! ```no_run
+//! use holdfast::collections::Queue;
+//! # let space = holdfast::Space::attach("cluster.toml")?;
+//! space.run(|section| {
+//!     let jobs = section.root_or_create("jobs", Queue::<u64>::create)?;
+//!     section.load(jobs)?.push(section, 3, &1234)
+//! })?;
+//! # Ok::<(), holdfast::Error>(())
+//! ```
+//!
+//! The typed handles only forward to [`raw`], which C and C++ use too. docs/collections.md has the layout.
+
+mod array;
+mod block;
+mod handle;
+mod map;
+mod queue;
+mod shard;
+mod typed;
+
+pub use typed::{Array, Map, Queue, ShardedQueue};
+
+/// The collections as bytes, for bindings to other languages. Run each operation through [`whole`](raw::whole).
+pub mod raw {
+    pub use super::handle::{Contents, Handle, MAX_ITEM_BYTES, whole};
+
+    pub mod array {
+        pub use crate::collections::array::{create, destroy, locate};
+    }
+    pub mod map {
+        pub use crate::collections::map::{create, destroy, get, insert, remove, walk};
+    }
+    pub mod queue {
+        pub use crate::collections::queue::{MAX_SHARDS, create, destroy, peek, pop, pop_wait, push, walk};
+    }
+}

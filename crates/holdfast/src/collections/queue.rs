@@ -1,0 +1,164 @@
+//! A priority queue of one or more shards, as bytes. Lower priorities leave first.
+//!
+//! With one shard it is exact, and its pops take turns. With more, a push goes to a random shard, and a pop
+//! looks at two random shards side by side and takes the more urgent entry (a MultiQueue). Sections then
+//! rarely meet, and on average about 5/6 as many entries as there are shards are more urgent than the one
+//! popped. A pop finds nothing only if every shard is empty.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::index::sample;
+
+use super::block::{HEADER_BYTES, Header};
+use super::handle::{Contents, Handle, Kind, invalid};
+use super::shard::{PRIORITY_BYTES, Shard};
+use crate::{Addr, AsyncSection, Error, Ptr, Result};
+
+/// An idle pop watches one line of each shard.
+pub const MAX_SHARDS: u64 = 1 << 16;
+/// After two empty shards, each round trip looks at this many times as many.
+const SCAN_GROWTH: u64 = 16;
+
+pub async fn create(section: &mut AsyncSection, value_bytes: usize, shards: u64) -> Result<Handle> {
+    let queue = Handle::new(Kind::Queue, shards, PRIORITY_BYTES, value_bytes)?;
+    check(&queue)?;
+    queue.allocate(section, 2 * Shard::of(&queue, 0).block_bytes).await
+}
+
+pub async fn push(section: &mut AsyncSection, queue: &Handle, priority: u64, value: &[u8]) -> Result<()> {
+    check_value(queue, value)?;
+    let index = rand::rng().random_range(0..queue.count);
+    Shard::of(queue, index).push(section, priority, value).await
+}
+
+/// Takes an entry out: returns its priority, and copies its value into `value`.
+pub async fn pop(section: &mut AsyncSection, queue: &Handle, value: &mut [u8]) -> Result<Option<u64>> {
+    check_value(queue, value)?;
+    let Some(index) = choose(section, queue).await? else { return Ok(None) };
+    Shard::of(queue, index).pop(section, value).await
+}
+
+/// Like [`pop`], but sleeps for up to `timeout` while the queue is empty. When anything that the try has read
+/// changes, the try is out of date: it fails with a conflict, and the next one finds the new entry.
+pub async fn pop_wait(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    value: &mut [u8],
+    timeout: Duration,
+) -> Result<Option<u64>> {
+    let popped = pop(section, queue, value).await?;
+    if popped.is_none() && !timeout.is_zero() && section.wait_for_change(timeout).await? {
+        return Err(Error::Conflict(None));
+    }
+    Ok(popped)
+}
+
+/// An entry that [`pop`] might take, and with one shard the one that it would.
+pub async fn peek(section: &mut AsyncSection, queue: &Handle, value: &mut [u8]) -> Result<Option<u64>> {
+    check_value(queue, value)?;
+    let Some(index) = choose(section, queue).await? else { return Ok(None) };
+    Shard::of(queue, index).peek(section, Some(value)).await
+}
+
+/// The number of the shard that a pop should take from. `None` if all are empty, and then the section has
+/// read the line of each that a push would change.
+pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option<u64>> {
+    check(queue)?;
+    let pair = sample(&mut rand::rng(), queue.count as usize, queue.count.min(2) as usize);
+    let pair: Vec<u64> = pair.into_iter().map(|index| index as u64).collect();
+    if let Some(index) = most_urgent(section, queue, &pair).await? {
+        return Ok(Some(index));
+    }
+    let (mut scanned, mut batch) = (0, SCAN_GROWTH);
+    while scanned < queue.count {
+        let end = (scanned + batch).min(queue.count);
+        let indexes = (scanned..end).map(|step| (pair[0] + step) % queue.count);
+        let headers = indexes.clone().map(|index| (Shard::of(queue, index).front, HEADER_BYTES));
+        section.prefetch(&headers.collect::<Vec<_>>()).await?;
+        let mut found = Vec::new();
+        for index in indexes {
+            if found.len() < 2
+                && section.load(Ptr::<Header>::at(Shard::of(queue, index).front)).await?.count > 0
+            {
+                found.push(index);
+            }
+        }
+        if !found.is_empty() {
+            return most_urgent(section, queue, &found).await;
+        }
+        (scanned, batch) = (end, batch * SCAN_GROWTH);
+    }
+    Ok(None)
+}
+
+/// One shard, as an exact queue.
+pub fn shard(queue: &Handle, index: u64) -> Result<Handle> {
+    check(queue)?;
+    if index >= queue.count {
+        return Err(invalid(format!("there is no shard {index} in a queue of {}", queue.count)));
+    }
+    let mut shard = *queue;
+    (shard.addr, shard.count, shard.kind) = (Shard::of(queue, index).front.0, 1, Kind::Shard as u32);
+    Ok(shard)
+}
+
+/// What a push to the first shard reads first.
+pub(super) fn index_range(queue: &Handle) -> Result<(Addr, usize)> {
+    check(queue)?;
+    let shard = Shard::of(queue, 0);
+    Ok((shard.root(), shard.block_bytes))
+}
+
+/// What a push to the first shard reads last.
+pub(super) async fn push_range(
+    section: &mut AsyncSection,
+    queue: &Handle,
+    priority: u64,
+) -> Result<(Addr, usize)> {
+    check(queue)?;
+    let shard = Shard::of(queue, 0);
+    Ok((shard.destination(section, priority).await?, shard.block_bytes))
+}
+
+/// Reads the whole queue, shard by shard, and checks its order.
+pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents> {
+    check(queue)?;
+    let mut contents = Contents::default();
+    contents.allocations.extend((queue.kind == Kind::Queue as u32).then(|| queue.addr()));
+    section.prefetch(&[(queue.addr(), queue.count as usize * 2 * Shard::of(queue, 0).block_bytes)]).await?;
+    for index in 0..queue.count {
+        Shard::of(queue, index).walk(section, &mut contents).await?;
+    }
+    Ok(contents)
+}
+
+pub async fn destroy(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
+    if queue.kind == Kind::Shard as u32 {
+        return Err(invalid("a shard cannot be destroyed alone: destroy the queue that it is part of"));
+    }
+    walk(section, queue).await?.free(section).await
+}
+
+async fn most_urgent(section: &mut AsyncSection, queue: &Handle, indexes: &[u64]) -> Result<Option<u64>> {
+    let shards = indexes.iter().map(|&index| Shard::of(queue, index));
+    section.prefetch(&shards.map(|shard| (shard.front, shard.block_bytes)).collect::<Vec<_>>()).await?;
+    let mut heads = Vec::new();
+    for &index in indexes {
+        heads.extend(Shard::of(queue, index).peek(section, None).await?.map(|priority| (priority, index)));
+    }
+    Ok(heads.into_iter().min_by_key(|&(priority, _)| priority).map(|(_, index)| index))
+}
+
+fn check(queue: &Handle) -> Result<()> {
+    queue.expect(Kind::Queue)?;
+    if queue.count > MAX_SHARDS {
+        return Err(invalid(format!("a queue has at most {MAX_SHARDS} shards, not {}", queue.count)));
+    }
+    queue.expect_sizes(PRIORITY_BYTES, queue.value_bytes as usize)
+}
+
+fn check_value(queue: &Handle, value: &[u8]) -> Result<()> {
+    check(queue)?;
+    queue.expect_sizes(PRIORITY_BYTES, value.len())
+}

@@ -1,0 +1,273 @@
+//! One exact priority queue: linked blocks, shaped so that few reads depend on each other.
+//!
+//! Two blocks have fixed addresses. The **front** holds the most urgent entries, sorted with the next one
+//! last, so a pop reads one block and writes one line. The **root** indexes the rest as a B+ tree: each index
+//! entry is a block's address beside the lowest priority that may go there. **Leaves** are in arrival order,
+//! so a push appends, and conflicts neither with pops nor with pushes to other leaves. When the front runs
+//! out it takes over the first leaf: it is empty only if the queue is. Equal priorities leave in the order
+//! in which they came.
+
+use super::block::{Block, HEADER_BYTES};
+use super::handle::{Contents, Handle, damaged};
+use crate::{Addr, AsyncSection, Result};
+
+pub(super) const PRIORITY_BYTES: usize = 8;
+const INDEX_ENTRY_BYTES: usize = PRIORITY_BYTES + 8;
+const MIN_BLOCK_BYTES: usize = 512;
+const MIN_BLOCK_ENTRIES: usize = 4;
+/// No space has room for a taller index.
+const MAX_HEIGHT: u32 = 12;
+
+#[derive(Clone, Copy)]
+pub(super) struct Shard {
+    pub front: Addr,
+    pub block_bytes: usize,
+    entry_bytes: usize,
+}
+
+/// The index blocks from the root down, each with the entry that was followed.
+type Path = Vec<(Block, usize)>;
+
+impl Shard {
+    /// `queue` must have been checked.
+    pub fn of(queue: &Handle, index: u64) -> Shard {
+        let entry_bytes = queue.entry_bytes();
+        let block_bytes = (HEADER_BYTES + MIN_BLOCK_ENTRIES * entry_bytes).next_power_of_two();
+        let block_bytes = block_bytes.max(MIN_BLOCK_BYTES);
+        Shard { front: queue.unit(index, 2 * block_bytes), block_bytes, entry_bytes }
+    }
+
+    pub fn root(self) -> Addr {
+        Addr(self.front.0.wrapping_add(self.block_bytes as u64))
+    }
+
+    /// The next entry's priority; its value goes into `value`, if given.
+    pub async fn peek(self, section: &mut AsyncSection, value: Option<&mut [u8]>) -> Result<Option<u64>> {
+        let front = self.leaf(section, self.front).await?;
+        let next = front.entries().next_back();
+        if let (Some(entry), Some(value)) = (next, value) {
+            value.copy_from_slice(&entry[PRIORITY_BYTES..]);
+        }
+        Ok(next.map(priority_of))
+    }
+
+    pub async fn pop(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {
+        let mut front = self.leaf(section, self.front).await?;
+        let Some(last) = front.len().checked_sub(1) else { return Ok(None) };
+        let entry = front.split_off(last);
+        value.copy_from_slice(&entry[PRIORITY_BYTES..]);
+        if front.is_empty() {
+            self.refill(section, &mut front).await?;
+        }
+        front.store(section)?;
+        Ok(Some(priority_of(&entry)))
+    }
+
+    pub async fn push(self, section: &mut AsyncSection, priority: u64, value: &[u8]) -> Result<()> {
+        // The front comes along with the root, in case the entry belongs there.
+        section.prefetch(&[(self.front, 2 * self.block_bytes)]).await?;
+        let Some((path, addr)) = self.descend(section, Some(priority)).await? else {
+            return self.push_front(section, priority, value).await;
+        };
+        let mut leaf = self.leaf(section, addr).await?;
+        leaf.insert(leaf.len(), &priority.to_le_bytes(), value);
+        if leaf.overflows() {
+            leaf.replace_entries(sorted(&leaf).concat());
+            let upper = split(section, &mut leaf).await?;
+            let after = path.last().map_or(0, |(_, followed)| followed + 1);
+            link(section, path, after, upper).await?;
+        }
+        leaf.store(section)
+    }
+
+    /// The block that a push with this priority would write.
+    pub async fn destination(self, section: &mut AsyncSection, priority: u64) -> Result<Addr> {
+        Ok(self.descend(section, Some(priority)).await?.map_or(self.front, |(_, leaf)| leaf))
+    }
+
+    /// Adds the entries to `contents` in the order in which they would leave, and checks that order.
+    pub async fn walk(self, section: &mut AsyncSection, contents: &mut Contents) -> Result<()> {
+        let front = self.leaf(section, self.front).await?;
+        let mut level = vec![self.index(section, self.root(), None).await?];
+        if front.is_empty() && !level[0].is_empty() {
+            return Err(damaged(self.front, "is empty, though entries wait behind it"));
+        }
+        let mut reached = 0;
+        let mut append = |addr, bound, entries: Vec<&[u8]>| {
+            let priorities = [reached, bound].into_iter().chain(entries.iter().copied().map(priority_of));
+            reached = entries.last().map_or(bound, |entry| priority_of(entry));
+            contents.entries.extend(entries.concat());
+            if priorities.is_sorted() { Ok(()) } else { Err(damaged(addr, "is out of order")) }
+        };
+        append(self.front, 0, front.entries().rev().collect())?;
+        for height in (0..=level[0].height).rev() {
+            let links: Vec<(u64, Addr)> = level.iter().flat_map(Block::entries).map(link_of).collect();
+            let ranges: Vec<_> = links.iter().map(|&(_, addr)| (addr, self.block_bytes)).collect();
+            section.prefetch(&ranges).await?;
+            level.clear();
+            for (bound, addr) in links {
+                contents.allocations.push(addr);
+                match height.checked_sub(1) {
+                    Some(below) => level.push(self.index(section, addr, Some(below)).await?),
+                    None => append(addr, bound, sorted(&self.leaf(section, addr).await?))?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn push_front(self, section: &mut AsyncSection, priority: u64, value: &[u8]) -> Result<()> {
+        let mut front = self.leaf(section, self.front).await?;
+        let later = front.entries().take_while(|entry| priority_of(entry) > priority).count();
+        front.insert(later, &priority.to_le_bytes(), value);
+        if front.overflows() {
+            // The less urgent half becomes the tree's first leaf.
+            let urgent = front.split_off(front.len() / 2);
+            let mut leaf = front.sibling(section).await?;
+            leaf.replace_entries(front.entries().rev().flatten().copied().collect());
+            front.replace_entries(urgent);
+            let path = match self.descend(section, None).await? {
+                Some((path, _)) => path,
+                None => vec![(self.index(section, self.root(), None).await?, 0)],
+            };
+            link(section, path, 0, leaf).await?;
+        }
+        front.store(section)
+    }
+
+    /// Moves the tree's first leaf, if it has one, into the empty front.
+    async fn refill(self, section: &mut AsyncSection, front: &mut Block) -> Result<()> {
+        let Some((mut path, addr)) = self.descend(section, None).await? else { return Ok(()) };
+        let leaf = self.leaf(section, addr).await?;
+        front.replace_entries(sorted(&leaf).into_iter().rev().flatten().copied().collect());
+        section.free(addr).await?;
+        while let Some((block, _)) = path.last_mut() {
+            block.remove(0);
+            let addr = block.addr;
+            if !block.is_empty() || addr == self.root() {
+                break;
+            }
+            section.free(addr).await?;
+            path.pop();
+        }
+        store_path(section, path)?;
+        // A root with one child would cost every push a round trip for nothing.
+        let mut root = self.index(section, self.root(), None).await?;
+        while root.height > 0 && root.len() == 1 {
+            let mut child = self.index(section, link_of(root.entry(0)).1, Some(root.height - 1)).await?;
+            root.replace_entries(child.split_off(0));
+            root.height = child.height;
+            section.free(child.addr).await?;
+        }
+        root.store(section)
+    }
+
+    /// The way to the leaf for `priority`, or to the first leaf. `None` if that is the front.
+    async fn descend(
+        self,
+        section: &mut AsyncSection,
+        priority: Option<u64>,
+    ) -> Result<Option<(Path, Addr)>> {
+        let mut path = Path::new();
+        let mut block = self.index(section, self.root(), None).await?;
+        loop {
+            let followed = match priority {
+                Some(priority) => block.entries().rposition(|entry| priority_of(entry) <= priority),
+                None => (!block.is_empty()).then_some(0),
+            };
+            let Some(followed) = followed else {
+                return if path.is_empty() { Ok(None) } else { Err(damaged(block.addr, "is out of order")) };
+            };
+            let (child, height) = (link_of(block.entry(followed)).1, block.height);
+            path.push((block, followed));
+            let Some(below) = height.checked_sub(1) else { return Ok(Some((path, child))) };
+            block = self.index(section, child, Some(below)).await?;
+        }
+    }
+
+    async fn leaf(self, section: &mut AsyncSection, addr: Addr) -> Result<Block> {
+        Block::load(section, addr, self.block_bytes, self.entry_bytes).await
+    }
+
+    /// Loads the root, or a block below it, which must be of the given height and not empty.
+    async fn index(self, section: &mut AsyncSection, addr: Addr, height: Option<u32>) -> Result<Block> {
+        let block = Block::load(section, addr, self.block_bytes, INDEX_ENTRY_BYTES).await?;
+        let sound = match height {
+            Some(height) => block.height == height && !block.is_empty(),
+            None => block.height <= MAX_HEIGHT,
+        };
+        if sound { Ok(block) } else { Err(damaged(addr, "is no part of a queue's index")) }
+    }
+}
+
+/// Stores `child`, whose first entry is its lowest, and enters it at `position` in the last block of `path`.
+async fn link(
+    section: &mut AsyncSection,
+    mut path: Path,
+    mut position: usize,
+    mut child: Block,
+) -> Result<()> {
+    loop {
+        let (mut block, _) = path.pop().expect("a path starts at the root");
+        adopt(section, &mut block, position, child)?;
+        if !block.overflows() {
+            path.push((block, 0));
+            return store_path(section, path);
+        }
+        child = split(section, &mut block).await?;
+        let Some((parent, followed)) = path.last_mut() else {
+            // The root's address is fixed, so both its halves move down.
+            let mut lower = block.sibling(section).await?;
+            lower.replace_entries(block.split_off(0));
+            block.height += 1;
+            adopt(section, &mut block, 0, lower)?;
+            adopt(section, &mut block, 1, child)?;
+            return block.store(section);
+        };
+        set_bound(parent, *followed, &block);
+        position = *followed + 1;
+        block.store(section)?;
+    }
+}
+
+fn adopt(section: &mut AsyncSection, parent: &mut Block, position: usize, child: Block) -> Result<()> {
+    parent.insert(position, &child.entry(0)[..PRIORITY_BYTES], &child.addr.0.to_le_bytes());
+    child.store(section)
+}
+
+/// Stores the blocks, keeping each index entry's bound equal to its child's first bound.
+fn store_path(section: &mut AsyncSection, mut path: Path) -> Result<()> {
+    while let Some((block, _)) = path.pop() {
+        if let Some((parent, followed)) = path.last_mut() {
+            set_bound(parent, *followed, &block);
+        }
+        block.store(section)?;
+    }
+    Ok(())
+}
+
+fn set_bound(parent: &mut Block, index: usize, child: &Block) {
+    parent.entry_mut(index)[..PRIORITY_BYTES].copy_from_slice(&child.entry(0)[..PRIORITY_BYTES]);
+}
+
+/// Moves the upper half of a sorted block to a new one.
+async fn split(section: &mut AsyncSection, block: &mut Block) -> Result<Block> {
+    let mut upper = block.sibling(section).await?;
+    upper.replace_entries(block.split_off(block.len() / 2));
+    Ok(upper)
+}
+
+/// A leaf's entries in the order in which they leave.
+fn sorted(leaf: &Block) -> Vec<&[u8]> {
+    let mut entries: Vec<&[u8]> = leaf.entries().collect();
+    entries.sort_by_key(|entry| priority_of(entry));
+    entries
+}
+
+fn priority_of(entry: &[u8]) -> u64 {
+    bytemuck::pod_read_unaligned(&entry[..PRIORITY_BYTES])
+}
+
+fn link_of(entry: &[u8]) -> (u64, Addr) {
+    (priority_of(entry), Addr(bytemuck::pod_read_unaligned(&entry[PRIORITY_BYTES..])))
+}

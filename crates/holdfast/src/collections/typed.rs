@@ -1,0 +1,313 @@
+//! The typed handles. They turn values into bytes and back, and leave the rest to the byte-level modules.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
+
+use super::handle::{Contents, Handle, whole};
+use super::{array, map, queue};
+use crate::{Addr, AsyncSection, Plain, Ptr, Result, Section, block_on, fingerprint};
+
+/// Declares a handle type that can itself be stored in the space.
+macro_rules! handle {
+    ($(#[$doc:meta])* $name:ident<$($item:ident),+>) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[repr(transparent)]
+        pub struct $name<$($item),+>(Handle, PhantomData<fn() -> ($($item,)+)>);
+
+        // SAFETY: a transparent `Handle`, which is `Plain`.
+        unsafe impl<$($item: Plain),+> bytemuck::Zeroable for $name<$($item),+> {}
+        // SAFETY: a transparent `Handle`, which is `Plain`.
+        unsafe impl<$($item: Plain),+> bytemuck::Pod for $name<$($item),+> {}
+
+        impl<$($item: Plain),+> Plain for $name<$($item),+> {
+            const NAME: u64 = fingerprint(stringify!($name), &[$($item::NAME),+]);
+        }
+
+        impl<$($item: Plain),+> $name<$($item),+> {
+            fn wrap(handle: Handle) -> Self {
+                $name(handle, PhantomData)
+            }
+
+            /// Where its first allocation starts.
+            pub fn addr(&self) -> Addr {
+                self.0.addr()
+            }
+        }
+    };
+}
+
+/// Defines each operation twice from one body: for a blocking section, and for an async one.
+macro_rules! operations {
+    ($(
+        $(#[$doc:meta])*
+        fn $name:ident | $name_async:ident($(&$this:ident,)? $section:ident $(, $arg:ident: $type:ty)*)
+            -> $output:ty $body:block
+    )*) => {$(
+        $(#[$doc])*
+        pub fn $name($(&$this,)? section: &mut Section $(, $arg: $type)*) -> Result<$output> {
+            block_on(Self::$name_async($($this,)? section.as_async() $(, $arg)*))
+        }
+
+        #[doc = concat!("[`", stringify!($name), "`](Self::", stringify!($name), ") for an async section.")]
+        pub async fn $name_async($(&$this,)? section: &mut AsyncSection $(, $arg: $type)*) -> Result<$output> {
+            whole(section, async move |$section| $body).await
+        }
+    )*};
+}
+
+handle! {
+    /// A fixed number of elements. A large array is striped over the homes.
+    Array<T>
+}
+
+impl<T: Plain> Array<T> {
+    pub fn len(&self) -> usize {
+        self.0.count as usize
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// A pointer to one element.
+    #[inline]
+    pub fn at(&self, index: usize) -> Result<Ptr<T>> {
+        self.locate(index, 1).map(Ptr::at)
+    }
+
+    /// All its bytes, for `prefetch`.
+    pub fn range(&self) -> (Addr, usize) {
+        (self.addr(), self.len().saturating_mul(size_of::<T>()))
+    }
+
+    /// A copy of one element.
+    #[inline]
+    pub fn get(&self, section: &mut Section, index: usize) -> Result<T> {
+        section.load(self.at(index)?)
+    }
+
+    /// Copies the elements from `start` on into `into`.
+    #[inline]
+    pub fn read(&self, section: &mut Section, start: usize, into: &mut [T]) -> Result<()> {
+        section.read(self.locate(start, into.len())?, bytemuck::cast_slice_mut(into))
+    }
+
+    /// [`get`](Self::get) for an async section.
+    pub async fn get_async(&self, section: &mut AsyncSection, index: usize) -> Result<T> {
+        section.load(self.at(index)?).await
+    }
+
+    /// [`read`](Self::read) for an async section.
+    pub async fn read_async(&self, section: &mut AsyncSection, start: usize, into: &mut [T]) -> Result<()> {
+        section.read(self.locate(start, into.len())?, bytemuck::cast_slice_mut(into)).await
+    }
+
+    #[inline]
+    fn locate(&self, start: usize, count: usize) -> Result<Addr> {
+        array::locate(&self.0, size_of::<T>(), start as u64, count as u64)
+    }
+
+    operations! {
+        /// `len` zeroed elements. They cost nothing until they are written.
+        fn create | create_async(section, len: usize) -> Self {
+            array::create(section, size_of::<T>(), len as u64).await.map(Self::wrap)
+        }
+
+        /// A new array that holds a copy of `elements`.
+        fn from_slice | from_slice_async(section, elements: &[T]) -> Self {
+            let array = Self::create_async(section, elements.len()).await?;
+            array.write_async(section, 0, elements).await.map(|()| array)
+        }
+
+        /// Replaces one element.
+        fn set | set_async(&self, section, index: usize, value: &T) -> () {
+            section.store(self.at(index)?, value)
+        }
+
+        /// Replaces the elements from `start` on.
+        fn write | write_async(&self, section, start: usize, from: &[T]) -> () {
+            section.write(self.locate(start, from.len())?, bytemuck::cast_slice(from))
+        }
+
+        /// A copy of every element.
+        fn to_vec | to_vec_async(&self, section) -> Vec<T> {
+            // Fetching first refuses a damaged length before it can exhaust this process's memory.
+            section.prefetch(&[self.range()]).await?;
+            let mut elements = vec![T::zeroed(); self.len()];
+            self.read_async(section, 0, &mut elements).await.map(|()| elements)
+        }
+
+        /// Frees the elements.
+        fn destroy | destroy_async(&self, section) -> () {
+            array::destroy(section, &self.0).await
+        }
+    }
+}
+
+handle! {
+    /// A hash map that grows without bound. Keys are compared as bytes. Sections that use different keys
+    /// rarely conflict, and nothing counts the entries.
+    Map<K, V>
+}
+
+impl<K: Plain, V: Plain> Map<K, V> {
+    operations! {
+        /// An empty map. Up to `expected` entries a lookup takes one round trip, and then one more for each
+        /// eightfold.
+        fn create | create_async(section, expected: usize) -> Self {
+            map::create(section, size_of::<K>(), size_of::<V>(), expected as u64).await.map(Self::wrap)
+        }
+
+        /// A copy of the key's value.
+        fn get | get_async(&self, section, key: &K) -> Option<V> {
+            let mut value = V::zeroed();
+            Ok(map::get(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
+        }
+
+        /// Sets the key's value, and returns the one that it had.
+        fn insert | insert_async(&self, section, key: &K, value: &V) -> Option<V> {
+            let mut value = *value;
+            Ok(map::insert(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
+        }
+
+        /// Takes the key out, and returns its value.
+        fn remove | remove_async(&self, section, key: &K) -> Option<V> {
+            let mut value = V::zeroed();
+            Ok(map::remove(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
+        }
+
+        /// Every entry, in no particular order. It reads the whole map, so prefer a read-only section.
+        fn entries | entries_async(&self, section) -> Vec<(K, V)> {
+            decode(&self.0, map::walk(section, &self.0).await?)
+        }
+
+        /// Every allocation that the map owns, for a leak check.
+        fn allocations | allocations_async(&self, section) -> Vec<Addr> {
+            Ok(map::walk(section, &self.0).await?.allocations)
+        }
+
+        /// Frees the map, but nothing that its entries point to.
+        fn destroy | destroy_async(&self, section) -> () {
+            map::destroy(section, &self.0).await
+        }
+    }
+}
+
+handle! {
+    /// An exact priority queue: the lowest priority leaves first, and equal ones in the order in which they
+    /// came. Its pops take turns, so for many threads use a [`ShardedQueue`].
+    Queue<T>
+}
+
+handle! {
+    /// A priority queue whose rate grows with threads, at the price of order. With `n` shards, about `5n/6`
+    /// entries are on average more urgent than the one popped. A pop finds nothing only if it is empty.
+    ShardedQueue<T>
+}
+
+macro_rules! queue_operations {
+    ($($name:ident),+) => {$(
+        impl<T: Plain> $name<T> {
+            operations! {
+                /// Adds an entry. Lower priorities leave first.
+                fn push | push_async(&self, section, priority: u64, value: &T) -> () {
+                    queue::push(section, &self.0, priority, bytes_of(value)).await
+                }
+
+                /// Takes an entry out, with its priority.
+                fn pop | pop_async(&self, section) -> Option<(u64, T)> {
+                    let mut value = T::zeroed();
+                    let priority = queue::pop(section, &self.0, bytes_of_mut(&mut value)).await?;
+                    Ok(priority.map(|priority| (priority, value)))
+                }
+
+                /// Like [`pop`](Self::pop), but sleeps for up to `timeout` while the queue is empty. Use it
+                /// inside [`Space::run`](crate::Space::run): when an entry arrives the try fails with a
+                /// conflict, and the body runs again.
+                fn pop_wait | pop_wait_async(&self, section, timeout: Duration) -> Option<(u64, T)> {
+                    let mut value = T::zeroed();
+                    let priority = queue::pop_wait(section, &self.0, bytes_of_mut(&mut value), timeout).await?;
+                    Ok(priority.map(|priority| (priority, value)))
+                }
+
+                /// An entry that a pop could take, left in place.
+                fn peek | peek_async(&self, section) -> Option<(u64, T)> {
+                    let mut value = T::zeroed();
+                    let priority = queue::peek(section, &self.0, bytes_of_mut(&mut value)).await?;
+                    Ok(priority.map(|priority| (priority, value)))
+                }
+
+                /// Every entry, shard by shard in the order of leaving. It reads the whole queue, and fails if
+                /// its links or its order are broken.
+                fn entries | entries_async(&self, section) -> Vec<(u64, T)> {
+                    decode(&self.0, queue::walk(section, &self.0).await?)
+                }
+
+                /// Every allocation that the queue owns, for a leak check.
+                fn allocations | allocations_async(&self, section) -> Vec<Addr> {
+                    Ok(queue::walk(section, &self.0).await?.allocations)
+                }
+
+                /// Frees the queue, but nothing that its entries point to.
+                fn destroy | destroy_async(&self, section) -> () {
+                    queue::destroy(section, &self.0).await
+                }
+            }
+        }
+    )+};
+}
+queue_operations!(Queue, ShardedQueue);
+
+impl<T: Plain> Queue<T> {
+    /// What any push reads first. Prefetching it, and then [`push_range`](Self::push_range), along with the
+    /// section's other reads saves the push its own round trips.
+    pub fn index_range(&self) -> Result<(Addr, usize)> {
+        queue::index_range(&self.0)
+    }
+
+    operations! {
+        /// An empty queue.
+        fn create | create_async(section) -> Self {
+            queue::create(section, size_of::<T>(), 1).await.map(Self::wrap)
+        }
+
+        /// The block that a push with this priority would go to, for `prefetch`.
+        fn push_range | push_range_async(&self, section, priority: u64) -> (Addr, usize) {
+            queue::push_range(section, &self.0, priority).await
+        }
+    }
+}
+
+impl<T: Plain> ShardedQueue<T> {
+    pub fn shard_count(&self) -> usize {
+        self.0.count as usize
+    }
+
+    /// One shard, which is an exact queue.
+    pub fn shard(&self, index: usize) -> Result<Queue<T>> {
+        queue::shard(&self.0, index as u64).map(Queue::wrap)
+    }
+
+    operations! {
+        /// An empty queue. Eight shards for each section that uses it at one time keep conflicts rare.
+        fn create | create_async(section, shards: usize) -> Self {
+            queue::create(section, size_of::<T>(), shards as u64).await.map(Self::wrap)
+        }
+
+        /// The shard that a pop would take from, or `None` if all are empty. A section that pops and then
+        /// pushes touches fewer homes if it does both there.
+        fn choose | choose_async(&self, section) -> Option<Queue<T>> {
+            queue::choose(section, &self.0).await?.map(|index| self.shard(index as usize)).transpose()
+        }
+    }
+}
+
+fn decode<K: Plain, V: Plain>(handle: &Handle, contents: Contents) -> Result<Vec<(K, V)>> {
+    handle.expect_sizes(size_of::<K>(), size_of::<V>())?;
+    let entries = contents.entries.chunks_exact(handle.entry_bytes());
+    let halves = entries.map(|entry| entry.split_at(size_of::<K>()));
+    Ok(halves.map(|(key, value)| (pod_read_unaligned(key), pod_read_unaligned(value))).collect())
+}

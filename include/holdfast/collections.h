@@ -1,0 +1,65 @@
+/* Collections that live in the space, as bytes. holdfast/collections.hpp has them with types, and
+ * docs/collections.md has their layout and their costs. They are the same as Rust's.
+ *
+ * Every call is part of its section, and fails the try if it fails. Each states the sizes that the
+ * caller has in mind, and is HF_INVALID if the collection was created with others. */
+#ifndef HOLDFAST_COLLECTIONS_H
+#define HOLDFAST_COLLECTIONS_H
+#include <holdfast.h>
+#include <stdbool.h>
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* Names a collection. It never changes: store it in the space, and copy it freely. */
+typedef struct hf_collection {
+  hf_addr addr;
+  uint64_t count; /* an array's elements, a map's first buckets, a queue's shards */
+  uint32_t kind, key_len, value_len, version;
+} hf_collection;
+
+/* Called once with all the entries: each one's key or priority, and then its value, with no gaps. */
+typedef void (*hf_entries_visitor)(const void *entries, size_t count, void *arg);
+
+/* An array of zeroed elements, one after another. Read and write them with hf_read and hf_write. */
+hf_status hf_array_create(hf_section *section, size_t element_len, uint64_t count, hf_collection *array);
+/* The address of `count` elements from `start` on. HF_INVALID if the array does not have them. */
+hf_status hf_array_locate(hf_section *section, const hf_collection *array, size_t element_len,
+                          uint64_t start, uint64_t count, hf_addr *addr);
+hf_status hf_array_destroy(hf_section *section, const hf_collection *array);
+
+/* A hash map that is quickest up to `expected` entries, and holds any number. Keys are compared as
+ * bytes. Keys and values have at most 1,024 bytes. `found` says whether the key was there, and if it
+ * was, `value` is left holding the value that it had. */
+hf_status hf_map_create(hf_section *section, size_t key_len, size_t value_len, uint64_t expected,
+                        hf_collection *map);
+hf_status hf_map_get(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
+                     void *value, size_t value_len, bool *found);
+hf_status hf_map_insert(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
+                        void *value, size_t value_len, bool *found);
+hf_status hf_map_remove(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
+                        void *value, size_t value_len, bool *found);
+hf_status hf_map_walk(hf_section *section, const hf_collection *map, size_t key_len, size_t value_len,
+                      hf_entries_visitor visit, void *arg);
+hf_status hf_map_destroy(hf_section *section, const hf_collection *map);
+
+/* A priority queue: lower priorities leave first. With one shard it is exact. With n shards, about
+ * 5n/6 entries are on average more urgent than the one popped. */
+hf_status hf_queue_create(hf_section *section, size_t value_len, uint64_t shards, hf_collection *queue);
+hf_status hf_queue_push(hf_section *section, const hf_collection *queue, uint64_t priority,
+                        const void *value, size_t value_len);
+/* Sleeps for up to `wait_ms` while the queue is empty. If an entry arrives meanwhile, it returns
+ * HF_CONFLICT, and the next try finds it. */
+hf_status hf_queue_pop(hf_section *section, const hf_collection *queue, uint32_t wait_ms,
+                       uint64_t *priority, void *value, size_t value_len, bool *found);
+hf_status hf_queue_peek(hf_section *section, const hf_collection *queue, uint64_t *priority, void *value,
+                        size_t value_len, bool *found);
+/* Shard by shard, in the order of leaving. HF_INVALID if the queue's links or order are broken. */
+hf_status hf_queue_walk(hf_section *section, const hf_collection *queue, size_t value_len,
+                        hf_entries_visitor visit, void *arg);
+hf_status hf_queue_destroy(hf_section *section, const hf_collection *queue);
+
+#ifdef __cplusplus
+}
+#endif
+#endif
