@@ -25,6 +25,12 @@ pub struct Members {
     pub learners: Vec<NodeId>,
 }
 
+impl Members {
+    pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+}
+
 /// A Raft log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {

@@ -7,15 +7,21 @@
 //! - the vocabulary: [`ids`], [`time`], [`space`], [`layout`], [`view`], [`ops`], [`message`], [`disk`]
 //! - [`stamps`]: how anyone gets a stamp from the root
 //! - [`compute`]: a compute node, which runs sections inside a program
-//! - [`node`]: a node, which hosts replicas of homes and of the root
+//! - `home` and `root`: what the two kinds of group keep, and what their leaders do
+//! - `replica`: Raft, restarts and copies, the same for both
+//! - [`node`]: a node, which hosts the replicas
 
 pub mod compute;
+mod context;
 pub mod disk;
+mod home;
 pub mod ids;
 pub mod layout;
 pub mod message;
 pub mod node;
 pub mod ops;
+mod replica;
+mod root;
 pub mod space;
 pub mod stamps;
 pub mod status;

@@ -43,6 +43,9 @@ pub enum Message {
         with_view: bool,
     },
     Status(Box<NodeStatus>),
+    /// The operator's word that the group goes on from this replica's log alone, whatever is lost. Ignored
+    /// unless the replica is still in this term and has no leader.
+    Force(GroupId, Term),
 }
 
 #[derive(Debug, thiserror::Error)]

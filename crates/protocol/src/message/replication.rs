@@ -17,6 +17,9 @@ pub struct ReplicaMessage {
     /// The receiver's life as the sender knows it. What was meant for another life is dropped.
     #[serde(with = "postcard::fixint::le")]
     pub to_life: Life,
+    /// In a request for a vote, the receiver's ballot as the sender last heard it; otherwise the sender's.
+    pub ballot: u64,
+    pub condition: Condition,
     pub body: ReplicaBody,
 }
 
@@ -31,7 +34,7 @@ pub enum ReplicaBody {
         round: u64,
         account: Account,
     },
-    /// Only tells the receiver the sender's life.
+    /// Only tells the receiver the sender's life and ballot.
     Hello,
     /// Part of a copy of the leader's state. The last part says where in the log the copy stands.
     Copy {
@@ -64,8 +67,14 @@ pub struct RaftMessage {
     pub context: Bytes,
     /// From the leader: every follower has the log up to here, so none needs it kept.
     pub all_hold: u64,
-    /// In a request for a vote, the receiver's ballot as the sender last heard it; otherwise the sender's.
-    pub ballot: u64,
+}
+
+/// How the sender is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// It could lead: it has caught up, its disk is quick and has room, and it hears from the root.
+    pub fit: bool,
+    pub disk_low: bool,
 }
 
 /// A replica's answer to a probe.

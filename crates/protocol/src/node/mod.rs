@@ -1,1 +1,365 @@
 //! A node: the replicas that one process hosts.
+//!
+//! The driver works in rounds. It hands over every input that has arrived, calls [`Node::advance`], and then
+//! sends and writes what that produced. All of a round's commands for one home become one log entry, all of its
+//! entries one flush, and all of its messages for one peer one packet: the busier the node, the larger the batches.
+
+mod restore;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+pub use restore::Restore;
+
+pub use crate::context::Config;
+use crate::context::Context;
+use crate::disk::{DiskEvent, DiskOp, Record};
+use crate::ids::{GroupId, HomeId, NodeId, Peer};
+use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest};
+use crate::replica::{Machine, Replica, Stored};
+use crate::stamps::StampAsk;
+use crate::status::NodeStatus;
+use crate::time::{Now, Time};
+use crate::view::View;
+
+const TICK: Duration = Duration::from_millis(25);
+/// A longer gap between two rounds means that this node was paused, and does not count against its peers.
+const MAX_STEP: Duration = Duration::from_millis(100);
+/// How often the root is asked while somebody waits for a newer view.
+const HURRIED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+/// After a flush that took longer than a failover, the node avoids leading for this long.
+const SLOW_DISK_PENALTY: Duration = Duration::from_secs(5);
+const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
+/// How many compute nodes a new leader announces itself to.
+const MAX_INQUIRERS: usize = 4096;
+
+pub struct Node {
+    cx: Context,
+    replicas: BTreeMap<GroupId, Replica>,
+    /// The driver's clock at the last call.
+    driver_now: Now,
+    tick_at: Now,
+    /// Proves the view fresh, once, after the start.
+    first_stamp: StampAsk,
+    /// The view version, and whether it was fresh, when the replicas were last matched to it.
+    hosted_for: Option<(u64, bool)>,
+    root_leader: Option<NodeId>,
+    root_heard_at: Now,
+    reported_at: Option<Now>,
+    /// Each unflushed batch's number, when it was issued, and its size.
+    unflushed: VecDeque<(u64, Now, usize)>,
+    disk_slow_until: Now,
+    /// Who looked for a group's leader here lately.
+    inquirers: BTreeMap<(GroupId, Peer), Now>,
+}
+
+impl Node {
+    fn new(mut cx: Context, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
+        Node {
+            first_stamp: StampAsk::new(Time::ZERO, &mut cx),
+            cx,
+            replicas,
+            driver_now: now,
+            tick_at: Now::ZERO,
+            hosted_for: None,
+            root_leader: None,
+            root_heard_at: Now::ZERO,
+            reported_at: None,
+            unflushed: VecDeque::new(),
+            disk_slow_until: Now::ZERO,
+            inquirers: BTreeMap::new(),
+        }
+    }
+
+    fn set_clock(&mut self, now: Now) {
+        if now != self.driver_now {
+            self.cx.now += now.saturating_sub(self.driver_now).min(MAX_STEP);
+            self.driver_now = now;
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
+        self.set_clock(now);
+        self.dispatch(from, message);
+    }
+
+    fn dispatch(&mut self, from: Peer, message: Message) {
+        match (from, message) {
+            (_, Message::ToHome(home, request)) => self.handle_home_request(from, home, request),
+            (Peer::Node(node), Message::Replica(message)) => {
+                if let Some(replica) = self.replicas.get_mut(&message.group) {
+                    replica.handle_message(node, *message, &mut self.cx);
+                }
+            }
+            (_, Message::ToRoot(request)) => self.handle_root_request(from, request),
+            (Peer::Node(node), Message::FromRoot(reply)) => self.handle_root_reply(node, reply),
+            (_, Message::WhoLeads(group)) => match self.replicas.get(&group).and_then(Replica::serving) {
+                Some(term) => self.cx.send(from, Message::Leads(group, term)),
+                None => self.note_inquirer(group, from),
+            },
+            (Peer::Node(node), Message::Leads(GroupId::Root, _)) => {
+                (self.root_leader, self.reported_at) = (Some(node), None);
+            }
+            (Peer::Node(node), Message::NotLeader(GroupId::Root, _)) if self.root_leader == Some(node) => {
+                self.root_leader = None;
+            }
+            (_, Message::AskStatus { with_view }) => {
+                self.cx.send(from, Message::Status(Box::new(self.status(with_view))));
+            }
+            (_, Message::Force(group, term)) => {
+                if let Some(replica) = self.replicas.get_mut(&group) {
+                    replica.force(term, &mut self.cx);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_home_request(&mut self, from: Peer, home: HomeId, request: HomeRequest) {
+        match self.replicas.get_mut(&GroupId::Home(home)).map(|replica| &mut replica.machine) {
+            Some(Machine::Home(home)) if home.is_serving() => {
+                home.handle_request(from, request, &mut self.cx)
+            }
+            // Another home asks all of this one's replicas anyway.
+            _ if matches!(from, Peer::Node(_)) => {}
+            _ => self.turn_away(GroupId::Home(home), from),
+        }
+    }
+
+    fn handle_root_request(&mut self, from: Peer, request: RootRequest) {
+        let Some(replica) = self.replicas.get_mut(&GroupId::Root) else {
+            return self.turn_away(GroupId::Root, from);
+        };
+        match request {
+            RootRequest::AskStamp { ask, epoch, above } if replica.is_confirmed() => {
+                let (term, seat) = (replica.term(), replica.seat(&self.cx));
+                let grant = replica.machine.as_root().and_then(|root| root.grant(epoch, above, &seat));
+                self.cx.send(from, Message::FromRoot(RootReply::Stamp { ask, term, grant }));
+            }
+            RootRequest::AskStamp { .. } => {}
+            _ => match replica.machine.as_root().filter(|root| root.is_serving()) {
+                Some(root) => root.handle_request(from, request, &mut self.cx),
+                None => self.turn_away(GroupId::Root, from),
+            },
+        }
+    }
+
+    fn turn_away(&mut self, group: GroupId, from: Peer) {
+        let in_view = self.cx.view.group(group).and_then(|group| group.leader).map(|(node, _)| node);
+        let hint = self.replicas.get(&group).map_or(in_view, Replica::leader_hint);
+        self.cx.send(from, Message::NotLeader(group, hint.filter(|&node| node != self.cx.me())));
+        self.note_inquirer(group, from);
+    }
+
+    fn note_inquirer(&mut self, group: GroupId, peer: Peer) {
+        if self.inquirers.len() < MAX_INQUIRERS && self.replicas.contains_key(&group) {
+            self.inquirers.insert((group, peer), self.cx.now);
+        }
+    }
+
+    fn handle_root_reply(&mut self, from: NodeId, reply: RootReply) {
+        match reply {
+            RootReply::Stamp { ask, term, grant } => {
+                for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
+                    home.handle_stamp(from, ask, term, grant.clone());
+                }
+                self.first_stamp.handle_answer(from, ask, term, grant);
+            }
+            RootReply::Pulse(pulse) => self.handle_pulse(from, &pulse),
+            _ => {}
+        }
+    }
+
+    fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
+        (self.root_leader, self.root_heard_at) = (Some(from), self.cx.now);
+        self.cx.view.update(&pulse.view);
+        for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
+            home.handle_pulse(pulse, &self.cx);
+        }
+    }
+
+    /// The connection closed, or was refused: a hint that the peer is dead.
+    pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
+        self.set_clock(now);
+        for replica in self.replicas.values_mut() {
+            match (peer, &mut replica.machine) {
+                (Peer::Node(node), _) => replica.handle_link_down(node, &self.cx),
+                (Peer::Compute(_), Machine::Home(home)) => home.handle_link_down(peer, &self.cx),
+                (Peer::Compute(_), Machine::Root(_)) => {}
+            }
+        }
+        self.root_leader.take_if(|leader| Peer::Node(*leader) == peer);
+    }
+
+    pub fn handle_disk(&mut self, now: Now, event: DiskEvent) {
+        self.set_clock(now);
+        match event {
+            DiskEvent::Flushed { batch } => self.unflushed.retain(|&(unflushed, ..)| unflushed > batch),
+            DiskEvent::Room { low } => self.cx.disk_low = low,
+            _ => {}
+        }
+        for replica in self.replicas.values_mut() {
+            replica.handle_disk(&event, &mut self.cx);
+        }
+    }
+
+    /// Ends a round: runs the timers, and cuts the batches.
+    pub fn advance(&mut self, now: Now) {
+        self.set_clock(now);
+        let mut tick = self.cx.now >= self.tick_at;
+        if tick {
+            self.tick_at = self.cx.now + TICK;
+            self.check_health();
+        }
+        loop {
+            self.cx.awaiting_view = false;
+            self.cx.view_is_fresh = self.cx.view_is_fresh || self.first_stamp.poll(&mut self.cx).is_some();
+            self.host_replicas();
+            for replica in self.replicas.values_mut() {
+                replica.advance(tick, &mut self.cx);
+            }
+            self.announce_leaders();
+            self.report();
+            if self.cx.loopback.is_empty() {
+                break;
+            }
+            tick = false;
+            for message in std::mem::take(&mut self.cx.loopback) {
+                self.dispatch(Peer::Node(self.cx.me()), message);
+            }
+        }
+        self.cut_batch();
+    }
+
+    fn cut_batch(&mut self) {
+        let cx = &mut self.cx;
+        if !cx.records.is_empty() {
+            let size =
+                |record: &Record| if let Record::Entry { entry, .. } = record { entry.data.len() } else { 0 };
+            self.unflushed.push_back((cx.batch, cx.now, cx.records.iter().map(size).sum()));
+            cx.disk_ops.push(DiskOp::Append { batch: cx.batch, records: std::mem::take(&mut cx.records) });
+            cx.batch += 1;
+        }
+    }
+
+    fn check_health(&mut self) {
+        let cx = &mut self.cx;
+        if self.unflushed.front().is_some_and(|&(_, issued_at, _)| cx.now > issued_at + cx.failover()) {
+            self.disk_slow_until = cx.now + SLOW_DISK_PENALTY;
+        }
+        cx.disk_behind = self.unflushed.iter().map(|&(.., bytes)| bytes).sum::<usize>() > MAX_UNFLUSHED_BYTES;
+        cx.fit =
+            cx.now >= self.disk_slow_until && !cx.disk_low && cx.now < self.root_heard_at + cx.failover() * 2;
+
+        let led = self
+            .replicas
+            .iter()
+            .filter(|(group, replica)| **group != GroupId::Root && replica.serving().is_some());
+        cx.version_budget_bytes = cx.config.memory_budget_bytes / 2 / led.count().max(1);
+        cx.log_budget_bytes = cx.config.memory_budget_bytes / 4 / self.replicas.len().max(1);
+        self.inquirers.retain(|_, asked_at| cx.now < *asked_at + Duration::from_secs(1));
+    }
+
+    /// Starts and drops replicas as the view says, and replaces those of a history that was given up.
+    fn host_replicas(&mut self) {
+        let cx = &mut self.cx;
+        let view_now = Some((cx.view.version, cx.view_is_fresh));
+        if self.hosted_for == view_now && !self.replicas.values().any(|replica| replica.obsolete) {
+            return;
+        }
+        self.hosted_for = view_now;
+        self.replicas.retain(|&group, replica| {
+            if let Some((_, term)) = cx.view.group(group).and_then(|group| group.leader) {
+                replica.shares_history(term);
+            }
+            // An old view must not make a node throw away a replica that it was given later.
+            let moved_away = cx.view_is_fresh && !cx.hosts(group).contains(&cx.me());
+            if moved_away || replica.obsolete {
+                tracing::info!(%group, moved_away, "dropping a replica");
+                replica.stop(cx);
+                cx.records.push(Record::Drop { group });
+            }
+            !moved_away && !replica.obsolete
+        });
+        let hosted = cx.view.groups().filter(|(_, group)| group.hosts().any(|node| node == cx.config.id));
+        for group in hosted.map(|(group, _)| group).collect::<Vec<_>>() {
+            self.replicas.entry(group).or_insert_with(|| Replica::start(Stored::blank(group, cx), cx));
+        }
+    }
+
+    fn announce_leaders(&mut self) {
+        self.inquirers.retain(|&(group, peer), _| {
+            let serving = self.replicas.get(&group).and_then(Replica::serving);
+            serving.inspect(|&term| self.cx.send(peer, Message::Leads(group, term))).is_none()
+        });
+    }
+
+    fn report_at(&self) -> Now {
+        let interval = if self.cx.awaiting_view && self.root_leader.is_some() {
+            HURRIED_REPORT_INTERVAL
+        } else {
+            BEAT_INTERVAL
+        };
+        self.reported_at.map_or(Now::ZERO, |at| at + interval)
+    }
+
+    fn report(&mut self) {
+        if self.cx.now < self.report_at() {
+            return;
+        }
+        self.reported_at = Some(self.cx.now);
+        let led = self.replicas.iter_mut().filter_map(|(&group, replica)| {
+            let (term, members) = (replica.leading()?, replica.members().all().collect());
+            let settled_below = replica.machine.as_home().map_or(Time::ZERO, |home| home.settled_below());
+            Some(Led { group, term, members, settled_below })
+        });
+        let report = Report { view_version: self.cx.view.version, led: led.collect() };
+        let report = Message::ToRoot(RootRequest::Report(report));
+        match self.root_leader.filter(|_| self.cx.now < self.root_heard_at + BEAT_INTERVAL * 2) {
+            Some(leader) => self.cx.send(Peer::Node(leader), report),
+            None => self.cx.send_to_hosts(GroupId::Root, &report),
+        }
+    }
+
+    /// When to run the next round if nothing arrives, by the driver's clock.
+    pub fn next_wake(&self) -> Now {
+        let replicas = self.replicas.values().filter_map(|replica| replica.next_wake(&self.cx));
+        let hurried = self.cx.awaiting_view.then(|| self.report_at());
+        self.driver_now + replicas.chain(hurried).fold(self.tick_at, Now::min).saturating_sub(self.cx.now)
+    }
+
+    /// Call only after [`Node::advance`].
+    pub fn drain_messages(&mut self) -> impl Iterator<Item = (Peer, Message)> + '_ {
+        self.cx.messages.drain(..)
+    }
+
+    pub fn drain_disk(&mut self) -> impl Iterator<Item = DiskOp> + '_ {
+        self.cx.disk_ops.drain(..)
+    }
+
+    pub fn view(&self) -> &View {
+        &self.cx.view
+    }
+
+    pub fn status(&self, with_view: bool) -> NodeStatus {
+        let open_sections = match self.replicas.get(&GroupId::Root).map(|replica| &replica.machine) {
+            Some(Machine::Root(root)) => root.open_sections(),
+            _ => Vec::new(),
+        };
+        NodeStatus {
+            node: self.cx.me(),
+            replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
+            disk_low: self.cx.disk_low,
+            view: with_view.then(|| Box::new(self.cx.view.clone())),
+            open_sections,
+        }
+    }
+
+    /// A hash of a home's pages as this node holds them, for comparing replicas.
+    pub fn digest(&self, home: HomeId) -> Option<u64> {
+        match &self.replicas.get(&GroupId::Home(home))?.machine {
+            Machine::Home(home) => Some(home.state.pages.digest()),
+            Machine::Root(_) => None,
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What all the replicas of a node share: its settings, its clock, its view and its outputs.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::disk::{DiskOp, Record};
+use crate::ids::{GroupId, NodeId, Peer};
+use crate::layout::Layout;
+use crate::message::Message;
+use crate::time::Now;
+use crate::view::View;
+
+/// One node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: NodeId,
+    pub layout: Layout,
+    /// Must be fresh at each start: it is what tells this life from the earlier ones.
+    pub seed: u64,
+    /// For old versions and for the log that lagging followers need, beyond the data itself.
+    pub memory_budget_bytes: usize,
+    /// The size of one piece of a checkpoint or copy.
+    pub chunk_bytes: usize,
+    /// Throttles, so that neither checkpoints nor copies crowd out commits.
+    pub checkpoint_bytes_per_s: u64,
+    pub copy_bytes_per_s: u64,
+    /// How many stamps ahead of its clock a leader logs its ceiling. A failover skips that many.
+    pub ceiling_step: u64,
+    /// How many changes a home's feed keeps; a cache that falls further behind starts over.
+    pub feed_changes: usize,
+}
+
+impl Config {
+    pub fn new(id: NodeId, layout: Layout, seed: u64) -> Config {
+        Config {
+            id,
+            layout,
+            seed,
+            memory_budget_bytes: 256 << 20,
+            chunk_bytes: 256 << 10,
+            checkpoint_bytes_per_s: 400 << 20,
+            copy_bytes_per_s: 150 << 20,
+            ceiling_step: 1 << 20,
+            feed_changes: 1 << 16,
+        }
+    }
+}
+
+pub(crate) struct Context {
+    pub config: Config,
+    /// Time spent awake. It stands still while this node is paused, so that it never blames a peer for that.
+    pub now: Now,
+    pub view: View,
+    /// The view is at least as new as the root's was at some moment since this node started.
+    pub view_is_fresh: bool,
+    /// Set by whoever waits for a newer view, to have the node ask sooner.
+    pub awaiting_view: bool,
+    /// The disk is quick and has room, and the root is heard from.
+    pub fit: bool,
+    pub disk_low: bool,
+    /// Too much awaits the disk for followers to take more entries.
+    pub disk_behind: bool,
+    /// The one group whose copy this node is receiving; a copy doubles that group's memory for a while.
+    pub receiving: Option<GroupId>,
+    /// Each replica's share of the memory budget for its log, and each leader's for old versions.
+    pub log_budget_bytes: usize,
+    pub version_budget_bytes: usize,
+    /// The number of the batch that `records` will become.
+    pub batch: u64,
+    pub records: Vec<Record>,
+    pub disk_ops: Vec<DiskOp>,
+    pub messages: Vec<(Peer, Message)>,
+    /// Messages from this node to itself.
+    pub loopback: Vec<Message>,
+    rng: SmallRng,
+}
+
+impl Context {
+    pub fn new(config: Config) -> Context {
+        Context {
+            now: Now::ZERO,
+            view: View::initial(&config.layout),
+            view_is_fresh: false,
+            awaiting_view: false,
+            fit: true,
+            disk_low: false,
+            disk_behind: false,
+            receiving: None,
+            log_budget_bytes: config.memory_budget_bytes / 16,
+            version_budget_bytes: config.memory_budget_bytes / 4,
+            batch: 1,
+            records: Vec::new(),
+            disk_ops: Vec::new(),
+            messages: Vec::new(),
+            loopback: Vec::new(),
+            rng: SmallRng::seed_from_u64(config.seed),
+            config,
+        }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.config.id
+    }
+
+    pub fn failover(&self) -> Now {
+        self.config.layout.timing.failover()
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.rng.random()
+    }
+
+    pub fn send(&mut self, to: Peer, message: Message) {
+        if to == Peer::Node(self.me()) {
+            self.loopback.push(message);
+        } else {
+            self.messages.push((to, message));
+        }
+    }
+
+    /// To every node that may lead the group.
+    pub fn send_to_hosts(&mut self, group: GroupId, message: &Message) {
+        for node in self.hosts(group) {
+            self.send(Peer::Node(node), message.clone());
+        }
+    }
+
+    pub fn hosts(&self, group: GroupId) -> smallvec::SmallVec<[NodeId; 6]> {
+        self.view.group(group).into_iter().flat_map(|group| group.hosts()).collect()
+    }
+
+    /// Where the root wants the group's replicas, preferred leader first.
+    pub fn wanted(&self, group: GroupId) -> &[NodeId] {
+        self.view.group(group).map_or(&[], |group| &group.wanted)
+    }
+}

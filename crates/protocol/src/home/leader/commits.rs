@@ -1,0 +1,239 @@
+//! Voting on a prepare, and enacting its decision.
+
+use std::time::Duration;
+
+use super::Leader;
+use super::settle::Settling;
+use crate::context::Context;
+use crate::home::locks::{Access, Mode, accesses};
+use crate::home::pages::Pages;
+use crate::home::state::{Command, Report, State, Yes};
+use crate::ids::{Peer, TryKey};
+use crate::message::{Decision, HomeReply, Outcome, Prepare, Refusal, Vote};
+use crate::ops::Ops;
+use crate::space::{Lines, PAGE_BYTES};
+use crate::time::{Now, Time};
+
+/// A large try's prepares take a while to arrive everywhere, and settling it sooner would abort it.
+const PATIENCE_PER_MIB: Duration = Duration::from_millis(25);
+/// The witness settles first, so that usually only one participant does.
+const WITNESS_HEAD_START: Duration = Duration::from_millis(100);
+
+/// A try that holds locks here.
+pub(super) struct Open {
+    pub proposal: Time,
+    ops: Ops,
+    /// Its serial, if this home is its witness.
+    pub serial: Option<u64>,
+    /// None if it was prepared under an earlier leader.
+    pub coordinator: Option<Peer>,
+    /// Its decision is in the log, and is enacted when that is applied.
+    pub decided: bool,
+    pub settle_at: Now,
+    pub settling: Option<Box<Settling>>,
+}
+
+impl Open {
+    fn new(yes: &Yes, coordinator: Option<Peer>, settle_at: Now) -> Open {
+        let serial = yes.witness.map(|witness| witness.serial);
+        let settle_at = if serial.is_some() { settle_at } else { settle_at + WITNESS_HEAD_START };
+        Open {
+            proposal: yes.proposal,
+            ops: yes.ops.clone(),
+            serial,
+            coordinator,
+            decided: false,
+            settle_at,
+            settling: None,
+        }
+    }
+}
+
+impl Leader {
+    /// Takes over the tries that earlier leaders prepared, locks first.
+    pub(super) fn inherit(&mut self, state: &State, cx: &Context) {
+        for (&key, prepared) in &state.prepared {
+            if let Some(decision) = prepared.enacted {
+                self.batch.push(&Command::Decide(key, decision));
+                continue;
+            }
+            accesses(&prepared.yes.ops).for_each(|access| self.locks.lock(access, prepared.yes.proposal));
+            self.open.insert(key, Open { settle_at: cx.now, ..Open::new(&prepared.yes, None, cx.now) });
+        }
+    }
+
+    pub(super) fn handle_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Context) {
+        let (key, age) = (prepare.key, prepare.age);
+        // This comes before any refusal: a no must never answer a repeat of a prepare that got a yes.
+        if !self.take_order(&prepare, cx) {
+            return self.reply(from, HomeReply::Vote(key, Vote::Unsure), cx);
+        }
+        match self.validate(&prepare, state, cx) {
+            Ok(proposal) => self.accept(from, prepare, proposal, cx),
+            Err(refusal) => {
+                if let Refusal::Conflict(offset) = refusal {
+                    self.count_conflict(offset);
+                }
+                self.reply(from, HomeReply::Vote(key, Vote::No(refusal)), cx);
+            }
+        }
+        if !self.claims.is_empty() {
+            let accepted = self.open.contains_key(&key);
+            self.claims.release(age, |lines| !accepted || self.locks.earliest_write(lines).is_some());
+        }
+    }
+
+    /// Whether this leader, and no other, is seeing the prepare for the first and last time.
+    fn take_order(&mut self, prepare: &Prepare, cx: &Context) -> bool {
+        let TryKey { epoch, order } = prepare.key;
+        let named = prepare.participants.iter().any(|to| (to.home, to.term) == (self.home, self.term));
+        if !named || (epoch < self.orders_pruned_below && cx.view.is_fenced(epoch)) {
+            return false;
+        }
+        let last = self.orders.entry(epoch).or_default();
+        let is_new = order > *last;
+        *last = order.max(*last);
+        is_new
+    }
+
+    /// Returns the time to propose.
+    fn validate(&mut self, prepare: &Prepare, state: &State, cx: &Context) -> Result<Time, Refusal> {
+        let epoch = prepare.key.epoch;
+        if cx.view.is_fenced(epoch) {
+            return Err(Refusal::Fenced(epoch));
+        }
+        if !prepare.ops.is_valid()
+            || prepare.participants.iter().any(|to| to.home as usize >= cx.view.homes.len())
+        {
+            return Err(Refusal::Malformed);
+        }
+        let is_closed = prepare.witness.is_some_and(|witness| {
+            self.askers.contains_key(&(epoch, witness.serial))
+                || state.books.ledgers.outcome(epoch, witness.serial).is_some()
+        });
+        if is_closed || self.seat.handing_over {
+            return Err(Refusal::Stale);
+        }
+        for access in accesses(&prepare.ops) {
+            match access {
+                Access::Lines { lines, mode, validate } => {
+                    self.check_lines(lines, mode, validate, prepare, state, cx)?
+                }
+                Access::Zero(range) => {
+                    let taken =
+                        self.locks.first_in(range.clone()).or(self.claims.refuses_zero(range, prepare.age));
+                    taken.map_or(Ok(()), |page| Err(Refusal::Conflict(page * PAGE_BYTES as u64)))?;
+                }
+            }
+        }
+        self.clock = self.clock.max(prepare.after);
+        self.clock.next().ok_or(Refusal::Stale)
+    }
+
+    fn check_lines(
+        &self,
+        lines: Lines,
+        mode: Mode,
+        validate: bool,
+        prepare: &Prepare,
+        state: &State,
+        cx: &Context,
+    ) -> Result<(), Refusal> {
+        if cx.view.home_of(lines.page) != self.home {
+            Err(Refusal::WrongHome)
+        } else if mode != Mode::Read && self.seat.out_of_room {
+            Err(Refusal::NoSpace)
+        } else if self.locks.blocks(lines, mode)
+            || (validate && self.versions.changed_at(lines, &state.pages) > prepare.read_at)
+            || self.claims.refuses(lines, mode, prepare.age, cx.now)
+        {
+            Err(Refusal::Conflict(lines.offset()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, cx: &Context) {
+        let Prepare { key, participants, witness, direct, size_mib, ops, .. } = prepare;
+        for access in accesses(&ops) {
+            match &access {
+                Access::Lines { mode: Mode::Read, .. } => {}
+                Access::Lines { lines, .. } => self.feed.note_write(lines.page, proposal),
+                Access::Zero(range) => self.feed.note_zero(range.clone(), proposal),
+            }
+            self.locks.lock(access, proposal);
+        }
+        let report = match from {
+            Peer::Compute(coordinator)
+                if direct && !self.seat.reconfiguring && self.seat.voters.len() > 1 =>
+            {
+                self.batch.begin_with(&Command::HasReports);
+                Some(Box::new(Report { coordinator, voters: self.seat.voters.clone() }))
+            }
+            _ => None,
+        };
+        let yes = Yes { key, proposal, participants, witness, report, ops };
+        let patience = cx.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
+        self.open.insert(key, Open::new(&yes, Some(from), cx.now + patience));
+        self.batch.push(&Command::Prepare(yes));
+    }
+
+    /// The yes is durable at a majority.
+    pub(super) fn vote_yes(&mut self, yes: &Yes, cx: &mut Context) {
+        if let Some(&Open { coordinator: Some(coordinator), decided: false, .. }) = self.open.get(&yes.key) {
+            self.reply(coordinator, HomeReply::Vote(yes.key, Vote::Yes(yes.proposal)), cx);
+        }
+    }
+
+    pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State) {
+        if let Some(open) = self.open.get_mut(&key).filter(|open| !open.decided) {
+            open.decided = true;
+            self.batch.push(&Command::Decide(key, decision));
+            self.enact(key, decision, state);
+        }
+    }
+
+    /// Makes the try's writes, and frees its lines. Does nothing before the try's yes is applied.
+    fn enact(&mut self, key: TryKey, decision: Decision, state: &mut State) {
+        let time = match decision {
+            Decision::Commit(time) => time,
+            Decision::Abort => Time::ZERO,
+        };
+        let record = |pages: &Pages, extent, added| self.versions.record(pages, extent, added, time);
+        if !state.enact_early(key, decision, record) {
+            return;
+        }
+        let Some(open) = self.open.remove(&key) else { return };
+        // Whoever writes next what this try only read must come after it too.
+        self.clock = self.clock.max(time);
+        self.commits += u64::from(decision != Decision::Abort);
+        for access in accesses(&open.ops) {
+            self.locks.unlock(&access, open.proposal);
+            self.stir(access);
+        }
+    }
+
+    pub(super) fn apply_decision(
+        &mut self,
+        key: TryKey,
+        decision: Decision,
+        state: &mut State,
+        cx: &mut Context,
+    ) {
+        if self.open.contains_key(&key) {
+            self.enact(key, decision, state);
+        }
+        if !self.askers.is_empty()
+            && let Some(witness) = state.prepared.get(&key).and_then(|prepared| prepared.yes.witness)
+        {
+            self.answer_askers(key.epoch, witness.serial, Some(outcome_of(decision)), cx);
+        }
+    }
+}
+
+pub(super) fn outcome_of(decision: Decision) -> Outcome {
+    match decision {
+        Decision::Commit(_) => Outcome::Committed,
+        Decision::Abort => Outcome::Aborted,
+    }
+}

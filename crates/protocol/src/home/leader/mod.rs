@@ -1,0 +1,205 @@
+//! A home's leader: it answers [`reads`], votes on and decides [`commits`], and [`settle`]s what is left open.
+//!
+//! It acts on its whole log, not only on what is applied: a try holds its locks from the moment its yes is
+//! queued, and loses them when its decision is enacted, which is before any later yes in the log.
+
+mod commits;
+mod reads;
+mod settle;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use self::commits::Open;
+use self::reads::Waiting;
+use super::claims::{Claims, Waiter};
+use super::feed::Feed;
+use super::locks::Locks;
+use super::outcomes::AGE_STEP;
+use super::state::{Command, State};
+use super::versions::Versions;
+use crate::context::Context;
+use crate::ids::{Epoch, HomeId, Peer, Term, TryKey};
+use crate::message::{HomeReply, HomeRequest, Message, Pulse};
+use crate::replica::{Batch, Seat};
+use crate::status::ReplicaStatus;
+use crate::time::{Now, Time};
+
+/// How many lines' conflicts are counted.
+const MAX_HOT_LINES: usize = 256;
+
+pub struct Leader {
+    home: HomeId,
+    term: Term,
+    seat: Seat,
+    /// Every proposal from now on is above this.
+    clock: Time,
+    /// The highest ceiling in the log, applied or not.
+    logged_ceiling: Time,
+    batch: Batch,
+    versions: Versions,
+    locks: Locks,
+    claims: Claims,
+    feed: Feed,
+    waiting: Waiting,
+    /// The tries that hold locks: from their yes until their decision is enacted.
+    open: FxHashMap<TryKey, Open>,
+    /// For each epoch, no prepare up to this order may be accepted any more.
+    orders: FxHashMap<Epoch, u64>,
+    /// A fenced epoch below this may have been dropped from `orders`.
+    orders_pruned_below: Epoch,
+    /// Who asked for the outcome of which id, while the answer is on its way through the log.
+    askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
+    /// When the last [`Command::Age`] was logged, by both clocks.
+    aged_at: (Now, Time),
+    commits: u64,
+    conflicts: u64,
+    hot_lines: FxHashMap<u64, u64>,
+}
+
+impl Leader {
+    /// `stamp` is above every earlier leader's ceiling, and above every time in the log.
+    pub fn new(home: HomeId, term: Term, stamp: Time, state: &State, cx: &Context) -> Leader {
+        tracing::info!(home, term, prepared = state.prepared.len(), "serving");
+        let mut leader = Leader {
+            home,
+            term,
+            seat: Seat { reconfiguring: true, ..Seat::default() },
+            clock: stamp,
+            logged_ceiling: state.books.ceiling,
+            batch: Batch::default(),
+            versions: Versions::new(stamp, cx.version_budget_bytes),
+            locks: Locks::default(),
+            claims: Claims::default(),
+            feed: Feed::new(term, cx.config.feed_changes),
+            waiting: Waiting::default(),
+            open: FxHashMap::default(),
+            orders: FxHashMap::default(),
+            orders_pruned_below: 0,
+            askers: BTreeMap::new(),
+            aged_at: (cx.now, Time::ZERO),
+            commits: 0,
+            conflicts: 0,
+            hot_lines: FxHashMap::default(),
+        };
+        leader.inherit(state, cx);
+        leader
+    }
+
+    fn reply(&self, to: Peer, reply: HomeReply, cx: &mut Context) {
+        cx.send(to, Message::FromHome(self.home, reply));
+    }
+
+    /// The latest time that this leader may promise anything about.
+    fn promised(&self, state: &State) -> Time {
+        self.clock.min(state.books.ceiling)
+    }
+
+    pub fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
+        match request {
+            HomeRequest::Read(id, _)
+            | HomeRequest::Confirm { request: id, .. }
+            | HomeRequest::Watch { request: id, .. }
+            | HomeRequest::AskChanges { request: id, .. } => self.handle_read((from, id), request, state, cx),
+            HomeRequest::Prepare(prepare) => self.handle_prepare(from, prepare, state, cx),
+            HomeRequest::Decide(key, decision) => self.decide(key, decision, state),
+            HomeRequest::Release(age) => self.claims.release(age, |_| false),
+            HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.now)),
+            HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
+            HomeRequest::Inquire { key, term, asker, proposal } => {
+                if let Some(testimony) = self.testify(key, term, asker, proposal, state) {
+                    cx.send(
+                        from,
+                        Message::ToHome(asker, HomeRequest::Testimony { key, from: self.home, testimony }),
+                    );
+                }
+            }
+            HomeRequest::Testimony { key, from, testimony } => {
+                self.handle_testimony(key, from, testimony, state, cx)
+            }
+        }
+    }
+
+    pub fn apply(&mut self, command: Command, state: &mut State, cx: &mut Context) {
+        match &command {
+            Command::Prepare(yes) => self.vote_yes(yes, cx),
+            &Command::Decide(key, decision) => self.apply_decision(key, decision, state, cx),
+            Command::Ceiling(_) => self.waiting.stir_all(),
+            _ => {}
+        }
+        match command {
+            Command::Close { epoch, serial } => {
+                state.apply(command);
+                self.answer_askers(epoch, serial, state.books.ledgers.outcome(epoch, serial), cx);
+            }
+            Command::Age { .. } => {
+                state.apply(command);
+                self.versions.sweep(&state.pages);
+            }
+            _ => state.apply(command),
+        }
+    }
+
+    pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Context) {
+        // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
+        self.clock = self.clock.max(pulse.latest);
+        self.versions.set_readers(&pulse.readers, cx.version_budget_bytes, &state.pages);
+        if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
+            self.batch
+                .push(&Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
+        }
+    }
+
+    pub fn settled_below(&self, state: &State) -> Time {
+        let applied = state.prepared.values().map(|prepared| prepared.yes.proposal);
+        applied.chain(self.open.values().map(|open| open.proposal)).fold(self.promised(state), Time::min)
+    }
+
+    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Context) -> Vec<Bytes> {
+        self.seat.clone_from(seat);
+        if tick {
+            self.claims.lapse(cx.now);
+            self.expire_waiting(state, cx);
+            self.settle_overdue(state, cx);
+            self.age(cx);
+        }
+        self.serve_waiting(state, cx);
+        let step = cx.config.ceiling_step;
+        if self.clock.stamp_count() + step / 2 >= self.logged_ceiling.stamp_count() {
+            self.logged_ceiling = Time::of_stamp(self.clock.stamp_count() + step);
+            self.batch.push(&Command::Ceiling(self.logged_ceiling));
+        }
+        self.batch.take()
+    }
+
+    fn age(&mut self, cx: &Context) {
+        if cx.now >= self.aged_at.0 + AGE_STEP {
+            let (live, next_epoch) = (cx.view.computes.keys().copied().collect(), cx.view.next_epoch);
+            self.batch.push(&Command::Age { live, next_epoch, sweep_below: self.aged_at.1 });
+            self.aged_at = (cx.now, self.clock);
+            self.orders.retain(|&epoch, _| !cx.view.is_fenced(epoch));
+            self.orders_pruned_below = next_epoch;
+        }
+    }
+
+    /// Counts a conflict. When the table is full every count is halved, so the hottest lines stay.
+    fn count_conflict(&mut self, offset: u64) {
+        self.conflicts += 1;
+        while self.hot_lines.len() >= MAX_HOT_LINES {
+            self.hot_lines.retain(|_, count| {
+                *count /= 2;
+                *count > 0
+            });
+        }
+        *self.hot_lines.entry(offset).or_default() += 1;
+    }
+
+    pub fn describe(&self, status: &mut ReplicaStatus) {
+        (status.commits, status.conflicts) = (self.commits, self.conflicts);
+        status.hottest = self.hot_lines.iter().map(|(&offset, &count)| (offset, count)).collect();
+        status.hottest.sort_unstable_by_key(|&(offset, count)| (std::cmp::Reverse(count), offset));
+        status.hottest.truncate(16);
+    }
+}

@@ -1,0 +1,294 @@
+//! Answering reads, and keeping those that have to wait.
+//!
+//! A request is simply tried again whenever something that it waited for may have changed: a lock is freed, a
+//! claim ahead of it goes, or the ceiling rises.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
+
+use super::Leader;
+use crate::context::Context;
+use crate::home::claims::Waiter;
+use crate::home::locks::{Access, Mode};
+use crate::home::state::State;
+use crate::ids::{Age, Peer};
+use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Read, Refusal, RequestId, When};
+use crate::space::{Lines, PageNo};
+use crate::time::{Now, Span, Time};
+
+/// After this a read stops waiting for older sections, and any other request is dropped, to be sent again.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+const MAX_WATCH: Duration = Duration::from_secs(1);
+const MAX_WAITING_REQUESTS: usize = 1 << 17;
+
+type PageList = SmallVec<[PageNo; 2]>;
+
+struct Parked {
+    request: HomeRequest,
+    since: Now,
+    /// Its entries in [`Waiting::by_page`].
+    pages: PageList,
+    /// It no longer waits for claims, only for locks.
+    dismissed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Waiting {
+    requests: BTreeMap<Waiter, Parked>,
+    /// Who waits for a lock on which page. Those who wait in line are in the claims instead.
+    by_page: BTreeSet<(PageNo, Waiter)>,
+    /// To be tried again in this round.
+    stirred: Vec<Waiter>,
+}
+
+impl Waiting {
+    pub fn stir_all(&mut self) {
+        self.stirred.extend(self.requests.keys());
+    }
+
+    fn stir_pages(&mut self, pages: std::ops::Range<PageNo>) {
+        const FIRST: Waiter = (Peer::Node(0), 0);
+        self.stirred
+            .extend(self.by_page.range((pages.start, FIRST)..(pages.end, FIRST)).map(|(_, waiter)| *waiter));
+    }
+
+    fn take(&mut self, waiter: Waiter) -> Option<Parked> {
+        let mut parked = self.requests.remove(&waiter)?;
+        for page in parked.pages.drain(..) {
+            self.by_page.remove(&(page, waiter));
+        }
+        Some(parked)
+    }
+}
+
+/// Why a request has no answer yet.
+enum Blocked {
+    /// By the ceiling or in a line, if there are no pages; otherwise until one of these is unlocked.
+    Wait(PageList),
+    Refused(Refusal),
+}
+
+impl Leader {
+    pub(super) fn handle_read(
+        &mut self,
+        waiter: Waiter,
+        request: HomeRequest,
+        state: &State,
+        cx: &mut Context,
+    ) {
+        let parked = self.waiting.take(waiter);
+        let (since, dismissed) = parked.map_or((cx.now, false), |parked| (parked.since, parked.dismissed));
+        self.attempt(waiter, Parked { request, since, pages: PageList::new(), dismissed }, state, cx);
+    }
+
+    fn attempt(&mut self, waiter: Waiter, mut parked: Parked, state: &State, cx: &mut Context) {
+        let (peer, id) = waiter;
+        let answer = match &parked.request {
+            HomeRequest::Read(_, read) => self.read(waiter, read, parked.dismissed, state, cx),
+            HomeRequest::Confirm { read_at, at, lines, .. } => {
+                self.confirm(id, *read_at, *at, lines, state, cx)
+            }
+            HomeRequest::Watch { read_at, lines, .. } => {
+                match self.check_unchanged(*read_at, lines, state, cx) {
+                    Ok(()) if cx.now >= parked.since + MAX_WATCH => {
+                        Ok(HomeReply::Confirmed { request: id, until: *read_at })
+                    }
+                    Ok(()) => Err(Blocked::Wait(lines.iter().map(|lines| lines.page).collect())),
+                    Err(blocked) => Err(blocked),
+                }
+            }
+            HomeRequest::AskChanges { cursor, at, .. } => {
+                self.reach(*at, state).map(|until| HomeReply::Notice(id, self.feed.notice(*cursor, until)))
+            }
+            _ => unreachable!("only reads are attempted"),
+        };
+        match answer {
+            Ok(reply) => self.reply(peer, reply, cx),
+            Err(Blocked::Refused(refusal)) => self.reply(peer, HomeReply::Failed(id, refusal), cx),
+            Err(Blocked::Wait(pages)) if self.waiting.requests.len() < MAX_WAITING_REQUESTS => {
+                self.waiting.by_page.extend(pages.iter().map(|&page| (page, waiter)));
+                parked.pages = pages;
+                self.waiting.requests.insert(waiter, parked);
+            }
+            Err(Blocked::Wait(_)) => {}
+        }
+    }
+
+    /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
+    fn reach(&mut self, time: Time, state: &State) -> Result<Time, Blocked> {
+        self.clock = self.clock.max(time);
+        Some(self.promised(state)).filter(|&until| until >= time).ok_or(Blocked::Wait(PageList::new()))
+    }
+
+    /// How long these lines are sure to stay as they are, unless a prepared write may fall at or before `time`.
+    fn holds_until(&self, lines: Lines, time: Time, until: Time) -> Result<Time, Blocked> {
+        match self.locks.earliest_write(lines) {
+            Some(proposal) if proposal <= time => Err(Blocked::Wait(smallvec![lines.page])),
+            Some(proposal) => Ok(until.min(proposal.previous())),
+            None => Ok(until),
+        }
+    }
+
+    fn read(
+        &mut self,
+        waiter: Waiter,
+        read: &Read,
+        dismissed: bool,
+        state: &State,
+        cx: &Context,
+    ) -> Result<HomeReply, Blocked> {
+        let len: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
+        if len > MAX_READ_BYTES || !read.extents.iter().all(|extent| extent.is_valid()) {
+            return Err(Blocked::Refused(Refusal::Malformed));
+        }
+        if read.extents.iter().any(|extent| cx.view.home_of(extent.page) != self.home) {
+            return Err(Blocked::Refused(Refusal::WrongHome));
+        }
+        let (When::Snapshot(time) | When::Latest { at_least: time, .. }) = read.when;
+        let mut span = Span { from: Time::ZERO, until: self.reach(time, state)? };
+        match read.when {
+            When::Snapshot(_) => {
+                for &extent in &read.extents {
+                    span.until = self.holds_until(extent.into(), time, span.until)?;
+                }
+            }
+            When::Latest { age, claim, .. } => self.take_turn(waiter, read, age, claim, dismissed, cx.now)?,
+        }
+
+        let (mut bytes, mut is_current) = (Vec::with_capacity(len), true);
+        for &extent in &read.extents {
+            let changed_at = self.versions.changed_at(extent.into(), &state.pages);
+            if changed_at <= time || matches!(read.when, When::Latest { .. }) {
+                span.from = span.from.max(changed_at);
+                bytes.extend_from_slice(state.pages.read(extent));
+            } else if self.versions.read_past(extent, time, &state.pages, &mut bytes) {
+                is_current = false;
+            } else {
+                return Err(Blocked::Refused(Refusal::Stale));
+            }
+        }
+        if !is_current {
+            span = Span { from: time, until: time };
+        } else if span.from > span.until {
+            return Err(Blocked::Wait(PageList::new()));
+        }
+        let pages = || read.extents.iter().map(|extent| extent.page);
+        let is_quiet = |page| self.locks.earliest_write(Lines { page, mask: u64::MAX }).is_none();
+        let subscribes = read.subscribe && is_current && pages().all(is_quiet);
+        let cursor = subscribes.then(|| self.feed.subscribe(pages()));
+        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
+    }
+
+    /// Passes once no prepared write covers the extents and nobody is ahead in line for them.
+    fn take_turn(
+        &mut self,
+        waiter: Waiter,
+        read: &Read,
+        age: Age,
+        claim: Claim,
+        dismissed: bool,
+        now: Now,
+    ) -> Result<(), Blocked> {
+        let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
+        let mode = if claim == Claim::Exclusive && !dismissed { Mode::Write } else { Mode::Read };
+        let blocker = all_lines().find(|&lines| {
+            self.locks.blocks(lines, mode) || (!dismissed && self.claims.must_wait(lines, age, claim))
+        });
+        match (claim, blocker) {
+            (Claim::IfContended, None) if self.claims.is_empty() => {}
+            (Claim::IfContended, None) => {
+                all_lines().for_each(|lines| self.claims.grant_turn(lines, age, now))
+            }
+            (Claim::IfContended, Some(_)) if dismissed => {}
+            (Claim::IfContended, Some(lines)) => self.claims.place(lines, age, claim, Some(waiter), now),
+            _ => all_lines()
+                .for_each(|lines| self.claims.place(lines, age, claim, blocker.and(Some(waiter)), now)),
+        }
+        blocker
+            .map_or(Ok(()), |lines| Err(Blocked::Wait(dismissed.then_some(lines.page).into_iter().collect())))
+    }
+
+    fn check_unchanged(
+        &self,
+        read_at: Time,
+        lines: &[Lines],
+        state: &State,
+        cx: &Context,
+    ) -> Result<(), Blocked> {
+        for &lines in lines {
+            if cx.view.home_of(lines.page) != self.home {
+                return Err(Blocked::Refused(Refusal::WrongHome));
+            }
+            if self.versions.changed_at(lines, &state.pages) > read_at {
+                return Err(Blocked::Refused(Refusal::Conflict(lines.offset())));
+            }
+        }
+        Ok(())
+    }
+
+    fn confirm(
+        &mut self,
+        request: RequestId,
+        read_at: Time,
+        at: Time,
+        lines: &[Lines],
+        state: &State,
+        cx: &Context,
+    ) -> Result<HomeReply, Blocked> {
+        self.check_unchanged(read_at, lines, state, cx)?;
+        let until = self.reach(at, state)?;
+        let until = lines.iter().try_fold(until, |until, &lines| self.holds_until(lines, at, until))?;
+        Ok(HomeReply::Confirmed { request, until })
+    }
+
+    /// A try has freed these lines.
+    pub(super) fn stir(&mut self, access: Access) {
+        if self.waiting.requests.is_empty() {
+            return;
+        }
+        let pages = match access {
+            Access::Lines { lines, .. } => lines.page..lines.page + 1,
+            Access::Zero(range) => range,
+        };
+        let contended = self.claims.pages_in(pages.clone());
+        self.claims.stirred.extend(contended);
+        self.waiting.stir_pages(pages);
+    }
+
+    pub(super) fn serve_waiting(&mut self, state: &State, cx: &mut Context) {
+        for waiter in std::mem::take(&mut self.claims.dismissed) {
+            if let Some(parked) = self.waiting.requests.get_mut(&waiter) {
+                parked.dismissed = true;
+                self.waiting.stirred.push(waiter);
+            }
+        }
+        let mut pages = std::mem::take(&mut self.claims.stirred);
+        pages.sort_unstable();
+        pages.dedup();
+        let mut waiters = std::mem::take(&mut self.waiting.stirred);
+        waiters.extend(pages.into_iter().flat_map(|page| self.claims.at_front(page)));
+        waiters.sort_unstable();
+        waiters.dedup();
+        for waiter in waiters {
+            if let Some(parked) = self.waiting.take(waiter) {
+                self.attempt(waiter, parked, state, cx);
+            }
+        }
+    }
+
+    pub(super) fn expire_waiting(&mut self, state: &State, cx: &mut Context) {
+        let is_due = |parked: &Parked| match parked.request {
+            HomeRequest::Watch { .. } => cx.now >= parked.since + MAX_WATCH,
+            _ => cx.now >= parked.since + MAX_WAIT,
+        };
+        let due: Vec<Waiter> =
+            self.waiting.requests.iter().filter(|(_, p)| is_due(p)).map(|(&w, _)| w).collect();
+        for waiter in due {
+            let Some(parked) = self.waiting.take(waiter) else { continue };
+            self.attempt(waiter, Parked { dismissed: true, ..parked }, state, cx);
+            self.waiting.take(waiter);
+        }
+    }
+}

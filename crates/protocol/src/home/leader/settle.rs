@@ -1,0 +1,170 @@
+//! Settling a try without its coordinator, and telling others what became of one.
+
+use std::time::Duration;
+
+use super::Leader;
+use super::commits::outcome_of;
+use crate::context::Context;
+use crate::home::claims::Waiter;
+use crate::home::state::{Command, State};
+use crate::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
+use crate::message::{Decision, HomeReply, HomeRequest, Message, Outcome, Participant, Testimony};
+use crate::time::Time;
+
+/// Inquiries are repeated, less and less often, until the asked home has a leader again.
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LAST_RETRY: Duration = Duration::from_millis(200);
+const MAX_ASKERS_OF_ONE_TRY: usize = 16;
+
+pub(super) struct Settling {
+    /// The participants that have not yet said yes.
+    unheard: Vec<Participant>,
+    largest_proposal: Time,
+    retry: Duration,
+}
+
+impl Leader {
+    /// The connection to this coordinator has closed, so it is probably dead.
+    pub fn hurry_tries_of(&mut self, coordinator: Peer, cx: &Context) {
+        for open in self.open.values_mut().filter(|open| open.coordinator == Some(coordinator)) {
+            open.settle_at =
+                open.settle_at.min(cx.now + if open.serial.is_some() { Duration::ZERO } else { FIRST_RETRY });
+        }
+    }
+
+    pub(super) fn settle_overdue(&mut self, state: &mut State, cx: &mut Context) {
+        let overdue = self.open.iter().filter(|(key, open)| {
+            !open.decided
+                && (cx.now >= open.settle_at || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
+        });
+        for key in overdue.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.settle(key, state, cx);
+        }
+    }
+
+    fn settle(&mut self, key: TryKey, state: &mut State, cx: &mut Context) {
+        let Some(open) = self.open.get_mut(&key) else { return };
+        // This home's own yes has to be durable before it can count.
+        let Some(yes) = state.prepared.get(&key).map(|prepared| &prepared.yes) else {
+            open.settle_at = cx.now;
+            return;
+        };
+        let settling = open.settling.get_or_insert_with(|| {
+            let unheard = yes.participants.iter().copied().filter(|other| other.home != self.home).collect();
+            Box::new(Settling { unheard, largest_proposal: yes.proposal, retry: FIRST_RETRY })
+        });
+        open.settle_at = cx.now + settling.retry;
+        settling.retry = LAST_RETRY.min(settling.retry * 2);
+        for &Participant { home, term } in &settling.unheard {
+            let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal: yes.proposal };
+            cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, inquiry));
+        }
+        if settling.unheard.is_empty() {
+            let decision = Decision::Commit(settling.largest_proposal);
+            self.decide(key, decision, state);
+        }
+    }
+
+    /// None if this leader cannot tell yet, or must not.
+    pub(super) fn testify(
+        &mut self,
+        key: TryKey,
+        term: Term,
+        asker: HomeId,
+        proposal: Time,
+        state: &State,
+    ) -> Option<Testimony> {
+        if let Some(prepared) = state.prepared.get(&key) {
+            return Some(
+                prepared.enacted.map_or(Testimony::Prepared(prepared.yes.proposal), Testimony::Decided),
+            );
+        }
+        if let Some(time) = state.books.commits.time_of(key) {
+            return Some(Testimony::Decided(Decision::Commit(time)));
+        }
+        // From below its own mark the asker must be deposed, and the commit may be forgotten here.
+        if self.term < term
+            || self.open.contains_key(&key)
+            || proposal < state.books.commits.settled_below(asker)
+        {
+            return None;
+        }
+        // No earlier leader's yes survived. This makes sure that this one gives none either.
+        let last = self.orders.entry(key.epoch).or_default();
+        *last = key.order.max(*last);
+        Some(Testimony::Decided(Decision::Abort))
+    }
+
+    pub(super) fn handle_testimony(
+        &mut self,
+        key: TryKey,
+        from: HomeId,
+        testimony: Testimony,
+        state: &mut State,
+        cx: &mut Context,
+    ) {
+        let open = self.open.get_mut(&key).filter(|open| !open.decided);
+        let Some(settling) = open.and_then(|open| open.settling.as_mut()) else { return };
+        let decision = match testimony {
+            Testimony::Decided(decision) => decision,
+            Testimony::Prepared(proposal) => {
+                settling.unheard.retain(|participant| participant.home != from);
+                settling.largest_proposal = settling.largest_proposal.max(proposal);
+                if !settling.unheard.is_empty() {
+                    return;
+                }
+                Decision::Commit(settling.largest_proposal)
+            }
+        };
+        let participants = state.prepared.get(&key).map_or(&[][..], |prepared| &prepared.yes.participants);
+        for &Participant { home, .. } in participants.iter().filter(|other| other.home != self.home) {
+            cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, HomeRequest::Decide(key, decision)));
+        }
+        self.decide(key, decision, state);
+    }
+
+    pub(super) fn handle_ask_outcome(
+        &mut self,
+        asker: Waiter,
+        id: TryId,
+        state: &mut State,
+        cx: &mut Context,
+    ) {
+        let TryId { epoch, serial, witness } = id;
+        if witness != self.home {
+            return;
+        }
+        let is_it = |key: &TryKey, its_serial: Option<u64>| key.epoch == epoch && its_serial == Some(serial);
+        let enacted =
+            state.prepared.iter().find(|(key, try_)| is_it(key, try_.yes.witness.map(|w| w.serial)));
+        let enacted = enacted.and_then(|(_, prepared)| prepared.enacted).map(outcome_of);
+        let open = self.open.iter().find(|(key, open)| is_it(key, open.serial));
+        let open = open.map(|(&key, open)| (key, open.settling.is_none() && !open.decided));
+        if let (None, Some(outcome)) = (open, enacted.or(state.books.ledgers.outcome(epoch, serial))) {
+            return self.reply(asker.0, HomeReply::Outcome(asker.1, outcome), cx);
+        }
+        let askers = self.askers.entry((epoch, serial)).or_default();
+        let is_first = askers.is_empty();
+        if !askers.contains(&asker) && askers.len() < MAX_ASKERS_OF_ONE_TRY {
+            askers.push(asker);
+        }
+        match open {
+            Some((key, true)) => self.settle(key, state, cx),
+            None if is_first => self.batch.push(&Command::Close { epoch, serial }),
+            _ => {}
+        }
+    }
+
+    pub(super) fn answer_askers(
+        &mut self,
+        epoch: Epoch,
+        serial: u64,
+        outcome: Option<Outcome>,
+        cx: &mut Context,
+    ) {
+        let Some(outcome) = outcome else { return };
+        for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
+            self.reply(peer, HomeReply::Outcome(request, outcome), cx);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The locks of a home's prepared tries, by line. Reads share with reads, and adds with adds.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
+
+use super::pages::keys_in;
+use crate::ops::{Op, Ops};
+use crate::space::{Extent, LineMask, Lines, PageNo};
+use crate::time::Time;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Read,
+    Write,
+    Add,
+}
+
+/// What one op touches.
+pub enum Access {
+    /// `validate`: the try read these lines.
+    Lines {
+        lines: Lines,
+        mode: Mode,
+        validate: bool,
+    },
+    Zero(Range<PageNo>),
+}
+
+pub fn accesses(ops: &Ops) -> impl Iterator<Item = Access> {
+    ops.iter().map(|op| match op {
+        Op::Read(lines) => Access::Lines { lines, mode: Mode::Read, validate: true },
+        Op::Write { page, start, read, bytes } => {
+            let lines = Extent { page, start, len: bytes.len() as u16 }.into();
+            Access::Lines { lines, mode: Mode::Write, validate: read }
+        }
+        Op::Add { page, start, .. } => {
+            Access::Lines { lines: Extent { page, start, len: 8 }.into(), mode: Mode::Add, validate: false }
+        }
+        Op::Zero { first, count } => Access::Zero(first..first + count),
+    })
+}
+
+/// The tries that hold the same lines in the same mode, so that hundreds of adders cost one entry.
+#[derive(Debug)]
+struct Hold {
+    mode: Mode,
+    mask: LineMask,
+    /// One for each holder, ascending.
+    proposals: SmallVec<[Time; 2]>,
+}
+
+#[derive(Debug, Default)]
+pub struct Locks {
+    holds: FxHashMap<PageNo, SmallVec<[Hold; 1]>>,
+    zeroes: Vec<(Range<PageNo>, Time)>,
+}
+
+impl Locks {
+    pub fn blocks(&self, lines: Lines, mode: Mode) -> bool {
+        self.overlapping(lines).any(|(held, _)| held != mode || mode == Mode::Write)
+    }
+
+    /// A locked page in the range, if there is one.
+    pub fn first_in(&self, range: Range<PageNo>) -> Option<PageNo> {
+        let zeroed = self.zeroes.iter().find(|(other, _)| other.start < range.end && range.start < other.end);
+        zeroed
+            .map(|(other, _)| other.start.max(range.start))
+            .or_else(|| keys_in(&self.holds, range).first().copied())
+    }
+
+    /// The earliest time at which a prepared try may change these lines.
+    pub fn earliest_write(&self, lines: Lines) -> Option<Time> {
+        self.overlapping(lines).filter(|(mode, _)| *mode != Mode::Read).map(|(_, proposal)| proposal).min()
+    }
+
+    fn overlapping(&self, lines: Lines) -> impl Iterator<Item = (Mode, Time)> {
+        let holds = self.holds.get(&lines.page).into_iter().flatten();
+        let holds =
+            holds.filter(move |hold| hold.mask & lines.mask != 0).map(|hold| (hold.mode, hold.proposals[0]));
+        let zeroes = self.zeroes.iter().filter(move |(range, _)| range.contains(&lines.page));
+        holds.chain(zeroes.map(|(_, proposal)| (Mode::Write, *proposal)))
+    }
+
+    pub fn lock(&mut self, access: Access, proposal: Time) {
+        let (Lines { page, mask }, mode) = match access {
+            Access::Zero(range) => return self.zeroes.push((range, proposal)),
+            Access::Lines { lines, mode, .. } => (lines, mode),
+        };
+        let holds = self.holds.entry(page).or_default();
+        match holds.iter_mut().find(|hold| (hold.mode, hold.mask) == (mode, mask)) {
+            Some(hold) => {
+                hold.proposals.insert(hold.proposals.partition_point(|&held| held <= proposal), proposal)
+            }
+            None => holds.push(Hold { mode, mask, proposals: smallvec![proposal] }),
+        }
+    }
+
+    pub fn unlock(&mut self, access: &Access, proposal: Time) {
+        const HELD: &str = "a try unlocks only what it locked";
+        match access {
+            Access::Zero(range) => {
+                let at =
+                    self.zeroes.iter().position(|held| (&held.0, held.1) == (range, proposal)).expect(HELD);
+                self.zeroes.swap_remove(at);
+            }
+            Access::Lines { lines, mode, .. } => {
+                let holds = self.holds.get_mut(&lines.page).expect(HELD);
+                let at =
+                    holds.iter().position(|hold| (hold.mode, hold.mask) == (*mode, lines.mask)).expect(HELD);
+                let proposals = &mut holds[at].proposals;
+                proposals.remove(proposals.binary_search(&proposal).expect(HELD));
+                if proposals.is_empty() {
+                    holds.swap_remove(at);
+                }
+                if holds.is_empty() {
+                    self.holds.remove(&lines.page);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! A home: some of the space's pages, and the tries that are prepared on them.
+//!
+//! Every replica keeps the [`state`], which is all that the log builds: [`pages`], prepared tries and
+//! [`outcomes`]. The [`leader`] adds what can be rebuilt or done without after a failover: line
+//! [`versions`], [`locks`], [`claims`] and the [`feed`] for caches. So a follower does little more than copy
+//! bytes.
+
+mod claims;
+mod feed;
+mod leader;
+mod locks;
+mod outcomes;
+mod pages;
+mod state;
+mod versions;
+
+use bytes::Bytes;
+
+use self::leader::Leader;
+use self::state::{Command, State};
+use crate::context::Context;
+use crate::ids::{GroupId, HomeId, NodeId, Peer, Term};
+use crate::message::{Grant, HomeReply, HomeRequest, Message, Pulse};
+use crate::replica::Seat;
+use crate::stamps::StampAsk;
+use crate::status::ReplicaStatus;
+use crate::time::Time;
+
+pub(crate) struct Home {
+    id: HomeId,
+    pub state: State,
+    role: Role,
+}
+
+enum Role {
+    Follower,
+    /// Waiting for a stamp above all that earlier leaders promised.
+    Elected(Term, Box<StampAsk>),
+    Leader(Box<Leader>),
+}
+
+impl Home {
+    pub fn new(id: HomeId) -> Home {
+        Home { id, state: State::default(), role: Role::Follower }
+    }
+
+    pub fn apply(&mut self, data: &[u8], cx: &mut Context) {
+        for command in Command::decode_all(data) {
+            match &mut self.role {
+                Role::Leader(leader) => leader.apply(command, &mut self.state, cx),
+                _ => self.state.apply(command),
+            }
+        }
+    }
+
+    /// This replica has flushed the entry, in the entry's term: tells the coordinators that asked.
+    pub fn report_held(&self, data: &[u8], cx: &mut Context) {
+        for (key, proposal, report) in Command::reports(data) {
+            if report.voters.contains(&cx.me()) {
+                let held = HomeReply::Held { key, proposal, quorum: (report.voters.len() / 2 + 1) as u8 };
+                cx.send(Peer::Compute(report.coordinator), Message::FromHome(self.id, held));
+            }
+        }
+    }
+
+    pub fn lead(&mut self, term: Term, cx: &mut Context) {
+        self.role = Role::Elected(term, Box::new(StampAsk::new(self.state.books.ceiling, cx)));
+    }
+
+    pub fn follow(&mut self) {
+        self.role = Role::Follower;
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(self.role, Role::Leader(_))
+    }
+
+    pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Context) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.handle_request(from, request, &mut self.state, cx);
+        }
+    }
+
+    pub fn handle_stamp(&mut self, from: NodeId, ask: u64, term: Term, grant: Option<Grant>) {
+        if let Role::Elected(_, stamp) = &mut self.role {
+            stamp.handle_answer(from, ask, term, grant);
+        }
+    }
+
+    pub fn handle_pulse(&mut self, pulse: &Pulse, cx: &Context) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.handle_pulse(pulse, &self.state, cx);
+        }
+    }
+
+    pub fn handle_link_down(&mut self, peer: Peer, cx: &Context) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.hurry_tries_of(peer, cx);
+        }
+    }
+
+    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Context) -> Vec<Bytes> {
+        if let Role::Elected(term, stamp) = &mut self.role
+            && let Some(stamp) = stamp.poll(cx)
+        {
+            // Nothing is acknowledged before the root knows that this home may hold data.
+            if cx.view.group(GroupId::Home(self.id)).is_some_and(|group| group.leader.is_some()) {
+                self.role = Role::Leader(Box::new(Leader::new(self.id, *term, stamp, &self.state, cx)));
+            } else {
+                cx.awaiting_view = true;
+            }
+        }
+        match &mut self.role {
+            Role::Leader(leader) => leader.advance(seat, tick, &mut self.state, cx),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn settled_below(&self) -> Time {
+        match &self.role {
+            Role::Leader(leader) => leader.settled_below(&self.state),
+            _ => Time::ZERO,
+        }
+    }
+
+    pub fn describe(&self, status: &mut ReplicaStatus) {
+        status.prepared = self.state.prepared.len() as u64;
+        if let Role::Leader(leader) = &self.role {
+            leader.describe(status);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! A home's pages, and the streams that copy them while they change.
+//!
+//! A stream walks the pages in order. A write to a page that it has passed is added to it as a patch, so
+//! when the walk ends, the stream holds the pages exactly as they are then.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::message::encode;
+use crate::ops::as_bytes;
+use crate::replica::StreamId;
+use crate::space::{Extent, PAGE_BYTES, PageNo};
+use crate::time::Time;
+
+/// A stream whose reader is this far behind is given up, to be tried again.
+const MAX_BACKLOG_BYTES: usize = 96 << 20;
+/// Patches are cut into chunks of about this size.
+const PATCH_CHUNK_BYTES: usize = 256 << 10;
+
+static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
+#[derive(Debug)]
+struct Page {
+    /// None once the page is zeroed: it then only remembers when.
+    bytes: Option<Box<[u8; PAGE_BYTES]>>,
+    written_at: Time,
+}
+
+/// One item of a stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Piece<'a> {
+    /// No bytes: the whole page is zeroed.
+    Bytes {
+        page: PageNo,
+        start: u16,
+        time: Time,
+        #[serde(serialize_with = "as_bytes")]
+        bytes: &'a [u8],
+    },
+    /// Part of the rest of the home's state, which follows the pages.
+    Rest(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+}
+
+#[derive(Debug)]
+struct Stream {
+    id: StreamId,
+    /// The pages still to be walked; all are at or after `passed`.
+    ahead: BinaryHeap<Reverse<PageNo>>,
+    passed: PageNo,
+    patches: Vec<Vec<u8>>,
+    backlog_bytes: usize,
+}
+
+impl Stream {
+    fn note(&mut self, page: PageNo, is_new: bool, patch: &Piece<'_>) {
+        if page >= self.passed {
+            self.ahead.extend(is_new.then_some(Reverse(page)));
+        } else if self.backlog_bytes <= MAX_BACKLOG_BYTES {
+            if self.patches.last().is_none_or(|chunk| chunk.len() >= PATCH_CHUNK_BYTES) {
+                self.patches.push(Vec::new());
+            }
+            let chunk = self.patches.last_mut().expect("one was just added");
+            let before = chunk.len();
+            encode(patch, chunk);
+            self.backlog_bytes += chunk.len() - before;
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Pages {
+    map: FxHashMap<PageNo, Page>,
+    /// Pages that hold bytes.
+    count: u64,
+    /// No page that is missing from the map has changed since.
+    pub absent_since: Time,
+    streams: Vec<Stream>,
+}
+
+impl Pages {
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn read(&self, extent: Extent) -> &[u8] {
+        let bytes = self.map.get(&extent.page).and_then(|page| page.bytes.as_deref());
+        &bytes.unwrap_or(&ZEROES)[extent.bytes()]
+    }
+
+    /// No byte of the page has changed since.
+    pub fn written_at(&self, page: PageNo) -> Time {
+        self.map.get(&page).map_or(self.absent_since, |page| page.written_at)
+    }
+
+    pub fn is_known(&self, page: PageNo) -> bool {
+        self.map.contains_key(&page)
+    }
+
+    /// The pages in `range` that hold bytes, in order. Costs no more than the home's size, however long the range.
+    pub fn held_in(&self, range: Range<PageNo>) -> Vec<PageNo> {
+        let mut held = keys_in(&self.map, range);
+        held.retain(|page| self.map[page].bytes.is_some());
+        held
+    }
+
+    /// With no bytes, zeroes the whole page and frees its memory.
+    pub fn write(&mut self, page_no: PageNo, start: u16, bytes: &[u8], time: Time) {
+        let entry = self.map.entry(page_no);
+        let is_new = matches!(entry, Entry::Vacant(_));
+        let page = entry.or_insert(Page { bytes: None, written_at: self.absent_since });
+        // Adds are decided out of order.
+        page.written_at = page.written_at.max(time);
+        if bytes.is_empty() {
+            self.count -= u64::from(page.bytes.take().is_some());
+        } else {
+            self.count += u64::from(page.bytes.is_none());
+            let content = page.bytes.get_or_insert_with(|| Box::new([0; PAGE_BYTES]));
+            content[usize::from(start)..][..bytes.len()].copy_from_slice(bytes);
+        }
+        for stream in &mut self.streams {
+            stream.note(page_no, is_new, &Piece::Bytes { page: page_no, start, time, bytes });
+        }
+    }
+
+    /// Forgets which pages were zeroed before `time`.
+    pub fn sweep(&mut self, time: Time) {
+        if !self.streams.is_empty() {
+            return;
+        }
+        self.map.retain(|_, page| {
+            let keep = page.bytes.is_some() || page.written_at >= time;
+            if !keep {
+                self.absent_since = self.absent_since.max(page.written_at);
+            }
+            keep
+        });
+    }
+
+    pub fn open_stream(&mut self, id: StreamId) {
+        let ahead = self.map.keys().copied().map(Reverse).collect();
+        self.streams.push(Stream { id, ahead, passed: 0, patches: Vec::new(), backlog_bytes: 0 });
+    }
+
+    pub fn close_stream(&mut self, id: StreamId) {
+        self.streams.retain(|stream| stream.id != id);
+    }
+
+    /// The patches so far and about `chunk_bytes` of further pages, and whether those were the last. None if
+    /// the stream has overrun. Closes the stream unless more is to come.
+    pub fn stream(&mut self, id: StreamId, chunk_bytes: usize) -> Option<(Vec<Bytes>, bool)> {
+        let stream = self.streams.iter_mut().find(|stream| stream.id == id)?;
+        if std::mem::take(&mut stream.backlog_bytes) > MAX_BACKLOG_BYTES {
+            self.close_stream(id);
+            return None;
+        }
+        let mut chunks = std::mem::take(&mut stream.patches);
+        let mut chunk = chunks.pop().unwrap_or_default();
+        let full = chunk.len() + chunk_bytes;
+        chunk.reserve(chunk_bytes + 2 * PAGE_BYTES);
+        while chunk.len() < full
+            && let Some(Reverse(page_no)) = stream.ahead.pop()
+        {
+            let page = &self.map[&page_no];
+            let bytes = page.bytes.as_deref().map_or(&[][..], |bytes| bytes);
+            encode(&Piece::Bytes { page: page_no, start: 0, time: page.written_at, bytes }, &mut chunk);
+            stream.passed = page_no + 1;
+        }
+        chunks.extend((!chunk.is_empty()).then_some(chunk));
+        let ended = stream.ahead.is_empty();
+        if ended {
+            self.close_stream(id);
+        }
+        Some((chunks.into_iter().map(Bytes::from).collect(), ended))
+    }
+
+    /// A hash of the pages' content, for comparing replicas.
+    pub fn digest(&self) -> u64 {
+        use std::hash::BuildHasher;
+        let held = self.map.iter().filter_map(|(page, content)| Some((page, content.bytes.as_ref()?)));
+        held.fold(0, |sum, page| sum.wrapping_add(rustc_hash::FxBuildHasher.hash_one(page)))
+    }
+}
+
+/// The keys of `map` that lie in `range`, in order, found by walking whichever of the two is smaller.
+pub fn keys_in<V>(map: &FxHashMap<PageNo, V>, range: Range<PageNo>) -> Vec<PageNo> {
+    if range.end - range.start <= map.len() as u64 {
+        return range.filter(|page| map.contains_key(page)).collect();
+    }
+    let mut keys: Vec<PageNo> = map.keys().copied().filter(|page| range.contains(page)).collect();
+    keys.sort_unstable();
+    keys
+}

@@ -1,0 +1,224 @@
+//! A home's replicated state, and the commands of its log.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::outcomes::{Commits, Ledgers};
+use super::pages::{Pages, Piece};
+use crate::ids::{Epoch, NodeId, TryKey};
+use crate::message::{Decision, Malformed, Participant, Settled, Witness, decode, encode};
+use crate::ops::{Op, Ops};
+use crate::replica::{StreamId, Streamed};
+use crate::space::Extent;
+use crate::time::Time;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Begins an entry in which some prepare wants reports, so that no other entry need be searched.
+    HasReports,
+    Prepare(Yes),
+    Decide(TryKey, Decision),
+    /// The try with this id, which is not prepared, never may be.
+    Close {
+        epoch: Epoch,
+        serial: u64,
+    },
+    Ceiling(Time),
+    Forget {
+        settled: Settled,
+        homes: u32,
+    },
+    /// One step of [`Ledgers::age`], and a sweep of the pages zeroed before `sweep_below`.
+    Age {
+        live: Vec<Epoch>,
+        next_epoch: Epoch,
+        sweep_below: Time,
+    },
+}
+
+/// A logged yes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Yes {
+    pub key: TryKey,
+    pub proposal: Time,
+    pub participants: Arc<[Participant]>,
+    pub witness: Option<Witness>,
+    pub report: Option<Box<Report>>,
+    pub ops: Ops,
+}
+
+/// Asks the voters to tell the coordinator when they have flushed a yes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub coordinator: u64,
+    pub voters: SmallVec<[NodeId; 6]>,
+}
+
+impl Command {
+    pub fn decode_all(mut data: &[u8]) -> impl Iterator<Item = Command> {
+        std::iter::from_fn(move || {
+            let command;
+            (command, data) =
+                (!data.is_empty()).then(|| decode(data).expect("a logged entry is well formed"))?;
+            Some(command)
+        })
+    }
+
+    pub fn reports(data: &[u8]) -> impl Iterator<Item = (TryKey, Time, Box<Report>)> {
+        // A command's first byte is its variant's number.
+        let data = if data.first() == Some(&0) { data } else { &[] };
+        Command::decode_all(data).filter_map(|command| match command {
+            Command::Prepare(Yes { key, proposal, report: Some(report), .. }) => {
+                Some((key, proposal, report))
+            }
+            _ => None,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepared {
+    pub yes: Yes,
+    /// A leader enacts a decision as soon as it learns it. That is safe, since a decision is a fact, but the
+    /// try stays here until the log has the decision too, in case the next leader has to log it again.
+    pub enacted: Option<Decision>,
+}
+
+/// The small things that a home keeps.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Books {
+    /// No leader has promised anything about a later time.
+    pub ceiling: Time,
+    pub ledgers: Ledgers,
+    pub commits: Commits,
+}
+
+#[derive(Debug, Default)]
+pub struct State {
+    pub pages: Pages,
+    pub prepared: FxHashMap<TryKey, Prepared>,
+    pub books: Books,
+    /// The end of a stream, as far as it has been loaded.
+    loading: Vec<u8>,
+}
+
+/// Told of each change just before it is made: the bytes, and the amount if it is an add.
+pub trait Observer: FnMut(&Pages, Extent, Option<i64>) {}
+impl<F: FnMut(&Pages, Extent, Option<i64>)> Observer for F {}
+
+impl State {
+    pub fn apply(&mut self, command: Command) {
+        match command {
+            Command::HasReports => {}
+            Command::Prepare(yes) => {
+                if let Some(witness) = yes.witness {
+                    self.books.ledgers.forget_below(yes.key.epoch, witness.forget_below);
+                }
+                self.prepared.insert(yes.key, Prepared { yes, enacted: None });
+            }
+            Command::Decide(key, decision) => {
+                let Some(Prepared { yes, enacted }) = self.prepared.remove(&key) else { return };
+                assert!(enacted.is_none_or(|enacted| enacted == decision), "a try was decided both ways");
+                let Decision::Commit(time) = decision else { return };
+                if enacted.is_none() {
+                    enact(&mut self.pages, &yes.ops, time, |_: &Pages, _, _| {});
+                }
+                if let Some(witness) = yes.witness {
+                    self.books.ledgers.commit(key.epoch, witness.serial);
+                }
+                self.books.commits.record(key, time, yes.participants);
+            }
+            Command::Close { epoch, serial } => self.books.ledgers.close(epoch, serial),
+            Command::Ceiling(ceiling) => self.books.ceiling = self.books.ceiling.max(ceiling),
+            Command::Forget { settled, homes } => self.books.commits.forget(&settled, homes),
+            Command::Age { live, next_epoch, sweep_below } => {
+                self.books.ledgers.age(&live, next_epoch);
+                self.pages.sweep(sweep_below);
+            }
+        }
+    }
+
+    /// Enacts a decision ahead of the log. Returns false if the try's yes is not applied yet.
+    pub fn enact_early(&mut self, key: TryKey, decision: Decision, observer: impl Observer) -> bool {
+        let Some(prepared) = self.prepared.get_mut(&key) else { return false };
+        if let (None, Decision::Commit(time)) = (prepared.enacted.replace(decision), decision) {
+            enact(&mut self.pages, &prepared.yes.ops, time, observer);
+        }
+        true
+    }
+
+    pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
+        let mut chunks = match self.pages.stream(stream, chunk_bytes) {
+            None => return Streamed::Overrun,
+            Some((chunks, false)) => return Streamed::More(chunks),
+            Some((chunks, true)) => chunks,
+        };
+        let mut rest = Vec::new();
+        encode(&(self.pages.absent_since, &self.books, &self.prepared), &mut rest);
+        // An empty part marks the end.
+        for part in rest.chunks(chunk_bytes).chain([&[][..]]) {
+            let mut chunk = Vec::new();
+            encode(&Piece::Rest(part), &mut chunk);
+            chunks.push(Bytes::from(chunk));
+        }
+        Streamed::Last(chunks)
+    }
+
+    pub fn load(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
+        while !chunk.is_empty() {
+            let piece;
+            (piece, chunk) = decode(chunk)?;
+            match piece {
+                Piece::Bytes { page, start, time, bytes } => {
+                    let len = u16::try_from(bytes.len().max(1)).unwrap_or(0);
+                    if !(Extent { page, start, len }).is_valid() {
+                        return Err(postcard::Error::DeserializeBadEncoding.into());
+                    }
+                    self.pages.write(page, start, bytes, time);
+                }
+                Piece::Rest([]) => {
+                    let rest = std::mem::take(&mut self.loading);
+                    (self.pages.absent_since, self.books, self.prepared) = decode(&rest)?.0;
+                }
+                Piece::Rest(part) => self.loading.extend_from_slice(part),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn enact(pages: &mut Pages, ops: &Ops, time: Time, mut observer: impl Observer) {
+    for op in ops.iter() {
+        match op {
+            Op::Read(_) => {}
+            Op::Write { page, start, bytes, .. } => {
+                observer(pages, Extent { page, start, len: bytes.len() as u16 }, None);
+                pages.write(page, start, bytes, time);
+            }
+            Op::Add { page, start, delta } => {
+                let extent = Extent { page, start, len: 8 };
+                observer(pages, extent, Some(delta));
+                let mut sum = [0; 8];
+                sum.copy_from_slice(pages.read(extent));
+                add_to(&mut sum, delta);
+                pages.write(page, start, &sum, time);
+            }
+            Op::Zero { first, count } => {
+                for page in pages.held_in(first..first + count) {
+                    observer(pages, Extent::whole(page), None);
+                    pages.write(page, 0, &[], time);
+                }
+            }
+        }
+    }
+}
+
+/// Adds, wrapping, to the little-endian number in the first eight bytes.
+pub fn add_to(bytes: &mut [u8], delta: i64) {
+    let number = bytes.first_chunk_mut().expect("an add covers eight bytes");
+    *number = i64::from_le_bytes(*number).wrapping_add(delta).to_le_bytes();
+}

@@ -1,0 +1,307 @@
+//! When each line last changed, and what it held before. Only a leader keeps this.
+//!
+//! Writing tries need only the times. For read-only tries, every change leaves an undo record, kept until
+//! the root says that no reader can begin before it. The few readers that are still open by then are
+//! *pinned*: for those, a line's image is kept the first time that the line changes, and nothing after that.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use super::pages::Pages;
+use super::state::add_to;
+use crate::message::Readers;
+use crate::space::{Extent, LINE_BYTES, Lines, PageNo, each_line};
+use crate::time::Time;
+
+struct History {
+    /// None while every line has the page's own time.
+    lines: Option<Box<[Time; 64]>>,
+    /// The number of the page's newest undo record.
+    last_undo: u64,
+}
+
+struct Undo {
+    extent: Extent,
+    time: Time,
+    change: Change,
+    /// The page's record before this one, and a bound on the times of that one and all before it.
+    previous: u64,
+    previous_time: Time,
+}
+
+enum Change {
+    Overwrote(Box<[u8]>),
+    /// Adds are decided out of order, so only a difference can be undone alone.
+    Added(i64),
+}
+
+impl Undo {
+    fn size_bytes(&self) -> usize {
+        size_of::<Undo>() + usize::from(self.extent.len)
+    }
+
+    /// Undoes this in `bytes`, which holds `extent` of the same page. An add must lie wholly inside.
+    fn undo(&self, extent: Extent, bytes: &mut [u8]) {
+        let (ours, theirs) = (self.extent.bytes(), extent.bytes());
+        let (from, to) = (ours.start.max(theirs.start), ours.end.min(theirs.end));
+        if from < to {
+            let target = &mut bytes[from - theirs.start..to - theirs.start];
+            match &self.change {
+                Change::Overwrote(before) => {
+                    target.copy_from_slice(&before[from - ours.start..to - ours.start])
+                }
+                Change::Added(delta) => add_to(target, delta.wrapping_neg()),
+            }
+        }
+    }
+}
+
+/// What a line held for the pinned readers up to `until` that no earlier image covers.
+struct Image {
+    line: u8,
+    until: Time,
+    bytes: [u8; LINE_BYTES],
+}
+
+pub struct Versions {
+    histories: FxHashMap<PageNo, History>,
+    /// In the order in which the changes were made; the front one has the number `first_undo`.
+    undos: VecDeque<Undo>,
+    first_undo: u64,
+    undo_bytes: usize,
+    /// The undo records reach back to any time from here on.
+    complete_from: Time,
+    horizon: Time,
+    /// Ascending.
+    pinned: Vec<Time>,
+    /// Each page's, oldest first.
+    images: FxHashMap<PageNo, Vec<Image>>,
+    image_count: usize,
+    /// How many images were left after the last search for unneeded ones.
+    image_count_at_purge: usize,
+    budget_bytes: usize,
+}
+
+fn line_extent(page: PageNo, line: usize) -> Extent {
+    Extent { page, start: (line * LINE_BYTES) as u16, len: LINE_BYTES as u16 }
+}
+
+impl Versions {
+    /// Nothing that was enacted so far has a time after `start`.
+    pub fn new(start: Time, budget_bytes: usize) -> Versions {
+        Versions {
+            histories: FxHashMap::default(),
+            undos: VecDeque::new(),
+            first_undo: 1,
+            undo_bytes: 0,
+            complete_from: start,
+            horizon: Time::ZERO,
+            pinned: Vec::new(),
+            images: FxHashMap::default(),
+            image_count: 0,
+            image_count_at_purge: 0,
+            budget_bytes,
+        }
+    }
+
+    /// None of these lines has changed since.
+    pub fn changed_at(&self, lines: Lines, pages: &Pages) -> Time {
+        match self.histories.get(&lines.page).and_then(|history| history.lines.as_ref()) {
+            Some(times) => each_line(lines.mask).map(|line| times[line]).max().unwrap_or_default(),
+            None => pages.written_at(lines.page),
+        }
+    }
+
+    /// Records a change that is about to be made.
+    pub fn record(&mut self, pages: &Pages, extent: Extent, added: Option<i64>, time: Time) {
+        self.trim(pages);
+        let previous_time = pages.written_at(extent.page);
+        let history = self.histories.entry(extent.page).or_insert(History { lines: None, last_undo: 0 });
+        if extent.lines() == u64::MAX {
+            history.lines = None;
+        } else {
+            let times = history.lines.get_or_insert_with(|| Box::new([previous_time; 64]));
+            each_line(extent.lines()).for_each(|line| times[line] = times[line].max(time));
+        }
+        let previous = std::mem::replace(&mut history.last_undo, self.first_undo + self.undos.len() as u64);
+        let change = added.map_or_else(|| Change::Overwrote(pages.read(extent).into()), Change::Added);
+        let undo = Undo { extent, time, change, previous, previous_time };
+        self.undo_bytes += undo.size_bytes();
+        self.undos.push_back(undo);
+
+        if let (Some(delta), Some(images)) = (added, self.images.get_mut(&extent.page)) {
+            // An add that was in doubt for long can fall before a reader that is already pinned.
+            let (line, at) = (extent.bytes().start / LINE_BYTES, extent.bytes().start % LINE_BYTES);
+            let later =
+                images.iter_mut().filter(|image| usize::from(image.line) == line && image.until >= time);
+            later.for_each(|image| add_to(&mut image.bytes[at..], delta));
+        }
+    }
+
+    /// Appends what `extent` held at `stamp`. Returns false if that is no longer known.
+    pub fn read_past(&self, extent: Extent, stamp: Time, pages: &Pages, out: &mut Vec<u8>) -> bool {
+        if stamp < self.complete_from && self.pinned.binary_search(&stamp).is_err() {
+            return false;
+        }
+        let (first, count) = (extent.lines().trailing_zeros() as usize, extent.lines().count_ones() as usize);
+        let lines = Extent { len: (count * LINE_BYTES) as u16, ..line_extent(extent.page, first) };
+        let mut bytes = self.rewind(lines, stamp, pages);
+        // Newest first, so that each line ends up with the earliest image that covers the stamp.
+        for image in self.images.get(&extent.page).into_iter().flatten().rev() {
+            if image.until >= stamp && extent.lines() & (1 << image.line) != 0 {
+                bytes[(usize::from(image.line) - first) * LINE_BYTES..][..LINE_BYTES]
+                    .copy_from_slice(&image.bytes);
+            }
+        }
+        out.extend_from_slice(&bytes[usize::from(extent.start - lines.start)..][..usize::from(extent.len)]);
+        true
+    }
+
+    /// These whole lines, with every recorded change after `stamp` undone.
+    fn rewind(&self, lines: Extent, stamp: Time, pages: &Pages) -> Vec<u8> {
+        let mut bytes = pages.read(lines).to_vec();
+        let mut number = self.histories.get(&lines.page).map_or(0, |history| history.last_undo);
+        while let Some(undo) = number.checked_sub(self.first_undo).and_then(|at| self.undos.get(at as usize))
+        {
+            if undo.time > stamp {
+                undo.undo(lines, &mut bytes);
+            }
+            number = if undo.previous_time > stamp { undo.previous } else { 0 };
+        }
+        bytes
+    }
+
+    pub fn set_readers(&mut self, readers: &Readers, budget_bytes: usize, pages: &Pages) {
+        self.budget_bytes = budget_bytes;
+        if readers.horizon < self.horizon {
+            return;
+        }
+        self.horizon = readers.horizon;
+        let can_serve =
+            |stamp: &Time| *stamp >= self.complete_from || self.pinned.binary_search(stamp).is_ok();
+        self.pinned = readers.older.iter().copied().filter(can_serve).collect();
+        if self.pinned.is_empty() || self.image_count > 2 * self.image_count_at_purge {
+            self.purge_images();
+        }
+        self.trim(pages);
+    }
+
+    fn trim(&mut self, pages: &Pages) {
+        while let Some(&Undo { extent, time, ref change, .. }) = self.undos.front()
+            && (time <= self.horizon || self.undo_bytes > self.budget_bytes / 2)
+        {
+            if self.pinned.first().is_some_and(|&stamp| stamp < time) {
+                let is_add = matches!(change, Change::Added(_));
+                each_line(extent.lines())
+                    .for_each(|line| self.keep_images(extent.page, line, time, is_add, pages));
+            }
+            self.undo_bytes -= self.undos.pop_front().map_or(0, |undo| undo.size_bytes());
+            self.first_undo += 1;
+            self.complete_from = self.complete_from.max(time);
+        }
+        while self.image_count * size_of::<Image>() + self.undo_bytes > self.budget_bytes
+            && self.image_count > 0
+        {
+            // Out of room: the oldest readers lose.
+            self.pinned.drain(..self.pinned.len().div_ceil(2));
+            self.purge_images();
+        }
+    }
+
+    /// The record of a change to this line at `time` is about to go: keeps what pinned readers need of it.
+    fn keep_images(&mut self, page: PageNo, line: usize, time: Time, is_add: bool, pages: &Pages) {
+        let images = self.images.get(&page).into_iter().flatten();
+        let covered =
+            images.filter(|image| usize::from(image.line) == line).map(|image| image.until).next_back();
+        let from = self.pinned.partition_point(|&stamp| Some(stamp) <= covered);
+        let to = self.pinned.partition_point(|&stamp| stamp < time);
+        // Before a write, all of them saw the same. Among adds, each may have seen another sum.
+        let from = if is_add { from } else { from.max(to.saturating_sub(1)) };
+        for &until in self.pinned.get(from..to).unwrap_or_default() {
+            let bytes =
+                self.rewind(line_extent(page, line), until, pages).try_into().expect("it is one line");
+            self.images.entry(page).or_default().push(Image { line: line as u8, until, bytes });
+            self.image_count += 1;
+        }
+    }
+
+    fn purge_images(&mut self) {
+        let pinned = &self.pinned;
+        self.images.retain(|_, images| {
+            let mut covered = [None; 64];
+            images.retain(|image| {
+                let after = covered[usize::from(image.line)].replace(image.until);
+                pinned
+                    .get(pinned.partition_point(|&stamp| Some(stamp) <= after))
+                    .is_some_and(|&s| s <= image.until)
+            });
+            !images.is_empty()
+        });
+        self.image_count = self.images.values().map(Vec::len).sum();
+        self.image_count_at_purge = self.image_count;
+    }
+
+    /// Drops the histories of the pages that the home has swept away.
+    pub fn sweep(&mut self, pages: &Pages) {
+        self.histories.retain(|&page, history| pages.is_known(page) || history.last_undo >= self.first_undo);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Writes and shuffled adds on two lines, against a replay of the changes in time order.
+    #[test]
+    fn open_readers_see_exactly_their_stamp_while_the_horizon_moves() {
+        let whole = Extent { page: 1, start: 0, len: 128 };
+        for seed in 0..200 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let (mut pages, mut versions) = (Pages::default(), Versions::new(Time::ZERO, usize::MAX));
+            let (mut changes, mut open) = (Vec::<(Time, Extent, Option<i64>)>::new(), Vec::new());
+            for step in 0..60 {
+                let mut times: Vec<Time> = (1..=3).map(|nth| Time(step * 10 + nth * 2)).collect();
+                open.extend(rng.random_bool(0.4).then(|| Time(step * 10 + rng.random_range(0..4) * 2 + 1)));
+                let adding = rng.random_bool(0.5);
+                if adding {
+                    times.shuffle(&mut rng);
+                }
+                for time in times {
+                    let len = if adding { 8 } else { rng.random_range(1..64) };
+                    let extent = Extent { page: 1, start: rng.random_range(0..9) * 8, len };
+                    let added = adding.then(|| rng.random());
+                    let mut bytes = pages.read(extent).to_vec();
+                    change(&mut bytes, time, added);
+                    versions.record(&pages, extent, added, time);
+                    pages.write(1, extent.start, &bytes, time);
+                    changes.push((time, extent, added));
+                    open.retain(|_| rng.random_bool(0.97));
+                    let horizon = Time(step * 10 + rng.random_range(0..9));
+                    let older = open.iter().copied().filter(|&stamp| stamp < horizon).collect();
+                    versions.set_readers(&Readers { horizon, older }, usize::MAX, &pages);
+                }
+                changes.sort_by_key(|change| change.0);
+                for &stamp in &open {
+                    let (mut expected, mut got) = (vec![0; 128], Vec::new());
+                    for &(time, extent, added) in changes.iter().filter(|change| change.0 <= stamp) {
+                        change(&mut expected[extent.bytes()], time, added);
+                    }
+                    assert!(versions.read_past(whole, stamp, &pages, &mut got));
+                    assert_eq!(got, expected, "seed {seed}, step {step}, stamp {stamp:?}");
+                }
+            }
+        }
+    }
+
+    fn change(bytes: &mut [u8], time: Time, added: Option<i64>) {
+        match added {
+            Some(delta) => add_to(bytes, delta),
+            None => bytes.fill(time.0 as u8),
+        }
+    }
+}

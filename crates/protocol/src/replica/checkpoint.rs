@@ -1,0 +1,124 @@
+//! Streaming the state to a new file, so that the log before it can be reused.
+//!
+//! Once the file is sealed, one atomic batch names it as the new base and restates the entries that follow
+//! it. So the group then needs nothing older from the log, even if it has entries that never commit.
+
+use std::time::Duration;
+
+use super::{Replica, Streamed};
+use crate::context::Context;
+use crate::disk::{DiskEvent, DiskOp, FileId, Members, Position, Record};
+use crate::time::Now;
+
+/// Chunks handed to the disk and not yet written.
+const MAX_CHUNKS_IN_FLIGHT: usize = 8;
+
+/// Spaces out a stream's chunks to a rate, allowing a short burst after a long round.
+#[derive(Debug)]
+pub(super) struct Pace {
+    pub next_at: Now,
+}
+
+impl Pace {
+    const BURST: Duration = Duration::from_millis(5);
+
+    pub fn take(&mut self, bytes_per_s: u64, cx: &Context) -> bool {
+        let due = cx.now >= self.next_at;
+        if due {
+            let gap = Duration::from_secs_f64(cx.config.chunk_bytes as f64 / bytes_per_s as f64);
+            self.next_at = self.next_at.max(cx.now.saturating_sub(Self::BURST)) + gap;
+        }
+        due
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Checkpoint {
+    /// Also names the stream.
+    file: FileId,
+    chunks_in_flight: usize,
+    pace: Pace,
+    end: Option<(Position, Members)>,
+    sealed: bool,
+}
+
+impl Checkpoint {
+    pub fn next_wake(&self) -> Option<Now> {
+        (self.end.is_none() && self.chunks_in_flight < MAX_CHUNKS_IN_FLIGHT).then_some(self.pace.next_at)
+    }
+
+    /// The entries after this index must stay in memory, to be restated.
+    pub fn end_index(&self) -> Option<u64> {
+        self.end.as_ref().map(|(at, _)| at.index)
+    }
+}
+
+impl Replica {
+    pub(super) fn begin_checkpoint(&mut self, cx: &mut Context) {
+        if self.checkpoint.is_none() {
+            let file = cx.random();
+            self.machine.open_stream(file);
+            let pace = Pace { next_at: cx.now };
+            self.checkpoint = Some(Checkpoint { file, chunks_in_flight: 0, pace, end: None, sealed: false });
+        }
+    }
+
+    pub(super) fn abandon_checkpoint(&mut self, cx: &mut Context) {
+        if let Some(Checkpoint { file, .. }) = self.checkpoint.take() {
+            self.machine.close_stream(file);
+            cx.disk_ops.push(DiskOp::Discard { file });
+        }
+    }
+
+    pub(super) fn handle_checkpoint_file(&mut self, event: &DiskEvent, cx: &mut Context) {
+        let Some(checkpoint) = &mut self.checkpoint else { return };
+        match *event {
+            DiskEvent::ChunkWritten { file } if file == checkpoint.file => checkpoint.chunks_in_flight -= 1,
+            DiskEvent::Sealed { file } if file == checkpoint.file => checkpoint.sealed = true,
+            DiskEvent::FileFailed { file } if file == checkpoint.file => self.abandon_checkpoint(cx),
+            _ => {}
+        }
+    }
+
+    /// Where in the log the machine's state stands.
+    pub(super) fn stream_end(&self) -> (Position, Members) {
+        (self.log().position(self.applied()).expect("the applied entry is kept"), self.members.clone())
+    }
+
+    pub(super) fn advance_checkpoint(&mut self, cx: &mut Context) {
+        let Some(mut checkpoint) = self.checkpoint.take() else { return };
+        let file = checkpoint.file;
+        if let (true, Some((at, members))) = (checkpoint.sealed, &checkpoint.end) {
+            tracing::debug!(group = %self.group, index = at.index, "checkpoint written");
+            return self.write_base(Some(file), *at, members.clone(), cx);
+        }
+        while checkpoint.next_wake().is_some() && checkpoint.pace.take(cx.config.checkpoint_bytes_per_s, cx) {
+            let (chunks, last) = match self.machine.stream(file, cx.config.chunk_bytes) {
+                Streamed::More(chunks) => (chunks, false),
+                Streamed::Last(chunks) => (chunks, true),
+                Streamed::Overrun => return cx.disk_ops.push(DiskOp::Discard { file }),
+            };
+            checkpoint.chunks_in_flight += chunks.len();
+            cx.disk_ops.extend(chunks.into_iter().map(|bytes| DiskOp::Chunk { file, bytes }));
+            if last {
+                checkpoint.end = Some(self.stream_end());
+                cx.disk_ops.push(DiskOp::Seal { file });
+            }
+        }
+        self.checkpoint = Some(checkpoint);
+    }
+
+    pub(super) fn write_base(
+        &mut self,
+        file: Option<FileId>,
+        at: Position,
+        members: Members,
+        cx: &mut Context,
+    ) {
+        let group = self.group;
+        cx.records.push(Record::Base { group, file, at, members });
+        cx.records
+            .extend(self.log().after(at.index).map(|entry| Record::Entry { group, entry: entry.clone() }));
+        self.write_state(cx);
+    }
+}

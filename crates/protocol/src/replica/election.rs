@@ -1,0 +1,185 @@
+//! When to stand, when to step down, and whom to hand over to.
+//!
+//! Followers stand in the order in which the root lists them, a short stagger apart, so that votes are seldom
+//! split. A leader that is unfit, or is not the preferred one, hands over to a follower that has been fit
+//! for a while.
+
+use std::time::Duration;
+
+use super::codec::raft_id;
+use super::{Replica, Seat};
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::time::Now;
+
+const STAGGER: Duration = Duration::from_millis(40);
+const HEARTBEATS_PER_FAILOVER: u32 = 10;
+/// Followers otherwise never talk to each other, and would start an election with stale ballots.
+const GREETING_INTERVAL: Duration = Duration::from_secs(1);
+/// A failed hand-over refuses prepares while it lasts, so it is kept short and not soon repeated.
+const HAND_OVER_LIMIT: Duration = Duration::from_millis(200);
+const HAND_OVER_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the preferred leader must have been fit before it gets its place back.
+const PROBATION: Duration = Duration::from_secs(2);
+/// A follower is in step if it has what was committed this many ticks ago.
+const IN_STEP_TICKS: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Election {
+    /// The last leader heard, and when; the time is cleared if its connection closes.
+    leader: Option<NodeId>,
+    leader_heard: Option<Now>,
+    stand_at: Now,
+    /// Elections stood in since a leader was last heard.
+    attempts: u32,
+    elected_at: Option<Now>,
+    heartbeat_at: Now,
+    greet_at: Now,
+    handed_over_at: Option<Now>,
+    /// A leader's commit index at each of the last few ticks, oldest first.
+    commits: std::collections::VecDeque<u64>,
+}
+
+impl Replica {
+    /// How long after the first candidate this replica stands.
+    fn stagger(&self, cx: &Context) -> Duration {
+        let mut order = cx.wanted(self.group).iter().filter(|&&node| Some(node) != self.election.leader);
+        let place = order.position(|&node| node == cx.me()).unwrap_or(self.members.voters.len());
+        STAGGER * (place as u32 + if cx.fit { 0 } else { 3 })
+    }
+
+    pub(super) fn heard_leader(&mut self, leader: NodeId, cx: &Context) {
+        self.election.leader = Some(leader);
+        self.election.leader_heard = Some(cx.now);
+        self.election.attempts = 0;
+        self.election.stand_at = cx.now + cx.failover() + self.stagger(cx);
+    }
+
+    /// Somebody is standing, maybe this replica: gives that election time to finish.
+    pub(super) fn wait_for_election(&mut self, cx: &mut Context) {
+        let patience = STAGGER * 3 * (self.election.attempts.min(8) + 1);
+        self.election.stand_at = cx.now + patience + patience.mul_f64((cx.random() % 100) as f64 / 200.0);
+    }
+
+    pub(super) fn begin_standing(&mut self, leaderless: bool, cx: &Context) {
+        let wait = if leaderless && !self.has_live_leader(cx) { Duration::ZERO } else { cx.failover() };
+        self.election.stand_at = cx.now + wait + self.stagger(cx) * 2;
+    }
+
+    pub fn handle_link_down(&mut self, node: NodeId, cx: &Context) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.fit_since = None;
+        }
+        if self.election.leader == Some(node) && self.election.leader_heard.take().is_some() {
+            // Not at once: the other followers have to see their connections close too.
+            self.election.stand_at = cx.now + STAGGER / 4 + self.stagger(cx);
+        }
+    }
+
+    pub(super) fn has_live_leader(&self, cx: &Context) -> bool {
+        self.is_leader()
+            || self.election.leader_heard.is_some_and(|heard| cx.now < heard + cx.failover() * 3 / 4)
+    }
+
+    /// Raft ignores candidates while it believes in a leader; this tells it whether to.
+    pub(super) fn update_lease(&mut self, cx: &Context) {
+        self.raft.raft.election_elapsed =
+            if self.has_live_leader(cx) { 0 } else { self.raft.raft.election_timeout() };
+    }
+
+    pub(super) fn stands_at(&self, cx: &Context) -> Option<Now> {
+        let log = &self.raft.raft.raft_log;
+        let eligible = self.is_confirmed() && self.members.voters.contains(&cx.me());
+        (eligible && !self.is_leader() && log.persisted == log.last_index()).then_some(self.election.stand_at)
+    }
+
+    pub(super) fn advance_election(&mut self, tick: bool, cx: &mut Context) {
+        if !self.is_leader() {
+            self.election.elected_at = None;
+        } else if tick {
+            self.tick_leader(cx);
+        }
+        if self.stands_at(cx).is_some_and(|at| cx.now >= at) {
+            self.wait_for_election(cx);
+            self.election.attempts += 1;
+            self.raft.campaign().expect("standing cannot fail");
+        }
+        if tick && cx.now >= self.election.greet_at {
+            self.election.greet_at = cx.now + GREETING_INTERVAL;
+            self.greet_peers(cx);
+        }
+    }
+
+    fn tick_leader(&mut self, cx: &mut Context) {
+        let elected_at = *self.election.elected_at.get_or_insert(cx.now);
+        (self.election.leader, self.election.leader_heard, self.election.attempts) = (Some(cx.me()), None, 0);
+        self.election.commits.push_back(self.raft.raft.raft_log.committed);
+        if self.election.commits.len() > IN_STEP_TICKS {
+            self.election.commits.pop_front();
+        }
+
+        let patience = cx.failover() * 3 / 2;
+        let answering = |&&voter: &&NodeId| {
+            let peer = self.peers.get(&voter);
+            voter == cx.me()
+                || peer.and_then(|peer| peer.follower_heard).is_some_and(|heard| cx.now < heard + patience)
+        };
+        let voters = &self.members.voters;
+        if cx.now >= elected_at + patience && voters.iter().filter(answering).count() <= voters.len() / 2 {
+            let term = self.term();
+            self.raft.raft.become_follower(term, 0);
+            return self.sync_role(cx);
+        }
+        if cx.now >= self.election.heartbeat_at {
+            self.election.heartbeat_at = cx.now + cx.failover() / HEARTBEATS_PER_FAILOVER;
+            self.raft.ping();
+        }
+
+        let since_hand_over = self.election.handed_over_at.map_or(Duration::MAX, |at| cx.now - at);
+        if since_hand_over >= HAND_OVER_LIMIT {
+            self.raft.raft.abort_leader_transfer();
+        }
+        if since_hand_over >= HAND_OVER_INTERVAL
+            && let Some(successor) = self.successor(cx)
+        {
+            tracing::info!(group = %self.group, successor, fit = cx.fit, "handing over");
+            self.election.handed_over_at = Some(cx.now);
+            self.raft.transfer_leader(raft_id(successor));
+        }
+    }
+
+    /// A follower that should lead instead of this replica.
+    fn successor(&self, cx: &Context) -> Option<NodeId> {
+        let probation = if cx.fit { PROBATION } else { cx.failover() };
+        let better = cx.wanted(self.group).iter().filter(|&&node| cx.fit || node != cx.me());
+        // Only the first choice is worth a hand-over from a leader that is fit and wanted.
+        let stays = cx.fit && cx.wanted(self.group).contains(&cx.me());
+        better.take(if stays { 1 } else { usize::MAX }).copied().find(|node| {
+            let fit_since = self.peers.get(node).and_then(|peer| peer.fit_since);
+            self.members.voters.contains(node)
+                && self.is_in_step(*node, cx)
+                && fit_since.is_some_and(|since| cx.now >= since + probation)
+        })
+    }
+
+    /// Whether this leader hears from `node`, and it keeps up with the log.
+    pub(super) fn is_in_step(&self, node: NodeId, cx: &Context) -> bool {
+        let committed_lately = self.election.commits.front().copied().unwrap_or(0).max(1);
+        let heard = self.peers.get(&node).and_then(|peer| peer.follower_heard);
+        let progress = self.raft.raft.prs().get(raft_id(node));
+        node == cx.me()
+            || (heard.is_some_and(|heard| cx.now < heard + cx.failover())
+                && progress.is_some_and(|progress| progress.matched >= committed_lately))
+    }
+
+    pub fn seat(&self, cx: &Context) -> Seat {
+        let voters = &self.members.voters;
+        let is_low = |voter: &&NodeId| self.peers.get(voter).is_some_and(|peer| peer.disk_low);
+        Seat {
+            voters: voters.iter().copied().collect(),
+            reconfiguring: self.raft.raft.has_pending_conf(),
+            handing_over: self.raft.raft.lead_transferee.is_some(),
+            out_of_room: cx.disk_low || voters.iter().filter(is_low).count() >= voters.len().div_ceil(2),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The part of a group's log that is kept in memory. The disk's copy is read only at a restart.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{Entry as RaftEntry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use super::codec;
+use crate::disk::{Entry, Members, Position};
+
+/// What an entry costs beyond its data.
+const ENTRY_OVERHEAD_BYTES: usize = 96;
+
+#[derive(Clone, Debug, Default)]
+pub struct Log {
+    /// The last entry that is no longer kept.
+    base: Position,
+    entries: VecDeque<Entry>,
+    bytes: usize,
+    /// What Raft starts from.
+    pub initial: (HardState, Members),
+}
+
+impl Log {
+    pub fn reset(&mut self, base: Position) {
+        self.base = base;
+        self.entries.clear();
+        self.bytes = 0;
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or(self.base, |entry| entry.at)
+    }
+
+    pub fn position(&self, index: u64) -> Option<Position> {
+        if index == self.base.index {
+            return Some(self.base);
+        }
+        self.entries.get(index.checked_sub(self.base.index + 1)? as usize).map(|entry| entry.at)
+    }
+
+    /// The entries kept that follow `index`.
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        let skipped = index.saturating_sub(self.base.index) as usize;
+        self.entries.range(skipped.min(self.entries.len())..)
+    }
+
+    /// Adds an entry, replacing any from its index on.
+    pub fn put(&mut self, entry: Entry) {
+        assert!((self.base.index + 1..=self.last().index + 1).contains(&entry.at.index), "a gap in the log");
+        while self.last().index >= entry.at.index {
+            self.bytes -= self.entries.pop_back().as_ref().map_or(0, size_of_entry);
+        }
+        self.bytes += size_of_entry(&entry);
+        self.entries.push_back(entry);
+    }
+
+    /// Drops the entries up to `unwanted`, and further ones while over budget, but none after `limit`.
+    pub fn trim(&mut self, unwanted: u64, limit: u64, budget_bytes: usize) {
+        while let Some(entry) = self.entries.front()
+            && entry.at.index <= limit
+            && (entry.at.index <= unwanted || self.bytes > budget_bytes)
+        {
+            self.base = entry.at;
+            self.bytes -= size_of_entry(entry);
+            self.entries.pop_front();
+        }
+    }
+}
+
+fn size_of_entry(entry: &Entry) -> usize {
+    entry.data.len() + ENTRY_OVERHEAD_BYTES
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(self.initial.0.clone(), codec::conf_state(&self.initial.1)))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<RaftEntry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room = max_size.into().unwrap_or(u64::MAX);
+        let mut taken = Vec::new();
+        for entry in self.after(low - 1).take((high - low) as usize) {
+            if !taken.is_empty() && entry.data.len() as u64 > room {
+                break;
+            }
+            room = room.saturating_sub(entry.data.len() as u64);
+            taken.push(codec::raft_entry(entry.clone()));
+        }
+        Ok(taken)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let missing =
+            if index < self.base.index { StorageError::Compacted } else { StorageError::Unavailable };
+        Ok(self.position(index).ok_or(missing)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// Copies are streamed outside Raft; see [`super::copy`].
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

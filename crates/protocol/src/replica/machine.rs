@@ -1,0 +1,165 @@
+//! What a group replicates: a home or the root.
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use crate::context::Context;
+use crate::home::Home;
+use crate::ids::{GroupId, NodeId, Term};
+use crate::message::{Malformed, encode};
+use crate::root::Root;
+
+/// An entry is closed once it is this large.
+const ENTRY_BYTES: usize = 256 << 10;
+
+/// The commands that a leader has decided on in this round, to be appended in order at its end.
+#[derive(Debug, Default)]
+pub struct Batch {
+    open: Vec<u8>,
+    closed: Vec<Bytes>,
+}
+
+impl Batch {
+    pub fn push(&mut self, command: &impl Serialize) {
+        encode(command, &mut self.open);
+        if self.open.len() >= ENTRY_BYTES {
+            self.closed.push(std::mem::take(&mut self.open).into());
+        }
+    }
+
+    /// Makes sure that the entry which the next command joins begins with `marker`.
+    pub fn begin_with(&mut self, marker: &impl Serialize) {
+        let mut prefix = Vec::new();
+        encode(marker, &mut prefix);
+        if !self.open.starts_with(&prefix) {
+            self.open.splice(..0, prefix);
+        }
+    }
+
+    pub fn take(&mut self) -> Vec<Bytes> {
+        if !self.open.is_empty() {
+            self.closed.push(Bytes::copy_from_slice(&self.open));
+            self.open.clear();
+        }
+        std::mem::take(&mut self.closed)
+    }
+}
+
+/// What a leader needs to know of its group.
+#[derive(Clone, Debug, Default)]
+pub struct Seat {
+    pub voters: smallvec::SmallVec<[NodeId; 6]>,
+    /// A change of the configuration is in the log and not applied.
+    pub reconfiguring: bool,
+    /// Leadership is being handed over, so new work would only be lost.
+    pub handing_over: bool,
+    /// No majority has room on its disks.
+    pub out_of_room: bool,
+}
+
+/// Names one walk over a machine's state.
+pub type StreamId = u64;
+
+/// The next part of a stream.
+#[derive(Debug)]
+pub enum Streamed {
+    More(Vec<Bytes>),
+    /// With these, the stream equals the state as it is now.
+    Last(Vec<Bytes>),
+    /// The stream fell too far behind the writes, and is closed.
+    Overrun,
+}
+
+pub enum Machine {
+    Root(Box<Root>),
+    Home(Box<Home>),
+}
+
+impl Machine {
+    pub fn empty(group: GroupId, cx: &Context) -> Machine {
+        match group {
+            GroupId::Root => Machine::Root(Box::new(Root::new(&cx.config.layout))),
+            GroupId::Home(home) => Machine::Home(Box::new(Home::new(home))),
+        }
+    }
+
+    pub fn as_home(&mut self) -> Option<&mut Home> {
+        if let Machine::Home(home) = self { Some(home) } else { None }
+    }
+
+    pub fn as_root(&mut self) -> Option<&mut Root> {
+        if let Machine::Root(root) = self { Some(root) } else { None }
+    }
+
+    /// Applies a committed entry.
+    pub fn apply(&mut self, data: &[u8], cx: &mut Context) {
+        match self {
+            Machine::Root(root) => root.apply(data, cx),
+            Machine::Home(home) => home.apply(data, cx),
+        }
+    }
+
+    /// This replica is elected and has applied all that earlier leaders logged.
+    pub fn lead(&mut self, term: Term, cx: &mut Context) {
+        match self {
+            Machine::Root(root) => root.lead(term, cx),
+            Machine::Home(home) => home.lead(term, cx),
+        }
+    }
+
+    pub fn follow(&mut self) {
+        match self {
+            Machine::Root(root) => root.follow(),
+            Machine::Home(home) => home.follow(),
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        match self {
+            Machine::Root(root) => root.is_serving(),
+            Machine::Home(home) => home.is_serving(),
+        }
+    }
+
+    /// Ends a leader's round, and returns the entries to append.
+    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Context) -> Vec<Bytes> {
+        match self {
+            Machine::Root(root) => root.advance(seat, tick, cx),
+            Machine::Home(home) => home.advance(seat, tick, cx),
+        }
+    }
+
+    pub fn pages(&self) -> u64 {
+        match self {
+            Machine::Root(_) => 0,
+            Machine::Home(home) => home.state.pages.count(),
+        }
+    }
+
+    pub fn open_stream(&mut self, stream: StreamId) {
+        if let Machine::Home(home) = self {
+            home.state.pages.open_stream(stream);
+        }
+    }
+
+    pub fn close_stream(&mut self, stream: StreamId) {
+        if let Machine::Home(home) = self {
+            home.state.pages.close_stream(stream);
+        }
+    }
+
+    pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
+        match self {
+            Machine::Root(root) => Streamed::Last(vec![root.save()]),
+            Machine::Home(home) => home.state.stream(stream, chunk_bytes),
+        }
+    }
+
+    /// Takes in the next chunk of a stream.
+    pub fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        match self {
+            Machine::Root(root) => root.load(chunk),
+            Machine::Home(home) => home.state.load(chunk),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Moving a group's replicas to where the root wants them, one safe step at a time.
+//!
+//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes. An entry
+//! that reconfigures holds the whole configuration, so applying it does not depend on what came before.
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+
+use super::Replica;
+use super::codec::raft_id;
+use crate::context::Context;
+use crate::disk::{Entry, Members, Position};
+use crate::ids::NodeId;
+use crate::message;
+
+pub(super) fn entry(at: Position, members: &Members) -> Entry {
+    let mut data = Vec::new();
+    message::encode(members, &mut data);
+    Entry { at, reconfigures: true, data: data.into() }
+}
+
+pub(super) fn decode(data: &[u8]) -> Members {
+    message::decode(data).expect("a committed entry is well formed").0
+}
+
+impl Replica {
+    pub(super) fn advance_membership(&mut self, cx: &Context) {
+        // A view that names this leader is newer than any that an earlier leader acted on.
+        let known_to_root =
+            cx.view.group(self.group).and_then(|group| group.leader) == Some((cx.me(), self.term()));
+        if known_to_root
+            && !self.raft.raft.has_pending_conf()
+            && let Some(members) = self.next_members(cx)
+        {
+            tracing::info!(group = %self.group, ?members, "reconfiguring");
+            self.raft.raft.pending_conf_index = self.last().index + 1;
+            self.append(entry(Position::default(), &members));
+        }
+    }
+
+    fn next_members(&self, cx: &Context) -> Option<Members> {
+        let wanted = cx.wanted(self.group);
+        let Members { mut voters, mut learners } = self.members.clone();
+        let is_ready = |node: &NodeId| {
+            self.is_in_step(*node, cx) && self.peers.get(node).is_some_and(|peer| peer.fit_since.is_some())
+        };
+        if let Some(unwanted) = learners.iter().position(|node| !wanted.contains(node)) {
+            learners.remove(unwanted);
+        } else if let Some(&new) =
+            wanted.iter().find(|node| !voters.contains(node) && !learners.contains(node))
+        {
+            learners.push(new);
+        } else if let Some(ready) = learners.iter().position(is_ready) {
+            voters.push(learners.remove(ready));
+        } else if learners.is_empty() {
+            // A leader that is not wanted hands over first, and its successor removes it.
+            voters.remove(voters.iter().position(|&node| !wanted.contains(&node) && node != cx.me())?);
+        } else {
+            return None;
+        }
+        Some(Members { voters, learners })
+    }
+
+    pub(super) fn reconfigure(&mut self, members: Members) {
+        let old = std::mem::replace(&mut self.members, members.clone());
+        let added = members.voters.iter().filter(|node| !old.voters.contains(node));
+        let learning = members.learners.iter().filter(|node| !old.learners.contains(node));
+        let removed = old.all().filter(|node| members.all().all(|kept| kept != *node));
+        let steps = (added.map(|&node| (ConfChangeType::AddNode, node)))
+            .chain(learning.map(|&node| (ConfChangeType::AddLearnerNode, node)))
+            .chain(removed.map(|node| (ConfChangeType::RemoveNode, node)));
+        for (change_type, node) in steps {
+            let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
+            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("a single step keeps a voter");
+        }
+    }
+}

@@ -1,0 +1,471 @@
+//! One replica of one group. Only this module knows the Raft library.
+//!
+//! The library decides what is committed and who may lead. Around it:
+//!
+//! - [`recovery`]: after a start, finding out how far the group had got before taking part
+//! - [`election`]: when to stand, when to step down, and whom to hand over to
+//! - [`membership`]: moving replicas to where the root wants them
+//! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
+//!
+//! The library is never ticked. Its timers are ours, so a seed replays exactly and a closed connection can
+//! cut a timeout short.
+
+mod checkpoint;
+mod codec;
+mod copy;
+mod election;
+mod log;
+mod machine;
+mod membership;
+mod recovery;
+mod stored;
+
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) use machine::{Batch, Machine, Seat, StreamId, Streamed};
+use raft::eraftpb::{self, MessageType};
+use raft::{RawNode, StateRole};
+pub(crate) use recovery::generation;
+pub(crate) use stored::Stored;
+
+use self::checkpoint::Checkpoint;
+use self::codec::{node_id, raft_id};
+use self::copy::{Inbound, Outbound};
+use self::election::Election;
+use self::log::Log;
+use self::recovery::Recovery;
+use crate::context::Context;
+use crate::disk::{DiskEvent, Entry, Members, Position, Record};
+use crate::ids::{GroupId, NodeId, Peer, Term};
+use crate::message::{Condition, Life, Message, RaftMessage, ReplicaBody, ReplicaMessage};
+use crate::space::PAGE_BYTES;
+use crate::status::{ReplicaStatus, Standing};
+use crate::time::Now;
+
+/// Together these bound what a leader has on its way to one follower.
+const MAX_APPENDS_IN_FLIGHT: usize = 256;
+const MAX_APPEND_BYTES: u64 = 256 << 10;
+
+pub(crate) struct Replica {
+    group: GroupId,
+    life: Life,
+    /// Raised whenever a peer restarts. A request for a vote counts only if it names the present value.
+    ballot: u64,
+    raft: RawNode<Log>,
+    /// As of the last applied entry.
+    members: Members,
+    pub machine: Machine,
+    /// The term in which the machine was told to lead, while it does.
+    leading: Option<Term>,
+    /// None once this replica is confirmed.
+    recovery: Option<Recovery>,
+    /// The disk was empty or damaged, and this replica has not been confirmed since.
+    blank: bool,
+    /// The operator forced the group on without this replica, so its state belongs to another history.
+    pub obsolete: bool,
+    peers: BTreeMap<NodeId, PeerState>,
+    election: Election,
+    /// Oldest first.
+    unflushed: VecDeque<Unflushed>,
+    /// The term and vote as last written, and the batch that holds them.
+    written_vote: (Term, u64),
+    vote_batch: u64,
+    flushed_batch: u64,
+    /// Every replica has the log up to here.
+    all_hold: u64,
+    /// Flushed entries up to here have been shown to the machine.
+    reported: u64,
+    checkpoint: Option<Checkpoint>,
+    outbound: BTreeMap<NodeId, Outbound>,
+    inbound: Option<Inbound>,
+}
+
+#[derive(Debug, Default)]
+struct PeerState {
+    life: Life,
+    ballot: u64,
+    /// When it last answered this replica as its follower.
+    follower_heard: Option<Now>,
+    disk_low: bool,
+    fit_since: Option<Now>,
+    /// It refused a copy, and is not offered another before this.
+    copy_after: Now,
+}
+
+/// One of Raft's outputs, waiting for the disk.
+struct Unflushed {
+    batch: u64,
+    ready: u64,
+    /// Addressed when Raft made them: a later life or ballot must not lend them its name.
+    messages: Vec<(Peer, Message)>,
+}
+
+fn start_raft(me: NodeId, log: Log, applied: u64) -> RawNode<Log> {
+    let config = raft::Config {
+        id: raft_id(me),
+        applied,
+        max_size_per_msg: MAX_APPEND_BYTES,
+        max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+        check_quorum: true,
+        pre_vote: true,
+        // Followers learn of a commit with the next append or heartbeat; nothing waits for them to apply.
+        skip_bcast_commit: true,
+        ..Default::default()
+    };
+    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the settings are valid")
+}
+
+impl Replica {
+    pub fn start(stored: Stored, cx: &mut Context) -> Replica {
+        let Stored { group, machine, mut log, applied, members, state, blank, needs_base } = stored;
+        let written_vote = (state.term, state.vote);
+        log.initial = (state, members.clone());
+        let mut replica = Replica {
+            group,
+            life: cx.random().max(1),
+            ballot: 1,
+            reported: log.last().index,
+            raft: start_raft(cx.me(), log, applied),
+            members,
+            machine,
+            leading: None,
+            recovery: Some(Recovery::default()),
+            blank,
+            obsolete: false,
+            peers: BTreeMap::new(),
+            election: Election::default(),
+            unflushed: VecDeque::new(),
+            written_vote,
+            vote_batch: 0,
+            flushed_batch: 0,
+            all_hold: 0,
+            checkpoint: None,
+            outbound: BTreeMap::new(),
+            inbound: None,
+        };
+        if needs_base && applied == 0 {
+            replica.write_base(None, Position::default(), replica.members.clone(), cx);
+        } else if needs_base {
+            replica.begin_checkpoint(cx);
+        }
+        replica
+    }
+
+    /// Gives up the files that are being written, before the replica is dropped.
+    pub fn stop(&mut self, cx: &mut Context) {
+        self.abandon_checkpoint(cx);
+        self.abandon_inbound(cx);
+    }
+
+    pub fn term(&self) -> Term {
+        self.raft.raft.term
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.recovery.is_none()
+    }
+
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    pub fn leading(&self) -> Option<Term> {
+        self.leading
+    }
+
+    /// The term in which this replica answers requests, if it does.
+    pub fn serving(&self) -> Option<Term> {
+        self.leading.filter(|_| self.machine.is_serving())
+    }
+
+    pub fn leader_hint(&self) -> Option<NodeId> {
+        node_id(self.raft.raft.leader_id)
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    fn last(&self) -> Position {
+        let log = &self.raft.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    fn applied(&self) -> u64 {
+        self.raft.raft.raft_log.applied
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, cx: &mut Context) {
+        self.notice_life(from, message.from_life, cx);
+        let for_this_life = message.to_life == self.life;
+        let peer = self.peers.entry(from).or_default();
+        peer.disk_low = message.condition.disk_low;
+        peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        if !matches!(message.body, ReplicaBody::Raft(_)) {
+            peer.ballot = peer.ballot.max(message.ballot);
+        }
+        match message.body {
+            ReplicaBody::Hello => {}
+            ReplicaBody::Probe { round } => self.answer_probe(from, round, cx),
+            _ if !for_this_life => self.send(from, ReplicaBody::Hello, cx),
+            ReplicaBody::Account { round, account } => self.handle_account(from, round, account, cx),
+            ReplicaBody::Raft(raft) => self.handle_raft(from, raft, message.ballot, cx),
+            ReplicaBody::Copy { term, copy, part, bytes, end } => {
+                self.handle_copy(from, copy::Part { term, copy, number: part, bytes, end }, cx);
+            }
+            ReplicaBody::CopyProgress { copy, parts } => self.handle_copy_progress(from, copy, parts, cx),
+            ReplicaBody::CopyRefused { copy } => self.handle_copy_refused(from, copy, cx),
+        }
+    }
+
+    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, ballot: u64, cx: &mut Context) {
+        let all_hold = message.all_hold;
+        let Some(message) = codec::incoming(message, from, cx.me()) else { return };
+        let (kind, term) = (message.msg_type, message.term);
+        let peer = self.peers.entry(from).or_default();
+        if kind != MessageType::MsgRequestVote {
+            peer.ballot = peer.ballot.max(ballot);
+        }
+        if matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse) {
+            peer.follower_heard = Some(cx.now);
+        }
+        let admitted = match kind {
+            MessageType::MsgRequestVote if ballot != self.ballot => false,
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                self.may_vote_for(Position { term: message.log_term, index: message.index })
+            }
+            MessageType::MsgTimeoutNow => self.is_confirmed(),
+            MessageType::MsgAppend if cx.disk_behind => false,
+            _ => self.knows_floor(),
+        };
+        if !self.shares_history(term) || !admitted {
+            return;
+        }
+        self.update_lease(cx);
+        let vote_before = (self.term(), self.raft.raft.vote);
+        // An error means a message from a node that is no longer a member.
+        let _ = self.raft.step(message);
+        if matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat) && term == self.term() {
+            self.all_hold = all_hold;
+            self.heard_leader(from, cx);
+        } else if vote_before != (self.term(), self.raft.raft.vote) {
+            self.wait_for_election(cx);
+        }
+        self.sync_role(cx);
+    }
+
+    fn send(&self, to: NodeId, body: ReplicaBody, cx: &mut Context) {
+        let (to, message) = self.address(to, body, self.ballot, cx);
+        cx.send(to, message);
+    }
+
+    fn address(&self, to: NodeId, body: ReplicaBody, ballot: u64, cx: &Context) -> (Peer, Message) {
+        let message = ReplicaMessage {
+            group: self.group,
+            from_life: self.life,
+            to_life: self.peers.get(&to).map_or(0, |peer| peer.life),
+            ballot,
+            condition: Condition { fit: cx.fit && self.is_confirmed(), disk_low: cx.disk_low },
+            body,
+        };
+        (Peer::Node(to), Message::Replica(Box::new(message)))
+    }
+
+    fn address_raft(&self, message: eraftpb::Message, cx: &Context) -> Option<(Peer, Message)> {
+        let to = node_id(message.to)?;
+        let ballot = match message.msg_type {
+            MessageType::MsgRequestVote => self.peers.get(&to).map_or(0, |peer| peer.ballot),
+            _ => self.ballot,
+        };
+        Some(self.address(to, ReplicaBody::Raft(codec::outgoing(message, self.all_hold)?), ballot, cx))
+    }
+
+    pub fn handle_disk(&mut self, event: &DiskEvent, cx: &mut Context) {
+        match *event {
+            DiskEvent::Flushed { batch } => {
+                self.flushed_batch = batch;
+                self.release_flushed(cx);
+            }
+            DiskEvent::CheckpointWanted { group } if group == self.group => self.begin_checkpoint(cx),
+            _ => {
+                self.handle_checkpoint_file(event, cx);
+                self.handle_copy_file(event, cx);
+            }
+        }
+    }
+
+    /// Tells Raft what is durable, and sends what had to wait for that.
+    fn release_flushed(&mut self, cx: &mut Context) {
+        while self.unflushed.front().is_some_and(|first| first.batch <= self.flushed_batch) {
+            let Some(Unflushed { ready, messages, .. }) = self.unflushed.pop_front() else { break };
+            self.raft.on_persist_ready(ready);
+            cx.messages.extend(messages);
+        }
+        let (flushed, term) = (self.raft.raft.raft_log.persisted, self.term());
+        if let (Machine::Home(home), true) = (&self.machine, self.is_confirmed()) {
+            let new = self.log().after(self.reported).take_while(|entry| entry.at.index <= flushed);
+            // An entry of an earlier term can sit on a majority and still be replaced.
+            for entry in new.filter(|entry| entry.at.term == term && !entry.reconfigures) {
+                home.report_held(&entry.data, cx);
+            }
+        }
+        self.reported = flushed;
+    }
+
+    /// Ends a round. `tick` is set a few dozen times a second.
+    pub fn advance(&mut self, tick: bool, cx: &mut Context) {
+        self.advance_recovery(cx);
+        self.advance_election(tick, cx);
+        if tick && self.leading.is_some() {
+            self.advance_membership(cx);
+        }
+        self.install_copy(cx);
+        // Applying comes first so that the votes it sends, and the commands it queues, leave in this round.
+        self.process_ready(cx);
+        if self.leading.is_some() {
+            let seat = self.seat(cx);
+            for data in self.machine.advance(&seat, tick, cx) {
+                self.append(Entry { at: Position::default(), reconfigures: false, data });
+            }
+            self.process_ready(cx);
+        }
+        self.advance_checkpoint(cx);
+        self.advance_copies(cx);
+        self.trim_log(cx);
+    }
+
+    pub fn next_wake(&self, cx: &Context) -> Option<Now> {
+        let streams = self.outbound.values().map(Outbound::next_wake);
+        let checkpoint = self.checkpoint.as_ref().and_then(Checkpoint::next_wake);
+        let ready = self.raft.has_ready().then_some(cx.now);
+        streams.chain([checkpoint, ready, self.stands_at(cx)]).flatten().min()
+    }
+
+    fn append(&mut self, entry: Entry) {
+        assert!(self.is_leader() && self.raft.raft.append_entry(&mut [codec::raft_entry(entry)]));
+        self.raft.raft.bcast_append();
+    }
+
+    /// Hands Raft's output to the disk, the network and the machine.
+    fn process_ready(&mut self, cx: &mut Context) {
+        while self.raft.has_ready() {
+            let mut ready = self.raft.ready();
+            let records_before = cx.records.len();
+            if !ready.snapshot().is_empty() {
+                self.adopt_copy(cx);
+            }
+            for entry in ready.take_entries().into_iter().map(codec::entry) {
+                self.raft.mut_store().put(entry.clone());
+                cx.records.push(Record::Entry { group: self.group, entry });
+            }
+            if ready.must_sync() {
+                self.write_state(cx);
+            }
+            let wrote = cx.records.len() > records_before;
+
+            let mut held_back = Vec::new();
+            let vote_is_durable = self.vote_batch <= self.flushed_batch;
+            let from_leader = ready.take_messages().into_iter().map(|message| (vote_is_durable, message));
+            // A heartbeat's answer promises nothing, and a slow disk must not look like a dead node.
+            let is_harmless =
+                |message: &eraftpb::Message| message.msg_type == MessageType::MsgHeartbeatResponse;
+            let from_follower = ready.take_persisted_messages().into_iter().map(|m| (is_harmless(&m), m));
+            for (at_once, message) in from_leader.chain(from_follower) {
+                let message = self.address_raft(message, cx);
+                if at_once { cx.messages.extend(message) } else { held_back.extend(message) }
+            }
+            let batch = if wrote { cx.batch } else { self.unflushed.back().map_or(0, |last| last.batch) };
+            self.unflushed.push_back(Unflushed { batch, ready: ready.number(), messages: held_back });
+
+            let committed = ready.take_committed_entries();
+            self.raft.advance_append_async(ready);
+            for entry in committed {
+                if entry.entry_type == eraftpb::EntryType::EntryNormal {
+                    self.machine.apply(&entry.data, cx);
+                } else {
+                    self.reconfigure(membership::decode(&entry.data));
+                }
+            }
+            self.raft.advance_apply();
+            self.release_flushed(cx);
+            self.sync_role(cx);
+        }
+    }
+
+    fn write_state(&mut self, cx: &mut Context) {
+        let raft = &self.raft.raft;
+        if self.written_vote != (raft.term, raft.vote) {
+            self.written_vote = (raft.term, raft.vote);
+            self.vote_batch = cx.batch;
+        }
+        let (term, vote, commit) = (raft.term, node_id(raft.vote), raft.raft_log.committed);
+        cx.records.push(Record::State { group: self.group, term, vote, commit, blank: self.blank });
+    }
+
+    /// Keeps the machine's role in step with Raft's.
+    fn sync_role(&mut self, cx: &mut Context) {
+        let term = self.term();
+        if self.leading.is_some_and(|led| !self.is_leader() || led != term) {
+            tracing::info!(group = %self.group, term, "no longer leading");
+            self.leading = None;
+            self.machine.follow();
+            self.wait_for_election(cx);
+        }
+        if !self.is_leader() {
+            self.abandon_outbound();
+        } else if self.leading.is_none() && self.raft.raft.apply_to_current_term() {
+            tracing::info!(group = %self.group, term, "elected");
+            self.leading = Some(term);
+            self.machine.lead(term, cx);
+        }
+    }
+
+    fn trim_log(&mut self, cx: &Context) {
+        if self.is_leader() {
+            let matched = self.raft.raft.prs().iter().map(|(_, progress)| progress.matched);
+            self.all_hold = matched.min().unwrap_or(0);
+        }
+        let mut budget_bytes = cx.log_budget_bytes + self.machine.pages() as usize * PAGE_BYTES / 8;
+        if self.outbound.values().any(Outbound::has_ended) {
+            // Trimming past the copy's end before the follower has flushed it would waste the whole copy.
+            budget_bytes = budget_bytes * 2 + (1 << 20);
+        }
+        let limit = self.checkpoint.as_ref().and_then(Checkpoint::end_index).unwrap_or(self.applied());
+        let unwanted = self.all_hold;
+        self.raft.mut_store().trim(unwanted, limit, budget_bytes);
+    }
+
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
+        let standing = match &self.recovery {
+            Some(recovery) => recovery.standing(),
+            None if self.machine.is_serving() => Standing::Leading,
+            None if self.is_leader() => Standing::Elected,
+            None => Standing::Following,
+        };
+        let voters = self.members.voters.iter().copied();
+        let mut status = ReplicaStatus {
+            group: self.group,
+            standing,
+            term: self.term(),
+            last: self.last(),
+            applied: self.applied(),
+            members: self.members.clone(),
+            in_step: voters.filter(|&voter| self.is_leader() && self.is_in_step(voter, cx)).collect(),
+            pages: self.machine.pages(),
+            pages_received: self.inbound.as_ref().map_or(0, Inbound::pages),
+            prepared: 0,
+            commits: 0,
+            conflicts: 0,
+            hottest: Vec::new(),
+        };
+        if let Machine::Home(home) = &self.machine {
+            home.describe(&mut status);
+        }
+        status
+    }
+}

@@ -1,0 +1,271 @@
+//! No amnesia: a replica that has started takes no part until its peers have told it how far the group got.
+//!
+//! It cannot tell whether its disk is current, so it always assumes not. Its peers' accounts give it a
+//! *floor*, a log position at least as up to date as anything that it may have acknowledged. It is
+//! *confirmed* once its own flushed log reaches the floor. `docs/protocol.md` has the argument.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::Progress;
+
+use super::codec::raft_id;
+use super::{MAX_APPENDS_IN_FLIGHT, PeerState, Replica, membership, start_raft};
+use crate::context::Context;
+use crate::disk::{Entry, Members, Position, Record};
+use crate::ids::{GroupId, NodeId, Term};
+use crate::message::{Account, Life, ReplicaBody};
+use crate::status::Standing;
+use crate::time::Now;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Forcing a group on starts a new history, whose terms share these high bits.
+pub(crate) fn generation(term: Term) -> u64 {
+    term >> 32
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Recovery {
+    round: u64,
+    probe_at: Now,
+    /// Each peer's latest account, with the round that it answers. All were given after this life began.
+    accounts: BTreeMap<NodeId, (u64, Account)>,
+    /// The lowest floor found so far; any one of them is enough.
+    floor: Option<Position>,
+    /// There may be no leader to catch up from until this replica helps to elect one.
+    votes_early: bool,
+    lost: bool,
+}
+
+impl Recovery {
+    pub fn standing(&self) -> Standing {
+        match self.floor {
+            Some(_) => Standing::CatchingUp,
+            None if self.lost => Standing::Lost,
+            None => Standing::Probing,
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Finding {
+    TooFewAnswers,
+    /// Confirmed peers that overlap every quorum answered, and one of them leads.
+    Led(Position),
+    /// Every voter answered, and those that kept their disks overlap every quorum.
+    AllPresent(Position),
+    TooFewDisks,
+}
+
+/// `accounts` includes the asker's own. `never_served`: the group is known never to have acknowledged anything.
+fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool) -> Finding {
+    let Some(newest) = accounts.values().max_by_key(|account| (generation(account.term), account.applied))
+    else {
+        return Finding::TooFewAnswers;
+    };
+    let voters = &newest.members.voters;
+    let overlapping = voters.len().div_ceil(2);
+    let answers = || voters.iter().filter_map(|voter| accounts.get(voter));
+
+    let confirmed = || answers().filter(|account| account.confirmed);
+    let term = confirmed().map(|account| account.term).max();
+    if let Some(leader) = confirmed().find(|account| account.leads && Some(account.term) == term)
+        && confirmed().count() >= overlapping
+    {
+        return Finding::Led(leader.last);
+    }
+    if answers().count() < voters.len() {
+        Finding::TooFewAnswers
+    } else if never_served || answers().filter(|account| !account.blank).count() >= overlapping {
+        Finding::AllPresent(answers().map(|account| account.last).max().unwrap_or_default())
+    } else {
+        Finding::TooFewDisks
+    }
+}
+
+impl Replica {
+    /// A peer that has restarted may have forgotten its acknowledgements and its vote.
+    pub(super) fn notice_life(&mut self, from: NodeId, life: Life, cx: &mut Context) {
+        if self.peers.get(&from).is_some_and(|peer| peer.life == life) {
+            return;
+        }
+        // What Raft has already queued was meant for the earlier life.
+        self.raft.raft.msgs.retain(|message| message.to != raft_id(from));
+        self.peers.insert(from, PeerState { life, ..Default::default() });
+        self.close_outbound(from);
+        let next = self.last().index + 1;
+        if self.is_leader()
+            && let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(from))
+        {
+            *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
+        }
+        // A candidate may hold the earlier life's vote. It must not add ours after we have given an account.
+        self.ballot += 1;
+        self.greet_peers(cx);
+    }
+
+    pub(super) fn greet_peers(&mut self, cx: &mut Context) {
+        for voter in self.members.voters.clone() {
+            if voter != cx.me() {
+                self.send(voter, ReplicaBody::Hello, cx);
+            }
+        }
+    }
+
+    fn account(&self) -> Account {
+        Account {
+            term: self.term(),
+            last: self.last(),
+            applied: self.applied(),
+            members: self.members.clone(),
+            leads: self.leading.is_some(),
+            confirmed: self.is_confirmed(),
+            blank: self.blank,
+        }
+    }
+
+    pub(super) fn answer_probe(&mut self, from: NodeId, round: u64, cx: &mut Context) {
+        self.send(from, ReplicaBody::Account { round, account: self.account() }, cx);
+    }
+
+    pub(super) fn handle_account(&mut self, from: NodeId, round: u64, account: Account, cx: &mut Context) {
+        if self.shares_history(account.term)
+            && let Some(recovery) = &mut self.recovery
+            && recovery.accounts.get(&from).is_none_or(|(known, _)| *known <= round)
+        {
+            recovery.accounts.insert(from, (round, account));
+            self.find_floor(cx);
+        }
+    }
+
+    fn find_floor(&mut self, cx: &mut Context) {
+        let own = self.account();
+        let Some(recovery) = &mut self.recovery else { return };
+        let others = recovery.accounts.iter().map(|(&node, (_, account))| (node, account));
+        let accounts: BTreeMap<_, _> = others.chain([(cx.me(), &own)]).collect();
+        let has_led = cx.view.group(self.group).is_some_and(|group| group.leader.is_some());
+        let never_served = match self.group {
+            GroupId::Root => !has_led && accounts.values().all(|account| account.last.index == 0),
+            GroupId::Home(_) => !has_led && cx.view_is_fresh,
+        };
+        let term = accounts.values().map(|account| account.term).max().unwrap_or(0);
+        let finding = weigh(&accounts, never_served);
+        recovery.lost = finding == Finding::TooFewDisks && (has_led || self.group == GroupId::Root);
+        let (Finding::Led(floor) | Finding::AllPresent(floor)) = finding else { return };
+        recovery.votes_early = matches!(finding, Finding::AllPresent(_));
+        if recovery.floor.replace(recovery.floor.map_or(floor, |known| known.min(floor))).is_none() {
+            // An earlier life may have voted in this term, so this one acts as if it had.
+            let raft = &mut self.raft.raft;
+            raft.become_follower(term, 0);
+            raft.vote = if term == 0 { 0 } else { raft.id };
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self, cx: &mut Context) {
+        if self.recovery.as_ref().is_some_and(|recovery| cx.now >= recovery.probe_at) {
+            self.probe(cx);
+            self.find_floor(cx);
+        }
+        let flushed = self.log().position(self.raft.raft.raft_log.persisted);
+        if let Some(Recovery { floor: Some(floor), votes_early, .. }) = self.recovery
+            && flushed.is_some_and(|flushed| flushed >= floor)
+            && !self.raft.has_ready()
+        {
+            tracing::info!(group = %self.group, index = floor.index, "caught up");
+            self.recovery = None;
+            self.blank = false;
+            self.write_state(cx);
+            self.begin_standing(votes_early, cx);
+        }
+    }
+
+    fn probe(&mut self, cx: &mut Context) {
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.round += 1;
+        recovery.probe_at = cx.now + PROBE_INTERVAL;
+        let round = recovery.round;
+        let told = recovery.accounts.values().flat_map(|(_, account)| &account.members.voters);
+        let mut peers: Vec<NodeId> =
+            told.chain(&self.members.voters).copied().chain(cx.hosts(self.group)).collect();
+        peers.sort_unstable();
+        peers.dedup();
+        peers.retain(|&peer| peer != cx.me());
+        for peer in peers {
+            self.send(peer, ReplicaBody::Probe { round }, cx);
+        }
+    }
+
+    pub(super) fn knows_floor(&self) -> bool {
+        self.recovery.as_ref().is_none_or(|recovery| recovery.floor.is_some())
+    }
+
+    pub(super) fn may_vote_for(&self, last: Position) -> bool {
+        self.recovery
+            .as_ref()
+            .is_none_or(|recovery| recovery.votes_early && recovery.floor.is_some_and(|floor| last >= floor))
+    }
+
+    /// Whether a peer in `term` belongs to this replica's history. One of a later history voids this replica.
+    pub fn shares_history(&mut self, term: Term) -> bool {
+        let (ours, theirs) = (generation(self.term()), generation(term));
+        self.obsolete |= theirs > ours && (self.last().index > 0 || self.knows_floor());
+        theirs >= ours && !self.obsolete
+    }
+
+    /// Goes on as the group's only member, taking its whole log as committed. The others rejoin empty.
+    pub fn force(&mut self, term: Term, cx: &mut Context) {
+        self.process_ready(cx);
+        if term != self.term() || self.has_live_leader(cx) || !self.unflushed.is_empty() {
+            return;
+        }
+        tracing::warn!(group = %self.group, "forced to go on from this replica alone");
+        let at = Position { term: (generation(term) + 1) << 32, index: self.last().index + 1 };
+        let entry: Entry = membership::entry(at, &Members { voters: vec![cx.me()], learners: Vec::new() });
+        let mut log = self.log().clone();
+        log.put(entry.clone());
+        let state = raft::eraftpb::HardState { term: at.term, commit: at.index, ..Default::default() };
+        log.initial = (state, self.members.clone());
+        self.raft = start_raft(cx.me(), log, self.applied());
+        self.abandon_inbound(cx);
+        (self.recovery, self.blank) = (None, false);
+        cx.records.push(Record::Entry { group: self.group, entry });
+        self.write_state(cx);
+        self.process_ready(cx);
+        self.begin_standing(true, cx);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn account(index: u64, confirmed: bool, leads: bool, blank: bool) -> Account {
+        let members = Members { voters: vec![0, 1, 2], learners: Vec::new() };
+        Account { term: 3, last: Position { term: 3, index }, applied: 0, members, leads, confirmed, blank }
+    }
+
+    fn finding(accounts: &[Account], never_served: bool) -> Finding {
+        weigh(&(0..).zip(accounts).collect(), never_served)
+    }
+
+    #[test]
+    fn one_peer_is_not_enough_even_if_it_leads() {
+        let accounts = [account(1, false, false, false), account(9, true, true, false)];
+        assert_eq!(finding(&accounts, false), Finding::TooFewAnswers);
+    }
+
+    #[test]
+    fn after_a_power_loss_the_best_log_is_the_floor() {
+        let accounts = [4, 9, 7].map(|index| account(index, false, false, false));
+        assert_eq!(finding(&accounts, false), Finding::AllPresent(Position { term: 3, index: 9 }));
+    }
+
+    #[test]
+    fn two_empty_disks_block_the_group_unless_it_never_served() {
+        let accounts =
+            [account(0, false, false, true), account(0, false, false, true), account(5, true, true, false)];
+        assert_eq!(finding(&accounts, false), Finding::TooFewDisks);
+        assert_eq!(finding(&accounts, true), Finding::AllPresent(Position { term: 3, index: 5 }));
+    }
+}

@@ -1,0 +1,268 @@
+//! The root's leader: it issues stamps, admits and fences compute nodes, and sums up for the homes what they
+//! may forget.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{Command, State, repair};
+use crate::context::Context;
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
+use crate::message::{Beat, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled};
+use crate::replica::{Batch, Seat};
+use crate::time::{Now, Time};
+use crate::view::{Change, ComputeView};
+
+/// The root's ceiling rises in steps this many times a home's, so that passing a home's seldom needs one.
+const CEILING_STEPS: u64 = 16;
+const MAX_NAME_BYTES: usize = 128;
+
+#[derive(Debug)]
+struct Member {
+    heard_at: Now,
+    readers: Readers,
+    open_sections: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct Leader {
+    batch: Batch,
+    /// Changes that are logged and not yet applied, so that none is logged twice.
+    pending: Vec<Change>,
+    /// How many stamps have been issued. None until this leader's first ceiling is applied.
+    issued: Option<u64>,
+    /// All asks of one round share a stamp, since none of its answers leaves before the round ends.
+    issued_this_round: bool,
+    /// Where this leader's stamps start, and the highest ceiling that it has logged.
+    start: u64,
+    logged_ceiling: u64,
+    members: BTreeMap<Epoch, Member>,
+    /// The view version of each compute node that waits for an epoch.
+    joining: BTreeMap<u64, u64>,
+    elected_at: Now,
+    nodes_heard_at: BTreeMap<NodeId, Now>,
+    /// Each home's last mark, and when it last moved or was fully up to date.
+    settled_below: BTreeMap<HomeId, (Time, Now)>,
+    /// Worked out at each tick, for the pulses.
+    readers: Readers,
+    settled: Settled,
+}
+
+impl Leader {
+    pub fn new(forced: Option<u64>, state: &State, cx: &Context) -> Leader {
+        let mut leader = Leader {
+            batch: Batch::default(),
+            pending: Vec::new(),
+            issued: None,
+            issued_this_round: false,
+            start: state.ceiling + if forced.is_some() { super::FORCED_LEAP } else { 0 },
+            logged_ceiling: 0,
+            members: BTreeMap::new(),
+            joining: BTreeMap::new(),
+            elected_at: cx.now,
+            nodes_heard_at: BTreeMap::new(),
+            settled_below: BTreeMap::new(),
+            readers: Readers::default(),
+            settled: Settled::default(),
+        };
+        if let Some(generation) = forced {
+            leader.batch.push(&Command::Forced { generation });
+        }
+        leader
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.issued.is_some()
+    }
+
+    fn latest(&self) -> Time {
+        Time::of_stamp(self.issued.unwrap_or(0))
+    }
+
+    pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat, state: &State) -> Option<Grant> {
+        let next = self.issued? + u64::from(!self.issued_this_round);
+        let count = next.max(above.stamp_count() + 1);
+        if count > state.ceiling {
+            // The asker asks again, and by then the ceiling has been raised past this.
+            self.start = self.start.max(count);
+            return None;
+        }
+        (self.issued, self.issued_this_round) = (Some(count), true);
+        Some(Grant {
+            stamp: Time::of_stamp(count),
+            voters: seat.voters.clone(),
+            view_version: state.view.version,
+            fenced: epoch.is_some_and(|epoch| state.view.is_fenced(epoch)),
+        })
+    }
+
+    fn propose(&mut self, change: Change) {
+        if !self.pending.contains(&change) {
+            self.batch.push(&Command::Change(change.clone()));
+            self.pending.push(change);
+        }
+    }
+
+    pub fn applied(&mut self, command: &Command, state: &State, cx: &mut Context) {
+        match command {
+            Command::Ceiling(_) if self.issued.is_none() => self.issued = Some(self.start),
+            Command::Change(change) => {
+                self.pending.retain(|pending| pending != change);
+                if let Change::Joined(compute) = change
+                    && let Some(version) = self.joining.remove(&compute.peer)
+                {
+                    let joined = RootReply::Joined {
+                        epoch: state.view.next_epoch - 1,
+                        view: state.update_after(version),
+                    };
+                    cx.send(Peer::Compute(compute.peer), Message::FromRoot(joined));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_request(&mut self, from: Peer, request: RootRequest, state: &State, cx: &mut Context) {
+        let reply = match (from, request) {
+            (Peer::Compute(peer), RootRequest::Join { name, view_version }) => {
+                self.join(peer, &name, view_version, state)
+            }
+            (Peer::Compute(_), RootRequest::Leave(epoch)) if state.view.computes.contains_key(&epoch) => {
+                self.propose(Change::Fenced(epoch));
+                None
+            }
+            (Peer::Compute(_), RootRequest::Beat(beat)) => Some(self.handle_beat(beat, state, cx)),
+            (Peer::Node(node), RootRequest::Report(report)) => {
+                Some(self.handle_report(node, report, state, cx))
+            }
+            _ => None,
+        };
+        if let Some(reply) = reply {
+            cx.send(from, Message::FromRoot(reply));
+        }
+    }
+
+    fn join(&mut self, peer: u64, name: &str, view_version: u64, state: &State) -> Option<RootReply> {
+        if let Some((&epoch, _)) = state.view.computes.iter().rfind(|(_, compute)| compute.peer == peer) {
+            return Some(RootReply::Joined { epoch, view: state.update_after(view_version) });
+        }
+        if self.joining.insert(peer, view_version).is_none() {
+            self.propose(Change::Joined(ComputeView {
+                peer,
+                name: name.chars().take(MAX_NAME_BYTES).collect(),
+            }));
+        }
+        None
+    }
+
+    fn member(&mut self, epoch: Epoch, now: Now) -> &mut Member {
+        self.members.entry(epoch).or_insert(Member {
+            heard_at: now,
+            readers: Readers::default(),
+            open_sections: 0,
+        })
+    }
+
+    fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Context) -> RootReply {
+        if state.view.computes.contains_key(&beat.epoch) {
+            let member = self.member(beat.epoch, cx.now);
+            (member.heard_at, member.open_sections) = (cx.now, beat.open_sections);
+            if beat.readers.horizon >= member.readers.horizon {
+                member.readers = beat.readers;
+            }
+        }
+        RootReply::Beaten { latest: self.latest(), view: state.update_after(beat.view_version) }
+    }
+
+    fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) -> RootReply {
+        self.nodes_heard_at.insert(node, cx.now);
+        for Led { group, term, members, settled_below } in report.led {
+            let Some(known) = state.view.group(group) else { continue };
+            if known.leader.is_some_and(|(_, known)| known > term) {
+                continue;
+            }
+            if known.leader != Some((node, term)) || known.members != members {
+                self.propose(Change::Led { group, leader: node, term, members });
+            }
+            if let GroupId::Home(home) = group {
+                let latest = self.latest();
+                let mark = self.settled_below.entry(home).or_default();
+                if settled_below > mark.0 || settled_below >= latest {
+                    *mark = (mark.0.max(settled_below), cx.now);
+                }
+            }
+        }
+        let (readers, settled) = (self.readers.clone(), self.settled.clone());
+        RootReply::Pulse(Pulse {
+            latest: self.latest(),
+            view: state.update_after(report.view_version),
+            readers,
+            settled,
+        })
+    }
+
+    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &State, cx: &Context) -> Vec<Bytes> {
+        self.issued_this_round = false;
+        let (needed, step) =
+            (self.issued.unwrap_or(0).max(self.start), cx.config.ceiling_step * CEILING_STEPS);
+        if needed + step / 2 > self.logged_ceiling {
+            self.logged_ceiling = needed + step;
+            self.batch.push(&Command::Ceiling(self.logged_ceiling));
+        }
+        if tick && self.is_serving() && !seat.handing_over {
+            self.fence_the_silent(state, cx);
+            self.sum_up_readers();
+            self.sum_up_settled(state, cx);
+            let silence = |node| cx.now - self.nodes_heard_at.get(&node).copied().unwrap_or(self.elected_at);
+            if self.pending.is_empty()
+                && let Some(change) = repair::next_move(&state.view, silence, &cx.config.layout.timing)
+            {
+                tracing::warn!(?change, "rebuilding a replica elsewhere");
+                self.propose(change);
+            }
+        }
+        self.batch.take()
+    }
+
+    fn fence_the_silent(&mut self, state: &State, cx: &Context) {
+        self.members.retain(|epoch, _| state.view.computes.contains_key(epoch));
+        for (&epoch, compute) in &state.view.computes {
+            let is_silent = cx.now > self.member(epoch, cx.now).heard_at + cx.config.layout.timing.fence();
+            if is_silent && !self.pending.contains(&Change::Fenced(epoch)) {
+                tracing::warn!(epoch, name = compute.name, "fencing a silent compute node");
+                self.propose(Change::Fenced(epoch));
+            }
+        }
+    }
+
+    fn sum_up_readers(&mut self) {
+        let all = || self.members.values().map(|member| &member.readers);
+        let horizon = all().map(|readers| readers.horizon).min().unwrap_or(self.latest());
+        let mut older: Vec<Time> =
+            all().flat_map(|readers| &readers.older).copied().filter(|&s| s < horizon).collect();
+        older.sort_unstable();
+        older.dedup();
+        self.readers = Readers { horizon, older };
+    }
+
+    /// A home whose mark has been stuck for a while is named apart, so that it holds back only its own tries.
+    fn sum_up_settled(&mut self, state: &State, cx: &Context) {
+        let patience = cx.config.layout.timing.settle() * 2;
+        let mut below = None;
+        let mut laggards = Vec::new();
+        for home in 0..state.view.homes.len() as HomeId {
+            let (mark, moved_at) =
+                self.settled_below.get(&home).copied().unwrap_or((Time::ZERO, self.elected_at));
+            if cx.now > moved_at + patience {
+                laggards.push((home, mark));
+            } else {
+                below = Some(below.map_or(mark, |below: Time| below.min(mark)));
+            }
+        }
+        self.settled = Settled { below: below.unwrap_or_default(), laggards };
+    }
+
+    pub fn open_sections(&self) -> Vec<(Epoch, u32)> {
+        self.members.iter().map(|(&epoch, member)| (epoch, member.open_sections)).collect()
+    }
+}

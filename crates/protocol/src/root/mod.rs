@@ -1,0 +1,145 @@
+//! The root: the map, the compute nodes' epochs, and the stamps. No data passes through it.
+//!
+//! Its log holds the view's changes and its leaders' ceilings. Who is alive, which readers are open and what
+//! the homes have settled is known only to the [`leader`], and is soon told again to the next one.
+
+mod leader;
+mod repair;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use self::leader::Leader;
+use crate::context::Context;
+use crate::ids::{Epoch, Peer, Term};
+use crate::layout::Layout;
+use crate::message::{Grant, Malformed, RootRequest, decode, encode};
+use crate::replica::{Seat, generation};
+use crate::time::Time;
+use crate::view::{Change, View, ViewUpdate};
+
+/// A copy of the view that is further behind than this is replaced whole.
+const MAX_RECENT_CHANGES: usize = 512;
+/// Far more versions, epochs and stamps than a forced root can have lost.
+const FORCED_LEAP: u64 = 1 << 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Command {
+    Change(Change),
+    Ceiling(u64),
+    /// The operator forced the root on, so it may have lost the end of its log: it leaps past that.
+    Forced {
+        generation: u64,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct State {
+    view: View,
+    /// No leader has issued more stamps than this.
+    ceiling: u64,
+    generation: u64,
+    /// The changes that led up to the view's version.
+    #[serde(skip)]
+    recent: VecDeque<Change>,
+}
+
+impl State {
+    fn apply(&mut self, command: &Command) {
+        match command {
+            Command::Change(change) => {
+                self.view.apply(change);
+                if self.recent.len() == MAX_RECENT_CHANGES {
+                    self.recent.pop_front();
+                }
+                self.recent.push_back(change.clone());
+            }
+            Command::Ceiling(ceiling) => self.ceiling = self.ceiling.max(*ceiling),
+            Command::Forced { generation } => {
+                self.generation = *generation;
+                self.ceiling += FORCED_LEAP;
+                self.view.version += FORCED_LEAP;
+                self.view.next_epoch += FORCED_LEAP;
+                self.view.computes.clear();
+                self.recent.clear();
+            }
+        }
+    }
+
+    fn update_after(&self, version: u64) -> ViewUpdate {
+        let missing = self.view.version.saturating_sub(version);
+        match usize::try_from(missing).ok().and_then(|missing| self.recent.len().checked_sub(missing)) {
+            Some(first) => {
+                ViewUpdate::Changes { after: version, changes: self.recent.range(first..).cloned().collect() }
+            }
+            None => ViewUpdate::Whole(Box::new(self.view.clone())),
+        }
+    }
+}
+
+pub(crate) struct Root {
+    state: State,
+    leader: Option<Leader>,
+}
+
+impl Root {
+    pub fn new(layout: &Layout) -> Root {
+        let state = State { view: View::initial(layout), ceiling: 0, generation: 0, recent: VecDeque::new() };
+        Root { state, leader: None }
+    }
+
+    pub fn apply(&mut self, mut data: &[u8], cx: &mut Context) {
+        while !data.is_empty() {
+            let command: Command;
+            (command, data) = decode(data).expect("a logged entry is well formed");
+            self.state.apply(&command);
+            if let Some(leader) = &mut self.leader {
+                leader.applied(&command, &self.state, cx);
+            }
+        }
+    }
+
+    pub fn lead(&mut self, term: Term, cx: &Context) {
+        let forced = Some(generation(term)).filter(|&generation| generation > self.state.generation);
+        self.leader = Some(Leader::new(forced, &self.state, cx));
+    }
+
+    pub fn follow(&mut self) {
+        self.leader = None;
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_serving)
+    }
+
+    pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat) -> Option<Grant> {
+        self.leader.as_mut()?.grant(epoch, above, seat, &self.state)
+    }
+
+    pub fn handle_request(&mut self, from: Peer, request: RootRequest, cx: &mut Context) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_request(from, request, &self.state, cx);
+        }
+    }
+
+    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Context) -> Vec<Bytes> {
+        self.leader.as_mut().map(|leader| leader.advance(seat, tick, &self.state, cx)).unwrap_or_default()
+    }
+
+    pub fn open_sections(&self) -> Vec<(Epoch, u32)> {
+        self.leader.as_ref().map(Leader::open_sections).unwrap_or_default()
+    }
+
+    pub fn save(&self) -> Bytes {
+        let mut chunk = Vec::new();
+        encode(&self.state, &mut chunk);
+        chunk.into()
+    }
+
+    pub fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        self.state = decode(chunk)?.0;
+        Ok(())
+    }
+}
