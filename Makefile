@@ -14,7 +14,7 @@ demo: build
 	bench/box --faults kills --data 128MiB --threads 100 --seconds 20 >/dev/null
 
 test: lint
-	@scripts/need c++
+	@scripts/need c++ go namespaces
 	cargo test --workspace --locked
 
 lint:

@@ -128,6 +128,7 @@ pub enum Failure {
     Conflict,
     Fenced,
     Unavailable,
+    NoSpace,
     /// The client ended it without calling commit.
     Dropped,
     /// An error that this load gives no cause for, such as "invalid".

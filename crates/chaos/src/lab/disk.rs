@@ -1,7 +1,8 @@
 //! What can happen to a stopped node's directory. None of this knows the disk format.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 
 use anyhow::Result;
@@ -13,6 +14,8 @@ use super::{run, tool};
 const BLOCK_BYTES: usize = 4096;
 /// In each file that is damaged.
 const DAMAGED_BLOCKS: usize = 3;
+/// What is free on a node's own file system at first.
+const ROOM_BYTES: u64 = 256 << 20;
 
 pub fn wipe(dir: &Path) -> Result<()> {
     fs::remove_dir_all(dir)?;
@@ -27,6 +30,40 @@ pub fn save_copy(dir: &Path) -> Result<()> {
 pub fn go_back_to_copy(dir: &Path) -> Result<()> {
     fs::remove_dir_all(dir)?;
     Ok(fs::rename(dir.with_extension("old"), dir)?)
+}
+
+/// Replaces `dir` by a link into a small file system in memory, which can be filled without harm to others.
+pub fn move_to_own_file_system(dir: &Path) -> Result<()> {
+    let mount = dir.with_extension("own");
+    let used: u64 = fs::read_dir(dir)?.map(|entry| Ok(entry?.metadata()?.len())).sum::<Result<_>>()?;
+    fs::create_dir_all(&mount)?;
+    run(tool("mount")
+        .args(["-t", "tmpfs", "-o", &format!("size={}", used + ROOM_BYTES), "tmpfs"])
+        .arg(&mount))?;
+    run(tool("mv").arg(dir).arg(mount.join("node")))?;
+    Ok(symlink(mount.join("node"), dir)?)
+}
+
+pub fn move_back(dir: &Path) -> Result<()> {
+    let mount = dir.with_extension("own");
+    fs::remove_file(dir)?;
+    run(tool("mv").arg(mount.join("node")).arg(dir))?;
+    run(tool("umount").arg(&mount)).map(drop)
+}
+
+/// Takes all the room on the directory's own file system, and returns how much that was.
+pub fn fill(dir: &Path) -> Result<u64> {
+    let mut filler = File::create(dir.with_extension("own").join("filler"))?;
+    loop {
+        match filler.write_all(&[1; 16 * BLOCK_BYTES]) {
+            Err(error) if error.kind() == ErrorKind::StorageFull => return Ok(filler.metadata()?.len()),
+            written => written?,
+        }
+    }
+}
+
+pub fn unfill(dir: &Path) -> Result<()> {
+    Ok(fs::remove_file(dir.with_extension("own").join("filler"))?)
 }
 
 /// Flips a bit in, zeroes or scrambles some blocks that hold data, in the newest file and in half of the others.

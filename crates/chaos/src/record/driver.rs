@@ -13,7 +13,7 @@ use super::Recorder;
 /// A plan with more steps than this always prefetches.
 const WIDE: usize = 32;
 /// Keeps a call that fails at once from filling the record.
-const AFTER_UNAVAILABLE: Duration = Duration::from_millis(10);
+const AFTER_REFUSAL: Duration = Duration::from_millis(10);
 
 pub struct Driver<'a> {
     recorder: &'a Recorder<'a>,
@@ -170,6 +170,7 @@ impl<'a> Driver<'a> {
             Err(Stop::Library(Error::Conflict(_))) => Ending::Failed(Failure::Conflict),
             Err(Stop::Library(Error::Fenced)) => Ending::Failed(Failure::Fenced),
             Err(Stop::Library(Error::Unavailable(_))) => Ending::Failed(Failure::Unavailable),
+            Err(Stop::Library(Error::NoSpace(_))) => Ending::Failed(Failure::NoSpace),
             Err(Stop::Library(Error::Cancelled)) => Ending::Failed(Failure::Dropped),
             Err(Stop::Library(error)) => {
                 eprintln!("{name}: {error}");
@@ -181,9 +182,9 @@ impl<'a> Driver<'a> {
             (Ending::Unknown, Some(id)) => self.recorder.settle(name, id)? != Answer::NotCommitted,
             (Ending::Unknown, None) => anyhow::bail!("{name} wrote nothing, yet its outcome was unknown"),
             (Ending::Failed(Failure::Conflict | Failure::Fenced), _) => false,
-            (Ending::Failed(Failure::Unavailable), _) => {
-                sleep(AFTER_UNAVAILABLE);
-                false
+            (Ending::Failed(failure @ (Failure::Unavailable | Failure::NoSpace)), _) => {
+                sleep(AFTER_REFUSAL);
+                failure == Failure::NoSpace
             }
             (Ending::Committed | Ending::Failed(Failure::Dropped | Failure::Unexpected), _) => true,
         })

@@ -29,6 +29,29 @@ impl Trial<'_, '_> {
         self.restart(&[node])
     }
 
+    pub(super) fn full_disk(&mut self, node: Host) -> Result<()> {
+        self.say(node);
+        let dir = self.lab.disk(node);
+        self.lab.kill(&[node])?;
+        disk::move_to_own_file_system(&dir)?;
+        self.restart(&[node])?;
+        // Long enough for its homes' leadership to come back to it.
+        self.hold(SILENCE)?;
+        self.lab.await_whole(|_| true)?;
+
+        let filled_bytes = disk::fill(&dir)?;
+        self.require_effect(filled_bytes >> 20, "MiB filled");
+        self.hold(SILENCE)?;
+        disk::unfill(&dir)?;
+        self.recover()?;
+        self.hold(A_WHILE)?;
+
+        self.lab.kill(&[node])?;
+        disk::move_back(&dir)?;
+        self.restart(&[node])?;
+        self.lab.await_whole(|_| true).map(drop)
+    }
+
     pub(super) fn empty_disk(&mut self, node: Host) -> Result<()> {
         self.say(node);
         self.lab.kill(&[node])?;

@@ -52,6 +52,8 @@ pub enum Scenario {
     SlowDisk,
     /// A leader's flushes fail
     FailedFlush,
+    /// A leader's disk is full for 10 s
+    FullDisk,
     /// Every process's time of day jumps by hours, each its own way
     ClockJump,
     /// One process's monotonic clock jumps ahead by an hour
@@ -111,6 +113,7 @@ impl Trial<'_, '_> {
             Scenario::PacketLoss => self.lose_packets(any_leader),
             Scenario::SlowDisk => self.slow_disk(any_leader),
             Scenario::FailedFlush => self.fail_flushes(any_leader),
+            Scenario::FullDisk => self.full_disk(any_leader),
             Scenario::ClockJump => self.jump_clocks(),
             Scenario::TimerJump => self.jump_timer(&[leader, root, compute]),
             Scenario::EmptyDisk => self.empty_disk(any_leader),

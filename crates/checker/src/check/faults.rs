@@ -110,7 +110,7 @@ fn check_calm(history: &History, entry: &Entry, rules: &Rules, report: &mut Repo
     let needs_a_fault = match entry.ending {
         Ending::Committed | Ending::Failed(Failure::Dropped | Failure::Unexpected) => false,
         Ending::Failed(Failure::Conflict) => entry.record.read_only && took < READER_PROTECTION,
-        Ending::Failed(Failure::Fenced | Failure::Unavailable) => true,
+        Ending::Failed(Failure::Fenced | Failure::Unavailable | Failure::NoSpace) => true,
         Ending::Unknown => entry.ended.is_some(),
     };
     if needs_a_fault && !history.faults.iter().any(|fault| overlaps(&during, fault.from, fault.to)) {
