@@ -3,11 +3,16 @@
 # Where rustup puts the toolchain, in case scripts/need has only just installed it.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build demo test lint
+.PHONY: build install demo test lint
 
 build:
 	@scripts/need rust
 	cargo build --release --locked
+
+# The command, the library, the headers, a CMake package and pkg-config files. Takes PREFIX and DESTDIR.
+install: build
+	@scripts/need c++
+	$(MAKE) -C cpp install
 
 demo: build
 	@scripts/need python

@@ -1,0 +1,26 @@
+# find_package(Holdfast) defines:
+#   Holdfast::holdfast  holdfast.h and holdfast.hpp
+#   Holdfast::plain     holdfast_plain.hpp as well, with GCC on x86-64
+
+if(TARGET Holdfast::holdfast)
+  return()
+endif()
+get_filename_component(_holdfast_prefix "${CMAKE_CURRENT_LIST_DIR}/../../.." ABSOLUTE)
+
+add_library(Holdfast::holdfast SHARED IMPORTED)
+set_target_properties(Holdfast::holdfast PROPERTIES
+  IMPORTED_LOCATION "${_holdfast_prefix}/lib/libholdfast.so"
+  IMPORTED_SONAME libholdfast.so
+  INTERFACE_INCLUDE_DIRECTORIES "${_holdfast_prefix}/include")
+if(CMAKE_CXX_COMPILER_LOADED)
+  set_property(TARGET Holdfast::holdfast PROPERTY INTERFACE_COMPILE_FEATURES cxx_std_17)
+endif()
+
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND EXISTS "${_holdfast_prefix}/lib/libholdfast_plain.a")
+  add_library(Holdfast::plain STATIC IMPORTED)
+  set_target_properties(Holdfast::plain PROPERTIES
+    IMPORTED_LOCATION "${_holdfast_prefix}/lib/libholdfast_plain.a"
+    INTERFACE_COMPILE_OPTIONS "$<$<COMPILE_LANGUAGE:CXX>:-fgnu-tm>"
+    INTERFACE_LINK_LIBRARIES "Holdfast::holdfast;-pthread")
+endif()
+unset(_holdfast_prefix)

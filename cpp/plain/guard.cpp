@@ -1,0 +1,59 @@
+// The space's addresses are mapped with no access, so a load or store that bypasses a section faults. The
+// handler here says what that means, and passes every other fault on.
+#include <signal.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <mutex>
+
+#include "transaction.hpp"
+
+namespace holdfast::plain {
+namespace {
+
+struct sigaction earlier_handler;
+
+void on_fault(int signal, siginfo_t *fault, void *context) {
+  if (is_shared(fault->si_addr)) {
+    char where[] = "0x000000000000";
+    hf_addr rest = address(fault->si_addr);
+    for (char *digit = where + sizeof where - 2; *digit != 'x'; --digit, rest /= 16) *digit = "0123456789abcdef"[rest % 16];
+    stop("shared memory was touched outside a section, or by code that -fgnu-tm did not instrument, at ", where);
+  }
+  if (earlier_handler.sa_flags & SA_SIGINFO) return earlier_handler.sa_sigaction(signal, fault, context);
+  if (earlier_handler.sa_handler != SIG_DFL && earlier_handler.sa_handler != SIG_IGN) {
+    return earlier_handler.sa_handler(signal);
+  }
+  sigaction(signal, &earlier_handler, nullptr);
+  raise(signal);
+}
+
+}  // namespace
+
+void stop(const char *reason, const char *more) {
+  for (const char *text : {"holdfast: ", reason, more, "\n"}) {
+    if (write(STDERR_FILENO, text, std::strlen(text)) < 0) break;
+  }
+  std::abort();
+}
+
+void guard_space() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    void *const base = reinterpret_cast<void *>(HF_SPACE_BASE);
+    const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
+    if (mmap(base, reserved_bytes, PROT_NONE, flags, -1, 0) != base) {
+      throw Invalid(std::string("cannot reserve 2 TiB of addresses for plain pointers (") + std::strerror(errno) +
+                    "); lift `ulimit -v`, or use holdfast::Ptr");
+    }
+    struct sigaction handler = {};
+    handler.sa_sigaction = on_fault;
+    handler.sa_flags = SA_SIGINFO | SA_ONSTACK;
+    sigaction(SIGSEGV, &handler, &earlier_handler);
+  });
+}
+
+}  // namespace holdfast::plain

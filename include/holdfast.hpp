@@ -1,0 +1,366 @@
+// Holdfast for C++17: sections that end themselves, typed pointers, and exceptions. This header is all there
+// is on top of holdfast.h, whose comments give the promises. docs/guide-cpp.md shows how to use it.
+#ifndef HOLDFAST_HPP
+#define HOLDFAST_HPP
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <exception>
+#include <initializer_list>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "holdfast.h"
+
+namespace holdfast {
+
+// ---- Errors ----
+
+class Error : public std::runtime_error {
+ public:
+  Error(hf_status status, const std::string &what) : std::runtime_error(what), status_(status) {}
+  hf_status status() const noexcept { return status_; }
+
+ private:
+  hf_status status_;
+};
+
+template <hf_status Status>
+struct ErrorOf : Error {
+  explicit ErrorOf(const std::string &what = hf_status_name(Status)) : Error(Status, what) {}
+};
+using Unavailable = ErrorOf<HF_UNAVAILABLE>;
+using Invalid = ErrorOf<HF_INVALID>;
+using NoSpace = ErrorOf<HF_NO_SPACE>;
+using Denied = ErrorOf<HF_DENIED>;
+using Forgotten = ErrorOf<HF_FORGOTTEN>;
+using Cancelled = ErrorOf<HF_CANCELLED>;
+
+// HF_CONFLICT or HF_FENCED: the next try may well succeed. Space::run catches it for you.
+struct Retry : Error {
+  using Error::Error;
+};
+
+// All of the try happened, or none. Space::outcome(id) says which.
+struct Unknown : Error {
+  Unknown(const std::string &what, hf_section_id id) : Error(HF_UNKNOWN, what), id(id) {}
+  hf_section_id id;
+};
+
+// Throws unless the status is HF_OK. `section` is the one that the call was made on, if any.
+inline void check(hf_status status, const hf_section *section = nullptr) {
+  if (status == HF_OK) return;
+  const std::string what = hf_last_error();
+  switch (status) {
+    case HF_CONFLICT:
+    case HF_FENCED: throw Retry(status, what);
+    case HF_UNAVAILABLE: throw Unavailable(what);
+    case HF_UNKNOWN: throw Unknown(what, section ? hf_id(section) : hf_section_id{});
+    case HF_NO_SPACE: throw NoSpace(what);
+    case HF_DENIED: throw Denied(what);
+    case HF_FORGOTTEN: throw Forgotten(what);
+    case HF_CANCELLED: throw Cancelled(what);
+    default: throw Invalid(what);
+  }
+}
+
+// ---- Typed roots ----
+
+// A type that has `static constexpr std::uint64_t holdfast_tag = holdfast::tag("Job, version 1");` is stored
+// with its roots, and reading such a root as a type with another tag throws Invalid. This is FNV-1a.
+constexpr std::uint64_t tag(const char *name) {
+  std::uint64_t hash = 0xcbf29ce484222325;
+  for (; *name; ++name) hash = (hash ^ static_cast<unsigned char>(*name)) * 0x100000001b3;
+  return hash;
+}
+
+namespace detail {
+
+template <class T, class = void>
+inline constexpr std::uint64_t tag_of = 0;
+template <class T>
+inline constexpr std::uint64_t tag_of<T, std::void_t<decltype(T::holdfast_tag)>> = T::holdfast_tag;
+
+constexpr bool tags_agree(std::uint64_t a, std::uint64_t b) { return a == 0 || b == 0 || a == b; }
+
+inline std::string wrong_type(const char *root) {
+  return std::string("the root \"") + root + "\" was stored as another type";
+}
+
+// Keeps an argument out of deduction, so that `store(pointer_to_long, 1)` compiles.
+template <class T>
+using Same = std::common_type_t<T>;
+
+// A T's bytes, which need no default constructor.
+template <class T>
+union Copy {
+  static_assert(std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>,
+                "the space holds only trivially copyable types; link them with holdfast::Ptr");
+  Copy() {}
+  unsigned char bytes[sizeof(T)];
+  T value;
+};
+
+// The section that `->` and `*` use on this thread.
+inline thread_local hf_section *current = nullptr;
+
+inline hf_section *current_section() {
+  if (!current) throw Invalid("a holdfast::Ptr was followed outside Space::run, and with no holdfast::Using");
+  return current;
+}
+
+template <class T>
+T load(hf_section *section, hf_addr addr) {
+  Copy<T> copy;
+  check(hf_read(section, addr, copy.bytes, sizeof(T)));
+  return copy.value;
+}
+
+// What `pointer->` works on: a copy of the object, whose changes are written at the end of the expression.
+template <class T>
+class Loan {
+ public:
+  explicit Loan(hf_addr addr) : section_(current_section()), addr_(addr) {
+    check(hf_read(section_, addr, now_.bytes, sizeof(T)));
+    std::memcpy(before_, now_.bytes, sizeof(T));
+  }
+  Loan(const Loan &) = delete;
+  // Only changed bytes, so two loans of one object in one expression keep each other's changes to different
+  // fields. A write that fails also fails the try, and so is not lost by being ignored here.
+  ~Loan() {
+    for (std::size_t from = 0, to; from < sizeof(T); from = to + 1) {
+      for (to = from; to < sizeof(T) && before_[to] != now_.bytes[to];) ++to;
+      if (to > from) hf_write(section_, addr_ + from, now_.bytes + from, to - from);
+    }
+  }
+  T *operator->() { return &now_.value; }
+
+ private:
+  hf_section *section_;
+  hf_addr addr_;
+  Copy<T> now_;
+  unsigned char before_[sizeof(T)];
+};
+
+// What `*pointer` gives: converts to a T, and can be assigned one.
+template <class T>
+class Ref {
+ public:
+  explicit Ref(hf_addr addr) : addr_(addr) {}
+  Ref(const Ref &) = delete;
+  operator T() && { return load<T>(current_section(), addr_); }
+  void operator=(const T &value) && { check(hf_write(current_section(), addr_, &value, sizeof(T))); }
+  void operator=(Ref &&other) && { std::move(*this) = load<T>(current_section(), other.addr_); }
+
+ private:
+  hf_addr addr_;
+};
+
+}  // namespace detail
+
+// ---- Pointers ----
+
+// The address of a T in the space. It is eight plain bytes, so it can be stored there too.
+//
+// Inside Space::run, `p->field`, `*p` and `p[i]` read and write through the running section. `p->` works on a
+// copy until the end of the expression, so keep no reference to a field, and change a field once at most in
+// one expression.
+template <class T>
+class Ptr {
+ public:
+  constexpr Ptr() noexcept = default;
+  constexpr Ptr(std::nullptr_t) noexcept {}
+  constexpr explicit Ptr(hf_addr addr) noexcept : addr_(addr) {}
+
+  constexpr hf_addr addr() const noexcept { return addr_; }
+  constexpr explicit operator bool() const noexcept { return addr_ != 0; }
+  // For Section::prefetch.
+  constexpr hf_range range(std::size_t count = 1) const noexcept { return {addr_, count * sizeof(T)}; }
+
+  // A pointer to one field, for reading, writing or adding to no more than that.
+  template <class Field, class Owner>
+  Ptr<Field> field(Field Owner::*member) const noexcept {
+    detail::Copy<T> probe;
+    return Ptr<Field>(addr_ + (reinterpret_cast<const unsigned char *>(&(probe.value.*member)) - probe.bytes));
+  }
+
+  detail::Loan<T> operator->() const { return detail::Loan<T>(addr_); }
+  detail::Ref<T> operator*() const { return detail::Ref<T>(addr_); }
+  detail::Ref<T> operator[](std::ptrdiff_t index) const { return *(*this + index); }
+
+  constexpr Ptr operator+(std::ptrdiff_t count) const noexcept { return Ptr(addr_ + count * sizeof(T)); }
+  friend constexpr bool operator==(Ptr a, Ptr b) noexcept { return a.addr_ == b.addr_; }
+  friend constexpr bool operator!=(Ptr a, Ptr b) noexcept { return a.addr_ != b.addr_; }
+  friend constexpr bool operator<(Ptr a, Ptr b) noexcept { return a.addr_ < b.addr_; }
+
+ private:
+  hf_addr addr_ = 0;
+};
+
+// ---- Spaces and sections ----
+
+enum class Mode : unsigned { writing = 0, read_only = HF_READ_ONLY };
+
+// This process's membership of a cluster. Share it among threads, and let it outlive its sections.
+class Space {
+ public:
+  explicit Space(const std::string &cluster_file) { check(hf_attach(cluster_file.c_str(), &handle_)); }
+  Space(Space &&other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
+  Space &operator=(Space other) noexcept { return std::swap(handle_, other.handle_), *this; }
+  ~Space() { hf_detach(handle_); }
+
+  hf_space *handle() const noexcept { return handle_; }
+  void set_timeout(std::chrono::duration<std::uint32_t, std::milli> timeout) {
+    hf_set_timeout_ms(handle_, timeout.count());
+  }
+  std::uint32_t home_count() const { return hf_home_count(handle_); }
+  std::uint32_t home_of(hf_addr addr) const { return hf_home_of(handle_, addr); }
+
+  // Whether the try with this id committed.
+  bool outcome(const hf_section_id &id) const {
+    const hf_status status = hf_outcome(handle_, id);
+    if (status != HF_CONFLICT) check(status);
+    return status == HF_OK;
+  }
+
+  // Runs `body(section)` and commits, as often as it takes to happen exactly once, and returns the body's
+  // value. An exception drops the writes, and comes out only if what the body read was current.
+  template <class Body>
+  auto run(Body &&body, Mode mode = Mode::writing) const;
+  template <class Body>
+  auto run_read_only(Body &&body) const { return run(body, Mode::read_only); }
+
+ private:
+  hf_space *handle_ = nullptr;
+};
+
+// A failure-atomic section. Leaving its scope drops whatever was not committed.
+class Section {
+ public:
+  explicit Section(const Space &space, Mode mode = Mode::writing) {
+    check(hf_begin(space.handle(), static_cast<unsigned>(mode), &handle_));
+  }
+  Section(Section &&other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
+  Section &operator=(Section other) noexcept { return std::swap(handle_, other.handle_), *this; }
+  ~Section() { hf_end(handle_); }
+
+  hf_section *handle() const noexcept { return handle_; }
+  hf_section_id id() const { return hf_id(handle_); }
+  void commit() { check(hf_commit(owned()), handle_); }
+  void retry() { check(hf_retry(owned())); }
+
+  void read(hf_addr addr, void *into, std::size_t len) { check(hf_read(handle_, addr, into, len)); }
+  void write(hf_addr addr, const void *from, std::size_t len) { check(hf_write(handle_, addr, from, len)); }
+  void prefetch(std::initializer_list<hf_range> ranges) { prefetch(ranges.begin(), ranges.size()); }
+  void prefetch(const hf_range *ranges, std::size_t count) { check(hf_prefetch(handle_, ranges, count)); }
+
+  template <class T>
+  T load(Ptr<T> from) { return detail::load<T>(handle_, from.addr()); }
+  template <class T>
+  void store(Ptr<T> to, const detail::Same<T> &value) { write(to.addr(), &value, sizeof(detail::Copy<T>)); }
+  // Adds never conflict with each other.
+  void add(Ptr<std::int64_t> to, std::int64_t delta) { check(hf_add(handle_, to.addr(), delta)); }
+
+  // `count` objects whose bytes are zero, on the home of `near` if they are small.
+  template <class T>
+  Ptr<T> alloc(std::size_t count = 1, hf_addr near = 0) {
+    hf_addr addr;
+    check(hf_alloc(handle_, count > SIZE_MAX / sizeof(T) ? SIZE_MAX : count * sizeof(T), near, &addr));
+    return Ptr<T>(addr);
+  }
+  // A new copy of `value`.
+  template <class T>
+  Ptr<T> make(const T &value, hf_addr near = 0) {
+    const Ptr<T> made = alloc<T>(1, near);
+    store(made, value);
+    return made;
+  }
+  // Like `delete`, this does nothing to a null pointer.
+  template <class T>
+  void free(Ptr<T> block) {
+    if (block) check(hf_free(handle_, block.addr()));
+  }
+
+  // Null if it was never set.
+  template <class T>
+  Ptr<T> root(const std::string &name) {
+    hf_addr addr;
+    std::uint64_t stored;
+    check(hf_root_get_tagged(handle_, name.c_str(), &addr, &stored));
+    if (addr && !detail::tags_agree(stored, detail::tag_of<T>)) throw Invalid(detail::wrong_type(name.c_str()));
+    return Ptr<T>(addr);
+  }
+  template <class T>
+  void set_root(const std::string &name, Ptr<T> to) {
+    check(hf_root_set_tagged(handle_, name.c_str(), to.addr(), detail::tag_of<T>));
+  }
+
+  // Sleeps until something that the try has read changes, and returns false if `timeout` passes first.
+  bool wait_for_change(std::chrono::duration<std::uint32_t, std::milli> timeout) {
+    int changed;
+    check(hf_wait_for_change(handle_, timeout.count(), &changed));
+    return changed;
+  }
+
+ private:
+  friend class Space;
+
+  hf_section *owned() const {
+    if (lent_) throw Invalid("Space::run commits and retries its section; its body must only return or throw");
+    return handle_;
+  }
+
+  hf_section *handle_ = nullptr;
+  bool lent_ = false;
+};
+
+// While this lives, `->`, `*` and `[]` on this thread go through `section`. Space::run makes one itself.
+class Using {
+ public:
+  explicit Using(Section &section) : outer_(std::exchange(detail::current, section.handle())) {}
+  Using(const Using &) = delete;
+  ~Using() { detail::current = outer_; }
+
+ private:
+  hf_section *outer_;
+};
+
+template <class Body>
+auto Space::run(Body &&body, Mode mode) const {
+  using Value = std::decay_t<std::invoke_result_t<Body &, Section &>>;
+  if constexpr (std::is_void_v<Value>) {
+    Section section(*this, mode);
+    section.lent_ = true;
+    for (int again = 1; again;) {
+      hf_status ended = HF_OK;
+      std::exception_ptr thrown;
+      try {
+        Using scope(section);
+        body(section);
+      } catch (const Error &error) {
+        ended = error.status() == HF_OK ? HF_CANCELLED : error.status();
+        thrown = std::current_exception();
+      } catch (...) {
+        ended = HF_CANCELLED;
+        thrown = std::current_exception();
+        if (!thrown) throw;  // Not a C++ exception: the thread is being cancelled.
+      }
+      const hf_status status = hf_finish(section.handle(), ended, &again);
+      if (!again && thrown && status == ended) std::rethrow_exception(thrown);
+      check(status, section.handle());
+    }
+  } else {
+    std::optional<Value> value;
+    run([&](Section &section) { value.emplace(body(section)); }, mode);
+    return Value(std::move(*value));
+  }
+}
+
+}  // namespace holdfast
+
+#endif
