@@ -1,0 +1,89 @@
+//! Runs a range of seeds, or replays one.
+
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use holdfast_sim::seed::{Options, run, run_all};
+use holdfast_sim::{MILLI, SECOND};
+
+/// A run of at least this many seeds fails if some kind of event never happened in it.
+const SEEDS_FOR_FULL_COVERAGE: u64 = 1_000;
+
+/// Runs Holdfast's protocol and storage code in a simulated cluster, under faults drawn from seeds.
+#[derive(Parser)]
+#[command(after_help = "Examples:\n  cargo run --profile sim -p holdfast-sim -- --seeds 100000\n  \
+                        cargo run --profile sim -p holdfast-sim -- --replay 42 | less")]
+struct Args {
+    /// How many seeds to run
+    #[arg(long, default_value_t = SEEDS_FOR_FULL_COVERAGE)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Run this one seed, and print every message and fault
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from"])]
+    replay: Option<u64>,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop once this many seeds have failed
+    #[arg(long, default_value_t = 20)]
+    max_failures: usize,
+    /// Simulate this many nodes instead of a handful
+    #[arg(long, value_parser = clap::value_parser!(u32).range(5..))]
+    nodes: Option<u32>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let options = Options { trace: args.replay.is_some(), nodes: args.nodes };
+    let passed = match args.replay {
+        Some(seed) => replay(seed, options),
+        None => search(&args, options),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, options: Options) -> bool {
+    let run = run(seed, options);
+    let verdict = run.failure.as_deref().unwrap_or("passed");
+    // Whoever reads this may well stop early.
+    _ = writeln!(
+        std::io::stdout(),
+        "{}trace hash {:016x}\n{verdict}",
+        run.trace.unwrap_or_default(),
+        run.hash
+    );
+    run.failure.is_none()
+}
+
+fn search(args: &Args, options: Options) -> bool {
+    // The summary has each panic's words, and a replay shows where it came from.
+    std::panic::set_hook(Box::new(|_| {}));
+    let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let began = Instant::now();
+    let summary =
+        run_all(args.from..args.from.saturating_add(args.seeds), threads, args.max_failures, options);
+    println!("{}\nThe slowest section under each single fault:", summary.coverage);
+    for (kind, (took, seed)) in &summary.slowest {
+        println!("{:>10} ms {kind} (seed {seed})", took / MILLI);
+    }
+    for (seed, failure) in &summary.failures {
+        println!("seed {seed} failed: {}", failure.lines().next().unwrap_or_default());
+    }
+    let missing =
+        if summary.seeds >= SEEDS_FOR_FULL_COVERAGE { summary.coverage.never_seen() } else { Vec::new() };
+    if !missing.is_empty() {
+        println!("These never happened: {missing:?}");
+    }
+    println!(
+        "{} seeds, {} failed; {:.1} simulated hours in {:.0} s on {threads} threads",
+        summary.seeds,
+        summary.failures.len(),
+        summary.simulated as f64 / (3600 * SECOND) as f64,
+        began.elapsed().as_secs_f64()
+    );
+    summary.failures.is_empty() && missing.is_empty()
+}

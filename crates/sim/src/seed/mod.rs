@@ -1,0 +1,270 @@
+//! One run, drawn from one number.
+//!
+//! The seed picks a [`Regime`], a cluster, a load and a subset of the faults: leaving most kinds of fault out of
+//! each run lets the rest go deeper. After the faults everything is healed, and the run fails unless the cluster
+//! becomes whole, every thread finishes, the replicas agree, and the record passes the checker.
+
+mod batch;
+mod nemesis;
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use holdfast_checker::{self as checker, Anomaly, Rules};
+use holdfast_protocol::Peer;
+use holdfast_protocol::status::Standing;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use strum::IntoEnumIterator;
+
+pub use self::batch::{Summary, run_all};
+use self::nemesis::{Fault, Nemesis, draw_weather};
+use crate::load::Load;
+use crate::world::Weather;
+use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
+
+/// With no fault left, the cluster must be whole within this, and then every thread must finish within this.
+const RECOVERY_LIMIT: Micros = 30 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Regime {
+    /// No faults: nothing may fail but by a conflict.
+    Calm,
+    /// One fault at a time, with the time bounds of P3 and P6.
+    OneAtATime,
+    /// Any faults at once, but only one spoiled disk until it has caught up.
+    Storm,
+    /// A storm in which any number of disks are emptied. The cluster may block for good, but never be wrong.
+    Reckless,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub trace: bool,
+    /// Instead of a small cluster.
+    pub nodes: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub struct Run {
+    pub failure: Option<String>,
+    pub simulated: Micros,
+    pub coverage: Coverage,
+    /// For each kind of fault that came alone, the slowest section of a compute node that it spared.
+    pub slowest: BTreeMap<String, Micros>,
+    /// Of every packet and its time.
+    pub hash: u64,
+    pub trace: Option<String>,
+}
+
+pub fn run(seed: u64, options: Options) -> Run {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let regime = match rng.random_range(0..100) {
+        0..3 => Regime::Calm,
+        3..25 => Regime::OneAtATime,
+        25..90 => Regime::Storm,
+        _ => Regime::Reckless,
+    };
+    let (setup, mut load) = (Setup::draw(&mut rng, regime, options.nodes), Load::draw(&mut rng));
+    if regime == Regime::OneAtATime {
+        load.dawdling = load.dawdling.min(200 * MILLI);
+    }
+    let mut world = World::new(setup.clone(), rng.random());
+    world.trace.text = options.trace.then(|| format!("seed {seed}: {regime:?}\n{setup:?}\n{load:?}\n"));
+    let result = catch_unwind(AssertUnwindSafe(|| Runner::new(&mut world, regime, load).run()));
+    let (slowest, failure) = match result {
+        Ok(slowest) => (slowest, None),
+        Err(panic) => {
+            let words =
+                panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            (BTreeMap::new(), Some(format!("{regime:?}: {}", words.unwrap_or("a panic"))))
+        }
+    };
+    let mut coverage = world.coverage.clone();
+    coverage += &world.books.borrow().coverage;
+    Run {
+        failure,
+        simulated: world.now(),
+        coverage,
+        slowest,
+        hash: world.trace.hash(),
+        trace: world.trace.text.take(),
+    }
+}
+
+/// Any failure is a panic, as is a broken invariant in the system itself.
+struct Runner<'a> {
+    world: &'a mut World,
+    regime: Regime,
+    load: Load,
+    nemesis: Nemesis,
+    faults: Vec<Fault>,
+}
+
+impl<'a> Runner<'a> {
+    fn new(world: &'a mut World, regime: Regime, load: Load) -> Runner<'a> {
+        let has_spare_copies = world.setup.layout.replicas > 1 && world.setup.layout.place_root().len() > 1;
+        let allowed = |fault: &Fault| match regime {
+            Regime::OneAtATime => fault.is_single(),
+            _ => !fault.spoils_a_disk() || has_spare_copies && regime == Regime::Storm,
+        };
+        let mut faults: Vec<_> = Fault::iter().filter(allowed).collect();
+        let kinds = spread(&mut world.rng, 2, 12) as usize;
+        faults = faults.choose_multiple(&mut world.rng, kinds).copied().collect();
+        if regime == Regime::Reckless {
+            faults.extend(vec![Fault::EmptyDisk; kinds.div_ceil(2)]);
+        }
+        let longest = if regime == Regime::OneAtATime {
+            10 * SECOND
+        } else {
+            spread(&mut world.rng, SECOND / 2, 12 * SECOND)
+        };
+        Runner {
+            world,
+            regime,
+            load,
+            nemesis: Nemesis::new(load, longest, regime == Regime::Reckless),
+            faults,
+        }
+    }
+
+    fn run(mut self) -> BTreeMap<String, Micros> {
+        if self.regime != Regime::Storm || self.world.rng.random_ratio(4, 5) {
+            self.demand_whole();
+        }
+        (0..self.load.computes).for_each(|_| _ = self.load.attach(self.world));
+        match self.regime {
+            Regime::Calm => self.world.run_for(10 * SECOND),
+            Regime::OneAtATime => (0..2).for_each(|_| self.single_fault()),
+            Regime::Storm | Regime::Reckless => self.storm(),
+        }
+        let healed = self.heal();
+        self.judge(healed)
+    }
+
+    fn demand_whole(&mut self) {
+        let whole = self.world.run_until(RECOVERY_LIMIT, World::is_whole);
+        assert!(whole, "no progress: the cluster is not whole\n{}", self.world.describe());
+    }
+
+    /// Inflicts a fault, most often in the middle of something.
+    fn strike(&mut self) -> (Fault, nemesis::Blow) {
+        let fault = *self.faults.choose(&mut self.world.rng).expect("some faults were chosen");
+        if self.faults.contains(&Fault::OldDisk) {
+            self.nemesis.copy_a_disk(self.world);
+        }
+        if self.world.rng.random_ratio(3, 4) {
+            self.world.rouse();
+        }
+        let target = if self.world.rng.random_ratio(3, 4) { self.nemesis.ambush(self.world) } else { None };
+        (fault, self.nemesis.inflict(self.world, fault, target))
+    }
+
+    fn single_fault(&mut self) {
+        self.nemesis.copy_a_disk(self.world);
+        let quiet = spread(&mut self.world.rng, 100 * MILLI, SECOND);
+        self.world.run_for(quiet);
+        let (fault, blow) = self.strike();
+        let from = self.world.now();
+        // This shows how long any home, or any lock that a victim left, keeps others waiting.
+        if let Some(&survivor) = self.world.computes().iter().find(|peer| !blow.victims.contains(peer)) {
+            self.load.sweep(self.world, survivor);
+            self.load.touch_all(self.world, survivor);
+        }
+        self.nemesis.wait(self.world, blow.lasts);
+        self.world.run_for(SECOND);
+        self.demand_whole();
+        let number = |peer: &Peer| match *peer {
+            Peer::Compute(number) => number as u16,
+            Peer::Node(_) => unreachable!("victims are compute nodes"),
+        };
+        self.world.books.borrow_mut().history.push(checker::Event::Fault(checker::Fault {
+            kind: format!("{fault:?}"),
+            detail: format!("for {} ms from {from} us", blow.lasts / MILLI),
+            from,
+            healed: from + blow.lasts,
+            to: self.world.now(),
+            victims: blow.victims.iter().map(number).collect(),
+            silenced: blow.silenced.then_some((from, from + blow.lasts)),
+        }));
+    }
+
+    fn storm(&mut self) {
+        if self.world.rng.random() {
+            self.nemesis.climate = draw_weather(self.world, 0.04);
+            self.world.network.weather = self.nemesis.climate;
+        }
+        let end = self.world.now() + spread(&mut self.world.rng, 3 * SECOND, 16 * SECOND);
+        let longest_gap = spread(&mut self.world.rng, SECOND / 2, 4 * SECOND);
+        while self.world.now() < end {
+            let gap = spread(&mut self.world.rng, longest_gap / 64, longest_gap);
+            self.nemesis.wait(self.world, gap);
+            self.strike();
+            // A respite lets a spoiled disk catch up, so that another can be spoiled.
+            if self.world.rng.random_ratio(1, 8) {
+                self.nemesis.lift_all(self.world);
+                self.world.run_until(2 * SECOND, World::is_whole);
+            }
+        }
+        let rest = spread(&mut self.world.rng, 10 * MILLI, 4 * SECOND);
+        self.nemesis.wait(self.world, rest);
+    }
+
+    /// Lifts every fault and demands progress. Returns false if a group is lost and may be.
+    fn heal(&mut self) -> bool {
+        self.nemesis.lift_all(self.world);
+        self.world.network.weather = Weather::default();
+        self.world.say(format_args!("*** all is healed"));
+        let is_lost =
+            |world: &World| world.replicas().values().flatten().any(|(_, it)| it.standing == Standing::Lost);
+        if self.regime == Regime::Reckless {
+            self.world.run_until(RECOVERY_LIMIT, |world| world.is_whole() || is_lost(world));
+        }
+        if self.regime == Regime::Reckless && is_lost(self.world) {
+            // Programs get some more time to be told something wrong.
+            self.world.coverage.note(Seen::GroupLost);
+            self.world.run_for(3 * SECOND);
+            return false;
+        }
+        self.demand_whole();
+        self.world.books.borrow_mut().closing = true;
+        self.world.rouse();
+        let finished = self.world.run_until(RECOVERY_LIMIT, World::is_idle);
+        assert!(finished, "no progress: some thread never finished\n{}", self.world.describe());
+
+        let peer = self.world.attach();
+        for last in [Load::touch_all, Load::sweep] {
+            let job = last(self.load, self.world, peer);
+            assert!(
+                self.world.finish(job),
+                "no progress: a section failed after healing\n{}",
+                self.world.describe()
+            );
+        }
+        self.world.demand_agreement(RECOVERY_LIMIT);
+        true
+    }
+
+    fn judge(self, healed: bool) -> BTreeMap<String, Micros> {
+        let rules = Rules {
+            final_read: healed.then_some(self.load.shape),
+            least_writers: healed.into(),
+            faults_recorded: matches!(self.regime, Regime::Calm | Regime::OneAtATime),
+            ..Rules::new(self.load.shape)
+        };
+        let report = checker::check(std::mem::take(&mut self.world.books.borrow_mut().history), &rules);
+        let excused = |anomaly| match anomaly {
+            // Nobody can tell a jump of the clock from two minutes, or a day, really passing.
+            Anomaly::ForgottenEarly => self.world.coverage[Seen::ClockJump] > 0,
+            // The load itself keeps such sections open, and others wait their turn behind them.
+            Anomaly::SlowSection => self.load.dawdling > SECOND,
+            _ => false,
+        };
+        if let Some(violation) = report.violations.iter().find(|violation| !excused(violation.anomaly)) {
+            panic!("{:?}: {}", violation.anomaly, violation.explanation);
+        }
+        let timed = report.by_fault.into_iter().filter(|_| self.regime == Regime::OneAtATime);
+        timed.map(|(kind, figures)| (kind, figures.slowest)).collect()
+    }
+}

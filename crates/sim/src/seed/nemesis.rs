@@ -1,0 +1,340 @@
+//! Draws faults, inflicts them, and later lifts them.
+
+use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_storage::{Disk, MemoryDisk};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use strum::EnumIter;
+
+use crate::load::Load;
+use crate::world::{Death, Letter, Weather, raft_kind};
+use crate::{MILLI, Micros, SECOND, Seen, World, spread};
+
+/// How many old copies of disks are kept, over all nodes.
+const MAX_OLD_DISKS: usize = 8;
+const ROOMY_DISK_BYTES: u64 = 1 << 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
+pub enum Fault {
+    NodeDies,
+    NodePauses,
+    NodeIsCutOff,
+    /// With some of the compute nodes.
+    NodeIsCutOffWithClients,
+    NodeCannotSend,
+    NodeCannotHear,
+    LinkIsCut,
+    ClockJumps,
+    SlowDisk,
+    FullDisk,
+    FailedFlush,
+    OldDisk,
+    EmptyDisk,
+    DamagedDisk,
+    LongAbsence,
+    ComputeDies,
+    ComputePauses,
+    ComputeIsCutOff,
+    // The rest are more than one fault, or one that TCP would turn into delay: no time bound holds.
+    Partition,
+    BadWeather,
+    PowerLossOfAll,
+}
+
+impl Fault {
+    pub fn is_single(self) -> bool {
+        self < Fault::Partition
+    }
+
+    pub fn spoils_a_disk(self) -> bool {
+        matches!(self, Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk)
+    }
+}
+
+enum Remedy {
+    Start(NodeId),
+    Resume(Peer),
+    Mend(Vec<(Peer, Peer)>),
+    ClearWeather,
+    RestoreDisk(NodeId),
+    Attach,
+}
+
+/// What a fault did.
+#[derive(Default)]
+pub struct Blow {
+    pub lasts: Micros,
+    /// The compute nodes that it killed, paused or cut off.
+    pub victims: Vec<Peer>,
+    /// They could reach no node at all.
+    pub silenced: bool,
+}
+
+pub struct Nemesis {
+    load: Load,
+    /// The longest that a fault lasts.
+    longest: Micros,
+    /// Whether several disks may be emptied at once, which is beyond what the promises assume.
+    reckless: bool,
+    /// The weather when it is not bad.
+    pub climate: Weather,
+    remedies: Vec<(Micros, Remedy)>,
+    old_disks: Vec<(NodeId, MemoryDisk)>,
+    /// The node whose disk was spoiled last, until the cluster is seen to be whole again.
+    spoiled: Option<NodeId>,
+}
+
+impl Nemesis {
+    pub fn new(load: Load, longest: Micros, reckless: bool) -> Nemesis {
+        Nemesis {
+            load,
+            longest,
+            reckless,
+            climate: Weather::default(),
+            remedies: Vec::new(),
+            old_disks: Vec::new(),
+            spoiled: None,
+        }
+    }
+
+    /// Lets the world run, and lifts the faults whose time is up.
+    pub fn wait(&mut self, world: &mut World, duration: Micros) {
+        let end = world.now() + duration;
+        self.remedies.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
+        while let Some((at, remedy)) = self.remedies.pop_if(|(at, _)| *at <= end) {
+            world.run_for(at.saturating_sub(world.now()));
+            self.apply(world, remedy);
+        }
+        world.run_for(end - world.now());
+    }
+
+    pub fn lift_all(&mut self, world: &mut World) {
+        std::mem::take(&mut self.remedies).into_iter().for_each(|(_, remedy)| self.apply(world, remedy));
+    }
+
+    /// Copies a disk as it is now, for an [`Fault::OldDisk`] later.
+    pub fn copy_a_disk(&mut self, world: &mut World) {
+        if self.old_disks.len() == MAX_OLD_DISKS {
+            self.old_disks.swap_remove(world.rng.random_range(0..MAX_OLD_DISKS));
+        }
+        let node = world.rng.random_range(world.nodes());
+        self.old_disks.push((node, world.drive(node).disk.copy()));
+    }
+
+    /// Lies in wait for a message that is sent at a delicate moment, and returns one of its ends.
+    pub fn ambush(&mut self, world: &mut World) -> Option<Peer> {
+        let moment = world.rng.random_range(0..8);
+        let letter = world.run_until_sent(300 * MILLI, move |Letter { message, .. }| match message {
+            Message::ToHome(_, HomeRequest::Prepare(_)) => moment <= 1,
+            Message::FromHome(_, HomeReply::Vote(..) | HomeReply::Held { .. }) => moment == 2,
+            Message::ToHome(_, HomeRequest::Decide(..)) => moment == 3,
+            Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..)) => moment == 4,
+            Message::Replica(message) => match &message.body {
+                ReplicaBody::Raft(raft) if moment == 5 => raft.entries.iter().any(|entry| entry.reconfigures),
+                ReplicaBody::Raft(raft) => moment == 6 && raft_kind(raft) == "vote",
+                _ => moment == 7,
+            },
+            _ => false,
+        })?;
+        world.coverage.note(Seen::Ambush);
+        let delay = world.rng.random_range(0..4 * world.setup.latency + 2 * world.setup.disk_latency);
+        let at_once = world.rng.random();
+        world.run_for(if at_once { 0 } else { delay });
+        Some(if world.rng.random() { letter.from } else { letter.to })
+    }
+
+    /// Inflicts `fault`, on `target` if that is the right kind of process.
+    pub fn inflict(&mut self, world: &mut World, fault: Fault, target: Option<Peer>) -> Blow {
+        let mut blow = Blow { lasts: spread(&mut world.rng, 10 * MILLI, self.longest), ..Blow::default() };
+        let node = match target {
+            Some(Peer::Node(node)) => node,
+            _ => pick_node(world),
+        };
+        let computes = world.computes();
+        let compute =
+            target.filter(|peer| computes.contains(peer)).or(computes.choose(&mut world.rng).copied());
+        let (peer, death) =
+            (Peer::Node(node), if world.rng.random() { Death::Killed } else { Death::PowerLoss });
+        let remedy = match fault {
+            Fault::NodeDies => {
+                world.kill(peer, death);
+                Some(Remedy::Start(node))
+            }
+            Fault::NodePauses => {
+                world.pause(peer);
+                Some(Remedy::Resume(peer))
+            }
+            Fault::NodeIsCutOff => Some(Remedy::Mend(world.isolate(&[peer]))),
+            Fault::NodeIsCutOffWithClients => {
+                blow.victims.extend(compute);
+                Some(Remedy::Mend(world.isolate(&[&[peer], &blow.victims[..]].concat())))
+            }
+            Fault::NodeCannotSend => Some(cut(world, world.links_from(&[peer]))),
+            Fault::NodeCannotHear => {
+                Some(cut(world, world.links_from(&[peer]).into_iter().map(|(from, to)| (to, from)).collect()))
+            }
+            Fault::LinkIsCut => {
+                let link = world.links_from(&[peer]).choose(&mut world.rng).copied();
+                blow.victims.extend(link.map(|(_, other)| other).filter(|other| computes.contains(other)));
+                let ways = [0..1, 1..2, 0..2].choose(&mut world.rng).cloned().unwrap_or_default();
+                link.map(|(from, to)| cut(world, [(from, to), (to, from)][ways].to_vec()))
+            }
+            Fault::ClockJumps => {
+                let peer = if world.rng.random() { peer } else { compute.unwrap_or(peer) };
+                let ahead = spread(&mut world.rng, 100 * MILLI, 200_000 * SECOND);
+                world.jump_clock(peer, ahead);
+                None
+            }
+            Fault::SlowDisk => {
+                world.drive(node).latency = spread(&mut world.rng, 20 * MILLI, 2 * SECOND);
+                world.say(format_args!("*** n{node}'s disk is slow"));
+                world.coverage.note(Seen::SlowDisk);
+                Some(Remedy::RestoreDisk(node))
+            }
+            Fault::FullDisk => {
+                let room = spread(&mut world.rng, 1, 32 << 10);
+                let disk = &world.drive(node).disk;
+                disk.set_capacity(disk.used_bytes() + room);
+                world.say(format_args!("*** n{node}'s disk has room for {room} bytes"));
+                world.coverage.note(Seen::FullDisk);
+                Some(Remedy::RestoreDisk(node))
+            }
+            Fault::FailedFlush => {
+                world.drive(node).fail_next_flush();
+                Some(Remedy::Start(node))
+            }
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.spoil(world, fault, node, death),
+            Fault::LongAbsence => {
+                world.kill(peer, death);
+                world.coverage.note(Seen::LongAbsence);
+                blow.lasts += (world.setup.layout.timing.repair_ms * MILLI).min(10 * SECOND);
+                Some(Remedy::Start(node))
+            }
+            Fault::ComputeDies | Fault::ComputePauses | Fault::ComputeIsCutOff => compute.map(|compute| {
+                blow.victims.push(compute);
+                blow.silenced = true;
+                // Often for long enough to be fenced.
+                blow.lasts += if world.rng.random_ratio(1, 3) { 5 * SECOND } else { 0 };
+                match fault {
+                    Fault::ComputeDies => world.kill(compute, death),
+                    Fault::ComputePauses => world.pause(compute),
+                    _ => return Remedy::Mend(world.isolate(&[compute])),
+                }
+                if fault == Fault::ComputeDies { Remedy::Attach } else { Remedy::Resume(compute) }
+            }),
+            Fault::Partition => {
+                let side: Vec<_> = world.peers().into_iter().filter(|_| world.rng.random()).collect();
+                let one_way = world.rng.random_ratio(1, 4);
+                Some(if one_way {
+                    cut(world, world.links_from(&side))
+                } else {
+                    Remedy::Mend(world.isolate(&side))
+                })
+            }
+            Fault::BadWeather => {
+                world.network.weather = draw_weather(world, 0.3);
+                Some(Remedy::ClearWeather)
+            }
+            Fault::PowerLossOfAll => {
+                world.coverage.note(Seen::PowerLossOfAll);
+                for node in world.nodes() {
+                    world.kill(Peer::Node(node), Death::PowerLoss);
+                    let at = world.now() + world.rng.random_range(0..blow.lasts);
+                    self.remedies.push((at, Remedy::Start(node)));
+                }
+                None
+            }
+        };
+        self.remedies.extend(remedy.map(|remedy| (world.now() + blow.lasts, remedy)));
+        blow
+    }
+
+    /// Stops a node and spoils its disk. Unless reckless, it keeps to one node until that has caught up.
+    fn spoil(&mut self, world: &mut World, fault: Fault, mut node: NodeId, death: Death) -> Option<Remedy> {
+        if world.is_whole() {
+            self.spoiled = None;
+        }
+        let old_disk =
+            self.old_disks.iter().filter(|(of, _)| self.spoiled.is_none_or(|spoiled| spoiled == *of));
+        let old_disk =
+            old_disk.collect::<Vec<_>>().choose(&mut world.rng).map(|(of, disk)| (*of, disk.copy()));
+        if self.reckless {
+            // If the root loses every copy, the cluster cannot know that it ever existed.
+            (node != 0).then_some(())?;
+        } else {
+            node = if fault == Fault::OldDisk { old_disk.as_ref()?.0 } else { self.spoiled.unwrap_or(node) };
+            self.spoiled = Some(node);
+        }
+        world.kill(Peer::Node(node), death);
+        world.say(format_args!("*** n{node}: {fault:?}"));
+        match fault {
+            Fault::OldDisk => {
+                let (_, disk) = old_disk?;
+                disk.crash();
+                disk.set_capacity(ROOMY_DISK_BYTES);
+                world.drive(node).disk = disk;
+                world.coverage.note(Seen::OldDisk);
+            }
+            Fault::EmptyDisk => {
+                world.drive(node).disk = MemoryDisk::new(world.rng.random());
+                world.coverage.note(Seen::EmptyDisk);
+            }
+            _ => damage(world, node),
+        }
+        Some(Remedy::Start(node))
+    }
+
+    fn apply(&mut self, world: &mut World, remedy: Remedy) {
+        match remedy {
+            Remedy::Start(node) if world.is_up(Peer::Node(node)) => world.drive(node).disk.mend(),
+            Remedy::Start(node) => world.start(node),
+            Remedy::Resume(peer) => world.resume(peer),
+            Remedy::Mend(links) => world.mend(&links),
+            Remedy::ClearWeather => world.network.weather = self.climate,
+            Remedy::RestoreDisk(node) => {
+                world.say(format_args!("*** n{node}'s disk is well again"));
+                world.drive(node).latency = world.setup.disk_latency;
+                world.drive(node).disk.set_capacity(ROOMY_DISK_BYTES);
+            }
+            Remedy::Attach => _ = self.load.attach(world),
+        }
+    }
+}
+
+/// Each kind of trouble is absent half of the time, and otherwise has a chance of up to `worst`.
+pub fn draw_weather(world: &mut World, worst: f64) -> Weather {
+    let rng = &mut world.rng;
+    let mut chance = || if rng.random() { 0.0 } else { worst * rng.random::<f64>() };
+    let weather = Weather { loss: chance(), repeats: chance(), lateness: chance(), reorders: rng.random() };
+    world.say(format_args!("*** {weather:?}"));
+    weather
+}
+
+/// Half of the time a leader.
+fn pick_node(world: &mut World) -> NodeId {
+    let home = world.rng.random_range(0..=world.setup.layout.homes);
+    let group = if home == world.setup.layout.homes { GroupId::Root } else { GroupId::Home(home) };
+    let leader = if world.rng.random() { world.leader(group) } else { None };
+    leader.unwrap_or_else(|| world.rng.random_range(world.nodes()))
+}
+
+fn cut(world: &mut World, links: Vec<(Peer, Peer)>) -> Remedy {
+    world.cut(&links);
+    Remedy::Mend(links)
+}
+
+/// Flips some bytes, or zeroes a stretch of a file, or cuts one short.
+fn damage(world: &mut World, node: NodeId) {
+    world.coverage.note(Seen::DamagedDisk);
+    let (disk, rng) = (world.drive(node).disk.clone(), &mut world.rng);
+    let files = disk.list().expect("a disk in memory can be listed");
+    let Some((name, bytes)) = files.choose(rng).filter(|(_, bytes)| *bytes > 0 && rng.random()) else {
+        return (0..spread(rng, 1, 16)).for_each(|_| _ = disk.flip_random_byte());
+    };
+    let (from, len) = (rng.random_range(0..*bytes) as usize, spread(rng, 64, 4096) as usize);
+    disk.tamper(name, |content| match rng.random() {
+        true => content[from..].iter_mut().take(len).for_each(|byte| *byte = 0),
+        false => content.truncate(from),
+    });
+}

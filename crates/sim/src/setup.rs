@@ -1,0 +1,98 @@
+//! The cluster that a world holds, and how fast its network, disks and clocks are.
+
+use holdfast_protocol::layout::{NodeInfo, Timing};
+use holdfast_protocol::node::Config;
+use holdfast_protocol::{Layout, NodeId};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::seed::Regime;
+use crate::{MILLI, Micros, spread};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub layout: Layout,
+    /// One way.
+    pub latency: Micros,
+    pub disk_latency: Micros,
+    /// Clocks run fast or slow by up to this many thousandths.
+    pub skew: u64,
+    pub storage: holdfast_storage::Config,
+    /// As in a node's [`Config`].
+    pub memory_budget_bytes: usize,
+    pub chunk_bytes: usize,
+    pub stream_bytes_per_s: u64,
+    pub ceiling_step: u64,
+    pub feed_changes: usize,
+    pub cache_bytes: usize,
+}
+
+impl Setup {
+    /// Each node on a machine of its own, with the real timing, a small log, and ample memory.
+    pub fn new(nodes: u32, homes: u32, replicas: u32) -> Setup {
+        let node = |id| NodeInfo { address: format!("machine{id}:7000"), domain: String::new() };
+        let nodes = (0..nodes).map(node).collect();
+        Setup {
+            layout: Layout { nodes, homes, replicas, space_bytes: 1 << 40, timing: Timing::default() },
+            latency: 200,
+            disk_latency: 200,
+            skew: 0,
+            storage: holdfast_storage::Config::tiny(),
+            memory_budget_bytes: 256 << 20,
+            chunk_bytes: 8 << 10,
+            stream_bytes_per_s: 10 << 20,
+            ceiling_step: 1 << 10,
+            feed_changes: 1 << 10,
+            cache_bytes: 1 << 20,
+        }
+    }
+
+    /// Where time bounds are checked, the machines are sound and the timing is the real one. Elsewhere they may be
+    /// slow, and so short of memory and log that checkpoints and copies never cease.
+    pub fn draw(rng: &mut SmallRng, regime: Regime, nodes: Option<u32>) -> Setup {
+        let timed = matches!(regime, Regime::Calm | Regime::OneAtATime);
+        let choices: &[u32] = if timed { &[3, 3, 3, 3, 5] } else { &[1, 2, 3, 3, 3, 3, 3, 3, 3, 5] };
+        let replicas = *choices.choose(rng).expect("there are choices");
+        let mut setup = match nodes {
+            Some(nodes) => Setup::new(nodes, nodes, replicas),
+            None => {
+                Setup::new(replicas + [0, 0, 1, 2][rng.random_range(0..4)], rng.random_range(1..=3), replicas)
+            }
+        };
+        let slowest = if timed { MILLI } else { 16 * MILLI };
+        setup.latency = spread(rng, 50, slowest);
+        setup.disk_latency = spread(rng, 100, slowest);
+        setup.skew = if timed { 10 } else { [0, 10, 300][rng.random_range(0..3)] };
+        setup.storage.log_limit_bytes = Some(spread(rng, 16 << 10, 256 << 10));
+        setup.chunk_bytes = spread(rng, 256, 16 << 10) as usize;
+        setup.stream_bytes_per_s = setup.chunk_bytes as u64 * spread(rng, 100, 4_000);
+        setup.ceiling_step = spread(rng, if timed { 64 } else { 2 }, 1 << 12);
+        setup.feed_changes = spread(rng, 1, 64) as usize;
+        setup.cache_bytes = [0, 16 << 10, 1 << 20][rng.random_range(0..3)];
+        if regime != Regime::Calm && rng.random_ratio(2, 3) {
+            setup.memory_budget_bytes = spread(rng, 4 << 10, 256 << 10) as usize;
+        }
+        let timing = &mut setup.layout.timing;
+        if regime != Regime::Reckless && rng.random() {
+            timing.repair_ms = spread(rng, 1_000, 4_000);
+        }
+        if !timed && rng.random_ratio(1, 3) {
+            timing.settle_ms = spread(rng, 5, 400);
+            timing.fence_ms = spread(rng, 600, 3_000);
+        }
+        setup
+    }
+
+    pub fn node_config(&self, id: NodeId, seed: u64) -> Config {
+        Config {
+            memory_budget_bytes: self.memory_budget_bytes,
+            chunk_bytes: self.chunk_bytes,
+            checkpoint_bytes_per_s: self.stream_bytes_per_s,
+            copy_bytes_per_s: self.stream_bytes_per_s,
+            ceiling_step: self.ceiling_step,
+            feed_changes: self.feed_changes,
+            ..Config::new(id, self.layout.clone(), seed)
+        }
+    }
+}

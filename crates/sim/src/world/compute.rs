@@ -1,0 +1,150 @@
+//! A compute node: the real coordinator and cache, and an executor for its threads.
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use holdfast_protocol::compute::{Cache, Config, Coordinator};
+use holdfast_protocol::{Message, Peer};
+
+use super::clock::Clock;
+use super::program::{Errand, Program, Ticket};
+use super::{Input, Process, World, unpack};
+use crate::{Micros, SECOND};
+
+/// How long [`World::finish`] waits.
+const PATIENCE: Micros = 60 * SECOND;
+
+pub(super) struct Compute {
+    coordinator: Coordinator<Ticket>,
+    program: Program,
+    threads: slab::Slab<Thread>,
+}
+
+struct Thread {
+    future: Pin<Box<dyn Future<Output = ()>>>,
+    /// When to poll it; none while it waits for the coordinator.
+    alarm: Option<Micros>,
+}
+
+/// Where a thread leaves its result.
+pub struct Job<T>(Rc<RefCell<Option<T>>>);
+
+impl<T> Job<T> {
+    pub fn is_done(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+}
+
+impl Compute {
+    /// Returns what it sends, and when it wants its next round.
+    pub fn round(
+        &mut self,
+        true_now: Micros,
+        clock: Clock,
+        inbox: Vec<Input>,
+    ) -> (Vec<(Peer, Message)>, Micros) {
+        let now = clock.read(true_now);
+        for input in inbox {
+            match input {
+                Input::Packet(from, packet) => {
+                    unpack(&packet, |message| self.coordinator.handle_message(now, from, message));
+                }
+                Input::LinkDown(peer) => self.coordinator.handle_link_down(now, peer),
+                Input::Disk(_) => unreachable!("a compute node has no disk"),
+            }
+        }
+        let desk = &self.program.desk;
+        (desk.borrow_mut().now, desk.borrow_mut().local_now) = (true_now, now);
+        self.threads.retain(|index, thread| {
+            if thread.alarm.is_none_or(|alarm| alarm > true_now) {
+                return true;
+            }
+            desk.borrow_mut().running = index;
+            let pending = thread.future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending();
+            thread.alarm = desk.borrow_mut().alarm.take();
+            pending
+        });
+        let mut desk = desk.borrow_mut();
+        for errand in desk.errands.drain(..) {
+            match errand {
+                Errand::Call(ticket, request) => self.coordinator.submit(now, ticket, request),
+                Errand::Tell(note) => self.coordinator.tell(now, note),
+            }
+        }
+        self.coordinator.advance(now);
+        // The threads get these in the next round, so a pause can come between an answer and its use.
+        for (ticket, completion) in self.coordinator.drain_completions() {
+            self.threads[ticket.0].alarm = Some(true_now);
+            desk.completions.insert(ticket, completion);
+        }
+        let alarms = self.threads.iter().filter_map(|(_, thread)| thread.alarm);
+        let wake_at = alarms.fold(clock.reaches(self.coordinator.next_wake()), Micros::min);
+        (self.coordinator.drain_messages().collect(), wake_at)
+    }
+}
+
+impl World {
+    /// Starts a compute node, which joins by itself.
+    pub fn attach(&mut self) -> Peer {
+        let number = self.computes.len() as u64;
+        self.say(format_args!("*** c{number} starts"));
+        let process = Process::new(&self.setup, &mut self.rng);
+        let cache = Arc::new(Cache::new(self.setup.layout.homes, self.setup.cache_bytes));
+        let config = Config::new(self.setup.layout.clone(), format!("c{number}"));
+        let coordinator = Coordinator::new(config, cache, process.clock.read(self.now));
+        let (shared, books) = (coordinator.shared(), self.books.clone());
+        let program = Program { desk: Rc::default(), shared, books, process: number as u16 };
+        self.computes.push((process, Some(Compute { coordinator, program, threads: slab::Slab::new() })));
+        self.wake(Peer::Compute(number), self.now);
+        Peer::Compute(number)
+    }
+
+    /// Starts a thread on a compute node.
+    pub fn spawn<T: 'static>(
+        &mut self,
+        peer: Peer,
+        body: impl AsyncFnOnce(Program) -> T + 'static,
+    ) -> Job<T> {
+        let Peer::Compute(number) = peer else { panic!("programs run on compute nodes") };
+        let compute = self.computes[number as usize].1.as_mut().expect("the compute node is alive");
+        let job = Job(Rc::default());
+        let (program, result) = (compute.program.clone(), job.0.clone());
+        let future = Box::pin(async move { _ = result.replace(Some(body(program).await)) });
+        compute.threads.insert(Thread { future, alarm: Some(self.now) });
+        self.wake(peer, self.now);
+        job
+    }
+
+    /// Runs until the job is done, which it must be within a minute.
+    pub fn finish<T>(&mut self, job: Job<T>) -> T {
+        self.run_until(PATIENCE, |_| job.is_done());
+        job.0.take().unwrap_or_else(|| panic!("no progress: a program is stuck\n{}", self.describe()))
+    }
+
+    /// Runs `body` on a compute node to its end.
+    pub fn perform<T: 'static>(&mut self, peer: Peer, body: impl AsyncFnOnce(Program) -> T + 'static) -> T {
+        let job = self.spawn(peer, body);
+        self.finish(job)
+    }
+
+    /// Ends every nap, so that much is in flight when a fault strikes.
+    pub fn rouse(&mut self) {
+        for number in 0..self.computes.len() {
+            let Some(compute) = &mut self.computes[number].1 else { continue };
+            compute.program.desk.borrow_mut().rousings += 1;
+            compute.threads.iter_mut().for_each(|(_, thread)| thread.alarm = thread.alarm.map(|_| self.now));
+            self.wake(Peer::Compute(number as u64), self.now);
+        }
+    }
+
+    /// Whether every thread has ended.
+    pub fn is_idle(&self) -> bool {
+        self.computes
+            .iter()
+            .filter_map(|(_, compute)| compute.as_ref())
+            .all(|compute| compute.threads.is_empty())
+    }
+}

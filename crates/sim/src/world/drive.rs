@@ -1,0 +1,149 @@
+//! A machine's disk, and the real storage code on it.
+//!
+//! As in the server, the log and the checkpoint files are written side by side, each taking its time. An op
+//! touches the disk only at the moment when it completes, or in a crash, which may stop it half way.
+
+use std::collections::VecDeque;
+
+use holdfast_protocol::disk::{DiskEvent, DiskOp, Record};
+use holdfast_protocol::{NodeId, Now, Peer};
+use holdfast_storage::{Keeper, MemoryDisk, Storage};
+use rand::Rng;
+
+use super::trace::Brief;
+use super::{Death, Event, Input, World};
+use crate::{Micros, Seen};
+
+pub struct Drive {
+    /// Replace it only while the node is down.
+    pub disk: MemoryDisk,
+    /// Each op takes up to twice this.
+    pub latency: Micros,
+    pub(super) storage: Option<Storage>,
+    /// Counts the node's starts, so that a chore of an earlier life is known.
+    pub(super) life: u64,
+    flushing: bool,
+    /// A failure of the disk is expected, and stops the node as it stops the server.
+    failing: bool,
+    /// The checkpoint files' ops; the first is under way. The node bounds it.
+    file_ops: VecDeque<DiskOp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Chore {
+    Flush,
+    File,
+    Tend,
+}
+
+impl Drive {
+    pub(super) fn new(seed: u64, latency: Micros) -> Drive {
+        let disk = MemoryDisk::new(seed);
+        Drive {
+            disk,
+            latency,
+            storage: None,
+            life: 0,
+            flushing: false,
+            failing: false,
+            file_ops: VecDeque::new(),
+        }
+    }
+
+    pub fn fail_next_flush(&mut self) {
+        self.failing = self.storage.is_some();
+        if self.failing {
+            self.disk.fail_next_flush();
+        }
+    }
+
+    /// Gets `changes` steps further with what is queued, and stops. Returns whether that was in mid-write.
+    pub(super) fn stop(&mut self, now: Now, changes: u64) -> bool {
+        self.life += 1;
+        (self.flushing, self.failing) = (false, false);
+        self.disk.fail_after(changes);
+        let mut file_ops = std::mem::take(&mut self.file_ops).into_iter();
+        let interrupted = self.storage.take().is_some_and(|mut storage| {
+            storage.run(now).is_err() || file_ops.any(|op| storage.submit(op).is_err())
+        });
+        self.disk.mend();
+        interrupted
+    }
+
+    fn perform(&mut self, chore: Chore, now: Now) -> holdfast_storage::Result<Vec<DiskEvent>> {
+        let storage = self.storage.as_mut().expect("the chore is of this life");
+        match chore {
+            Chore::File => {
+                Ok(Vec::from_iter(storage.submit(self.file_ops.pop_front().expect("one is queued"))?))
+            }
+            // Housekeeping must not let a slow disk flush early.
+            Chore::Tend if self.flushing => storage.keeper.tend(now),
+            Chore::Tend | Chore::Flush => {
+                self.flushing = false;
+                storage.run(now)
+            }
+        }
+    }
+}
+
+impl World {
+    pub fn drive(&mut self, node: NodeId) -> &mut Drive {
+        &mut self.machines[node as usize].drive
+    }
+
+    pub(super) fn submit(&mut self, node: NodeId, op: DiskOp) {
+        let drive = &mut self.machines[node as usize].drive;
+        let DiskOp::Append { batch, records } = op else {
+            drive.file_ops.push_back(op);
+            if drive.file_ops.len() == 1 {
+                self.begin_chore(node, Chore::File);
+            }
+            return;
+        };
+        for record in &records {
+            match record {
+                Record::Base { file: Some(_), .. } => self.coverage.note(Seen::Checkpoint),
+                Record::Drop { .. } => self.coverage.note(Seen::ReplicaDropped),
+                _ => {}
+            }
+            self.trace.say(self.now, format_args!("n{node} logs in batch {batch}: {}", Brief(record)));
+        }
+        drive.storage.as_mut().expect("the node is up").log.append(batch, records);
+        if !std::mem::replace(&mut drive.flushing, true) {
+            self.begin_chore(node, Chore::Flush);
+        }
+    }
+
+    pub(super) fn begin_chore(&mut self, node: NodeId, chore: Chore) {
+        let Drive { latency, life, .. } = *self.drive(node);
+        let takes = match chore {
+            Chore::Tend => Keeper::PERIOD.as_micros() as Micros,
+            Chore::Flush | Chore::File => latency + self.rng.random_range(0..=latency),
+        };
+        self.schedule(self.now + takes, Event::Disk { node, life, chore });
+    }
+
+    pub(super) fn do_chore(&mut self, node: NodeId, life: u64, chore: Chore) {
+        let machine = &mut self.machines[node as usize];
+        if machine.drive.life != life {
+            return;
+        }
+        let now = machine.process.clock.read(self.now);
+        let events = match machine.drive.perform(chore, now) {
+            Ok(events) => events,
+            Err(error) => {
+                assert!(machine.drive.failing, "n{node} stopped: {error}");
+                machine.drive.storage = None;
+                self.coverage.note(Seen::FailedFlush);
+                return self.kill(Peer::Node(node), Death::Killed);
+            }
+        };
+        if chore == Chore::Tend || chore == Chore::File && !machine.drive.file_ops.is_empty() {
+            self.begin_chore(node, chore);
+        }
+        for event in events {
+            self.say(format_args!("n{node} disk: {event:?}"));
+            self.arrive(Peer::Node(node), Input::Disk(event));
+        }
+    }
+}

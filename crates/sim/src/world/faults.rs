@@ -1,0 +1,123 @@
+//! What can be done to a process: starting, killing, pausing, cutting off, and setting its clock.
+
+use holdfast_protocol::node::Restore;
+use holdfast_protocol::{NodeId, Peer};
+use holdfast_storage::{Identity, Storage};
+use rand::Rng;
+
+use super::trace::Brief;
+use super::{Chore, Process, World};
+use crate::{Micros, Seen};
+
+/// How far a dying node may still get with the writes that it had queued.
+const MAX_LAST_CHANGES: u64 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Death {
+    /// `kill -9`: its connections close, and what it wrote stays readable, though it may not be durable yet.
+    Killed,
+    /// It falls silent, and unflushed writes are dropped or torn.
+    PowerLoss,
+}
+
+impl World {
+    /// Starts a node that is down, from whatever its disk holds.
+    pub fn start(&mut self, id: NodeId) {
+        assert!(!self.is_up(Peer::Node(id)), "node {id} is up already");
+        self.say(format_args!("*** n{id} starts"));
+        let machine = &mut self.machines[id as usize];
+        machine.process = Process::new(&self.setup, &mut self.rng);
+        let mut restore = Restore::new(self.setup.node_config(id, self.rng.random()));
+        let identity = Identity { cluster: 1, node: id };
+        let storage = Storage::open(machine.drive.disk.clone(), identity, self.setup.storage, &mut restore);
+        machine.drive.storage = Some(storage.unwrap_or_else(|error| panic!("n{id} cannot start: {error}")));
+        machine.node = Some(restore.finish(machine.process.clock.read(self.now)));
+        self.begin_chore(id, Chore::Tend);
+        self.wake(Peer::Node(id), self.now);
+    }
+
+    /// A machine whose node is down already can still lose power.
+    pub fn kill(&mut self, peer: Peer, death: Death) {
+        self.say(format_args!("*** {} dies: {death:?}", Brief(peer)));
+        match peer {
+            Peer::Node(node) => {
+                let machine = &mut self.machines[node as usize];
+                machine.node = None;
+                machine.refuses = death == Death::Killed;
+                let changes =
+                    self.rng.random_range(0..=MAX_LAST_CHANGES).saturating_sub(MAX_LAST_CHANGES / 3);
+                if machine.drive.stop(machine.process.clock.read(self.now), changes) && changes > 0 {
+                    self.coverage.note(Seen::CrashInMidWrite);
+                }
+                if death == Death::PowerLoss {
+                    machine.drive.disk.crash();
+                }
+                self.coverage.note(if machine.refuses { Seen::NodeKilled } else { Seen::PowerLoss });
+            }
+            Peer::Compute(compute) => {
+                self.computes[compute as usize].1 = None;
+                self.coverage.note(Seen::ComputeKilled);
+            }
+        }
+        for other in self.network.hang_up(peer) {
+            if death == Death::Killed {
+                self.tell_link_down(other, peer);
+            }
+        }
+    }
+
+    /// What is sent to it meanwhile waits for it. Pauses nest, and end with the process.
+    pub fn pause(&mut self, peer: Peer) {
+        self.say(format_args!("*** {} is paused", Brief(peer)));
+        self.coverage.note(if matches!(peer, Peer::Node(_)) {
+            Seen::NodePaused
+        } else {
+            Seen::ComputePaused
+        });
+        self.process(peer).pauses += 1;
+    }
+
+    pub fn resume(&mut self, peer: Peer) {
+        self.say(format_args!("*** {} is resumed", Brief(peer)));
+        let process = self.process(peer);
+        process.pauses = process.pauses.saturating_sub(1);
+        self.wake(peer, self.now);
+    }
+
+    pub fn jump_clock(&mut self, peer: Peer, ahead: Micros) {
+        self.say(format_args!("*** {}'s clock jumps {ahead} us", Brief(peer)));
+        self.coverage.note(Seen::ClockJump);
+        self.process(peer).clock.jump(ahead);
+        self.wake(peer, self.now);
+    }
+
+    /// Every node, and every compute node that is alive.
+    pub fn peers(&self) -> Vec<Peer> {
+        self.nodes().map(Peer::Node).chain(self.computes()).collect()
+    }
+
+    /// The links from `side` to everyone else.
+    pub fn links_from(&self, side: &[Peer]) -> Vec<(Peer, Peer)> {
+        let others = self.peers().into_iter().filter(|peer| !side.contains(peer));
+        others.flat_map(|other| side.iter().map(move |&peer| (peer, other))).collect()
+    }
+
+    /// Cuts `side` off from everyone else, both ways. Returns the links, to mend them by.
+    pub fn isolate(&mut self, side: &[Peer]) -> Vec<(Peer, Peer)> {
+        let links: Vec<_> = self.links_from(side).into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+        self.cut(&links);
+        links
+    }
+
+    pub fn cut(&mut self, links: &[(Peer, Peer)]) {
+        self.say(format_args!("*** cut:{}", Brief(links)));
+        let two_way = links.iter().all(|&(from, to)| links.contains(&(to, from)));
+        self.coverage.note(if two_way { Seen::Cut } else { Seen::OneWayCut });
+        links.iter().for_each(|&(from, to)| self.network.cut(from, to));
+    }
+
+    pub fn mend(&mut self, links: &[(Peer, Peer)]) {
+        self.say(format_args!("*** mended:{}", Brief(links)));
+        links.iter().for_each(|&(from, to)| self.network.mend(from, to));
+    }
+}

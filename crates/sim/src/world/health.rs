@@ -1,0 +1,104 @@
+//! What the nodes say of themselves, as `holdfast status` would gather it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_protocol::node::Node;
+use holdfast_protocol::status::{ReplicaStatus, Standing};
+use holdfast_protocol::{GroupId, NodeId, View};
+
+use super::World;
+use crate::{Micros, Seen};
+
+type Replicas = Vec<(NodeId, ReplicaStatus)>;
+
+fn leader_among(replicas: &Replicas) -> Option<&(NodeId, ReplicaStatus)> {
+    let leaders = replicas.iter().filter(|(_, replica)| replica.standing == Standing::Leading);
+    leaders.max_by_key(|(_, replica)| replica.term)
+}
+
+impl World {
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.machines[id as usize].node.as_ref()
+    }
+
+    /// The newest view that a live node has.
+    pub fn view(&self) -> Option<&View> {
+        self.nodes().filter_map(|id| self.node(id)).map(Node::view).max_by_key(|view| view.version)
+    }
+
+    /// Each group's replicas on the nodes that are up.
+    pub fn replicas(&self) -> BTreeMap<GroupId, Replicas> {
+        let mut groups = BTreeMap::<_, Replicas>::new();
+        for status in self.nodes().filter_map(|id| self.node(id)).map(|node| node.status(false)) {
+            for replica in status.replicas {
+                groups.entry(replica.group).or_default().push((status.node, replica));
+            }
+        }
+        groups
+    }
+
+    /// The node that serves the group in the highest term.
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        leader_among(self.replicas().get(&group)?).map(|&(node, _)| node)
+    }
+
+    /// Whether every group has a leader, and all its replicas where the root wants them and caught up.
+    pub fn is_whole(&self) -> bool {
+        let (Some(view), groups) = (self.view(), self.replicas()) else { return false };
+        view.groups().all(|(group, place)| {
+            let Some(replicas) = groups.get(&group) else { return false };
+            let Some((_, leader)) = leader_among(replicas) else { return false };
+            let caught_up = |node: &NodeId| {
+                let serves = |replica: &ReplicaStatus| {
+                    replica.term == leader.term
+                        && matches!(replica.standing, Standing::Following | Standing::Leading)
+                };
+                leader.in_step.contains(node)
+                    && replicas.iter().any(|(at, replica)| at == node && serves(replica))
+            };
+            place.leader.is_some()
+                && leader.members.learners.is_empty()
+                && leader.members.voters.len() == place.wanted.len()
+                && place.wanted.iter().all(caught_up)
+        })
+    }
+
+    /// Once the load has stopped, every try must be settled, and each home's replicas must come to hold the same.
+    pub fn demand_agreement(&mut self, limit: Micros) {
+        let agree = |world: &World| {
+            world.replicas().into_iter().all(|(group, replicas)| {
+                let GroupId::Home(home) = group else { return true };
+                let Some((_, leader)) = leader_among(&replicas) else { return false };
+                let digest = |node: NodeId| world.node(node).and_then(|node| node.digest(home));
+                let voters = || replicas.iter().filter(|(node, _)| leader.members.voters.contains(node));
+                let is_quiet = voters().all(|(_, it)| it.prepared == 0 && it.applied == leader.last.index);
+                let digests: BTreeSet<_> = voters().map(|&(node, _)| digest(node)).collect();
+                assert!(
+                    !is_quiet || digests.len() == 1,
+                    "the replicas of {group} differ\n{}",
+                    world.describe()
+                );
+                is_quiet
+            })
+        };
+        assert!(self.run_until(limit, agree), "no progress: some try is never settled\n{}", self.describe());
+        self.coverage.note(Seen::ReplicasCompared);
+    }
+
+    /// One line for each replica, to explain a failure with.
+    pub fn describe(&self) -> String {
+        let mut lines = Vec::new();
+        for (group, replicas) in self.replicas() {
+            lines.push(format!("  {group}: {:?}", self.view().and_then(|view| view.group(group))));
+            for (node, replica) in replicas {
+                let ReplicaStatus { standing, term, last, applied, members, in_step, prepared, .. } = replica;
+                lines.push(format!(
+                    "    n{node} {standing:?} term {term} last {}/{} applied {applied} voters {:?} learners {:?} \
+                     in step {in_step:?} prepared {prepared}",
+                    last.index, last.term, members.voters, members.learners
+                ));
+            }
+        }
+        lines.join("\n")
+    }
+}

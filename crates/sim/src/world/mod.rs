@@ -1,0 +1,338 @@
+//! A cluster and its compute nodes in one thread, on simulated time.
+//!
+//! The world is a queue of events. A packet's arrival, a disk's answer or a timer makes a process due for a
+//! **round**, in which it takes its inputs, advances and sends, as the real server and library do. Every
+//! message passes through the real codec, and every byte of state through the real storage code.
+//!
+//! All chance comes from one seeded generator, so the same calls give the same run. Whoever holds the world
+//! alternates between letting it run and doing something to it; see [`faults`] and [`script`].
+
+mod clock;
+mod compute;
+mod drive;
+mod faults;
+mod health;
+mod network;
+mod program;
+mod script;
+mod trace;
+mod wiretap;
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::rc::Rc;
+
+use holdfast_protocol::disk::DiskEvent;
+use holdfast_protocol::node::Node;
+use holdfast_protocol::{Message, NodeId, Peer, message};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub use self::compute::Job;
+pub use self::drive::Drive;
+pub use self::faults::Death;
+pub use self::network::{Network, Weather};
+pub use self::program::{Books, Program};
+pub use self::script::Letter;
+pub use self::trace::{Trace, raft_kind};
+use self::{clock::Clock, compute::Compute, drive::Chore, trace::Brief, wiretap::Wiretap};
+use crate::{Coverage, Micros, Setup};
+
+/// How long a process takes to get round to its inputs, at most. What arrives meanwhile shares the round.
+const ROUND_DELAY: Micros = 40;
+/// A process that asks for this many rounds in a row, with no input, is spinning.
+const MAX_IDLE_ROUNDS: u32 = 2_000;
+/// How often [`World::run_until`] looks at its condition.
+const POLL_PERIOD: Micros = 50_000;
+
+type Filter = Box<dyn FnMut(&Letter) -> bool>;
+
+pub struct World {
+    pub setup: Setup,
+    pub rng: SmallRng,
+    pub network: Network,
+    pub coverage: Coverage,
+    pub trace: Trace,
+    /// What the programs have recorded.
+    pub books: Rc<RefCell<Books>>,
+    now: Micros,
+    /// The time and a number that breaks ties, then the event's place in `events`.
+    queue: BinaryHeap<Reverse<(Micros, u64, usize)>>,
+    events: slab::Slab<Event>,
+    scheduled: u64,
+    machines: Vec<Machine>,
+    /// Indexed by the number in [`Peer::Compute`]. One that died stays dead.
+    computes: Vec<(Process, Option<Compute>)>,
+    wiretap: Wiretap,
+    /// Takes the messages that it likes off the wire, into `intercepted`.
+    interceptor: Option<Filter>,
+    intercepted: Vec<Letter>,
+    /// Stops the world once a message that it likes is sent, which is then `ambushed`.
+    ambush: Option<Filter>,
+    ambushed: Option<Letter>,
+}
+
+struct Machine {
+    process: Process,
+    node: Option<Node>,
+    drive: Drive,
+    /// While it is down: whether its kernel is up to refuse connections.
+    refuses: bool,
+}
+
+/// What nodes and compute nodes have in common.
+struct Process {
+    clock: Clock,
+    pauses: u32,
+    inbox: Vec<Input>,
+    /// A queued round at any other time has been superseded.
+    round_at: Micros,
+    idle_rounds: u32,
+}
+
+#[derive(Clone)]
+enum Input {
+    Packet(Peer, Vec<u8>),
+    LinkDown(Peer),
+    Disk(DiskEvent),
+}
+
+enum Event {
+    Arrive(Peer, Input),
+    Round(Peer),
+    Disk { node: NodeId, life: u64, chore: Chore },
+}
+
+impl Process {
+    fn new(setup: &Setup, rng: &mut SmallRng) -> Process {
+        let rate = rng.random_range(1000 - setup.skew..=1000 + setup.skew);
+        let clock = Clock::new(rng.random_range(0..=setup.skew) * 1000 * crate::SECOND, rate);
+        Process { clock, pauses: 0, inbox: Vec::new(), round_at: Micros::MAX, idle_rounds: 0 }
+    }
+}
+
+fn unpack(mut packet: &[u8], mut handle: impl FnMut(Message)) {
+    while !packet.is_empty() {
+        let (message, rest) = message::decode(packet).expect("what was encoded can be decoded");
+        handle(message);
+        packet = rest;
+    }
+}
+
+impl World {
+    /// Starts every node on an empty disk.
+    pub fn new(setup: Setup, seed: u64) -> World {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let machine = |_| Machine {
+            process: Process::new(&setup, &mut rng),
+            node: None,
+            drive: Drive::new(rng.random(), setup.disk_latency),
+            refuses: true,
+        };
+        let mut world = World {
+            machines: setup.layout.nodes.iter().map(machine).collect(),
+            network: Network::new(setup.latency),
+            setup,
+            rng,
+            coverage: Coverage::default(),
+            trace: Trace::default(),
+            books: Rc::default(),
+            now: 0,
+            queue: BinaryHeap::new(),
+            events: slab::Slab::new(),
+            scheduled: 0,
+            computes: Vec::new(),
+            wiretap: Wiretap::default(),
+            interceptor: None,
+            intercepted: Vec::new(),
+            ambush: None,
+            ambushed: None,
+        };
+        world.nodes().for_each(|node| world.start(node));
+        world
+    }
+
+    pub fn now(&self) -> Micros {
+        self.now
+    }
+
+    pub fn nodes(&self) -> std::ops::Range<NodeId> {
+        0..self.machines.len() as NodeId
+    }
+
+    /// The compute nodes that are alive.
+    pub fn computes(&self) -> Vec<Peer> {
+        (0..self.computes.len() as u64).map(Peer::Compute).filter(|&peer| self.is_up(peer)).collect()
+    }
+
+    pub fn is_up(&self, peer: Peer) -> bool {
+        match peer {
+            Peer::Node(node) => self.machines[node as usize].node.is_some(),
+            Peer::Compute(compute) => self.computes[compute as usize].1.is_some(),
+        }
+    }
+
+    /// Adds a line to the trace.
+    pub fn say(&mut self, words: std::fmt::Arguments<'_>) {
+        self.trace.say(self.now, words);
+    }
+
+    /// Runs for this long, or until an ambush is sprung.
+    pub fn run_for(&mut self, duration: Micros) {
+        let end = self.now + duration;
+        while self.ambushed.is_none() {
+            let Some(&Reverse((at, _, place))) = self.queue.peek().filter(|next| next.0.0 <= end) else {
+                return self.now = end;
+            };
+            self.queue.pop();
+            self.now = at;
+            match self.events.remove(place) {
+                Event::Arrive(to, input) => self.arrive(to, input),
+                Event::Round(peer) => self.round(peer),
+                Event::Disk { node, life, chore } => self.do_chore(node, life, chore),
+            }
+        }
+    }
+
+    /// Runs until `done`, for at most `limit`. Returns whether it is done.
+    pub fn run_until(&mut self, limit: Micros, mut done: impl FnMut(&World) -> bool) -> bool {
+        let end = self.now + limit;
+        let mut step = self.setup.latency;
+        while !done(self) {
+            if self.now >= end {
+                return false;
+            }
+            self.run_for(step);
+            step = (2 * step).min(POLL_PERIOD);
+        }
+        true
+    }
+
+    fn schedule(&mut self, at: Micros, event: Event) {
+        self.scheduled += 1;
+        self.queue.push(Reverse((at, self.scheduled, self.events.insert(event))));
+    }
+
+    fn process(&mut self, peer: Peer) -> &mut Process {
+        match peer {
+            Peer::Node(node) => &mut self.machines[node as usize].process,
+            Peer::Compute(compute) => &mut self.computes[compute as usize].0,
+        }
+    }
+
+    /// Makes sure that `peer` has a round by about `at`.
+    fn wake(&mut self, peer: Peer, at: Micros) {
+        let at = at.max(self.now);
+        if at.saturating_add(ROUND_DELAY) < self.process(peer).round_at {
+            let at = at + self.rng.random_range(1..=ROUND_DELAY);
+            self.process(peer).round_at = at;
+            self.schedule(at, Event::Round(peer));
+        }
+    }
+
+    fn arrive(&mut self, to: Peer, input: Input) {
+        let from = match input {
+            Input::Packet(from, _) => Some(from),
+            _ => None,
+        };
+        if self.is_up(to) {
+            if let (Some(from), Peer::Node(_)) = (from, to) {
+                self.network.note_dialled(from, to);
+            }
+            self.process(to).inbox.push(input);
+            self.wake(to, self.now);
+        } else if let (Some(from), Peer::Node(node)) = (from, to)
+            && self.machines[node as usize].refuses
+        {
+            self.tell_link_down(from, to);
+        }
+    }
+
+    fn tell_link_down(&mut self, to: Peer, gone: Peer) {
+        if !self.network.is_cut(gone, to) {
+            self.schedule(self.now + self.network.latency, Event::Arrive(to, Input::LinkDown(gone)));
+        }
+    }
+
+    fn round(&mut self, peer: Peer) {
+        let (now, up) = (self.now, self.is_up(peer));
+        let process = self.process(peer);
+        if process.round_at != now {
+            return;
+        }
+        process.round_at = Micros::MAX;
+        if !up || process.pauses > 0 {
+            return;
+        }
+        let (clock, inbox) = (process.clock, std::mem::take(&mut process.inbox));
+        let busy = !inbox.is_empty();
+        let (messages, wake_at) = match peer {
+            Peer::Node(node) => self.node_round(node, clock, inbox),
+            Peer::Compute(compute) => {
+                let compute = self.computes[compute as usize].1.as_mut().expect("it is up");
+                compute.round(now, clock, inbox)
+            }
+        };
+        let process = self.process(peer);
+        process.idle_rounds = if busy || wake_at > now { 0 } else { process.idle_rounds + 1 };
+        assert!(process.idle_rounds < MAX_IDLE_ROUNDS, "{} spins", Brief(peer));
+        self.send(peer, messages);
+        self.wake(peer, wake_at);
+    }
+
+    fn node_round(&mut self, id: NodeId, clock: Clock, inbox: Vec<Input>) -> (Vec<(Peer, Message)>, Micros) {
+        let now = clock.read(self.now);
+        let node = self.machines[id as usize].node.as_mut().expect("it is up");
+        for input in inbox {
+            match input {
+                Input::Packet(from, packet) => {
+                    unpack(&packet, |message| node.handle_message(now, from, message))
+                }
+                Input::LinkDown(peer) => node.handle_link_down(now, peer),
+                Input::Disk(event) => node.handle_disk(now, event),
+            }
+        }
+        node.advance(now);
+        let (messages, wake_at) = (node.drain_messages().collect(), clock.reaches(node.next_wake()));
+        for op in node.drain_disk().collect::<Vec<_>>() {
+            self.submit(id, op);
+        }
+        (messages, wake_at)
+    }
+
+    /// Sends a round's messages: one packet to each receiver, unless the network reorders.
+    fn send(&mut self, from: Peer, messages: Vec<(Peer, Message)>) {
+        let mut packets: Vec<(Peer, Vec<u8>)> = Vec::new();
+        for (to, message) in messages {
+            assert_ne!(from, to, "a process sent itself {message:?}");
+            self.say(format_args!("{} > {} {}", Brief(from), Brief(to), Brief(&message)));
+            if let Err(contradiction) = self.wiretap.hear(from, to, &message, &mut self.coverage) {
+                panic!("{contradiction}, from {}", Brief(from));
+            }
+            let letter = Letter { from, to, message };
+            if self.waylay(&letter) || matches!(to, Peer::Compute(_)) && !self.network.has_dialled(to, from) {
+                continue;
+            }
+            let shared = packets.iter().position(|(peer, _)| *peer == to && !self.network.weather.reorders);
+            let index = shared.unwrap_or_else(|| {
+                packets.push((to, Vec::with_capacity(256)));
+                packets.len() - 1
+            });
+            message::encode(&letter.message, &mut packets[index].1);
+        }
+        for (to, packet) in packets {
+            self.trace.absorb((self.now, from, to, &packet));
+            let [first, second] =
+                self.network.arrivals((from, to), self.now, &mut self.rng, &mut self.coverage);
+            let input = Input::Packet(from, packet);
+            if let Some(at) = second {
+                self.schedule(at, Event::Arrive(to, input.clone()));
+            }
+            match first {
+                Some(at) => self.schedule(at, Event::Arrive(to, input)),
+                None => self.say(format_args!("{} > {} lost", Brief(from), Brief(to))),
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What becomes of a packet: when it arrives, how often, and whether at all.
+
+use holdfast_protocol::Peer;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::coverage::{Coverage, Seen};
+use crate::{Micros, SECOND};
+
+/// The longest that a late or repeated packet is on its way: longer than a failover, a settling or a fence.
+const LATEST: Micros = 8 * SECOND;
+
+/// How badly the network behaves, everywhere at once. The chances are per packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weather {
+    pub loss: f64,
+    pub repeats: f64,
+    pub lateness: f64,
+    /// Each message travels alone, and may overtake others.
+    pub reorders: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Network {
+    /// One way; each packet takes up to twice this.
+    pub latency: Micros,
+    pub weather: Weather,
+    /// How many cuts lie between a sender and a receiver.
+    cuts: FxHashMap<(Peer, Peer), u32>,
+    /// When the last packet on each link arrives, so that the next does not overtake it.
+    last_arrivals: FxHashMap<(Peer, Peer), Micros>,
+    /// Nodes cannot dial compute nodes: they answer on connections that the compute nodes made.
+    dialled: FxHashSet<(Peer, Peer)>,
+}
+
+impl Network {
+    pub fn new(latency: Micros) -> Network {
+        Network { latency, ..Network::default() }
+    }
+
+    /// Loses what `from` sends to `to`, and not the other way round.
+    pub fn cut(&mut self, from: Peer, to: Peer) {
+        *self.cuts.entry((from, to)).or_default() += 1;
+    }
+
+    /// Undoes one [`Network::cut`].
+    pub fn mend(&mut self, from: Peer, to: Peer) {
+        match self.cuts.get_mut(&(from, to)) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = self.cuts.remove(&(from, to)),
+        }
+    }
+
+    pub fn is_cut(&self, from: Peer, to: Peer) -> bool {
+        self.cuts.contains_key(&(from, to))
+    }
+
+    pub(super) fn has_dialled(&self, from: Peer, to: Peer) -> bool {
+        self.dialled.contains(&(from, to))
+    }
+
+    pub(super) fn note_dialled(&mut self, from: Peer, to: Peer) {
+        self.dialled.insert((from, to));
+    }
+
+    /// Ends a process's connections, and returns who was at their other ends.
+    pub(super) fn hang_up(&mut self, peer: Peer) -> Vec<Peer> {
+        let ended = self.dialled.extract_if(|&(from, to)| from == peer || to == peer);
+        let mut others: Vec<_> = ended.map(|(from, to)| if from == peer { to } else { from }).collect();
+        others.sort_unstable();
+        others.dedup();
+        others
+    }
+
+    /// When a packet that is sent now arrives, and when a second copy does.
+    pub(super) fn arrivals(
+        &mut self,
+        link: (Peer, Peer),
+        now: Micros,
+        rng: &mut SmallRng,
+        coverage: &mut Coverage,
+    ) -> [Option<Micros>; 2] {
+        let Weather { loss, repeats, lateness, reorders } = self.weather;
+        let mut happens = |chance: f64, seen| {
+            let happens = chance > 0.0 && rng.random_bool(chance);
+            happens.then(|| coverage.note(seen)).is_some()
+        };
+        if self.is_cut(link.0, link.1) || happens(loss, Seen::PacketLost) {
+            return [None, None];
+        }
+        let (late, repeated) = (happens(lateness, Seen::PacketLate), happens(repeats, Seen::PacketRepeated));
+        let mut arrival = now + self.latency + rng.random_range(0..=self.latency);
+        if late {
+            arrival += crate::spread(rng, 1, LATEST);
+        } else if !reorders {
+            let last = self.last_arrivals.entry(link).or_default();
+            arrival = arrival.max(*last);
+            *last = arrival;
+        }
+        [Some(arrival), repeated.then(|| arrival + crate::spread(rng, 1, LATEST))]
+    }
+}

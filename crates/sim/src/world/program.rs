@@ -1,0 +1,136 @@
+//! What a simulated thread has instead of the library and the operating system.
+//!
+//! A thread is a future. It runs the real [`Try`], whose [`Port`] leads to its compute node's desk.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use holdfast_checker::Event;
+use holdfast_protocol::Now;
+use holdfast_protocol::compute::{Completion, Mode, Note, Port, Request, Shared, Try};
+use holdfast_protocol::ids::TryId;
+use rustc_hash::FxHashMap;
+
+use crate::{Coverage, Micros, Seen};
+
+/// The longest that one call waits, as in the library.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What all programs write down, outside the system and safe from its faults.
+#[derive(Default)]
+pub struct Books {
+    pub history: Vec<Event>,
+    /// Tries that changed something and called commit, or may yet: by the checker's name and the system's.
+    pub ids: Vec<(holdfast_checker::TryId, TryId)>,
+    pub coverage: Coverage,
+    /// How many threads were started to run a single section.
+    pub extra_threads: u16,
+    /// The load is to finish its sections and begin no more.
+    pub closing: bool,
+}
+
+/// Names a call: the thread that waits, and a number.
+pub(super) type Ticket = (usize, u64);
+
+pub(super) enum Errand {
+    Call(Ticket, Request),
+    Tell(Note),
+}
+
+/// Where a compute node's threads meet its coordinator.
+#[derive(Default)]
+pub(super) struct Desk {
+    pub now: Micros,
+    pub local_now: Now,
+    /// The thread that is being polled.
+    pub running: usize,
+    /// When it wants to be polled again, if it sleeps.
+    pub alarm: Option<Micros>,
+    /// Counts the times that all naps were cut short.
+    pub rousings: u64,
+    pub calls: u64,
+    pub errands: Vec<Errand>,
+    pub completions: FxHashMap<Ticket, Completion>,
+}
+
+#[derive(Clone)]
+pub struct Program {
+    pub(super) desk: Rc<RefCell<Desk>>,
+    pub(super) shared: Arc<Shared>,
+    pub books: Rc<RefCell<Books>>,
+    /// Its compute node's number.
+    pub process: u16,
+}
+
+impl Program {
+    pub fn begin(&self, mode: Mode) -> Try<Program> {
+        Try::begin(self.clone(), self.shared.clone(), mode)
+    }
+
+    /// The true time, which only the record may know.
+    pub fn true_time(&self) -> Micros {
+        self.desk.borrow().now
+    }
+
+    pub fn note(&self, seen: Seen) {
+        self.books.borrow_mut().coverage.note(seen);
+    }
+
+    pub fn record(&self, events: impl IntoIterator<Item = Event>) {
+        self.books.borrow_mut().history.extend(events);
+    }
+
+    pub async fn sleep(&self, duration: Micros) {
+        self.wait(duration, None).await;
+    }
+
+    /// Sleeps, unless [`World::rouse`](super::World::rouse) is called.
+    pub async fn nap(&self, duration: Micros) {
+        let rousings = self.desk.borrow().rousings;
+        self.wait(duration, Some(rousings)).await;
+    }
+
+    async fn wait(&self, duration: Micros, rousings: Option<u64>) {
+        let end = self.true_time() + duration;
+        std::future::poll_fn(|_| {
+            let mut desk = self.desk.borrow_mut();
+            if desk.now >= end || rousings.is_some_and(|then| then != desk.rousings) {
+                return Poll::Ready(());
+            }
+            desk.alarm = Some(end);
+            Poll::Pending
+        })
+        .await;
+    }
+}
+
+impl Port for Program {
+    fn now(&self) -> Now {
+        self.desk.borrow().local_now
+    }
+
+    fn timeout(&self) -> Duration {
+        TIMEOUT
+    }
+
+    async fn call(&mut self, request: Request) -> Completion {
+        let ticket = {
+            let mut desk = self.desk.borrow_mut();
+            desk.calls += 1;
+            let ticket = (desk.running, desk.calls);
+            desk.errands.push(Errand::Call(ticket, request));
+            ticket
+        };
+        std::future::poll_fn(|_| {
+            self.desk.borrow_mut().completions.remove(&ticket).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    fn tell(&mut self, note: Note) {
+        self.desk.borrow_mut().errands.push(Errand::Tell(note));
+    }
+}

@@ -1,0 +1,65 @@
+//! Stopping the world at a chosen message, and holding messages back: for scripted scenarios, and for faults
+//! that strike in the middle of a commit, an election or a copy.
+
+use holdfast_protocol::{Message, Peer, message};
+
+use super::trace::Brief;
+use super::{Input, World};
+use crate::Micros;
+
+#[derive(Clone, Debug)]
+pub struct Letter {
+    pub from: Peer,
+    pub to: Peer,
+    pub message: Message,
+}
+
+impl World {
+    /// Runs until the end of a round that sends a message which is `wanted`, for at most `limit`. The message
+    /// is then on its way.
+    pub fn run_until_sent(
+        &mut self,
+        limit: Micros,
+        wanted: impl FnMut(&Letter) -> bool + 'static,
+    ) -> Option<Letter> {
+        self.ambush = Some(Box::new(wanted));
+        self.run_for(limit);
+        self.ambush = None;
+        self.ambushed.take()
+    }
+
+    /// From now on the messages that are `wanted` don't arrive, and are kept.
+    pub fn intercept(&mut self, wanted: impl FnMut(&Letter) -> bool + 'static) {
+        self.interceptor = Some(Box::new(wanted));
+    }
+
+    pub fn intercepted(&self) -> &[Letter] {
+        &self.intercepted
+    }
+
+    /// Returns what was kept.
+    pub fn stop_intercepting(&mut self) -> Vec<Letter> {
+        self.interceptor = None;
+        std::mem::take(&mut self.intercepted)
+    }
+
+    /// Hands a message to its receiver now, whatever the state of the network.
+    pub fn deliver(&mut self, Letter { from, to, message }: &Letter) {
+        self.say(format_args!("*** {} > {} at last: {}", Brief(*from), Brief(*to), Brief(message)));
+        let mut packet = Vec::new();
+        message::encode(message, &mut packet);
+        self.arrive(*to, Input::Packet(*from, packet));
+    }
+
+    /// Shows a message to the ambush and the interceptor. Returns whether it was intercepted.
+    pub(super) fn waylay(&mut self, letter: &Letter) -> bool {
+        if self.ambushed.is_none() && self.ambush.as_mut().is_some_and(|wanted| wanted(letter)) {
+            self.ambushed = Some(letter.clone());
+        }
+        let intercepted = self.interceptor.as_mut().is_some_and(|wanted| wanted(letter));
+        if intercepted {
+            self.intercepted.push(letter.clone());
+        }
+        intercepted
+    }
+}

@@ -1,0 +1,155 @@
+//! The story of a run: always as a hash, by which a replay is known to be exact, and on request in words.
+
+use std::fmt::{self, Write};
+use std::hash::{Hash, Hasher};
+
+use holdfast_protocol::disk::Record;
+use holdfast_protocol::message::{HomeReply, HomeRequest, RaftMessage, ReplicaBody};
+use holdfast_protocol::ops::Op;
+use holdfast_protocol::{GroupId, Message, Peer};
+use rustc_hash::FxHasher;
+
+use crate::{Micros, SECOND};
+
+/// A name for [`RaftMessage::kind`].
+pub fn raft_kind(message: &RaftMessage) -> &'static str {
+    let names =
+        ["append", "appended", "ping", "pong", "ask-pre-vote", "pre-vote", "ask-vote", "vote", "take-over"];
+    names[usize::from(message.kind)]
+}
+
+#[derive(Default)]
+pub struct Trace {
+    hasher: FxHasher,
+    /// The words so far, if anybody wants them.
+    pub text: Option<String>,
+}
+
+impl Trace {
+    pub fn hash(&self) -> u64 {
+        self.hasher.finish()
+    }
+
+    pub(crate) fn absorb(&mut self, what: impl Hash) {
+        what.hash(&mut self.hasher);
+    }
+
+    pub(crate) fn say(&mut self, now: Micros, words: fmt::Arguments<'_>) {
+        if let Some(text) = &mut self.text {
+            _ = writeln!(text, "{:>3}.{:06} {words}", now / SECOND, now % SECOND);
+        }
+    }
+}
+
+/// Shows a peer, a group or a message briefly.
+pub struct Brief<T>(pub T);
+
+impl fmt::Display for Brief<Peer> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Peer::Node(node) => write!(f, "n{node}"),
+            Peer::Compute(compute) => write!(f, "c{compute}"),
+        }
+    }
+}
+
+impl fmt::Display for Brief<GroupId> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            GroupId::Root => write!(f, "root"),
+            GroupId::Home(home) => write!(f, "h{home}"),
+        }
+    }
+}
+
+impl fmt::Display for Brief<&Message> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Message::ToHome(home, HomeRequest::Prepare(prepare)) => {
+                write!(f, "h{home} Prepare({:?}) after {:?}, with", prepare.key, prepare.after)?;
+                prepare
+                    .participants
+                    .iter()
+                    .try_for_each(|with| write!(f, " h{}/{}", with.home, with.term))?;
+                prepare
+                    .witness
+                    .iter()
+                    .try_for_each(|witness| write!(f, ", witness of {}", witness.serial))?;
+                prepare.ops.iter().try_for_each(|op| write!(f, "; {}", Brief(op)))
+            }
+            Message::ToHome(home, request) => write!(f, "h{home} {request:?}"),
+            Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor }) => {
+                let first = &bytes[..bytes.len().min(8)];
+                write!(
+                    f,
+                    "h{home} Data({request}) {} bytes {first:x?} over {:?}..{:?}",
+                    bytes.len(),
+                    span.from,
+                    span.until
+                )?;
+                cursor.iter().try_for_each(|cursor| write!(f, ", {cursor:?}"))
+            }
+            Message::FromHome(home, reply) => write!(f, "h{home} {reply:?}"),
+            Message::ToRoot(request) => write!(f, "root {request:?}"),
+            Message::FromRoot(reply) => write!(f, "root {reply:?}"),
+            Message::Replica(message) => {
+                write!(f, "{} ", Brief(message.group))?;
+                match &message.body {
+                    ReplicaBody::Raft(raft) => write!(f, "{}", Brief(raft)),
+                    ReplicaBody::Copy { term, copy, part, bytes, end } => {
+                        write!(
+                            f,
+                            "Copy {copy} in term {term}, part {part} of {} bytes, end {end:?}",
+                            bytes.len()
+                        )
+                    }
+                    body => write!(f, "{body:?}"),
+                }
+            }
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
+
+impl fmt::Display for Brief<Op<'_>> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Op::Read(lines) => write!(f, "read {}:{:#x}", lines.page, lines.mask),
+            Op::Write { page, start, read, bytes } => {
+                write!(f, "{} {page}:{start}+{}", if read { "rewrite" } else { "write" }, bytes.len())
+            }
+            Op::Add { page, start, delta } => write!(f, "add {delta:#x} to {page}:{start}"),
+            Op::Zero { first, count } => write!(f, "zero {count} from {first}"),
+        }
+    }
+}
+
+impl fmt::Display for Brief<&RaftMessage> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let RaftMessage { term, log, commit, entries, reject, .. } = self.0;
+        let name = raft_kind(self.0);
+        write!(f, "{name} term {term} log {}/{} commit {}", log.index, log.term, commit.index)?;
+        if !entries.is_empty() {
+            write!(f, " +{}", entries.len())?;
+        }
+        reject.iter().try_for_each(|hint| write!(f, " rejected, hint {hint}"))
+    }
+}
+
+impl fmt::Display for Brief<&Record> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Record::Entry { group, entry } => {
+                let what = if entry.reconfigures { "reconfiguration" } else { "entry" };
+                write!(f, "{} {what} {}/{}", Brief(*group), entry.at.index, entry.at.term)
+            }
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
+
+impl fmt::Display for Brief<&[(Peer, Peer)]> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|&(from, to)| write!(f, " {}>{}", Brief(from), Brief(to)))
+    }
+}

@@ -1,0 +1,160 @@
+//! Listens to every message: counts what happens, and checks what must hold between any two of them.
+//!
+//! The history check sees only what reaches a program. A contradiction on the wire is a bug even if no program
+//! happened to look, and it is caught here at the moment when it is sent.
+
+use holdfast_protocol::ids::{TryId, TryKey};
+use holdfast_protocol::message::{
+    Decision, HomeReply, HomeRequest, Outcome, Refusal, ReplicaBody, RequestId, Testimony, Vote,
+};
+use holdfast_protocol::{GroupId, HomeId, Message, Peer, Term, Time};
+use rustc_hash::FxHashMap;
+
+use crate::coverage::{Coverage, Seen};
+
+#[derive(Debug, Default)]
+pub struct Wiretap {
+    /// The first that was heard of each try's fate.
+    decisions: FxHashMap<TryKey, Decision>,
+    /// Each participant's durable proposal.
+    proposals: FxHashMap<(TryKey, HomeId), Time>,
+    keys: FxHashMap<TryId, TryKey>,
+    questions: FxHashMap<(Peer, RequestId), TryId>,
+    /// Whether the witness has said that the try committed.
+    outcomes: FxHashMap<TryId, bool>,
+    leaders: FxHashMap<(GroupId, Term), Peer>,
+    newest_leaders: FxHashMap<GroupId, (Term, Peer)>,
+}
+
+/// Remembers `value`, and fails if something else was remembered before.
+fn agree<K, V>(known: &mut FxHashMap<K, V>, key: K, value: V, what: &str) -> Result<(), String>
+where
+    K: std::hash::Hash + Eq + Copy + std::fmt::Debug,
+    V: PartialEq + Copy + std::fmt::Debug,
+{
+    let first = *known.entry(key).or_insert(value);
+    if first == value { Ok(()) } else { Err(format!("two {what} for {key:?}: {first:?}, then {value:?}")) }
+}
+
+impl Wiretap {
+    pub fn hear(
+        &mut self,
+        from: Peer,
+        to: Peer,
+        message: &Message,
+        coverage: &mut Coverage,
+    ) -> Result<(), String> {
+        coverage.note(Seen::Message);
+        match message {
+            Message::ToHome(home, request) => self.hear_request(from, *home, request, coverage),
+            Message::FromHome(home, reply) => {
+                if self.newest_leaders.get(&GroupId::Home(*home)).is_some_and(|&(_, leader)| leader != from)
+                    && matches!(reply, HomeReply::Data { .. })
+                {
+                    coverage.note(Seen::DeposedLeaderAnswered);
+                }
+                self.hear_reply(to, *home, reply, coverage)
+            }
+            Message::Leads(group, term) => {
+                let newest = self.newest_leaders.entry(*group).or_insert((*term, from));
+                if newest.0 < *term {
+                    *newest = (*term, from);
+                    coverage.note(Seen::NewLeader);
+                }
+                agree(&mut self.leaders, (*group, *term), from, "leaders")
+            }
+            Message::Replica(message) => {
+                match &message.body {
+                    ReplicaBody::Copy { end: Some(_), .. } => coverage.note(Seen::CopyFinished),
+                    ReplicaBody::Raft(raft) if raft.entries.iter().any(|entry| entry.reconfigures) => {
+                        coverage.note(Seen::Reconfiguration);
+                    }
+                    _ => {}
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn hear_request(
+        &mut self,
+        from: Peer,
+        home: HomeId,
+        request: &HomeRequest,
+        coverage: &mut Coverage,
+    ) -> Result<(), String> {
+        match *request {
+            HomeRequest::Prepare(ref prepare) => match prepare.witness {
+                Some(witness) => {
+                    let id = TryId { epoch: prepare.key.epoch, witness: home, serial: witness.serial };
+                    agree(&mut self.keys, id, prepare.key, "keys")
+                }
+                None => Ok(()),
+            },
+            HomeRequest::Decide(key, decision) => {
+                match (from, decision) {
+                    (Peer::Node(_), Decision::Commit(_)) => coverage.note(Seen::SettledToCommit),
+                    (Peer::Node(_), Decision::Abort) => coverage.note(Seen::SettledToAbort),
+                    _ => {}
+                }
+                self.decided(key, decision)
+            }
+            HomeRequest::Testimony { key, from, testimony } => match testimony {
+                Testimony::Prepared(proposal) => {
+                    agree(&mut self.proposals, (key, from), proposal, "proposals")
+                }
+                Testimony::Decided(decision) => self.decided(key, decision),
+            },
+            HomeRequest::AskOutcome(request, id) => {
+                agree(&mut self.questions, (from, request), id, "questions")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn hear_reply(
+        &mut self,
+        to: Peer,
+        home: HomeId,
+        reply: &HomeReply,
+        coverage: &mut Coverage,
+    ) -> Result<(), String> {
+        match *reply {
+            HomeReply::Vote(key, Vote::Yes(proposal)) => {
+                return agree(&mut self.proposals, (key, home), proposal, "proposals");
+            }
+            HomeReply::Vote(key, Vote::No(refusal)) => {
+                match refusal {
+                    Refusal::Fenced(_) => coverage.note(Seen::VoteFenced),
+                    Refusal::NoSpace => coverage.note(Seen::VoteNoSpace),
+                    _ => {}
+                }
+                return self.decided(key, Decision::Abort);
+            }
+            HomeReply::Outcome(_, Outcome::Forgotten) => coverage.note(Seen::OutcomeForgotten),
+            HomeReply::Outcome(request, outcome) => {
+                let committed = outcome == Outcome::Committed;
+                coverage.note(if committed { Seen::OutcomeCommitted } else { Seen::OutcomeAborted });
+                let id = self.questions[&(to, request)];
+                if !committed && let Some(&key) = self.keys.get(&id) {
+                    self.decided(key, Decision::Abort)?;
+                }
+                return agree(&mut self.outcomes, id, committed, "outcomes");
+            }
+            HomeReply::Vote(_, Vote::Unsure) => coverage.note(Seen::VoteUnsure),
+            HomeReply::Held { .. } => coverage.note(Seen::DirectReport),
+            HomeReply::Confirmed { .. } => coverage.note(Seen::ReadsConfirmed),
+            HomeReply::Notice(_, ref notice) => {
+                let changed = notice.changed.as_ref().is_some_and(|pages| !pages.is_empty());
+                coverage.note(if changed { Seen::CachedPageChanged } else { Seen::CacheNotice });
+            }
+            HomeReply::Data { .. } | HomeReply::Failed(..) => {}
+        }
+        Ok(())
+    }
+
+    fn decided(&mut self, key: TryKey, decision: Decision) -> Result<(), String> {
+        agree(&mut self.decisions, key, decision, "decisions")
+    }
+}

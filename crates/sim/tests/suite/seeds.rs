@@ -1,0 +1,37 @@
+//! Random runs. The `holdfast-sim` program runs many more, and replays one that fails.
+
+use holdfast_sim::seed::{Options, run, run_all};
+
+const SEEDS: u64 = 500;
+
+pub fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
+#[test]
+fn hundreds_of_seeds_pass_and_cover_every_kind_of_event() {
+    let summary = run_all(0..SEEDS, threads(), 3, Options::default());
+    assert!(
+        summary.failures.is_empty(),
+        "replay these with `holdfast-sim --replay`: {:#?}",
+        summary.failures
+    );
+    assert_eq!(summary.coverage.never_seen(), []);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let mut hashes = Vec::new();
+    for seed in SEEDS..SEEDS + 20 {
+        let first = run(seed, Options::default());
+        // Another thread has other thread-local generators, and tracing must change nothing either.
+        let again = std::thread::spawn(move || run(seed, Options { trace: true, ..Options::default() }));
+        let again = again.join().unwrap();
+        assert_eq!(
+            (first.hash, first.simulated, first.coverage),
+            (again.hash, again.simulated, again.coverage)
+        );
+        assert!(!hashes.contains(&first.hash), "different seeds give different runs");
+        hashes.push(first.hash);
+    }
+}

@@ -1,0 +1,157 @@
+//! A small cluster for scripted scenarios, and the words in which they are written.
+//!
+//! Five nodes hold the root. Home 0 is on nodes 0, 1 and 2, and home 1 on nodes 2, 3 and 4; the first leads.
+
+use holdfast_protocol::compute::{Failure, Mode, Try};
+use holdfast_protocol::message::{HomeReply, HomeRequest, Vote};
+use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
+use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::{SECOND, Setup, World, load};
+
+/// Two words on home 0.
+pub const X: u64 = 0;
+pub const Z: u64 = PAGE_BYTES as u64;
+/// A word on home 1.
+pub const Y: u64 = RUN_BYTES;
+
+/// A whole cluster, and two compute nodes that know its leaders.
+pub fn stage() -> (World, Peer, Peer) {
+    stage_with(Setup::new(5, 2, 3))
+}
+
+pub fn stage_with(setup: Setup) -> (World, Peer, Peer) {
+    let mut world = World::new(setup, 1);
+    await_whole(&mut world);
+    assert!(world.run_until(10 * SECOND, |world| {
+        [0, 1].map(|home| world.leader(GroupId::Home(home))) == [Some(0), Some(2)]
+    }));
+    let [a, b] = [(); 2].map(|()| {
+        let peer = world.attach();
+        world.perform(peer, async |program| load::join(&program).await);
+        assert_eq!(read(&mut world, peer, [X, Y]), Ok([0, 0]));
+        peer
+    });
+    (world, a, b)
+}
+
+pub fn await_whole(world: &mut World) {
+    assert!(world.run_until(20 * SECOND, World::is_whole), "{}", world.describe());
+}
+
+/// Kills the home's leader, waits for the next, and brings the old one back.
+pub fn fail_over(world: &mut World, home: HomeId) {
+    let old = world.leader(GroupId::Home(home)).expect("the home has a leader");
+    world.kill(Peer::Node(old), Death::PowerLoss);
+    assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Home(home)).is_some()));
+    world.start(old);
+}
+
+pub fn lose_all_power(world: &mut World) {
+    world.nodes().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+}
+
+pub fn start_all(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
+    nodes.into_iter().for_each(|node| world.start(node));
+}
+
+pub async fn get(attempt: &mut Try<Program>, at: u64) -> Result<u64, Failure> {
+    let mut bytes = [0; 8];
+    attempt.read(at, &mut bytes).await?;
+    Ok(u64::from_le_bytes(bytes))
+}
+
+pub fn put(attempt: &mut Try<Program>, at: u64, value: u64) {
+    attempt.write(at, &value.to_le_bytes()).expect("the try is open");
+}
+
+/// Runs a section as `hf_run` does, but leaves an unknown outcome unknown.
+pub async fn run<T>(
+    program: &Program,
+    mode: Mode,
+    mut body: impl AsyncFnMut(&mut Try<Program>) -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    let mut attempt = program.begin(mode);
+    loop {
+        let result = match body(&mut attempt).await {
+            Ok(value) => attempt.commit().await.map(|()| value),
+            failed => failed,
+        };
+        match result {
+            Err(Failure::Conflict(_) | Failure::Fenced) => attempt.retry().await?,
+            result => return result,
+        }
+    }
+}
+
+pub fn read<const N: usize>(world: &mut World, peer: Peer, words: [u64; N]) -> Result<[u64; N], Failure> {
+    world.perform(peer, async move |program| {
+        let body = async |attempt: &mut Try<Program>| {
+            let mut values = [0; N];
+            for (value, at) in values.iter_mut().zip(words) {
+                *value = get(attempt, at).await?;
+            }
+            Ok(values)
+        };
+        run(&program, Mode::ReadOnly, body).await
+    })
+}
+
+/// Commits a blind write, or fails the test.
+pub fn write(world: &mut World, peer: Peer, at: u64, value: u64) {
+    let body = async move |attempt: &mut Try<Program>| attempt.write(at, &value.to_le_bytes());
+    assert_eq!(world.perform(peer, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
+}
+
+/// An open try that has written 1 to [`X`] and [`Y`], with home 0 as its witness.
+pub fn write_both(world: &mut World, peer: Peer) -> Try<Program> {
+    world.perform(peer, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, X, 1);
+        assert_eq!(attempt.id().witness, 0);
+        put(&mut attempt, Y, 1);
+        attempt
+    })
+}
+
+/// Begins a try, and has it read one word.
+pub fn open_and_get(world: &mut World, peer: Peer, mode: Mode, at: u64) -> (Try<Program>, u64) {
+    world.perform(peer, async move |program| {
+        let mut attempt = program.begin(mode);
+        let value = get(&mut attempt, at).await.expect("the read succeeds");
+        (attempt, value)
+    })
+}
+
+pub fn commit(world: &mut World, peer: Peer, mut attempt: Try<Program>) -> Result<(), Failure> {
+    world.perform(peer, async move |_| attempt.commit().await)
+}
+
+pub fn is_prepare(letter: &Letter, home: HomeId) -> bool {
+    matches!(letter.message, Message::ToHome(to, HomeRequest::Prepare(_)) if to == home)
+}
+
+pub fn is_decision(letter: &Letter, home: HomeId) -> bool {
+    matches!(letter.message, Message::ToHome(to, HomeRequest::Decide(..)) if to == home)
+}
+
+pub fn is_yes(letter: &Letter) -> bool {
+    matches!(letter.message, Message::FromHome(_, HomeReply::Vote(_, Vote::Yes(_)) | HomeReply::Held { .. }))
+}
+
+/// Whether it asks anybody to settle a try.
+pub fn is_settling(letter: &Letter) -> bool {
+    matches!(letter.message, Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..)))
+}
+
+/// Hands copies of old prepares to every node, and fails the test if any is accepted.
+pub fn assert_refused(world: &mut World, prepares: &[Letter]) {
+    assert!(!prepares.is_empty());
+    for node in world.nodes() {
+        prepares
+            .iter()
+            .for_each(|prepare| world.deliver(&Letter { to: Peer::Node(node), ..prepare.clone() }));
+    }
+    let yes = world.run_until_sent(SECOND, is_yes);
+    assert!(yes.is_none(), "a dead prepare was accepted: {yes:?}");
+}
