@@ -384,14 +384,16 @@ impl Replica {
 
             let committed = ready.take_committed_entries();
             self.raft.advance_append_async(ready);
-            for entry in committed {
+            for entry in &committed {
                 if entry.entry_type == eraftpb::EntryType::EntryNormal {
                     self.machine.apply(&entry.data, cx);
                 } else {
                     self.reconfigure(membership::decode(&entry.data));
                 }
             }
-            self.raft.advance_apply();
+            if let Some(last) = committed.last() {
+                self.raft.advance_apply_to(last.index);
+            }
             self.release_flushed(cx);
             self.sync_role(cx);
         }
