@@ -1,74 +1,225 @@
-//! A section whose waits are futures.
-#![allow(dead_code)]
+//! A section whose waits are futures: addresses and errors in words, over the protocol's [`Try`].
 
 use std::time::Duration;
 
-use crate::{Addr, Error, Result, SectionId, Space};
+use holdfast_protocol::compute::{Failure, Footprint, Mode, Try};
+use smallvec::SmallVec;
 
-/// A failure-atomic section whose waits are futures, tied to no runtime. Dropping it ends it.
+use crate::lane::LanePort;
+use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
+
+/// A failure-atomic section whose waits are futures, tied to no runtime. Dropping it drops whatever was not committed.
+///
+/// All reads of a try, even one that later fails, see one state that whole sections produced, plus the try's own
+/// writes. The first failure sticks until [`AsyncSection::retry`].
 pub struct AsyncSection {
-    pub(crate) space: Space,
-    pub(crate) read_only: bool,
+    // Dropped before the space, whose lane it has a last word with.
+    pub(crate) attempt: Try<LanePort>,
     pub(crate) heap: crate::heap::TryState,
+    /// What the try failed with, if that came from above the protocol.
+    error: Option<Error>,
+    tries: u32,
+    space_bytes: u64,
+    space: Space,
 }
 
 impl AsyncSection {
+    pub(crate) fn new(space: Space, port: LanePort, mode: Mode) -> AsyncSection {
+        let shared = port.shared().clone();
+        let attempt = Try::begin(port, shared, mode);
+        AsyncSection {
+            attempt,
+            heap: Default::default(),
+            error: None,
+            tries: 1,
+            space_bytes: space.len_bytes(),
+            space,
+        }
+    }
+
     pub fn space(&self) -> &Space {
         &self.space
     }
+
     pub fn is_read_only(&self) -> bool {
-        self.read_only
+        self.attempt.mode() == Mode::ReadOnly
     }
+
     /// How many tries the section has begun, the present one included.
     pub fn tries(&self) -> u32 {
-        1
+        self.tries
     }
-    pub async fn read(&mut self, _addr: Addr, _into: &mut [u8]) -> Result<()> {
-        self.check()
+
+    /// What the present try has touched, the heap's books included.
+    pub fn footprint(&self) -> Footprint {
+        self.attempt.footprint()
     }
-    pub async fn prefetch(&mut self, _ranges: &[(Addr, usize)]) -> Result<()> {
-        self.check()
+
+    /// Reads from a page that a read-only try holds already, which takes a few nanoseconds. False if there is none.
+    #[inline]
+    pub fn read_pinned(&self, addr: Addr, into: &mut [u8]) -> bool {
+        self.inside(addr, into.len()).is_some_and(|offset| self.attempt.read_pinned(offset, into))
     }
-    pub fn write(&mut self, _addr: Addr, _from: &[u8]) -> Result<()> {
-        self.check()
+
+    /// Reads if that needs no waiting, and says whether it did.
+    pub(crate) fn read_at_hand(&mut self, addr: Addr, into: &mut [u8]) -> Result<bool> {
+        let offset = self.offset_of(addr, into.len())?;
+        self.attempt.read_at_hand(offset, into).map_err(|failure| self.explain(failure))
     }
-    pub fn add(&mut self, _addr: Addr, _delta: i64) -> Result<()> {
-        self.check()
+
+    /// Ranges may have any alignment and length.
+    pub async fn read(&mut self, addr: Addr, into: &mut [u8]) -> Result<()> {
+        if self.read_pinned(addr, into) {
+            return Ok(());
+        }
+        let offset = self.offset_of(addr, into.len())?;
+        self.read_at(offset, into).await
     }
+
+    /// A hint: fetches these ranges side by side, so that reading them waits no more.
+    pub async fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
+        let offsets = ranges.iter().map(|&(addr, len)| Ok((self.offset_of(addr, len)?, len)));
+        let offsets = offsets.collect::<Result<SmallVec<[_; 24]>>>()?;
+        self.prefetch_at(&offsets).await
+    }
+
+    pub fn write(&mut self, addr: Addr, from: &[u8]) -> Result<()> {
+        let offset = self.offset_of(addr, from.len())?;
+        self.write_at(offset, from)
+    }
+
+    /// Adds, wrapping, to the aligned `i64` at `addr` without reading it: adds never conflict with each other.
+    pub fn add(&mut self, addr: Addr, delta: i64) -> Result<()> {
+        let offset = self.offset_of(addr, size_of::<i64>())?;
+        self.add_at(offset, delta)
+    }
+
+    /// `Ok`: the writes are saved, and in the one serial order.
     pub async fn commit(&mut self) -> Result<()> {
-        self.check()
+        self.attempt.commit().await.map_err(|failure| self.explain(failure))
     }
+
+    /// Drops the present try and begins the next, keeping the section's place in line.
     pub async fn retry(&mut self) -> Result<()> {
+        if self.attempt.has_committed() {
+            (self.heap, self.tries) = (Default::default(), 0);
+        }
         self.heap.restart();
-        self.check()
+        (self.error, self.tries) = (None, self.tries.saturating_add(1));
+        self.attempt.retry().await.map_err(|failure| self.explain(failure))
     }
-    pub async fn wait_for_change(&mut self, _timeout: Duration) -> Result<bool> {
-        self.check().map(|()| false)
+
+    /// Sleeps until something that the try has read changes, and returns whether it did within `timeout`. If it did,
+    /// the try has failed with a conflict, so [`Space::run`] runs the body again. It may also wake for a change nearby,
+    /// or for a failover.
+    pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {
+        self.attempt.wait_for_change(timeout).await.map_err(|failure| self.explain(failure))
     }
+
+    /// The present try's id, for [`Space::outcome`]. It may be taken, and stored, before the commit. It is cheapest
+    /// once the try has read or written something.
     pub fn id(&mut self) -> SectionId {
-        SectionId::default()
+        SectionId::new(self.attempt.id(), self.space.0.cluster.id)
     }
-    /// Fails the try with `error`, unless it has failed already, and returns what it failed with.
+
+    /// Fails the try with `error`, unless it is over already, and returns what it has failed with.
     pub fn fail(&mut self, error: Error) -> Error {
-        error
+        if let Err(earlier) = self.check() {
+            return earlier;
+        }
+        self.attempt.fail(if error.is_retryable() { Failure::Conflict(None) } else { Failure::Invalid("") });
+        self.error.insert(error).clone()
     }
-    /// The error that the try has failed with, if any.
+
+    /// Whether the try is still open; if not, why.
     pub fn check(&self) -> Result<()> {
-        Err(Error::Conflict(Some(Addr::at_offset(0))))
+        self.attempt.check().map_err(|failure| self.explain(failure))
     }
-    pub(crate) async fn read_at(&mut self, _offset: u64, _into: &mut [u8]) -> Result<()> {
-        self.check()
+
+    /// One turn of [`Space::run`], after the body. False: the next try has begun, and the body must run again. True:
+    /// the section has committed or, if the body did not succeed, the body's error may be believed.
+    pub async fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
+        if self.attempt.has_committed() {
+            return Ok(true);
+        }
+        let ended = if body_succeeded { self.commit().await } else { self.check() };
+        let ended = match ended {
+            Ok(()) if body_succeeded => Ok(()),
+            Err(error @ (Error::Conflict(_) | Error::Fenced | Error::Unavailable(_) | Error::Unknown)) => {
+                Err(error)
+            }
+            verdict => self.confirm_verdict().await.and(if body_succeeded { verdict } else { Ok(()) }),
+        };
+        match ended {
+            Err(error) if error.is_retryable() => self.retry().await.map(|()| false),
+            ended => ended.map(|()| true),
+        }
     }
-    pub(crate) async fn prefetch_at(&mut self, _ranges: &[(u64, usize)]) -> Result<()> {
-        self.check()
+
+    /// A body's own error, a bad address or a full heap may all come of having read an old state.
+    async fn confirm_verdict(&mut self) -> Result<()> {
+        if let Err(failure) = self.attempt.confirm_current().await {
+            self.error = None;
+            return Err(self.explain(failure));
+        }
+        self.fail(Error::Cancelled);
+        Ok(())
     }
-    pub(crate) fn write_at(&mut self, _offset: u64, _from: &[u8]) -> Result<()> {
-        self.check()
+
+    pub(crate) async fn run<T, E: From<Error>>(
+        mut self,
+        mut body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        loop {
+            let result = body(&mut self).await;
+            if self.finish(result.is_ok()).await? {
+                return result;
+            }
+        }
     }
-    pub(crate) fn add_at(&mut self, _offset: u64, _delta: i64) -> Result<()> {
-        self.check()
+
+    #[cold]
+    fn explain(&self, failure: Failure) -> Error {
+        self.error.clone().unwrap_or_else(|| self.space.describe(failure))
     }
-    pub(crate) fn zero_pages(&mut self, _first_page: u64, _count: u64) -> Result<()> {
-        self.check()
+
+    #[inline]
+    fn inside(&self, addr: Addr, len: usize) -> Option<u64> {
+        let offset = addr.0.wrapping_sub(SPACE_BASE);
+        (offset <= self.space_bytes && len as u64 <= self.space_bytes - offset).then_some(offset)
+    }
+
+    /// An empty range is good at any address.
+    fn offset_of(&mut self, addr: Addr, len: usize) -> Result<u64> {
+        self.inside(addr, len).or((len == 0).then_some(0)).ok_or_else(|| {
+            let (first, end) = (Addr::at_offset(0), Addr::at_offset(self.space_bytes));
+            self.fail(Error::Invalid(format!(
+                "{len} bytes at {addr} lie outside the space, which is {first} to {end}; use an address from an \
+                 allocation or a root"
+            )))
+        })
+    }
+}
+
+/// By offset, which also reaches the heap's books and the roots.
+impl AsyncSection {
+    pub(crate) async fn read_at(&mut self, offset: u64, into: &mut [u8]) -> Result<()> {
+        self.attempt.read(offset, into).await.map_err(|failure| self.explain(failure))
+    }
+
+    pub(crate) async fn prefetch_at(&mut self, ranges: &[(u64, usize)]) -> Result<()> {
+        self.attempt.prefetch(ranges).await.map_err(|failure| self.explain(failure))
+    }
+
+    pub(crate) fn write_at(&mut self, offset: u64, from: &[u8]) -> Result<()> {
+        self.attempt.write(offset, from).map_err(|failure| self.explain(failure))
+    }
+
+    pub(crate) fn add_at(&mut self, offset: u64, delta: i64) -> Result<()> {
+        self.attempt.add(offset, delta).map_err(|failure| self.explain(failure))
+    }
+
+    pub(crate) fn zero_pages(&mut self, first_page: u64, count: u64) -> Result<()> {
+        self.attempt.zero(first_page, count).map_err(|failure| self.explain(failure))
     }
 }

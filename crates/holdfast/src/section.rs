@@ -1,57 +1,121 @@
-//! A section for a blocking thread.
+//! A section for a blocking thread: [`AsyncSection`], with the thread asleep wherever that would await.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::{Addr, AsyncSection, Error, Result, SectionId, Space, block_on};
+use holdfast_protocol::Time;
 
-/// A failure-atomic section. Dropping it drops whatever was not committed.
-pub struct Section(pub(crate) AsyncSection);
+use crate::{Addr, AsyncSection, Error, Footprint, Result, SectionId, Space, block_on};
+
+thread_local! {
+    /// When the oldest of this thread's open writing sections was born. Each of them holds a clone.
+    static OLDEST_OPEN: Arc<AtomicU64> = Arc::default();
+}
+
+/// A failure-atomic section. Dropping it drops whatever was not committed. A thread may hold several.
+///
+/// Each method is [`AsyncSection`]'s of the same name.
+pub struct Section(
+    pub(crate) AsyncSection,
+    #[expect(dead_code, reason = "it is only counted")] Option<Arc<AtomicU64>>,
+);
 
 impl Section {
+    /// A thread that waits in one section cannot get on with its others, so the later one goes ahead of those in line.
+    pub(crate) fn new(mut section: AsyncSection) -> Section {
+        let oldest = if section.is_read_only() { None } else { OLDEST_OPEN.try_with(Arc::clone).ok() };
+        if let Some(oldest) = &oldest {
+            let holds_others = Arc::strong_count(oldest) > 2;
+            if holds_others {
+                section.attempt.precede(Time(oldest.load(Relaxed)));
+            }
+            oldest.store(section.attempt.born().0, Relaxed);
+        }
+        Section(section, oldest)
+    }
+
     pub fn space(&self) -> &Space {
         self.0.space()
     }
+
     pub fn is_read_only(&self) -> bool {
         self.0.is_read_only()
     }
+
     pub fn tries(&self) -> u32 {
         self.0.tries()
     }
+
+    pub fn footprint(&self) -> Footprint {
+        self.0.footprint()
+    }
+
+    /// For calling async code with [`block_on`].
     pub fn as_async(&mut self) -> &mut AsyncSection {
         &mut self.0
     }
+
+    #[inline]
     pub fn read(&mut self, addr: Addr, into: &mut [u8]) -> Result<()> {
-        block_on(self.0.read(addr, into))
+        if self.0.read_pinned(addr, into) { Ok(()) } else { self.read_unpinned(addr, into) }
     }
+
+    #[inline(never)]
+    fn read_unpinned(&mut self, addr: Addr, into: &mut [u8]) -> Result<()> {
+        if self.0.read_at_hand(addr, into)? { Ok(()) } else { block_on(self.0.read(addr, into)) }
+    }
+
     pub fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
         block_on(self.0.prefetch(ranges))
     }
+
     pub fn write(&mut self, addr: Addr, from: &[u8]) -> Result<()> {
         self.0.write(addr, from)
     }
+
     pub fn add(&mut self, addr: Addr, delta: i64) -> Result<()> {
         self.0.add(addr, delta)
     }
+
     pub fn commit(&mut self) -> Result<()> {
         block_on(self.0.commit())
     }
-    /// One turn of [`Space::run`]. Returns false if the next try has begun, and the body must run again.
+
     pub fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
-        if body_succeeded { self.commit() } else { self.check() }.map(|()| true)
+        block_on(self.0.finish(body_succeeded))
     }
+
     pub fn retry(&mut self) -> Result<()> {
         block_on(self.0.retry())
     }
+
     pub fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {
         block_on(self.0.wait_for_change(timeout))
     }
+
     pub fn id(&mut self) -> SectionId {
         self.0.id()
     }
+
     pub fn fail(&mut self, error: Error) -> Error {
         self.0.fail(error)
     }
+
     pub fn check(&self) -> Result<()> {
         self.0.check()
+    }
+
+    pub(crate) fn run<T, E: From<Error>>(
+        mut self,
+        mut body: impl FnMut(&mut Section) -> Result<T, E>,
+    ) -> Result<T, E> {
+        loop {
+            let result = body(&mut self);
+            if self.finish(result.is_ok())? {
+                return result;
+            }
+        }
     }
 }

@@ -1,14 +1,31 @@
 //! A process's membership of a cluster.
+//!
+//! It starts with one lane. A section takes the first lane that is not crowded, so that a few lanes with full packets
+//! do the work, and another is started when all are.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use holdfast_protocol::{Layout, View};
+use holdfast_protocol::compute::{self, Cache, Config, Failure, Mode};
+use holdfast_protocol::message::Outcome;
+use holdfast_protocol::{GroupId, Layout};
+use holdfast_transport::{ClusterFile, Counters, Refusal};
 
-use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, SectionId};
+use crate::lane::{Lane, LanePort};
+use crate::{
+    Addr, AsyncSection, Error, Options, PAGE_BYTES, Result, SPACE_BASE, Section, SectionId, block_on,
+};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+/// While attaching, how often to look whether the cluster has turned this process away.
+const REFUSAL_CHECK_EVERY: Duration = Duration::from_millis(30);
 
 /// A process's membership of a cluster. Clones share it, and dropping the last one detaches.
+/// A forked child attaches anew.
 #[derive(Clone)]
 pub struct Space(pub(crate) Arc<Attachment>);
 
@@ -16,18 +33,52 @@ pub struct Space(pub(crate) Arc<Attachment>);
 pub(crate) struct Attachment {
     pub(crate) layout: Layout,
     pub(crate) heap: crate::heap::SpaceState,
+    pub(crate) cluster: ClusterFile,
+    options: Options,
+    cache: Arc<Cache>,
+    timeout_us: Arc<AtomicU64>,
+    first_lane: Arc<Lane>,
+    more_lanes: Box<[OnceLock<Arc<Lane>>]>,
+    /// How many of those somebody has set about starting.
+    lanes_begun: AtomicUsize,
+    process: u32,
 }
 
 impl Space {
     /// Waits up to 10 s for the cluster.
-    pub fn attach(_cluster_file: impl AsRef<Path>) -> Result<Space> {
-        Err(Error::Unavailable("no transport yet".into()))
+    pub fn attach(cluster_file: impl AsRef<Path>) -> Result<Space> {
+        Space::attach_with(cluster_file, Options::from_env()?)
+    }
+
+    pub fn attach_with(cluster_file: impl AsRef<Path>, options: Options) -> Result<Space> {
+        if options.lanes == 0 || options.tries_in_flight == 0 {
+            return Err(Error::Invalid("there must be at least one lane, and one try in flight".into()));
+        }
+        let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
+        let cache = Arc::new(Cache::new(cluster.layout.homes, options.cache_mib.saturating_mul(1 << 20)));
+        let timeout_us = Arc::new(AtomicU64::new(DEFAULT_TIMEOUT.as_micros() as u64));
+        let space = Space(Arc::new(Attachment {
+            layout: cluster.layout.clone(),
+            heap: Default::default(),
+            first_lane: Lane::start(&cluster, config(&cluster, &options), cache.clone(), timeout_us.clone())?,
+            more_lanes: (1..options.lanes).map(|_| OnceLock::new()).collect(),
+            lanes_begun: AtomicUsize::new(0),
+            process: std::process::id(),
+            cluster,
+            options,
+            cache,
+            timeout_us,
+        }));
+        space.0.await_first_epoch().map(|()| space)
     }
 
     /// Sets the longest that any one call waits: 10 s at first.
-    pub fn set_timeout(&self, _timeout: Duration) {}
+    pub fn set_timeout(&self, timeout: Duration) {
+        self.0.timeout_us.store(timeout.as_micros().try_into().unwrap_or(u64::MAX), Relaxed);
+    }
 
     /// The size of the space.
+    #[inline]
     pub fn len_bytes(&self) -> u64 {
         self.0.layout.space_bytes
     }
@@ -43,53 +94,180 @@ impl Space {
     }
 
     pub(crate) fn home_at(&self, offset: u64) -> u32 {
-        View::initial(&self.0.layout).home_of(offset / crate::PAGE_BYTES as u64)
+        self.0.first_lane.shared.home_of(offset / PAGE_BYTES as u64)
     }
 
-    /// Whether the try with this id committed. Asking settles a try that is still open.
-    pub fn outcome(&self, _id: SectionId) -> Result<bool> {
-        Err(Error::Forgotten)
+    /// What each of this process's I/O threads has sent and received.
+    pub fn traffic(&self) -> Vec<Counters> {
+        self.0.lanes().map(|lane| lane.counters()).collect()
     }
 
+    /// Whether the try with this id committed; if not, it never will. Any compute node may ask, about a try that
+    /// wrote. Asking settles a try that is still open, so it may make it fail.
+    pub fn outcome(&self, id: SectionId) -> Result<bool> {
+        block_on(self.outcome_async(id))
+    }
+
+    pub async fn outcome_async(&self, id: SectionId) -> Result<bool> {
+        let id = id.try_id(self.0.cluster.id).ok_or_else(|| {
+            Error::Invalid(
+                "this is not the id of a section of this cluster; pass all 32 bytes, unchanged".into(),
+            )
+        })?;
+        match compute::outcome(&mut self.0.port(), id).await.map_err(|failure| self.describe(failure))? {
+            Outcome::Committed => Ok(true),
+            Outcome::Aborted => Ok(false),
+            Outcome::Forgotten => Err(Error::Forgotten),
+        }
+    }
+
+    /// Begins a section. This waits only if the compute node has been fenced and is rejoining.
     pub fn begin(&self) -> Result<Section> {
-        Ok(Section(self.begin_async()))
+        self.begin_blocking(Mode::Writing)
     }
 
+    /// Begins a section that sees the space as of one moment, and neither blocks writers nor loses to them.
     pub fn begin_read_only(&self) -> Result<Section> {
-        Ok(Section(self.begin_read_only_async()))
+        self.begin_blocking(Mode::ReadOnly)
     }
 
+    fn begin_blocking(&self, mode: Mode) -> Result<Section> {
+        let mut port = self.0.port();
+        if port.shared().epoch().is_none() {
+            block_on(compute::joined(&mut port)).map_err(|failure| self.describe(failure))?;
+        }
+        Ok(Section::new(AsyncSection::new(self.clone(), port, mode)))
+    }
+
+    /// Never waits: while the compute node is rejoining, the first try fails as fenced.
     pub fn begin_async(&self) -> AsyncSection {
-        AsyncSection { space: self.clone(), read_only: false, heap: Default::default() }
+        AsyncSection::new(self.clone(), self.0.port(), Mode::Writing)
     }
 
     pub fn begin_read_only_async(&self) -> AsyncSection {
-        AsyncSection { space: self.clone(), read_only: true, heap: Default::default() }
+        AsyncSection::new(self.clone(), self.0.port(), Mode::ReadOnly)
     }
 
-    /// Runs `body` and commits, retrying until that has happened exactly once.
-    pub fn run<T, E: From<Error>>(&self, mut body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
-        body(&mut self.begin()?)
+    /// Runs `body` and commits, retrying after conflicts and fences, so that `Ok` means exactly once.
+    ///
+    /// If the body returns an error its writes are dropped, and the error comes back only if what the body read was
+    /// current; otherwise the body runs again. The timeout bounds each step, not the whole.
+    pub fn run<T, E: From<Error>>(&self, body: impl FnMut(&mut Section) -> Result<T, E>) -> Result<T, E> {
+        self.begin()?.run(body)
     }
 
     pub fn run_read_only<T, E: From<Error>>(
         &self,
-        mut body: impl FnMut(&mut Section) -> Result<T, E>,
+        body: impl FnMut(&mut Section) -> Result<T, E>,
     ) -> Result<T, E> {
-        body(&mut self.begin_read_only()?)
+        self.begin_read_only()?.run(body)
     }
 
     pub async fn run_async<T, E: From<Error>>(
         &self,
-        mut body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
+        body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
-        body(&mut self.begin_async()).await
+        self.begin_async().run(body).await
     }
 
     pub async fn run_read_only_async<T, E: From<Error>>(
         &self,
-        mut body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
+        body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
     ) -> Result<T, E> {
-        body(&mut self.begin_read_only_async()).await
+        self.begin_read_only_async().run(body).await
+    }
+
+    pub(crate) fn describe(&self, failure: Failure) -> Error {
+        match failure {
+            // A line above the space belongs to the heap or the roots, and has no address.
+            Failure::Conflict(offset) => {
+                Error::Conflict(offset.filter(|&offset| offset < self.len_bytes()).map(Addr::at_offset))
+            }
+            Failure::Fenced => Error::Fenced,
+            Failure::Unavailable(group) => Error::Unavailable(unavailable(group)),
+            Failure::Overloaded => Error::Unavailable(
+                "the timeout passed while the section queued behind this process's others; run fewer at once, or \
+                 raise the timeout"
+                    .into(),
+            ),
+            Failure::Unknown => Error::Unknown,
+            Failure::Invalid(why) => Error::Invalid(why.into()),
+            Failure::NoSpace => Error::NoSpace("a home's disk is full; make room on it, then try again".into()),
+        }
+    }
+}
+
+fn unavailable(group: GroupId) -> String {
+    format!("{group} did not answer within the timeout; `holdfast status` shows which nodes are down")
+}
+
+fn config(cluster: &ClusterFile, options: &Options) -> Config {
+    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    let program = std::env::current_exe().unwrap_or_default();
+    let name = format!(
+        "{} {} {}",
+        host.trim(),
+        program.file_name().unwrap_or_default().display(),
+        std::process::id()
+    );
+    let defaults = Config::new(cluster.layout.clone(), name);
+    Config { tries_in_flight: options.tries_in_flight, direct: options.direct, ..defaults }
+}
+
+impl Attachment {
+    fn await_first_epoch(&self) -> Result<()> {
+        let (began, root) = (Instant::now(), self.layout.place_root());
+        let mut port = LanePort::new(&self.first_lane);
+        port.own_timeout = Some(REFUSAL_CHECK_EVERY);
+        while block_on(compute::joined(&mut port)).is_err() {
+            let (refusals, is_late) = (self.first_lane.refusals(), began.elapsed() >= ATTACH_TIMEOUT);
+            // One refusal may come from a stranger that has taken a dead node's port.
+            match refusals.first_key_value().filter(|_| is_late || refusals.len() > root.len() / 2) {
+                Some((node, why)) => return Err(self.denied(*node, why)),
+                None if is_late => return Err(Error::Unavailable(unavailable(GroupId::Root))),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn denied(&self, node: u32, why: &Refusal) -> Error {
+        let address = self.layout.nodes.get(node as usize).map_or("", |node| &node.address);
+        Error::Denied(format!("node {node} at {address}: {why}"))
+    }
+
+    fn lanes(&self) -> impl Iterator<Item = &Arc<Lane>> {
+        std::iter::once(&self.first_lane).chain(self.more_lanes.iter().filter_map(OnceLock::get))
+    }
+
+    fn port(&self) -> LanePort {
+        let joined = || self.lanes().filter(|lane| lane.shared.epoch().is_some());
+        let lane = joined().find(|lane| lane.load() < self.options.sections_per_lane).or_else(|| {
+            self.grow(joined().count());
+            joined().min_by_key(|lane| lane.load())
+        });
+        LanePort::new(lane.unwrap_or(&self.first_lane))
+    }
+
+    /// Starts another lane, unless one is still joining.
+    fn grow(&self, joined: usize) {
+        let next = joined.wrapping_sub(1);
+        if next < self.more_lanes.len()
+            && self.lanes_begun.compare_exchange(next, next + 1, Relaxed, Relaxed).is_ok()
+            // If it cannot start, the lanes that there are do the work.
+            && let Ok(lane) =
+                Lane::start(&self.cluster, config(&self.cluster, &self.options), self.cache.clone(), self.timeout_us.clone())
+        {
+            self.more_lanes[next].get_or_init(|| lane);
+        }
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        // A forked child has no lanes to wait for, and the membership is its parent's.
+        if self.process == std::process::id() {
+            self.lanes().for_each(|lane| lane.stop());
+        }
     }
 }

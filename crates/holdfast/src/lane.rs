@@ -1,0 +1,259 @@
+//! A lane: one I/O thread, with the endpoint and the coordinator that it drives.
+//!
+//! Sections put requests in the lane's inbox and sleep on their own mailboxes. Each round takes the whole inbox, so
+//! the busier the lane, the more each of its packets carries. Only a thread that finds the lane asleep pays to wake it.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Poll, Waker};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::compute::{Cache, Completion, Config, Coordinator, Note, Port, Request, Shared};
+use holdfast_protocol::{NodeId, Now};
+use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Refusal};
+
+use crate::{Error, Result};
+
+pub(crate) struct Lane {
+    pub(crate) shared: Arc<Shared>,
+    /// How many ports there are: about one for each open section.
+    ports: AtomicUsize,
+    timeout_us: Arc<AtomicU64>,
+    origin: Instant,
+    inbox: Mutex<Inbox>,
+    waker: holdfast_transport::Waker,
+    thread: Mutex<Option<JoinHandle<()>>>,
+    /// The nodes that have turned this process away.
+    refusals: Mutex<BTreeMap<NodeId, Refusal>>,
+    counters: Mutex<Counters>,
+}
+
+/// Holds at most a request and a few notes for each section.
+#[derive(Default)]
+struct Inbox {
+    letters: Vec<Letter>,
+    asleep: bool,
+    closed: bool,
+}
+
+enum Letter {
+    Request(Arc<Mailbox>, Request),
+    Note(Note),
+}
+
+type Mailbox = Mutex<Delivery>;
+
+#[derive(Default)]
+struct Delivery {
+    completion: Option<Completion>,
+    waker: Option<Waker>,
+}
+
+/// Nothing that these locks guard can be left half changed.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Lane {
+    pub(crate) fn start(
+        cluster: &ClusterFile,
+        config: Config,
+        cache: Arc<Cache>,
+        timeout_us: Arc<AtomicU64>,
+    ) -> Result<Arc<Lane>> {
+        let endpoint = Endpoint::dial_only(cluster).map_err(|error| Error::Unavailable(error.to_string()))?;
+        let coordinator = Coordinator::new(config, cache, Now::ZERO);
+        let lane = Arc::new(Lane {
+            shared: coordinator.shared(),
+            ports: AtomicUsize::new(0),
+            timeout_us,
+            origin: Instant::now(),
+            inbox: Mutex::default(),
+            waker: endpoint.waker(),
+            thread: Mutex::default(),
+            refusals: Mutex::default(),
+            counters: Mutex::default(),
+        });
+        let its_lane = lane.clone();
+        let thread = thread::Builder::new().name("holdfast-lane".into()).spawn(move || {
+            let _abort = AbortOnPanic;
+            its_lane.run(endpoint, coordinator);
+        });
+        let thread =
+            thread.map_err(|error| Error::Unavailable(format!("cannot start an I/O thread: {error}")))?;
+        *lock(&lane.thread) = Some(thread);
+        Ok(lane)
+    }
+
+    fn run(&self, mut endpoint: Endpoint, mut coordinator: Coordinator<Arc<Mailbox>>) {
+        let (mut letters, mut view_version) = (Vec::new(), 0);
+        loop {
+            let closed = {
+                let mut inbox = lock(&self.inbox);
+                std::mem::swap(&mut inbox.letters, &mut letters);
+                inbox.asleep = false;
+                inbox.closed
+            };
+            let now = self.origin.elapsed();
+            for letter in letters.drain(..) {
+                match letter {
+                    Letter::Request(mailbox, request) => coordinator.submit(now, mailbox, request),
+                    Letter::Note(note) => coordinator.tell(now, note),
+                }
+            }
+            if closed {
+                coordinator.leave();
+            }
+            coordinator.advance(now);
+            if std::mem::replace(&mut view_version, coordinator.view().version) != view_version {
+                endpoint.set_nodes(&coordinator.view().nodes);
+            }
+            coordinator.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
+            endpoint.flush();
+            *lock(&self.counters) = endpoint.counters();
+            coordinator.drain_completions().for_each(|(mailbox, completion)| deliver(&mailbox, completion));
+            if closed {
+                return;
+            }
+            self.listen(&mut endpoint, &mut coordinator);
+        }
+    }
+
+    fn listen(&self, endpoint: &mut Endpoint, coordinator: &mut Coordinator<Arc<Mailbox>>) {
+        let may_sleep = {
+            let mut inbox = lock(&self.inbox);
+            inbox.asleep = inbox.letters.is_empty() && !inbox.closed;
+            inbox.asleep
+        };
+        let timeout = if may_sleep {
+            coordinator.next_wake().saturating_sub(self.origin.elapsed())
+        } else {
+            Duration::ZERO
+        };
+        let mut woke_at = None;
+        endpoint.poll(timeout, |event| {
+            let now = *woke_at.get_or_insert_with(|| {
+                lock(&self.inbox).asleep = false;
+                self.origin.elapsed()
+            });
+            match event {
+                Event::Message(from, message) => coordinator.handle_message(now, from, message),
+                Event::LinkDown(peer) => coordinator.handle_link_down(now, peer),
+                Event::Denied(node, why) => drop(lock(&self.refusals).insert(node, why)),
+            }
+        });
+    }
+
+    fn post(&self, letter: Letter, urgent: bool) {
+        let mut inbox = lock(&self.inbox);
+        inbox.letters.push(letter);
+        if urgent && std::mem::take(&mut inbox.asleep) {
+            drop(inbox);
+            self.waker.wake();
+        }
+    }
+
+    /// Leaves the cluster, and ends the thread.
+    pub(crate) fn stop(&self) {
+        lock(&self.inbox).closed = true;
+        self.waker.wake();
+        // A task that the lane itself woke and dropped may have held the last of the space.
+        if let Some(thread) =
+            lock(&self.thread).take().filter(|thread| thread.thread().id() != thread::current().id())
+        {
+            thread.join().expect("a panic on a lane ends the process");
+        }
+    }
+
+    pub(crate) fn load(&self) -> usize {
+        self.ports.load(Relaxed)
+    }
+
+    pub(crate) fn refusals(&self) -> BTreeMap<NodeId, Refusal> {
+        lock(&self.refusals).clone()
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        *lock(&self.counters)
+    }
+}
+
+fn deliver(mailbox: &Mailbox, completion: Completion) {
+    let mut delivery = lock(mailbox);
+    delivery.completion = Some(completion);
+    let waker = delivery.waker.take();
+    drop(delivery);
+    waker.into_iter().for_each(Waker::wake);
+}
+
+/// Without its lane, every section would wait for ever.
+struct AbortOnPanic;
+
+impl Drop for AbortOnPanic {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            std::process::abort();
+        }
+    }
+}
+
+/// One section's way to its lane.
+pub(crate) struct LanePort {
+    lane: Arc<Lane>,
+    /// Away during a call. If the call's future is dropped it stays away, with the answer that nobody awaits.
+    mailbox: Option<Arc<Mailbox>>,
+    /// In place of the space's timeout.
+    pub(crate) own_timeout: Option<Duration>,
+}
+
+impl LanePort {
+    pub(crate) fn new(lane: &Arc<Lane>) -> LanePort {
+        lane.ports.fetch_add(1, Relaxed);
+        LanePort { lane: lane.clone(), mailbox: None, own_timeout: None }
+    }
+
+    pub(crate) fn shared(&self) -> &Arc<Shared> {
+        &self.lane.shared
+    }
+}
+
+impl Drop for LanePort {
+    fn drop(&mut self) {
+        self.lane.ports.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Port for LanePort {
+    fn now(&self) -> Now {
+        self.lane.origin.elapsed()
+    }
+
+    fn timeout(&self) -> Duration {
+        self.own_timeout.unwrap_or_else(|| Duration::from_micros(self.lane.timeout_us.load(Relaxed)))
+    }
+
+    async fn call(&mut self, request: Request) -> Completion {
+        let mailbox = self.mailbox.take().unwrap_or_default();
+        self.lane.post(Letter::Request(mailbox.clone(), request), true);
+        let completion = poll_fn(|context| {
+            let mut delivery = lock(&mailbox);
+            let Some(completion) = delivery.completion.take() else {
+                delivery.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            };
+            Poll::Ready(completion)
+        })
+        .await;
+        self.mailbox = Some(mailbox);
+        completion
+    }
+
+    fn tell(&mut self, note: Note) {
+        let urgent = note.is_urgent();
+        self.lane.post(Letter::Note(note), urgent);
+    }
+}

@@ -1,0 +1,73 @@
+//! How a process attaches. The defaults suit most programs, and the environment can change them without a rebuild.
+
+use std::env;
+use std::str::FromStr;
+
+pub use holdfast_protocol::compute::Direct;
+
+use crate::{Error, Result};
+
+const CORES_PER_LANE: usize = 8;
+const MOST_LANES_BY_DEFAULT: usize = 4;
+
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Options {
+    /// The most I/O threads to run. Each is a compute node of its own. `HOLDFAST_LANES`.
+    pub lanes: usize,
+    /// Another lane is started once each has this many open sections. `HOLDFAST_SECTIONS_PER_LANE`.
+    pub sections_per_lane: usize,
+    /// For each lane: writing sections beyond this many wait their turn. `HOLDFAST_TRIES_IN_FLIGHT`.
+    pub tries_in_flight: usize,
+    /// The page cache's bound. `HOLDFAST_CACHE_MIB`.
+    pub cache_mib: usize,
+    /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
+    pub direct: Direct,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Options {
+            lanes: (cores / CORES_PER_LANE).clamp(1, MOST_LANES_BY_DEFAULT),
+            sections_per_lane: 160,
+            tries_in_flight: 256,
+            cache_mib: 256,
+            direct: Direct::WhenLight,
+        }
+    }
+}
+
+impl Options {
+    /// The defaults, changed by whichever variables are set.
+    pub fn from_env() -> Result<Options> {
+        let defaults = Options::default();
+        let direct = match setting::<String>("HOLDFAST_DIRECT")?.as_deref() {
+            None => defaults.direct,
+            Some("never") => Direct::Never,
+            Some("light") => Direct::WhenLight,
+            Some("always") => Direct::Always,
+            Some(other) => {
+                return Err(Error::Invalid(format!(
+                    "HOLDFAST_DIRECT is `{other}`; set it to never, light or always"
+                )));
+            }
+        };
+        Ok(Options {
+            lanes: setting("HOLDFAST_LANES")?.unwrap_or(defaults.lanes),
+            sections_per_lane: setting("HOLDFAST_SECTIONS_PER_LANE")?.unwrap_or(defaults.sections_per_lane),
+            tries_in_flight: setting("HOLDFAST_TRIES_IN_FLIGHT")?.unwrap_or(defaults.tries_in_flight),
+            cache_mib: setting("HOLDFAST_CACHE_MIB")?.unwrap_or(defaults.cache_mib),
+            direct,
+        })
+    }
+}
+
+fn setting<T: FromStr>(name: &str) -> Result<Option<T>> {
+    let parse = |value: String| {
+        value.parse().map_err(|_| {
+            Error::Invalid(format!("{name} is `{value}`; set it to a whole number, or unset it"))
+        })
+    };
+    env::var(name).ok().map(parse).transpose()
+}
