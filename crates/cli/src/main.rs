@@ -6,6 +6,7 @@
 mod bench;
 mod down;
 mod init;
+mod inspect;
 mod logging;
 mod options;
 mod status;
@@ -47,6 +48,7 @@ enum Command {
   holdfast chaos --faults kill-leader,old-disk     only these
   holdfast chaos --seconds 3600 --seed 7           for an hour")]
     Chaos(holdfast_chaos::Args),
+    Inspect(inspect::Args),
     /// Print a script that makes a shell complete this command
     #[command(after_help = "Example:\n  holdfast completions bash > /etc/bash_completion.d/holdfast")]
     Completions {
@@ -64,6 +66,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Chaos(args) => holdfast_chaos::run(args),
+        Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => print_completions(shell),
     };
     match result {

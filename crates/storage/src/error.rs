@@ -30,6 +30,8 @@ pub enum Error {
          log and checkpoint files away to have the node copy its data from its peers"
     )]
     NoIdentity,
+    #[error("there is no node's identity file here: name the directory that was given to `holdfast node`")]
+    NotANode,
     #[error("{0} passes its checksums but cannot be decoded: it was written by another version of Holdfast")]
     Undecodable(String),
     #[error("cannot {action} {name}: {cause}. Check the path and the disk, then start the node again")]

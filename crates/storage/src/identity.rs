@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use holdfast_protocol::NodeId;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::Disk;
@@ -19,8 +19,13 @@ pub(crate) const FORMAT: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Identity {
+    #[serde(serialize_with = "in_hex")]
     pub cluster: u128,
     pub node: NodeId,
+}
+
+fn in_hex<S: Serializer>(cluster: &u128, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+    serializer.collect_str(&format_args!("{cluster:032x}"))
 }
 
 impl Identity {

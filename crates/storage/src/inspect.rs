@@ -53,7 +53,7 @@ pub struct GroupReport {
 /// Reads and checks everything that a start would, and changes nothing.
 pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
     let listing = Listing::read(&disk)?;
-    let identity = Identity::found_in(&listing).next().ok_or(Error::NoIdentity)??;
+    let identity = Identity::found_in(&listing).next().ok_or(Error::NotANode)??;
     let mut tally = Tally::default();
     let replayed = replay(&identity.directory(Arc::new(disk)), &listing, &mut tally)?;
     for group in replayed.absent {

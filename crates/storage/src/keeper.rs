@@ -12,7 +12,7 @@ use crate::budget::{Budget, Config};
 use crate::buffer::Buffer;
 use crate::error::{Doing, Result, unless_full};
 use crate::ledger::{Ledger, Place, Segment, SharedLedger, Waiting};
-use crate::names::{Directory, Name};
+use crate::names::{Directory, Name, SegmentNumber};
 
 const SPARE_SEGMENTS: usize = 2;
 /// Writing a new segment beforehand saves each of its flushes a file system commit, but doubles the bytes
@@ -27,6 +27,7 @@ pub struct Keeper {
     directory: Directory,
     ledger: SharedLedger,
     config: Config,
+    first_own_segment: SegmentNumber,
     low: bool,
     /// The base that was last asked to be replaced, and when.
     asked: Option<(Place, Now)>,
@@ -44,7 +45,8 @@ impl Keeper {
     pub const PERIOD: Duration = Duration::from_millis(200);
 
     pub(crate) fn new(directory: Directory, ledger: SharedLedger, config: Config) -> Keeper {
-        Keeper { directory, ledger, config, low: false, asked: None }
+        let first_own_segment = ledger.lock().next_number;
+        Keeper { directory, ledger, config, first_own_segment, low: false, asked: None }
     }
 
     /// Does all that is due. Batches that were waiting may be able to go on afterwards.
@@ -73,8 +75,9 @@ impl Keeper {
 
         if let Some(old) = take_trimmed(ledger) {
             let outgrown = old.bytes < budget.segment_bytes / 4;
-            let truncated = old.bytes < self.config.min_segment_bytes;
-            if full || truncated || (!short_of_spares && (over_limit || outgrown)) {
+            // After damage, an earlier life's file may hold anything, even frames for the number it would get.
+            let inherited = old.number < self.first_own_segment;
+            if full || inherited || (!short_of_spares && (over_limit || outgrown)) {
                 return Some(Chore::RemoveSegment(old));
             }
             return Some(Chore::Recycle { old, new: Segment { number: ledger.next_number, ..old } });

@@ -1,0 +1,10 @@
+# Bugs found in storage
+
+**A full disk and a restart looked like a lost segment.** The log wrote the frame that ends a segment before it knew that it
+had a next one. If the disk was full and the node then restarted, the promised segment was missing, and every group was
+reported damaged. Found on the ninth case of the property test that kills nodes on small disks. The frame is now written only
+when a spare is ready.
+
+**A recycled segment could bring old frames back to life.** The `disk_damage` fuzzer renamed segments; the node started, and
+its next start did not find the new base whole. The likely path: a file with frames for a later number was recycled to that very
+number. Files from an earlier life are now deleted rather than recycled, which ends that failure.
