@@ -8,6 +8,7 @@ mod down;
 mod init;
 mod inspect;
 mod logging;
+mod node;
 mod options;
 mod status;
 mod up;
@@ -16,6 +17,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -38,6 +42,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Init(init::Args),
+    Node(node::Args),
     Up(up::Args),
     Down(down::Args),
     Status(status::Args),
@@ -61,6 +66,7 @@ fn main() -> ExitCode {
     logging::start(&cli.logging);
     let result = match cli.command {
         Command::Init(args) => init::run(args),
+        Command::Node(args) => node::run(args),
         Command::Up(args) => up::run(args),
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),

@@ -1,0 +1,41 @@
+//! `holdfast node`: runs one node.
+
+use std::path::PathBuf;
+
+use holdfast_protocol::NodeId;
+
+use crate::options::{ClusterOption, parse_size};
+
+/// Run one node in the foreground, until SIGTERM or Ctrl-C
+///
+/// The same line starts it the first time and after a crash, whether its directory is intact, out of date,
+/// damaged or empty. It catches up from its peers before it votes or answers.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  holdfast node --cluster cluster.toml --id 0 --dir /var/lib/holdfast")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// The node's number: its place in the cluster file, from 0
+    #[arg(long)]
+    id: NodeId,
+    /// Where the node keeps all its state. Made if it is missing
+    #[arg(long)]
+    dir: PathBuf,
+    /// How much memory the node may use beyond the data that it holds
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory_budget: Option<u64>,
+    /// The size that the log stays near. A longer log means fewer checkpoints and a slower start
+    /// [default: four times the data and at least 256MiB, as far as the disk has room]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    log_limit: Option<u64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    Ok(holdfast_node::run(holdfast_node::Options {
+        cluster_file: args.cluster.path,
+        id: args.id,
+        dir: args.dir,
+        memory_budget_bytes: args.memory_budget,
+        log_limit_bytes: args.log_limit,
+    })?)
+}

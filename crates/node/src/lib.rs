@@ -1,0 +1,57 @@
+//! The server: one node, with real sockets, real files and a real clock.
+//!
+//! One thread runs the protocol in rounds (`server`): take in what has arrived, advance, send. It never waits
+//! for the disk. Encoding, checksums and flushes happen on the threads of `disk_threads`, which answer through
+//! a channel and wake it. Everything that arrives during a round or a flush shares the next one, so batches
+//! grow with the load, and no timer is involved.
+
+mod disk_threads;
+mod metrics;
+mod server;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use holdfast_protocol::NodeId;
+use holdfast_transport::{ClusterFileError, EndpointError};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+pub use metrics::{Counters, Metrics};
+pub use server::Server;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub cluster_file: PathBuf,
+    pub id: NodeId,
+    pub dir: PathBuf,
+    /// What the node may use beyond its data. `None`: the protocol's default.
+    pub memory_budget_bytes: Option<u64>,
+    /// What the log aims to stay under. `None`: four times the data, at least 256 MiB. Either yields to the
+    /// disk's size.
+    pub log_limit_bytes: Option<u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    ClusterFile(#[from] ClusterFileError),
+    #[error(transparent)]
+    Endpoint(#[from] EndpointError),
+    #[error("{}: {cause}", dir.display())]
+    Storage { dir: PathBuf, cause: holdfast_storage::Error },
+    #[error("cannot {0}: {1}. Check this user's limits on processes and open files")]
+    System(&'static str, std::io::Error),
+}
+
+/// Runs a node until SIGTERM or SIGINT, or until its disk fails.
+pub fn run(options: Options) -> Result<(), Error> {
+    // During the replay those signals still end the process at once, which is always safe.
+    let server = Server::start(options)?;
+    let stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, stop.clone())
+            .map_err(|cause| Error::System("handle signals", cause))?;
+    }
+    server.serve(&stop)
+}

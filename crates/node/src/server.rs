@@ -1,0 +1,145 @@
+//! Starting a node, and its rounds.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::Now;
+use holdfast_protocol::node::{Config, Node, Restore};
+use holdfast_storage::{Identity, RealDisk, Storage};
+use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event};
+
+use crate::disk_threads::DiskThreads;
+use crate::metrics::Metrics;
+use crate::{Error, Options};
+
+/// The longest that a request to stop goes unnoticed.
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// How often a node that is not listening looks whether its disk has caught up.
+const SWAMPED_WAIT: Duration = Duration::from_millis(2);
+const LOG_COUNTERS_EVERY: Duration = Duration::from_secs(60);
+/// A peer that refuses us is dialled again and again, and need not fill the log.
+const LOG_DENIALS_EVERY: Duration = Duration::from_secs(10);
+
+pub struct Server {
+    node: Node,
+    endpoint: Endpoint,
+    disk: DiskThreads,
+    dir: PathBuf,
+    metrics: Metrics,
+    origin: Instant,
+    /// The version of the view whose addresses the endpoint has.
+    addressed: Option<u64>,
+    denials_muted_until: Now,
+}
+
+impl Server {
+    /// Replays the directory, and only then listens: until then peers are refused at once, and do not wait.
+    pub fn start(options: Options) -> Result<Server, Error> {
+        let Options { cluster_file, id, dir, memory_budget_bytes, log_limit_bytes } = options;
+        let origin = Instant::now();
+        let cluster = ClusterFile::load(cluster_file)?;
+        // Checked before the directory is claimed for that node.
+        let Some(me) = cluster.layout.nodes.get(id as usize) else {
+            return Err(EndpointError::NoSuchNode(id, cluster.layout.nodes.len()).into());
+        };
+
+        let mut config = Config::new(id, cluster.layout.clone(), rand::random());
+        if let Some(bytes) = memory_budget_bytes {
+            config.memory_budget_bytes = bytes as usize;
+        }
+        let mut restore = Restore::new(config);
+        let identity = Identity { cluster: u128::from_be_bytes(cluster.id.0), node: id };
+        let limits = holdfast_storage::Config { log_limit_bytes, ..Default::default() };
+        let storage = RealDisk::open(&dir)
+            .and_then(|disk| Storage::open(disk, identity, limits, &mut restore))
+            .map_err(|cause| Error::Storage { dir: dir.clone(), cause })?;
+        let node = restore.finish(origin.elapsed());
+
+        let endpoint = Endpoint::listen(&cluster, id)?;
+        let metrics = Metrics::new(storage.meter.clone());
+        let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
+        let start_ms = origin.elapsed().as_millis();
+        tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, "listening");
+        Ok(Server {
+            node,
+            endpoint,
+            disk,
+            dir,
+            metrics,
+            origin,
+            addressed: None,
+            denials_muted_until: Now::ZERO,
+        })
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        self.metrics.clone()
+    }
+
+    /// Runs rounds until `stop` is set or the disk fails.
+    pub fn serve(mut self, stop: &AtomicBool) -> Result<(), Error> {
+        let dir = self.dir.clone();
+        let failed = |cause| Error::Storage { dir: dir.clone(), cause };
+        let mut counters_logged = Instant::now();
+        while !stop.load(Ordering::Relaxed) {
+            self.round().map_err(failed)?;
+            if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
+                counters_logged = Instant::now();
+                self.metrics.log();
+            }
+        }
+        // Closed links tell the peers to elect other leaders without waiting for a timeout.
+        drop(self.endpoint);
+        self.disk.stop().map_err(failed)?;
+        self.metrics.log();
+        tracing::info!("stopped");
+        Ok(())
+    }
+
+    fn round(&mut self) -> holdfast_storage::Result<()> {
+        let woke = self.take_in();
+        while let Some(event) = self.disk.next_event()? {
+            self.node.handle_disk(self.origin.elapsed(), event);
+        }
+        self.node.advance(self.origin.elapsed());
+
+        // The disk first: its flush overlaps the sending.
+        self.node.drain_disk().for_each(|op| self.disk.submit(op));
+        let view = self.node.view();
+        if self.addressed.replace(view.version) != Some(view.version) {
+            self.endpoint.set_nodes(&view.nodes);
+        }
+        self.node.drain_messages().for_each(|(to, message)| self.endpoint.send(to, &message));
+        self.endpoint.flush();
+
+        let took = self.origin.elapsed() - woke;
+        self.metrics.note_round(took, self.disk.unflushed_bytes(), self.endpoint.counters());
+        Ok(())
+    }
+
+    /// Waits for messages, the disk or a timer, and hands the messages over. Returns when the wait ended.
+    fn take_in(&mut self) -> Now {
+        let wait = self.node.next_wake().saturating_sub(self.origin.elapsed()).min(LONGEST_WAIT);
+        if self.disk.is_swamped() {
+            // To its peers the node is now cut off, so they go on without it.
+            std::thread::sleep(wait.min(SWAMPED_WAIT));
+            return self.origin.elapsed();
+        }
+        let mut woke = None;
+        self.endpoint.poll(wait, |event| {
+            let now = self.origin.elapsed();
+            woke.get_or_insert(now);
+            match event {
+                Event::Message(from, message) => self.node.handle_message(now, from, message),
+                Event::LinkDown(peer) => self.node.handle_link_down(now, peer),
+                Event::Denied(node, why) if now >= self.denials_muted_until => {
+                    self.denials_muted_until = now + LOG_DENIALS_EVERY;
+                    tracing::warn!(node, %why, "cannot link to a node");
+                }
+                Event::Denied(..) => {}
+            }
+        });
+        woke.unwrap_or_else(|| self.origin.elapsed())
+    }
+}
