@@ -93,7 +93,8 @@ impl Replica {
         {
             self.abandon_inbound(cx);
         }
-        if self.leading.is_none() {
+        // Not only once it leads: its first entry may need this very follower in order to commit.
+        if !self.is_leader() {
             return;
         }
         let base = self.log().base().index;
