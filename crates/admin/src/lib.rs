@@ -6,6 +6,8 @@
 pub mod local;
 mod status;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod text;
 
 pub use status::{Behind, Compute, Group, GroupState, Home, Node, NodeState, Status};

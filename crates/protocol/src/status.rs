@@ -6,7 +6,7 @@ use crate::disk::{Members, Position};
 use crate::ids::{Epoch, GroupId, NodeId, Term};
 use crate::view::View;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node: NodeId,
     pub replicas: Vec<ReplicaStatus>,

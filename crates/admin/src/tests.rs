@@ -1,0 +1,131 @@
+//! Verdicts on made-up surveys.
+
+use holdfast_protocol::disk::Members;
+use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::status::{NodeStatus, ReplicaStatus, Standing};
+use holdfast_protocol::view::{Change, ComputeView};
+use holdfast_protocol::{GroupId, Layout, NodeId, View};
+
+use crate::{Answer, GroupState, Status, Survey};
+
+struct Scene {
+    layout: Layout,
+    survey: Survey,
+}
+
+impl Scene {
+    /// A healthy cluster, in which each group's first replica leads.
+    fn new(nodes: u32, machines: u32, homes: u32) -> Scene {
+        let info =
+            |id| NodeInfo { address: format!("m{}:{}", id % machines, 7000 + id), domain: String::new() };
+        let nodes = (0..nodes).map(info).collect();
+        let layout = Layout { nodes, homes, replicas: 3, space_bytes: 1 << 30, timing: Default::default() };
+        let view = View::initial(&layout);
+        let mut statuses: Vec<_> =
+            (0..layout.nodes.len() as NodeId).map(|node| NodeStatus { node, ..Default::default() }).collect();
+        for (group, members) in view.groups().map(|(id, group)| (id, &group.members)) {
+            for &node in members {
+                let leads = node == members[0];
+                statuses[node as usize].replicas.push(ReplicaStatus {
+                    group,
+                    standing: if leads { Standing::Leading } else { Standing::Following },
+                    term: 5,
+                    last: Default::default(),
+                    applied: 0,
+                    members: Members { voters: members.clone(), learners: Vec::new() },
+                    in_step: if leads { members.clone() } else { Vec::new() },
+                    pages: 1024,
+                    pages_received: 0,
+                    prepared: 0,
+                    commits: 0,
+                    conflicts: 0,
+                    hottest: Vec::new(),
+                });
+            }
+        }
+        let answers = statuses.into_iter().map(|status| Answer::Status(status.into())).collect();
+        Scene { layout, survey: Survey { view, answers } }
+    }
+
+    fn of_home_0(&mut self, node: usize) -> &mut ReplicaStatus {
+        let Answer::Status(status) = &mut self.survey.answers[node] else { panic!("node {node} is down") };
+        status.replicas.iter_mut().find(|replica| replica.group == GroupId::Home(0)).unwrap()
+    }
+
+    fn status(&self) -> Status {
+        Status::new(&self.layout, &self.survey)
+    }
+}
+
+#[test]
+fn the_margin_counts_machines_not_nodes() {
+    assert_eq!(Scene::new(6, 6, 12).status().verdict(), "HEALTHY: 1 more machine may fail.");
+    assert_eq!(Scene::new(6, 2, 12).status().verdict(), "HEALTHY: no more machines may fail.");
+    let verdict = Scene::new(6, 1, 12).status().verdict();
+    assert_eq!(verdict, "HEALTHY: 1 more node may fail. All nodes share one machine.");
+}
+
+#[test]
+fn a_replica_is_caught_up_only_if_it_and_its_leader_both_say_so() {
+    let faults: [fn(&mut Scene); 4] = [
+        |scene| scene.survey.answers[2] = Answer::Silent,
+        |scene| scene.of_home_0(2).standing = Standing::Probing,
+        |scene| scene.of_home_0(0).in_step = vec![0, 1],
+        |scene| scene.of_home_0(0).members = Members { voters: vec![0, 1], learners: vec![2] },
+    ];
+    for fault in faults {
+        let mut scene = Scene::new(3, 3, 1);
+        fault(&mut scene);
+        let status = scene.status();
+        assert_eq!(
+            (&status.homes[0].replicas[..], &status.homes[0].caught_up[..]),
+            (&[0, 1, 2][..], &[0, 1][..])
+        );
+        assert_eq!(status.verdict(), "DEGRADED: everything is served, and no more machines may fail.");
+        assert!(!status.healthy);
+    }
+}
+
+#[test]
+fn a_deposed_leader_is_not_believed() {
+    let mut scene = Scene::new(3, 3, 1);
+    scene.of_home_0(1).term = 6;
+    assert_eq!(scene.status().homes[0].leader, None);
+    scene.of_home_0(1).standing = Standing::Leading;
+    assert_eq!(scene.status().homes[0].leader, Some(1));
+}
+
+#[test]
+fn a_lost_home_comes_first() {
+    let mut scene = Scene::new(6, 6, 6);
+    (0..3).for_each(|node| scene.of_home_0(node).standing = Standing::Lost);
+    scene.survey.answers[5] = Answer::NotRunning;
+    let status = scene.status();
+    assert_eq!(status.homes[0].state, GroupState::Lost);
+    let text = status.to_string();
+    assert!(text.starts_with("LOST") && text.contains("worst first\n  home 0     LOST"), "{text}");
+}
+
+#[test]
+fn a_copy_shows_its_progress() {
+    let mut scene = Scene::new(3, 3, 1);
+    (scene.of_home_0(2).standing, scene.of_home_0(2).pages_received) = (Standing::CatchingUp, 256);
+    assert!(scene.status().to_string().contains("node 2 is being copied: 25% of 1024 pages"));
+}
+
+#[test]
+fn a_thousand_nodes_without_a_root_fit_on_a_screen() {
+    let mut scene = Scene::new(1000, 1000, 2000);
+    scene.survey.answers[..100].fill(Answer::Silent);
+    for peer in 0..2000 {
+        scene.survey.view.apply(&Change::Joined(ComputeView { peer, name: format!("solver {}", peer / 2) }));
+    }
+    let status = scene.status();
+    assert_eq!((status.computes.len(), &status.computes[0].epochs[..]), (1000, &[1, 2][..]));
+    let text = status.to_string();
+    assert!(
+        text.starts_with("UNAVAILABLE: the root has no leader") && text.contains("900 of 1000 up"),
+        "{text}"
+    );
+    assert!(text.lines().count() <= 40, "{text}");
+}
