@@ -179,7 +179,7 @@ impl AsyncSection {
     }
 
     #[cold]
-    fn explain(&self, failure: Failure) -> Error {
+    pub(crate) fn explain(&self, failure: Failure) -> Error {
         self.error.clone().unwrap_or_else(|| self.space.describe(failure))
     }
 

@@ -40,16 +40,15 @@ impl Memory for AsyncSection {
     }
 
     async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {
-        Memory::read(&mut self.space().begin_read_only_async(), ranges).await.ok()
+        self.attempt.peek(&with_lengths(ranges)).await
     }
 
     async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()> {
-        let ranges: Vec<_> = ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect();
-        self.prefetch_at(&ranges).await
+        self.prefetch_at(&with_lengths(ranges)).await
     }
 
     async fn reach(&mut self, ranges: &[Bytes]) -> Result<bool> {
-        Memory::prefetch(self, ranges).await.map(|()| true)
+        self.attempt.reach(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -63,6 +62,10 @@ impl Memory for AsyncSection {
     fn zero(&mut self, pages: Bytes) -> Result<()> {
         self.zero_pages(pages.start / PAGE, len_of(&pages) / PAGE)
     }
+}
+
+fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
+    ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect()
 }
 
 /// Whether an answer must be true, or need only be likely.

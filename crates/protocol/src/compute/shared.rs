@@ -56,7 +56,7 @@ impl Shared {
             epoch: AtomicU64::new(0),
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
-            reachable: view.homes.iter().map(|_| AtomicBool::new(false)).collect(),
+            reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             cache,
         }
     }
@@ -106,7 +106,7 @@ impl Shared {
     }
 
     /// Whether the home has a leader that has not fallen silent, as far as this compute node has noticed.
-    pub fn is_reachable(&self, home: HomeId) -> bool {
+    pub(super) fn is_reachable(&self, home: HomeId) -> bool {
         self.reachable[home as usize].load(Relaxed)
     }
 

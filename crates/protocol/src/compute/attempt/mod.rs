@@ -1,14 +1,16 @@
 //! A try: one attempt at a section, on the program's own thread.
 //!
-//! It reads through [`reading`], which keeps what it has seen consistent, and through [`caching`]; it writes into a
+//! It reads through [`reading`] and [`caching`], while [`confirming`] keeps what it has seen consistent; it writes into a
 //! private buffer; and [`committing`] splits both by home for the coordinator. Its first failure sticks. A retry
 //! starts with nothing but the section's age, and what [`history`] has learnt about the lines to claim.
 
 mod caching;
 mod committing;
+mod confirming;
 mod history;
 mod read_set;
 mod reading;
+mod scouting;
 mod write_buffer;
 
 use std::collections::BTreeSet;

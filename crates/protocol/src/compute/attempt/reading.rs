@@ -1,12 +1,7 @@
-//! Reading: fetching what is missing, and keeping all that the program has seen true at one time.
+//! Reading: fetching what is missing, and laying the try's own writes over it.
 //!
-//! A read-only try fetches as of its stamp, so its pieces always agree. A writing try fetches the newest bytes. When
-//! a piece's span does not meet the try's, the try moves up to the later of the two: the homes confirm that what it has
-//! read still holds then, or it fails before the program sees the new bytes. The same round trip moves up the pieces
-//! that were prefetched and are still unread, and those that have changed are simply dropped.
-
-use std::collections::BTreeMap;
-use std::time::Duration;
+//! A read-only try fetches as of its stamp, so its pieces always agree. A writing try fetches the newest bytes, and has
+//! [`confirming`](super::confirming) reconcile a piece whose span does not meet the try's.
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -17,17 +12,16 @@ use crate::compute::port::{Failure, Port, Query, Question};
 use crate::ids::HomeId;
 use crate::message::{Claim, FeedCursor, HomeReply, MAX_READ_BYTES, Read, When};
 use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
-use crate::time::{Span, Time};
+use crate::time::Span;
 
 /// The most that a try asks for at once.
 pub const MAX_FETCH_BYTES: usize = 4 << 20;
 /// Beyond this a try lets go of the bytes that it has fetched.
 const MAX_HELD_BYTES: usize = 256 << 20;
-const MAX_LINES_PER_QUESTION: usize = 1 << 15;
 /// A writing try that has fetched from a page this often is walking through it, and gets the rest.
 const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
 /// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
-const GARBLED: Failure = Failure::Conflict(None);
+pub const GARBLED: Failure = Failure::Conflict(None);
 
 impl<P: Port> Try<P> {
     /// A read-only try's quickest way: whether the bytes lay on one page that it holds, and have been read.
@@ -106,6 +100,10 @@ impl<P: Port> Try<P> {
     /// Fetches the ranges side by side. They join the read set only if they are read.
     pub async fn prefetch(&mut self, ranges: &[(u64, usize)]) -> Result<(), Failure> {
         self.begin_call()?;
+        self.fetch_ranges(ranges).await.map_err(|failure| self.fail(failure))
+    }
+
+    pub(super) async fn fetch_ranges(&mut self, ranges: &[(u64, usize)]) -> Result<(), Failure> {
         let (mut room, mut wanted) = (MAX_HELD_BYTES / 2, SmallVec::<[(u64, usize); 24]>::new());
         for &(offset, len) in ranges {
             self.check_range(offset, len as u64)?;
@@ -114,28 +112,7 @@ impl<P: Port> Try<P> {
         }
         self.limit_memory();
         let missing = self.missing(&wanted);
-        self.fetch(missing, true).await.map_err(|failure| self.fail(failure))
-    }
-
-    /// The newest bytes of the ranges, one after another, as a hint: they need not agree with each other or with the
-    /// try, nothing is validated, and a failure leaves the try open.
-    pub async fn peek(&mut self, ranges: &[(u64, usize)]) -> Result<Vec<u8>, Failure> {
-        self.begin_call()?;
-        let mut questions = Vec::new();
-        for &(offset, len) in ranges {
-            self.check_range(offset, len as u64)?;
-            questions.extend(Extent::split(offset, len as u64).map(|extent| {
-                let read = Read {
-                    when: self.latest(Claim::IfContended),
-                    extents: [extent][..].into(),
-                    subscribe: false,
-                };
-                Question::new(self.this.chart.home_of(extent.page), Query::Read(read))
-            }));
-        }
-        let answers =
-            self.ask(questions).await?.into_iter().map(|question| Data::of(question).map(|data| data.bytes));
-        Ok(answers.collect::<Option<Vec<Bytes>>>().ok_or(GARBLED)?.concat())
+        self.fetch(missing, true).await
     }
 
     fn limit_memory(&mut self) {
@@ -240,113 +217,6 @@ impl<P: Port> Try<P> {
         }
         Ok(())
     }
-
-    /// Brings everything that is at hand up to the start of the newest piece.
-    async fn move_up(&mut self) -> Result<(), Failure> {
-        let target = self.this.reads.newest;
-        let at = target.max(self.shared.latest());
-        let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
-        for (lines, until) in self.this.reads.unread_until(target.previous()) {
-            unread.entry((self.this.chart.home_of(lines.page), until)).or_default().push(lines);
-        }
-        let mut questions = self.confirmations(target, at);
-        for ((home, read_at), lines) in unread {
-            let confirm = |lines: &[Lines]| Query::Confirm { read_at, at, lines: lines.to_vec() };
-            questions.extend(
-                lines.chunks(MAX_LINES_PER_QUESTION).map(|lines| Question::optional(home, confirm(lines))),
-            );
-        }
-        self.confirm(questions).await
-    }
-
-    /// Fails unless everything that was read still holds at `time`.
-    pub(super) async fn confirm_up_to(&mut self, time: Time) -> Result<(), Failure> {
-        self.confirm(self.confirmations(time, time)).await
-    }
-
-    /// Asks whether the lines that were read, and are not known to hold at `target`, hold at `at`.
-    fn confirmations(&self, target: Time, at: Time) -> Vec<Question> {
-        let read_at = self.read_at();
-        self.questions_on(self.this.reads.read_until(target.previous()), |lines| Query::Confirm {
-            read_at,
-            at,
-            lines,
-        })
-    }
-
-    /// A time within every span that was read. A late one needs the least of the homes' memory.
-    pub(super) fn read_at(&self) -> Time {
-        let Span { from, until } = self.this.reads.span;
-        self.shared.latest().clamp(from, until)
-    }
-
-    fn questions_on(
-        &self,
-        lines: impl Iterator<Item = Lines>,
-        query: impl Fn(Vec<Lines>) -> Query,
-    ) -> Vec<Question> {
-        let mut by_home = BTreeMap::<HomeId, Vec<Lines>>::new();
-        lines.for_each(|lines| by_home.entry(self.this.chart.home_of(lines.page)).or_default().push(lines));
-        let chunks = by_home
-            .iter()
-            .flat_map(|(&home, all)| all.chunks(MAX_LINES_PER_QUESTION).map(move |c| (home, c)));
-        chunks.map(|(home, lines)| Question::new(home, query(lines.to_vec()))).collect()
-    }
-
-    async fn confirm(&mut self, questions: Vec<Question>) -> Result<(), Failure> {
-        for question in self.ask(questions).await? {
-            let Query::Confirm { lines, at, .. } = question.query else {
-                unreachable!("only confirmations were asked")
-            };
-            let until = match question.answer {
-                Some(HomeReply::Confirmed { until, .. }) if until >= at => Some(until),
-                _ => None,
-            };
-            if question.optional {
-                lines.into_iter().for_each(|lines| self.this.reads.confirm_unread(lines, until));
-            } else {
-                self.this.reads.confirm_read(&lines, until.ok_or(GARBLED)?);
-            }
-        }
-        self.this.reads.widen();
-        Ok(())
-    }
-
-    /// Waits until something that the try has read changes, and returns whether it did within `timeout`. If so the try
-    /// has failed with a conflict, and its retry is a new section. A read-only try watches whole pages.
-    pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool, Failure> {
-        self.check()?;
-        let pinned = self.this.pinned.keys().map(|&page| Extent::whole(page).into());
-        let read_at =
-            if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
-        let mut watches =
-            self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch { read_at, lines });
-        if watches.is_empty() || self.this.forgot_reads {
-            return Err(self.fail(Failure::Invalid(
-                "to wait for a change, a section must have read something, and under 256 MiB",
-            )));
-        }
-        self.this.deadline = Some(self.port.now().saturating_add(timeout));
-        loop {
-            watches = match self.ask(watches).await {
-                Ok(watches) => watches,
-                Err(Failure::Unavailable(_) | Failure::Overloaded) => return Ok(false),
-                Err(changed @ Failure::Conflict(_)) => {
-                    self.this.woken = true;
-                    self.fail(changed);
-                    return Ok(true);
-                }
-                Err(failure) => return Err(self.fail(failure)),
-            };
-            for watch in &mut watches {
-                if let (Query::Watch { read_at, .. }, Some(HomeReply::Confirmed { until, .. })) =
-                    (&mut watch.query, watch.answer.take())
-                {
-                    *read_at = until.max(*read_at);
-                }
-            }
-        }
-    }
 }
 
 /// The shortest run of whole lines that covers these.
@@ -365,7 +235,7 @@ pub struct Data {
 }
 
 impl Data {
-    fn of(question: Question) -> Option<Data> {
+    pub fn of(question: Question) -> Option<Data> {
         let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, .. })) =
             (question.query, question.answer)
         else {

@@ -88,6 +88,7 @@ impl<T> Coordinator<T> {
         };
         self.tell_root(request);
         self.mark_ended_tries();
+        self.probe_sought();
     }
 
     fn tell_root(&mut self, request: RootRequest) {

@@ -32,6 +32,8 @@ pub struct Route {
     pub generation: u32,
     heard_at: Option<Now>,
     probed_at: Option<Now>,
+    /// Since when the leader has been sought and not heard.
+    sought_since: Option<Now>,
     decisions: VecDeque<(TryKey, Decision, Now)>,
 }
 
@@ -78,19 +80,32 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn probe(&mut self, home: HomeId) {
+        self.routes.get_mut(home).sought_since.get_or_insert(self.now);
         if self.routes.get(home).probed_at.is_some_and(|at| self.since(at) < PROBE_EVERY) {
             return;
         }
-        self.routes.get_mut(home).probed_at = Some(self.now);
-        self.shared.set_reachable(home, self.is_alive(home));
+        let route = self.routes.get_mut(home);
+        route.probed_at = Some(self.now);
+        if route.sought_since.is_some_and(|since| since + ALIVE_FOR <= self.now) {
+            self.shared.set_reachable(home, false);
+        }
         let hosts = self.view.homes[home as usize].hosts();
         self.messages.extend(hosts.map(|node| (Peer::Node(node), Message::WhoLeads(GroupId::Home(home)))));
+    }
+
+    /// Tries keep away from a home that is unreachable, so they would not notice that it is back.
+    pub(super) fn probe_sought(&mut self) {
+        for home in 0..self.view.homes.len() as HomeId {
+            if self.routes.get(home).sought_since.is_some() {
+                self.probe(home);
+            }
+        }
     }
 
     pub(super) fn heard_from(&mut self, node: NodeId, home: HomeId) {
         let route = self.routes.get_mut(home);
         if route.leader == Some(node) {
-            route.heard_at = Some(self.now);
+            (route.heard_at, route.sought_since) = (Some(self.now), None);
             self.shared.set_reachable(home, true);
         }
     }
@@ -133,6 +148,8 @@ impl<T> Coordinator<T> {
 
     pub(super) fn lose_leader(&mut self, home: HomeId) {
         self.reroute(home, None, self.routes.get(home).term);
+        self.shared.set_reachable(home, false);
+        self.probe(home);
     }
 
     pub(super) fn follow_view(&mut self) {
@@ -157,7 +174,7 @@ impl<T> Coordinator<T> {
                 recent.map(|&(key, decision, _)| Message::ToHome(home, HomeRequest::Decide(key, decision)));
             self.messages.extend(again.map(|message| (Peer::Node(leader), message)));
         }
-        self.shared.set_reachable(home, leader.is_some());
+
         self.sweep_now();
     }
 }

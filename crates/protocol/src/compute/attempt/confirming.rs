@@ -1,0 +1,127 @@
+//! Asking whether what a try has read still holds.
+//!
+//! When a new piece's span does not meet the try's, the try moves up to the later of the two: the homes confirm that what
+//! it has read still holds then, or it fails before the program sees the new bytes. The same round trip moves up the
+//! pieces that were prefetched and are still unread, and those that have changed are simply dropped.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::reading::GARBLED;
+use super::{Mode, Try};
+use crate::compute::port::{Failure, Port, Query, Question};
+use crate::ids::HomeId;
+use crate::message::HomeReply;
+use crate::space::{Extent, Lines};
+use crate::time::{Span, Time};
+
+const MAX_LINES_PER_QUESTION: usize = 1 << 15;
+
+impl<P: Port> Try<P> {
+    /// Brings everything that is at hand up to the start of the newest piece.
+    pub(super) async fn move_up(&mut self) -> Result<(), Failure> {
+        let target = self.this.reads.newest;
+        let at = target.max(self.shared.latest());
+        let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
+        for (lines, until) in self.this.reads.unread_until(target.previous()) {
+            unread.entry((self.this.chart.home_of(lines.page), until)).or_default().push(lines);
+        }
+        let mut questions = self.confirmations(target, at);
+        for ((home, read_at), lines) in unread {
+            let confirm = |lines: &[Lines]| Query::Confirm { read_at, at, lines: lines.to_vec() };
+            questions.extend(
+                lines.chunks(MAX_LINES_PER_QUESTION).map(|lines| Question::optional(home, confirm(lines))),
+            );
+        }
+        self.confirm(questions).await
+    }
+
+    /// Fails unless everything that was read still holds at `time`.
+    pub(super) async fn confirm_up_to(&mut self, time: Time) -> Result<(), Failure> {
+        self.confirm(self.confirmations(time, time)).await
+    }
+
+    /// Asks whether the lines that were read, and are not known to hold at `target`, hold at `at`.
+    fn confirmations(&self, target: Time, at: Time) -> Vec<Question> {
+        let read_at = self.read_at();
+        self.questions_on(self.this.reads.read_until(target.previous()), |lines| Query::Confirm {
+            read_at,
+            at,
+            lines,
+        })
+    }
+
+    /// A time within every span that was read. A late one needs the least of the homes' memory.
+    pub(super) fn read_at(&self) -> Time {
+        let Span { from, until } = self.this.reads.span;
+        self.shared.latest().clamp(from, until)
+    }
+
+    fn questions_on(
+        &self,
+        lines: impl Iterator<Item = Lines>,
+        query: impl Fn(Vec<Lines>) -> Query,
+    ) -> Vec<Question> {
+        let mut by_home = BTreeMap::<HomeId, Vec<Lines>>::new();
+        lines.for_each(|lines| by_home.entry(self.this.chart.home_of(lines.page)).or_default().push(lines));
+        let chunks = by_home
+            .iter()
+            .flat_map(|(&home, all)| all.chunks(MAX_LINES_PER_QUESTION).map(move |c| (home, c)));
+        chunks.map(|(home, lines)| Question::new(home, query(lines.to_vec()))).collect()
+    }
+
+    async fn confirm(&mut self, questions: Vec<Question>) -> Result<(), Failure> {
+        for question in self.ask(questions).await? {
+            let Query::Confirm { lines, at, .. } = question.query else {
+                unreachable!("only confirmations were asked")
+            };
+            let until = match question.answer {
+                Some(HomeReply::Confirmed { until, .. }) if until >= at => Some(until),
+                _ => None,
+            };
+            if question.optional {
+                lines.into_iter().for_each(|lines| self.this.reads.confirm_unread(lines, until));
+            } else {
+                self.this.reads.confirm_read(&lines, until.ok_or(GARBLED)?);
+            }
+        }
+        self.this.reads.widen();
+        Ok(())
+    }
+
+    /// Waits until something that the try has read changes, and returns whether it did within `timeout`. If so the try
+    /// has failed with a conflict, and its retry is a new section. A read-only try watches whole pages.
+    pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool, Failure> {
+        self.check()?;
+        let pinned = self.this.pinned.keys().map(|&page| Extent::whole(page).into());
+        let read_at =
+            if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
+        let mut watches =
+            self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch { read_at, lines });
+        if watches.is_empty() || self.this.forgot_reads {
+            return Err(self.fail(Failure::Invalid(
+                "to wait for a change, a section must have read something, and under 256 MiB",
+            )));
+        }
+        self.this.deadline = Some(self.port.now().saturating_add(timeout));
+        loop {
+            watches = match self.ask(watches).await {
+                Ok(watches) => watches,
+                Err(Failure::Unavailable(_) | Failure::Overloaded) => return Ok(false),
+                Err(changed @ Failure::Conflict(_)) => {
+                    self.this.woken = true;
+                    self.fail(changed);
+                    return Ok(true);
+                }
+                Err(failure) => return Err(self.fail(failure)),
+            };
+            for watch in &mut watches {
+                if let (Query::Watch { read_at, .. }, Some(HomeReply::Confirmed { until, .. })) =
+                    (&mut watch.query, watch.answer.take())
+                {
+                    *read_at = until.max(*read_at);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Reads for a caller that can go elsewhere, as an allocator can: a silent home fails the read, and not the try.
+
+use std::time::Duration;
+
+use super::Try;
+use super::reading::Data;
+use crate::compute::port::{Failure, Port, Query, Question, deadline};
+use crate::message::{Claim, Read};
+use crate::space::Extent;
+
+/// How long to wait before looking whether the coordinator has given the home up.
+const FIRST_PATIENCE: Duration = Duration::from_millis(600);
+
+impl<P: Port> Try<P> {
+    /// Like [`Try::prefetch`], but false if a home is not answering.
+    pub async fn reach(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
+        self.check()?;
+        let (end, mut patience) = (deadline(&self.port), FIRST_PATIENCE);
+        while self.renew_patience(ranges, &mut patience, end)? {
+            match self.fetch_ranges(ranges).await {
+                Ok(()) => return Ok(true),
+                Err(Failure::Unavailable(_) | Failure::Overloaded) => {}
+                Err(failure) => return Err(self.fail(failure)),
+            }
+        }
+        Ok(false)
+    }
+
+    /// The newest bytes of the ranges, one after another, as a hint: they need not agree with each other or with the
+    /// try, and nothing is validated. None if a home is not answering.
+    pub async fn peek(&mut self, ranges: &[(u64, usize)]) -> Option<Vec<u8>> {
+        let (end, mut patience) = (deadline(&self.port), FIRST_PATIENCE);
+        while self.renew_patience(ranges, &mut patience, end).ok()? {
+            let questions = extents(ranges).map(|extent| {
+                let read = Read {
+                    when: self.latest(Claim::IfContended),
+                    extents: [extent][..].into(),
+                    subscribe: false,
+                };
+                Question::new(self.this.chart.home_of(extent.page), Query::Read(read))
+            });
+            match self.ask(questions.collect()).await {
+                Ok(answers) => {
+                    let pieces = answers.into_iter().map(|question| Some(Data::of(question)?.bytes));
+                    return Some(pieces.collect::<Option<Vec<_>>>()?.concat());
+                }
+                Err(Failure::Unavailable(_) | Failure::Overloaded) => {}
+                Err(_) => break,
+            }
+        }
+        None
+    }
+
+    /// Sets the next deadline, and returns whether there is any point in waiting for it.
+    fn renew_patience(
+        &mut self,
+        ranges: &[(u64, usize)],
+        patience: &mut Duration,
+        end: Duration,
+    ) -> Result<bool, Failure> {
+        ranges.iter().try_for_each(|&(offset, len)| self.check_range(offset, len as u64))?;
+        let now = self.port.now();
+        self.this.deadline = Some(end.min(now + *patience));
+        *patience *= 2;
+        Ok(now < end
+            && extents(ranges).all(|extent| self.shared.is_reachable(self.this.chart.home_of(extent.page))))
+    }
+}
+
+fn extents(ranges: &[(u64, usize)]) -> impl Iterator<Item = Extent> {
+    ranges.iter().flat_map(|&(offset, len)| Extent::split(offset, len as u64))
+}
