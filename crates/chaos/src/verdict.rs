@@ -45,7 +45,7 @@ pub fn judge(paths: &[PathBuf], clock_error: Micros) -> Result<Report> {
     let faults_recorded = events.iter().any(|event| matches!(event, Event::Fault(_)));
     Ok(check(
         events,
-        &Rules { final_read: Some(shape), least_writers: LEAST_WRITERS, clock_error, faults_recorded },
+        &Rules { least_writers: LEAST_WRITERS, clock_error, faults_recorded, ..Rules::new(shape) },
     ))
 }
 

@@ -109,7 +109,9 @@ fn check_calm(history: &History, entry: &Entry, rules: &Rules, report: &mut Repo
     let (took, during) = lifetime(std::slice::from_ref(entry), rules);
     let needs_a_fault = match entry.ending {
         Ending::Committed | Ending::Failed(Failure::Dropped | Failure::Unexpected) => false,
-        Ending::Failed(Failure::Conflict) => entry.record.read_only && took < READER_PROTECTION,
+        Ending::Failed(Failure::Conflict) => {
+            entry.record.read_only && took < READER_PROTECTION && !rules.short_of_memory
+        }
         Ending::Failed(Failure::Fenced | Failure::Unavailable | Failure::NoSpace) => true,
         Ending::Unknown => entry.ended.is_some(),
     };

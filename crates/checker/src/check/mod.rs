@@ -31,12 +31,20 @@ pub struct Rules {
     /// Whether every fault is in the history as an [`Event::Fault`]. Only then are the time bounds checked, and
     /// is a failure outside all faults held against the system.
     pub faults_recorded: bool,
+    /// The homes may run out of room for old versions, and then a read-only try may lose.
+    pub short_of_memory: bool,
 }
 
 impl Rules {
     /// One exact clock, and faults that the history does not tell of.
     pub fn new(shape: Shape) -> Rules {
-        Rules { final_read: Some(shape), least_writers: 1, clock_error: 0, faults_recorded: false }
+        Rules {
+            final_read: Some(shape),
+            least_writers: 1,
+            clock_error: 0,
+            faults_recorded: false,
+            short_of_memory: false,
+        }
     }
 }
 

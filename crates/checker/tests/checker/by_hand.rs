@@ -78,7 +78,13 @@ fn found(rules: &Rules, sketches: &[Sketch], others: &[Event]) -> Vec<Anomaly> {
     check(events.chain(others.iter().cloned()), rules).anomalies.into_keys().collect()
 }
 
-const LAX: Rules = Rules { final_read: None, least_writers: 0, clock_error: 0, faults_recorded: false };
+const LAX: Rules = Rules {
+    final_read: None,
+    least_writers: 0,
+    clock_error: 0,
+    faults_recorded: false,
+    short_of_memory: false,
+};
 const TIMED: Rules = Rules { faults_recorded: true, ..LAX };
 
 fn order(sketches: &[Sketch]) -> Vec<Anomaly> {

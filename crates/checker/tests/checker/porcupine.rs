@@ -56,7 +56,13 @@ fn compare(rewrites_only: bool) -> (usize, usize) {
     let histories: Vec<_> = (0..HISTORIES).map(|seed| history(seed, rewrites_only)).collect();
     let verdicts = porcupine_accepts(&histories);
     assert_eq!(verdicts.len(), histories.len());
-    let rules = Rules { final_read: None, least_writers: 0, clock_error: 0, faults_recorded: false };
+    let rules = Rules {
+        final_read: None,
+        least_writers: 0,
+        clock_error: 0,
+        faults_recorded: false,
+        short_of_memory: false,
+    };
     let (mut rejected, mut missed) = (0, 0);
     for (seed, (events, accepted)) in histories.into_iter().zip(verdicts).enumerate() {
         let report = check(events, &rules);

@@ -44,6 +44,8 @@ pub struct Node {
     /// The view version, and whether it was fresh, when the replicas were last matched to it.
     hosted_for: Option<(u64, bool)>,
     root_leader: Option<NodeId>,
+    /// Where somebody else last said that the root's leader is.
+    root_hint: Option<NodeId>,
     root_heard_at: Now,
     reported_at: Option<Now>,
     /// Each unflushed batch's number, when it was issued, and its size.
@@ -63,6 +65,7 @@ impl Node {
             tick_at: Now::ZERO,
             hosted_for: None,
             root_leader: None,
+            root_hint: None,
             root_heard_at: Now::ZERO,
             reported_at: None,
             unflushed: VecDeque::new(),
@@ -100,8 +103,9 @@ impl Node {
             (Peer::Node(node), Message::Leads(GroupId::Root, _)) => {
                 (self.root_leader, self.reported_at) = (Some(node), None);
             }
-            (Peer::Node(node), Message::NotLeader(GroupId::Root, _)) if self.root_leader == Some(node) => {
-                self.root_leader = None;
+            (Peer::Node(node), Message::NotLeader(GroupId::Root, hint)) => {
+                self.root_leader.take_if(|leader| *leader == node);
+                self.root_hint = hint.or(self.root_hint);
             }
             (_, Message::AskStatus { with_view }) => {
                 self.cx.send(from, Message::Status(Box::new(self.status(with_view))));
@@ -317,8 +321,21 @@ impl Node {
         let report = Message::ToRoot(RootRequest::Report(report));
         match self.root_leader.filter(|_| self.cx.now < self.root_heard_at + BEAT_INTERVAL * 2) {
             Some(leader) => self.cx.send(Peer::Node(leader), report),
-            None => self.cx.send_to_hosts(GroupId::Root, &report),
+            None => self.search_for_root(&report),
         }
+    }
+
+    /// The view may be as old as the cluster, and the root may since have moved to any node.
+    fn search_for_root(&mut self, report: &Message) {
+        let mut nodes = self.cx.hosts(GroupId::Root);
+        let is_lost = self.cx.now > self.root_heard_at + self.cx.failover();
+        let anyone = is_lost.then(|| (self.cx.random() % self.cx.view.nodes.len() as u64) as NodeId);
+        let local_hint = self.replicas.get(&GroupId::Root).and_then(Replica::leader_hint);
+        nodes.extend([self.root_hint.take(), local_hint, anyone].into_iter().flatten());
+        nodes.retain(|node| (*node as usize) < self.cx.view.nodes.len());
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes.into_iter().for_each(|node| self.cx.send(Peer::Node(node), report.clone()));
     }
 
     /// When to run the next round if nothing arrives, by the driver's clock.

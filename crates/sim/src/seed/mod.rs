@@ -227,6 +227,10 @@ impl<'a> Runner<'a> {
             self.world.run_for(3 * SECOND);
             return false;
         }
+        // Storage notices that there is room again only when it next looks, and then has to tell the leaders.
+        if self.world.coverage[Seen::FullDisk] > 0 {
+            self.world.run_for(SECOND / 2);
+        }
         self.demand_whole();
         self.world.books.borrow_mut().closing = true;
         self.world.rouse();
@@ -251,6 +255,7 @@ impl<'a> Runner<'a> {
             final_read: healed.then_some(self.load.shape),
             least_writers: healed.into(),
             faults_recorded: matches!(self.regime, Regime::Calm | Regime::OneAtATime),
+            short_of_memory: self.world.setup.memory_budget_bytes < 1 << 20,
             ..Rules::new(self.load.shape)
         };
         let report = checker::check(std::mem::take(&mut self.world.books.borrow_mut().history), &rules);

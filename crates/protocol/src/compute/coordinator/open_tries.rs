@@ -22,6 +22,7 @@ const MAX_OLDER_READERS: usize = 256;
 const KEEP_OUTCOMES_FOR: Duration = Duration::from_secs(150);
 /// A try that has been open for longer no longer keeps its witness from forgetting.
 const NAMED_TRY_LIFE: Duration = Duration::from_secs(3600);
+const STALLED_AFTER: Duration = Duration::from_millis(300);
 const MARK_EVERY: Duration = Duration::from_secs(10);
 
 /// The present epoch's tries that the coordinator has heard of, and that have not ended.
@@ -104,6 +105,14 @@ impl<T> Coordinator<T> {
         let age = open.age;
         for home in std::mem::take(&mut open.claims) {
             self.send(home, HomeRequest::Release(age));
+        }
+    }
+
+    /// The try has waited this long for a group that is silent. Others may well reach that group, or not need it, and
+    /// must not be kept waiting too.
+    pub(super) fn note_stall(&mut self, caller: Caller, waited: Duration) {
+        if waited > STALLED_AFTER {
+            self.stand_aside(caller.number);
         }
     }
 

@@ -140,6 +140,9 @@ impl<T> Coordinator<T> {
             if late_by > SUSPECT_AFTER {
                 self.probe(question.home);
             }
+            if let Some(caller) = round.caller.filter(|_| !self.is_alive(question.home)) {
+                self.note_stall(caller, late_by);
+            }
         }
         None
     }

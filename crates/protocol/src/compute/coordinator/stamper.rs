@@ -46,6 +46,7 @@ struct Granted {
 
 struct Waiter<T> {
     ticket: T,
+    since: Now,
     deadline: Now,
     caller: Caller,
     first_ask: u64,
@@ -98,7 +99,7 @@ impl<T> Coordinator<T> {
         };
         // A reader gets its stamp as it is granted, before the horizon can have passed it.
         let first_ask = if fresh || caller.role == Role::Reader { self.stamper.want() } else { first_ask };
-        self.serve(Waiter { ticket, deadline, caller, first_ask });
+        self.serve(Waiter { ticket, since: self.now, deadline, caller, first_ask });
     }
 
     fn serve(&mut self, waiter: Waiter<T>) {
@@ -112,6 +113,7 @@ impl<T> Coordinator<T> {
         } else if self.has_passed(waiter.deadline) {
             Err(Failure::Unavailable(GroupId::Root))
         } else {
+            self.note_stall(waiter.caller, self.since(waiter.since));
             return self.stamper.waiters.push(waiter);
         };
         self.complete(waiter.ticket, result);
