@@ -46,6 +46,20 @@ pub fn cluster_file_in(folder: &Path) -> PathBuf {
     folder.join("cluster.toml")
 }
 
+/// Has the kernel kill the command's process when the thread that starts it ends.
+pub fn tie_to_starter(command: &mut Command) -> &mut Command {
+    // In a group of its own, so that Ctrl-C goes to us alone and does not look like a crash.
+    command.stdin(Stdio::null()).process_group(0);
+    let parent = getpid();
+    // SAFETY: the closure makes two system calls and allocates nothing, so it may run after a fork.
+    unsafe {
+        command.pre_exec(move || {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        })
+    }
+}
+
 pub struct LocalNodes {
     program: PathBuf,
     folder: PathBuf,
@@ -95,16 +109,7 @@ impl LocalNodes {
         let mut command = Command::new(&self.program);
         command.arg("node").arg("--cluster").arg(cluster_file_in(&self.folder));
         command.args(["--id", &node.to_string()]).arg("--dir").arg(self.dir(node)).args(&self.extra_args);
-        // In a group of its own, so that Ctrl-C goes to us alone and does not look like a crash.
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
-        let parent = getpid();
-        // SAFETY: the closure makes two system calls and allocates nothing, so it may run after a fork.
-        unsafe {
-            command.pre_exec(move || {
-                set_parent_process_death_signal(Some(Signal::KILL))?;
-                if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
-            });
-        }
+        tie_to_starter(&mut command).stdout(log.try_clone()?).stderr(log);
         let (reply, started) = channel();
         self.starter.send((command, reply)).expect("the starter lives as long as we do");
         let child = started.recv().expect("the starter always answers")?;

@@ -1,7 +1,7 @@
 //! `holdfast bench`: runs a workload, checks its result, and fails unless that is right.
 
 use holdfast::Space;
-use holdfast_bench::{counter, rewrite};
+use holdfast_bench::{counter, queue, rewrite};
 
 use crate::options::ClusterOption;
 
@@ -26,6 +26,8 @@ enum Workload {
     Rewrite(Invocation<rewrite::Options>),
     /// Every thread increments one counter: rate, tries and fairness
     Counter(Invocation<counter::Options>),
+    /// Every thread pops from one priority queue and pushes to it: rate and rank error
+    Queue(Invocation<queue::Options>),
 }
 
 #[derive(clap::Args)]
@@ -43,6 +45,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.workload {
         Workload::Rewrite(Invocation { cluster, options, json }) => {
             rewrite::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
+        }
+        Workload::Queue(Invocation { cluster, options, json }) => {
+            queue::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
         }
         Workload::Counter(Invocation { cluster, options, json }) => {
             counter::run(&Space::attach(cluster.path)?, &options)?.conclude(json)

@@ -58,6 +58,11 @@ pub struct Seat {
 }
 
 impl Seat {
+    /// Whether its process ran to the end, so that its progress is final.
+    pub fn has_finished(&self) -> bool {
+        self.finished != 0
+    }
+
     /// How long ago its process was last heard of, as far as two machines' clocks agree.
     pub fn silence(&self) -> Duration {
         Duration::from_millis(unix_ms().saturating_sub(self.beat_unix_ms))
@@ -81,6 +86,18 @@ impl<'a> Directory<'a> {
         let entries = look(self.space, |section| self.entries(section))?;
         let used = entries.iter().enumerate().filter(|(_, entry)| entry.generation != 0);
         Ok(used.map(|(place, entry)| (self.run(place, entry), entry.open != 0)).collect())
+    }
+
+    /// Every allocation that the runs of the directory at `addr` own, for a leak check.
+    pub fn allocations(section: &mut Section, addr: Addr) -> holdfast::Result<Vec<Addr>> {
+        let space = &section.space().clone();
+        let (directory, mut allocations) = (Directory { space, addr, preferred_places: 0 }, Vec::new());
+        for (place, entry) in directory.entries(section)?.iter().enumerate() {
+            if entry.generation != 0 {
+                allocations.extend(directory.run(place, entry).allocations(section)?);
+            }
+        }
+        Ok(allocations)
     }
 
     pub(super) fn entries(&self, section: &mut Section) -> holdfast::Result<Vec<Entry>> {
@@ -209,14 +226,15 @@ impl<'a> Run<'a> {
     }
 
     fn free(&self, section: &mut Section) -> holdfast::Result<()> {
-        for seat in self.read_seats(section)? {
-            seat.progress.free(section)?;
-            seat.measurement.free(section)?;
-        }
-        self.report_job().free_results(section)?;
-        self.check_job(MAX_CHECK_TASKS).free_results(section)?;
-        get::<Head>(section, self.block)?.plan.free(section)?;
-        section.free(self.block)
+        self.allocations(section)?.into_iter().try_for_each(|addr| section.free(addr))
+    }
+
+    fn allocations(&self, section: &mut Section) -> holdfast::Result<Vec<Addr>> {
+        let mut blobs = vec![get::<Head>(section, self.block)?.plan];
+        blobs.extend(self.read_seats(section)?.iter().flat_map(|seat| [seat.progress, seat.measurement]));
+        blobs.extend(self.report_job().result_blobs(section)?);
+        blobs.extend(self.check_job(MAX_CHECK_TASKS).result_blobs(section)?);
+        Ok(blobs.into_iter().map(Blob::addr).filter(|addr| !addr.is_null()).chain([self.block]).collect())
     }
 }
 

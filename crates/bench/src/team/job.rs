@@ -137,9 +137,9 @@ impl Job<'_> {
         })
     }
 
-    pub(super) fn free_results(&self, section: &mut Section) -> holdfast::Result<()> {
+    pub(super) fn result_blobs(&self, section: &mut Section) -> holdfast::Result<Vec<Blob>> {
         let tasks: Vec<Task> = get_many(section, self.task(0), self.tasks)?;
-        tasks.iter().try_for_each(|task| task.result.free(section))
+        Ok(tasks.iter().map(|task| task.result).collect())
     }
 }
 

@@ -103,6 +103,12 @@ pub fn shard(queue: &Handle, index: u64) -> Result<Handle> {
     Ok(shard)
 }
 
+/// Every shard's front and root.
+pub(super) fn range(queue: &Handle) -> Result<(Addr, usize)> {
+    check(queue)?;
+    Ok((queue.addr(), queue.count as usize * 2 * Shard::of(queue, 0).block_bytes))
+}
+
 /// What a push to the first shard reads first.
 pub(super) fn index_range(queue: &Handle) -> Result<(Addr, usize)> {
     check(queue)?;
@@ -126,7 +132,7 @@ pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents
     check(queue)?;
     let mut contents = Contents::default();
     contents.allocations.extend((queue.kind == Kind::Queue as u32).then(|| queue.addr()));
-    section.prefetch(&[(queue.addr(), queue.count as usize * 2 * Shard::of(queue, 0).block_bytes)]).await?;
+    section.prefetch(&[range(queue)?]).await?;
     for index in 0..queue.count {
         Shard::of(queue, index).walk(section, &mut contents).await?;
     }

@@ -286,6 +286,11 @@ impl<T: Plain> ShardedQueue<T> {
         self.0.count as usize
     }
 
+    /// The first blocks of all the shards, to `prefetch` before a great many pushes.
+    pub fn range(&self) -> Result<(Addr, usize)> {
+        queue::range(&self.0)
+    }
+
     /// One shard, which is an exact queue.
     pub fn shard(&self, index: usize) -> Result<Queue<T>> {
         queue::shard(&self.0, index as u64).map(Queue::wrap)

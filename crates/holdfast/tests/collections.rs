@@ -1,0 +1,201 @@
+//! The collections on a real cluster: against std's as models, and under contention.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use holdfast::collections::{Array, Map, Queue, ShardedQueue};
+use holdfast::{Addr, Error, Plain, Ptr, Result, Section, Space};
+use holdfast_testbed::Cluster;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+fn start() -> (Cluster, Space) {
+    let cluster = Cluster::start(1, 4);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    (cluster, space)
+}
+
+fn run<T>(space: &Space, body: impl FnMut(&mut Section) -> Result<T>) -> T {
+    space.run(body).unwrap()
+}
+
+fn allocated(space: &Space) -> BTreeSet<Addr> {
+    space.run_read_only(Section::allocations).unwrap().into_iter().map(|block| block.addr).collect()
+}
+
+/// Each phase is a number of operations, the chance that one is a push, and how a push's priority is drawn.
+type Phase = (usize, f64, fn(u64, &mut StdRng) -> u64);
+
+fn compare_queue<const WORDS: usize>(space: &Space, phases: &[Phase]) {
+    let queue = run(space, Queue::<[u64; WORDS]>::create);
+    let (mut model, mut serial) = (BTreeSet::new(), 0);
+    for (seed, &(operations, push_chance, priority)) in phases.iter().enumerate() {
+        model = run(space, |section| {
+            let (mut model, mut rng) = (model.clone(), StdRng::seed_from_u64(seed as u64));
+            for serial in serial..serial + operations as u64 {
+                if rng.random_bool(push_chance) {
+                    let entry = (priority(serial, &mut rng), [serial; WORDS]);
+                    queue.push(section, entry.0, &entry.1)?;
+                    model.insert(entry);
+                } else {
+                    assert_eq!(queue.peek(section)?, model.first().copied());
+                    assert_eq!(queue.pop(section)?, model.pop_first());
+                }
+            }
+            Ok(model)
+        });
+        serial += operations as u64;
+        assert!(run(space, |section| queue.entries(section)).iter().eq(&model), "after phase {seed}");
+        assert_eq!(BTreeSet::from_iter(run(space, |section| queue.allocations(section))), allocated(space));
+    }
+    run(space, |section| queue.destroy(section));
+    assert_eq!(allocated(space), BTreeSet::new());
+}
+
+#[test]
+fn a_queue_is_exact_and_keeps_equal_priorities_in_order_as_it_grows_and_shrinks() {
+    let (_cluster, space) = start();
+    let random = |_, rng: &mut StdRng| rng.random_range(0..1_000_000);
+    let few = |_, rng: &mut StdRng| [0, 1, 2, 500_000, u64::MAX][rng.random_range(0..5)];
+    let rising = |serial, _: &mut StdRng| serial;
+    let falling = |serial, _: &mut StdRng| 100_000 - serial;
+    let phases: [Phase; 9] = [
+        (300, 0.5, random),
+        (3_000, 1.0, falling),
+        (3_000, 0.8, random),
+        (3_000, 0.7, few),
+        (9_000, 0.0, random),
+        (2_000, 1.0, rising),
+        (4_000, 0.5, rising),
+        (3_000, 0.3, few),
+        (1_000, 0.9, falling),
+    ];
+    compare_queue::<1>(&space, &phases);
+    // Only four of these fit in a leaf, so the index grows three levels high.
+    compare_queue::<14>(&space, &phases);
+}
+
+#[test]
+fn a_map_grows_far_beyond_its_expected_size() {
+    let (_cluster, space) = start();
+    let map = run(&space, |section| Map::<[u8; 3], u64>::create(section, 0));
+    let mut model = BTreeMap::new();
+    for seed in 0..8 {
+        model = run(&space, |section| {
+            let (mut model, mut rng) = (model.clone(), StdRng::seed_from_u64(seed));
+            for _ in 0..3_000 {
+                let (key, value) = ([(); 3].map(|()| rng.random_range(0..24)), rng.random());
+                match rng.random_range(0..5) {
+                    0 => assert_eq!(map.remove(section, &key)?, model.remove(&key)),
+                    1 => assert_eq!(map.get(section, &key)?, model.get(&key).copied()),
+                    _ => assert_eq!(map.insert(section, &key, &value)?, model.insert(key, value)),
+                }
+            }
+            Ok(model)
+        });
+    }
+    let mut entries = run(&space, |section| map.entries(section));
+    entries.sort_unstable();
+    assert!(entries.into_iter().eq(model));
+    assert!(allocated(&space).len() > 17, "it should have grown two levels");
+    run(&space, |section| map.destroy(section));
+    assert_eq!(allocated(&space), BTreeSet::new());
+}
+
+#[test]
+fn threads_move_every_entry_from_a_sharded_queue_to_a_map_exactly_once() {
+    const ENTRIES: u64 = 2_000;
+    let (_cluster, space) = start();
+    let (queue, map) = run(&space, |section| {
+        let queue = ShardedQueue::<u64>::create(section, 40)?;
+        (0..ENTRIES).try_for_each(|entry| queue.push(section, entry % 97, &entry))?;
+        Ok((queue, Map::<u64, u64>::create(section, 0)?))
+    });
+    let move_one = |section: &mut Section| {
+        let Some((priority, entry)) = queue.pop(section)? else { return Ok(None) };
+        map.insert(section, &entry, &priority).map(Some)
+    };
+    thread::scope(|scope| {
+        for _ in 0..12 {
+            scope.spawn(|| {
+                while let Some(earlier) = run(&space, move_one) {
+                    assert_eq!(earlier, None);
+                }
+                assert_eq!(run(&space, |section| queue.entries(section)), [], "None must mean empty");
+            });
+        }
+    });
+    let mut entries = run(&space, |section| map.entries(section));
+    entries.sort_unstable();
+    assert!(entries.into_iter().eq((0..ENTRIES).map(|entry| (entry, entry % 97))));
+}
+
+#[test]
+fn a_sharded_queue_strays_from_the_order_no_further_than_stated() {
+    const SHARDS: usize = 16;
+    let (_cluster, space) = start();
+    let mean_rank_error = run(&space, |section| {
+        let queue = ShardedQueue::<u8>::create(section, SHARDS)?;
+        let mut waiting = BTreeSet::from_iter(0..20_000);
+        waiting.iter().try_for_each(|&priority| queue.push(section, priority, &0))?;
+        let mut passed_over = 0;
+        for _ in 0..16_000 {
+            let (priority, _) = queue.pop(section)?.unwrap();
+            passed_over += waiting.range(..priority).count();
+            waiting.remove(&priority);
+        }
+        Ok(passed_over / 16_000)
+    });
+    assert!((SHARDS / 2..=SHARDS).contains(&mean_rank_error), "{mean_rank_error}");
+}
+
+#[test]
+fn a_waiting_pop_sleeps_until_a_push_or_its_timeout() {
+    let (_cluster, space) = start();
+    let queue = run(&space, |section| ShardedQueue::<u32>::create(section, 100));
+    let started = Instant::now();
+    assert_eq!(run(&space, |section| queue.pop_wait(section, Duration::from_millis(300))), None);
+    assert!(started.elapsed() >= Duration::from_millis(300));
+    let mut tries = 0;
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(1_500));
+            run(&space, |section| queue.push(section, 7, &42));
+        });
+        let popped = run(&space, |section| {
+            tries += 1;
+            queue.pop_wait(section, Duration::from_secs(60))
+        });
+        assert_eq!(popped, Some((7, 42)));
+    });
+    assert!(tries <= 4, "it spun: {tries} tries");
+}
+
+#[test]
+fn misuse_is_an_error_that_fails_the_try() {
+    fn disguised<T: Plain, U: Plain>(handle: T) -> U {
+        holdfast::bytemuck::cast(handle)
+    }
+    let (_cluster, space) = start();
+    let (array, queue) = run(&space, |section| {
+        Ok((Array::from_slice(section, &[1u32, 2, 3])?, ShardedQueue::<u64>::create(section, 1)?))
+    });
+    let refused = |words: &str, misuse: &dyn Fn(&mut Section) -> Result<()>| {
+        let mut section = space.begin().unwrap();
+        let error = misuse(&mut section).unwrap_err();
+        assert!(matches!(&error, Error::Invalid(why) if why.contains(words)), "{error}");
+        assert_eq!(section.commit(), Err(error));
+    };
+    refused("outside an array of 3", &|section| array.write(section, 2, &[0, 0]));
+    refused("names no Map", &|section| disguised::<_, Map<u64, u64>>(queue).get(section, &1).map(drop));
+    refused("use the types", &|section| disguised::<_, Queue<u32>>(queue).push(section, 1, &1));
+    refused("at least one shard", &|section| ShardedQueue::<u8>::create(section, 0).map(drop));
+    refused("store a pointer", &|section| Queue::<[u8; 1025]>::create(section).map(drop));
+    refused("cannot be destroyed alone", &|section| queue.shard(0)?.destroy(section));
+    refused("written over", &|section| {
+        section.store(Ptr::at(queue.addr()), &u32::MAX)?;
+        queue.pop(section).map(drop)
+    });
+    assert_eq!(run(&space, |section| array.to_vec(section)), [1, 2, 3]);
+}

@@ -1,0 +1,112 @@
+//! The solver's two kinds of section as benchmarks, run and reported as `holdfast bench` does it.
+//!
+//! Start the same command with `--part i/n` on each machine, and all print one merged, verified result.
+
+mod dispatch;
+mod route;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use anyhow::Result;
+use holdfast::{Addr, Space};
+use holdfast_bench::runner::{Lap, Pace, Report, update};
+use holdfast_bench::team::{Directory, Member, Teaming};
+use serde_json::json;
+
+use crate::feed::feed;
+use crate::model::World;
+
+/// The root under which the parts of a run meet.
+pub const ROOT: &str = "freight/bench";
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Workload {
+    /// Pop a shipment, move it between trucks' routes, rebook its edges, and requeue it
+    Dispatch,
+    /// Read-only shortest paths between random nodes
+    Route,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    pub workload: Workload,
+    #[command(flatten)]
+    pub pace: Pace,
+    #[command(flatten)]
+    pub teaming: Teaming,
+    /// Edges that change each second meanwhile, over all parts
+    #[arg(long, default_value_t = 3_000)]
+    pub feed: u32,
+    /// Print one line of JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub fn run(space: &Space, options: &Options) -> Result<Report> {
+    let world = World::open(space)?;
+    let addr = update(space, |section| {
+        if section.root_get(ROOT)?.is_null() {
+            let addr = section.alloc(Directory::BYTES as usize, Addr::NULL)?;
+            section.root_set(ROOT, addr)?;
+        }
+        section.root_get(ROOT)
+    })?;
+    let directory = Directory { space, addr, preferred_places: 4 };
+    let member =
+        Member::join(directory, &options.teaming, &options.pace, &format!("{:?}", options.workload), &[])?;
+    let bench = Bench { space, world: &world, member, options };
+    match options.workload {
+        Workload::Dispatch => dispatch::run(&bench),
+        Workload::Route => route::run(&bench),
+    }
+}
+
+/// This process's part in a run.
+struct Bench<'a> {
+    space: &'a Space,
+    world: &'a World,
+    member: Member<'a>,
+    options: &'a Options,
+}
+
+impl Bench<'_> {
+    /// Runs `work` while this part's share of the feed runs. Also returns the edges that changed a second.
+    fn while_feeding<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, u64)> {
+        let (stop, started, parts) =
+            (AtomicBool::new(false), Instant::now(), self.options.teaming.part.count);
+        std::thread::scope(|scope| {
+            let feeder =
+                scope.spawn(|| feed(self.space, self.world, self.options.feed.div_ceil(parts), &stop));
+            let worked = work();
+            stop.store(true, Relaxed);
+            let changed = feeder.join().expect("the feed panicked")? * u64::from(parts);
+            Ok((worked?, (changed as f64 / started.elapsed().as_secs_f64()) as u64))
+        })
+    }
+}
+
+/// What this process's sections really touched.
+#[derive(Default)]
+struct Footprints {
+    sections: AtomicU64,
+    pages: AtomicU64,
+    homes: AtomicU64,
+    round_trips: AtomicU64,
+}
+
+impl Footprints {
+    fn record(&self, footprint: &holdfast::Footprint, lap: &mut Lap) {
+        self.sections.fetch_add(1, Relaxed);
+        self.pages.fetch_add(footprint.pages as u64, Relaxed);
+        self.homes.fetch_add(footprint.homes.len() as u64, Relaxed);
+        self.round_trips.fetch_add(footprint.round_trips.into(), Relaxed);
+        footprint.homes.iter().for_each(|&home| lap.touch(Some(home)));
+    }
+
+    fn means(&self) -> serde_json::Value {
+        let mean =
+            |sum: &AtomicU64| (100 * sum.load(Relaxed) / self.sections.load(Relaxed).max(1)) as f64 / 100.0;
+        json!({"pages": mean(&self.pages), "homes": mean(&self.homes), "read_round_trips": mean(&self.round_trips)})
+    }
+}

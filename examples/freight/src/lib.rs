@@ -1,0 +1,37 @@
+//! A freight solver that lives in a Holdfast space, on the public interface alone.
+//!
+//! [`load`] puts the [`roads`] and the [`model`] into the space. Each [`worker`] process runs [`dispatch`]
+//! sections and [`search`]es while the [`feed`] changes travel times, and [`verify`] checks all of it.
+//! [`bench`](mod@bench) measures the two kinds of section, [`cvrp`] is a second solver, and [`demo`] shows the
+//! first one riding out crashes.
+
+pub mod bench;
+pub mod cvrp;
+pub mod demo;
+pub mod dimacs;
+pub mod dispatch;
+pub mod feed;
+pub mod load;
+pub mod model;
+pub mod paths;
+pub mod roads;
+pub mod search;
+pub mod verify;
+pub mod worker;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Result;
+
+/// Runs `work` on `count` threads. One that fails sets `stop`, so that the others end too.
+fn in_threads<T: Send>(
+    count: usize,
+    stop: &AtomicBool,
+    work: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let work = |thread| work(thread).inspect_err(|_| stop.store(true, Ordering::Relaxed));
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..count).map(|thread| scope.spawn(move || work(thread))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a thread panicked")).collect()
+    })
+}
