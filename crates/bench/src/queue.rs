@@ -36,7 +36,9 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     for first in (0..entries).step_by(PUSHES_PER_SECTION) {
         update(space, |section| {
             section.prefetch(&[queue.range()?])?;
-            (first..entries).take(PUSHES_PER_SECTION).try_for_each(|entry| queue.push(section, entry, &!entry))
+            (first..entries)
+                .take(PUSHES_PER_SECTION)
+                .try_for_each(|entry| queue.push(section, entry, &!entry))
         })?;
     }
 
@@ -49,7 +51,10 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
                 let taken = queue.pop(section)?;
                 queue.push(section, entry, &!entry).map(|()| taken)
             })?;
-            popped.lock().expect("nothing panics").push(taken.context("a pop found nothing in a full queue")?);
+            popped
+                .lock()
+                .expect("nothing panics")
+                .push(taken.context("a pop found nothing in a full queue")?);
             Ok(())
         }
     })?;
@@ -69,7 +74,10 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     steady.sort_unstable();
     let mean = steady.iter().sum::<u64>() / steady.len().max(1) as u64;
     report.set("shards", shards);
-    report.set("rank_error", json!({"mean": mean, "p99": steady.get(steady.len() * 99 / 100), "max": steady.last()}));
+    report.set(
+        "rank_error",
+        json!({"mean": mean, "p99": steady.get(steady.len() * 99 / 100), "max": steady.last()}),
+    );
     Ok(report)
 }
 
@@ -78,7 +86,8 @@ fn rank_errors(popped: impl Iterator<Item = u64>, limit: u64) -> Vec<u64> {
     // A Fenwick tree that counts the numbers popped so far.
     let mut tree = vec![0; limit as usize + 1];
     let rank_error = |number: u64| {
-        let lower = std::iter::successors(Some(number as usize), |&index| (index > 0).then(|| index & (index - 1)));
+        let lower =
+            std::iter::successors(Some(number as usize), |&index| (index > 0).then(|| index & (index - 1)));
         let gone: u64 = lower.map(|index| tree[index]).sum();
         let mut index = number as usize + 1;
         while index < tree.len() {

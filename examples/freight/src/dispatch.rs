@@ -53,13 +53,14 @@ pub fn find_offers(
     Ok(offers)
 }
 
-/// One dispatch. `offers` says which trucks could take the shipment; it may search in a section of its own.
+/// One dispatch, which returns its shipment. `offers` says which trucks could take that, and may search for
+/// them in a section of its own.
 pub fn dispatch(
     section: &mut Section,
     world: &World,
     tally: Ptr<Tally>,
     offers: impl FnOnce(&Shipment) -> Result<[Offer; OFFERS]>,
-) -> Result<()> {
+) -> Result<Ptr<Shipment>> {
     let lost = || broken("the queue has lost its shipments");
     let queue = world.due.choose(section)?.ok_or_else(lost)?;
     let (_, ptr) = queue.pop(section)?.ok_or_else(lost)?;
@@ -94,7 +95,7 @@ pub fn dispatch(
     }
     section.update(ptr, |stored| *stored = shipment)?;
     queue.push(section, shipment.due, &ptr)?;
-    section.increase(tally.field(|tally| &tally.count), 1)
+    section.increase(tally.field(|tally| &tally.count), 1).map(|()| ptr)
 }
 
 /// The truck that has the shipment, by its newest way, and one rival at random.

@@ -20,12 +20,14 @@ pub(super) fn run(bench: &Bench) -> Result<Report> {
     let thread = |thread: u32| {
         let count = &acknowledged[thread as usize];
         move |lap: &mut Lap| {
-            let footprint = commit_once(space, lap, |section| {
-                dispatch(section, world, tallies.at(thread as usize)?, |shipment| Ok(shipment.offers))?;
-                Ok(section.footprint())
+            let (shipment, footprint) = commit_once(space, lap, |section| {
+                let shipment =
+                    dispatch(section, world, tallies.at(thread as usize)?, |shipment| Ok(shipment.offers))?;
+                Ok((shipment, section.footprint()))
             })?;
             count.fetch_add(1, Relaxed);
-            footprints.record(&footprint, lap);
+            footprints.record(footprint);
+            lap.touch(space.home_of(shipment.addr()));
             Ok(())
         }
     };

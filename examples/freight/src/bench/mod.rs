@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use holdfast::{Addr, Space};
-use holdfast_bench::runner::{Lap, Pace, Report, update};
+use holdfast_bench::runner::{Pace, Report, update};
 use holdfast_bench::team::{Directory, Member, Teaming};
 use serde_json::json;
 
@@ -96,12 +96,11 @@ struct Footprints {
 }
 
 impl Footprints {
-    fn record(&self, footprint: &holdfast::Footprint, lap: &mut Lap) {
+    fn record(&self, footprint: holdfast::Footprint) {
         self.sections.fetch_add(1, Relaxed);
         self.pages.fetch_add(footprint.pages as u64, Relaxed);
-        self.homes.fetch_add(footprint.homes.len() as u64, Relaxed);
+        self.homes.fetch_add(footprint.homes as u64, Relaxed);
         self.round_trips.fetch_add(footprint.round_trips.into(), Relaxed);
-        footprint.homes.iter().for_each(|&home| lap.touch(Some(home)));
     }
 
     fn means(&self) -> serde_json::Value {

@@ -39,7 +39,8 @@ pub(super) fn run(bench: &Bench) -> Result<Report> {
                 Ok((footprint, is_right))
             })?;
             ensure!(is_right, "a search from {} to {} saw roads that never existed", source + 1, target + 1);
-            footprints.record(&footprint, lap);
+            footprints.record(footprint);
+            (0..space.home_count()).for_each(|home| lap.touch(Some(home)));
             Ok(())
         }
     };
