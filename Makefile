@@ -15,8 +15,7 @@ install: build
 	$(MAKE) -C cpp install
 
 demo: build
-	@scripts/need python
-	bench/box --faults kills --data 128MiB --threads 100 --seconds 20 >/dev/null
+	target/release/freight demo
 
 test: lint
 	@scripts/need c++ go namespaces

@@ -19,9 +19,10 @@ pub mod search;
 pub mod verify;
 pub mod worker;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
 /// Runs `work` on `count` threads. One that fails sets `stop`, so that the others end too.
 fn in_threads<T: Send>(
@@ -29,9 +30,13 @@ fn in_threads<T: Send>(
     stop: &AtomicBool,
     work: impl Fn(usize) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
-    let work = |thread| work(thread).inspect_err(|_| stop.store(true, Ordering::Relaxed));
+    let work = |thread| {
+        let ended =
+            catch_unwind(AssertUnwindSafe(|| work(thread))).unwrap_or_else(|_| bail!("a thread panicked"));
+        ended.inspect_err(|_| stop.store(true, Ordering::Relaxed))
+    };
     std::thread::scope(|scope| {
         let threads: Vec<_> = (0..count).map(|thread| scope.spawn(move || work(thread))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a thread panicked")).collect()
+        threads.into_iter().map(|thread| thread.join().expect("panics are caught")).collect()
     })
 }
