@@ -85,7 +85,8 @@ impl<P: Port> Try<P> {
     fn worth_fetching_with(&self, needed: &[PageNo], stamp: Time, is_wide: bool) -> Vec<PageNo> {
         let (cache, chart, pinned) = (&self.shared.cache, &self.this.chart, &self.this.pinned);
         // The pages that it has taken from the cache show its width as well as those that it has waited for.
-        let limit = (4usize.saturating_pow(self.this.round_trips) - 1 + pinned.len())
+        let limit = (4usize.saturating_pow(self.this.round_trips) - 1)
+            .saturating_add(pinned.len())
             .min(MAX_FETCH_BYTES / PAGE_BYTES);
         let mut pages = if limit > 0 { cache.stale_pages(stamp, limit) } else { Vec::new() };
         if let ([page], true) = (needed, is_wide) {
