@@ -170,6 +170,8 @@ impl Claims {
             if had_the_turn && leaves(place) && !will_write(Lines { page, mask: place.mask }) {
                 unused |= place.mask;
             }
+            // Nothing else would ever stir a read that still waits.
+            self.dismissed.extend(place.waiter.filter(|_| leaves(place)));
             !leaves(place)
         });
         // Whoever had the turn only wanted to read. So, likely, do the others, and they need not go one by one.

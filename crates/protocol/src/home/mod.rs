@@ -75,6 +75,10 @@ impl Home {
         matches!(self.role, Role::Leader(_))
     }
 
+    pub fn has_long_readers(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.has_long_readers())
+    }
+
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Context) {
         if let Role::Leader(leader) = &mut self.role {
             leader.handle_request(from, request, &mut self.state, cx);

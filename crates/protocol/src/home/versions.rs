@@ -105,6 +105,10 @@ impl Versions {
         }
     }
 
+    pub fn has_pinned_readers(&self) -> bool {
+        !self.pinned.is_empty()
+    }
+
     /// None of these lines has changed since.
     pub fn changed_at(&self, lines: Lines, pages: &Pages) -> Time {
         match self.histories.get(&lines.page).and_then(|history| history.lines.as_ref()) {

@@ -310,7 +310,7 @@ impl Replica {
         self.machine = machine;
         self.members = members.clone();
         self.raft.mut_store().reset(at);
-        // Raft would have this wait for the flush, but the machine is there now.
+
         self.raft.raft.raft_log.applied = at.index;
         self.write_base(Some(file), at, members, cx);
     }

@@ -21,6 +21,7 @@ const HAND_OVER_LIMIT: Duration = Duration::from_millis(200);
 const HAND_OVER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the preferred leader must have been fit before it gets its place back.
 const PROBATION: Duration = Duration::from_secs(2);
+const READERS_PROBATION: Duration = Duration::from_secs(60);
 /// A follower is in step if it has what was committed this many ticks ago.
 const IN_STEP_TICKS: usize = 8;
 
@@ -63,15 +64,22 @@ impl Replica {
 
     pub(super) fn begin_standing(&mut self, leaderless: bool, cx: &Context) {
         let wait = if leaderless && !self.has_live_leader(cx) { Duration::ZERO } else { cx.failover() };
-        self.election.stand_at = cx.now + wait + self.stagger(cx) * 2;
+        // A new group is in no hurry, and would have to hand over if it elected another than its first choice.
+        let staggers = if self.last().index == 0 { 10 } else { 2 };
+        self.election.stand_at = cx.now + wait + self.stagger(cx) * staggers;
     }
 
     pub fn handle_link_down(&mut self, node: NodeId, cx: &Context) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.fit_since = None;
         }
+        self.doubt_leader(node, cx);
+    }
+
+    /// If `node` is the leader, it has probably died or stepped down: there is no need to wait out its silence.
+    pub(super) fn doubt_leader(&mut self, node: NodeId, cx: &Context) {
         if self.election.leader == Some(node) && self.election.leader_heard.take().is_some() {
-            // Not at once: the other followers have to see their connections close too.
+            // Not at once: the other followers have to notice too.
             self.election.stand_at = cx.now + STAGGER / 4 + self.stagger(cx);
         }
     }
@@ -128,7 +136,10 @@ impl Replica {
         if cx.now >= elected_at + patience && voters.iter().filter(answering).count() <= voters.len() / 2 {
             let term = self.term();
             self.raft.raft.become_follower(term, 0);
-            return self.sync_role(cx);
+            self.sync_role(cx);
+            // The followers may still hear this replica, and its standing tells them that it no longer leads.
+            self.election.stand_at = cx.now;
+            return;
         }
         if cx.now >= self.election.heartbeat_at {
             self.election.heartbeat_at = cx.now + cx.failover() / HEARTBEATS_PER_FAILOVER;
@@ -154,6 +165,8 @@ impl Replica {
         let better = cx.wanted(self.group).iter().filter(|&&node| cx.fit || node != cx.me());
         // Only the first choice is worth a hand-over from a leader that is fit and wanted.
         let stays = cx.fit && cx.wanted(self.group).contains(&cx.me());
+        // A hand-over loses the old versions, and with them the read-only tries that need them.
+        let probation = if stays && self.machine.has_long_readers() { READERS_PROBATION } else { probation };
         better.take(if stays { 1 } else { usize::MAX }).copied().find(|node| {
             let fit_since = self.peers.get(node).and_then(|peer| peer.fit_since);
             self.members.voters.contains(node)

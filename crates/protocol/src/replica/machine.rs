@@ -129,6 +129,10 @@ impl Machine {
         }
     }
 
+    pub fn has_long_readers(&self) -> bool {
+        matches!(self, Machine::Home(home) if home.has_long_readers())
+    }
+
     pub fn pages(&self) -> u64 {
         match self {
             Machine::Root(_) => 0,

@@ -246,6 +246,9 @@ impl Replica {
         if !self.shares_history(term) || !admitted {
             return;
         }
+        if kind == MessageType::MsgRequestPreVote && term > self.term() {
+            self.doubt_leader(from, cx);
+        }
         self.update_lease(cx);
         let vote_before = (self.term(), self.raft.raft.vote);
         // An error means a message from a node that is no longer a member.
@@ -382,20 +385,26 @@ impl Replica {
             let batch = if wrote { cx.batch } else { self.unflushed.back().map_or(0, |last| last.batch) };
             self.unflushed.push_back(Unflushed { batch, ready: ready.number(), messages: held_back });
 
-            let committed = ready.take_committed_entries();
             self.raft.advance_append_async(ready);
-            for entry in &committed {
-                if entry.entry_type == eraftpb::EntryType::EntryNormal {
-                    self.machine.apply(&entry.data, cx);
-                } else {
-                    self.reconfigure(membership::decode(&entry.data));
-                }
-            }
-            if let Some(last) = committed.last() {
-                self.raft.advance_apply_to(last.index);
-            }
             self.release_flushed(cx);
+            self.apply_committed(cx);
             self.sync_role(cx);
+        }
+    }
+
+    /// Raft offers only the entries that this replica has flushed. But a committed entry is on a majority's disks
+    /// already, and a leader's slow disk must not hold up its group.
+    fn apply_committed(&mut self, cx: &mut Context) {
+        let log = &self.raft.raft.raft_log;
+        let last = if cx.disk_behind { log.committed.min(log.persisted) } else { log.committed };
+        while self.applied() < last {
+            let entry = self.log().after(self.applied()).next().expect("a committed entry is kept").clone();
+            self.raft.raft.raft_log.applied = entry.at.index;
+            if entry.reconfigures {
+                self.reconfigure(membership::decode(&entry.data));
+            } else {
+                self.machine.apply(&entry.data, cx);
+            }
         }
     }
 
@@ -438,6 +447,7 @@ impl Replica {
             budget_bytes = budget_bytes * 2 + (1 << 20);
         }
         let limit = self.checkpoint.as_ref().and_then(Checkpoint::end_index).unwrap_or(self.applied());
+        let limit = limit.min(self.raft.raft.raft_log.persisted);
         let unwanted = self.all_hold;
         self.raft.mut_store().trim(unwanted, limit, budget_bytes);
     }

@@ -113,6 +113,7 @@ impl<T> Coordinator<T> {
                 (missing, is_needed) = (Some(*home), is_needed || ops.len_bytes() > 0);
             }
         }
+        self.note_stall(unsent.caller, unsent.since);
         let expired = self.has_passed(unsent.deadline);
         let failure = match (missing, self.stamper.stamp_for(first_ask, self.now)) {
             (None, Some(stamp)) => return self.send_prepares(unsent, stamp),

@@ -108,10 +108,10 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// The try has waited this long for a group that is silent. Others may well reach that group, or not need it, and
+    /// The try has been waiting for a group that is silent. Others may well reach that group, or not need it, and
     /// must not be kept waiting too.
-    pub(super) fn note_stall(&mut self, caller: Caller, waited: Duration) {
-        if waited > STALLED_AFTER {
+    pub(super) fn note_stall(&mut self, caller: Caller, since: Now) {
+        if self.has_passed(since + STALLED_AFTER) {
             self.stand_aside(caller.number);
         }
     }

@@ -141,7 +141,7 @@ impl<T> Coordinator<T> {
                 self.probe(question.home);
             }
             if let Some(caller) = round.caller.filter(|_| !self.is_alive(question.home)) {
-                self.note_stall(caller, late_by);
+                self.note_stall(caller, round.due_at);
             }
         }
         None

@@ -113,7 +113,7 @@ impl<T> Coordinator<T> {
         } else if self.has_passed(waiter.deadline) {
             Err(Failure::Unavailable(GroupId::Root))
         } else {
-            self.note_stall(waiter.caller, self.since(waiter.since));
+            self.note_stall(waiter.caller, waiter.since);
             return self.stamper.waiters.push(waiter);
         };
         self.complete(waiter.ticket, result);

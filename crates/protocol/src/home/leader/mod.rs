@@ -152,6 +152,10 @@ impl Leader {
         }
     }
 
+    pub fn has_long_readers(&self) -> bool {
+        self.versions.has_pinned_readers()
+    }
+
     pub fn settled_below(&self, state: &State) -> Time {
         let applied = state.prepared.values().map(|prepared| prepared.yes.proposal);
         applied.chain(self.open.values().map(|open| open.proposal)).fold(self.promised(state), Time::min)
