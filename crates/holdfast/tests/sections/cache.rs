@@ -1,0 +1,70 @@
+//! The page cache saves messages, and never shows an old or a mixed state.
+
+use holdfast::Options;
+
+use super::*;
+
+const PAGES: u64 = 200;
+
+fn sum(section: &mut Section) -> Result<i64> {
+    (0..PAGES).map(|page| get(section, at(page * PAGE))).sum()
+}
+
+#[test]
+fn warm_reads_wait_for_no_home() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let measure = |section: &mut Section| sum(section).map(|sum| (sum, section.footprint().round_trips));
+    assert_eq!(space.run_read_only(sum), Ok(0));
+    assert_eq!(space.run_read_only(measure), Ok((0, 0)));
+
+    other.run(|section| (0..PAGES).step_by(2).try_for_each(|page| put(section, at(page * PAGE), 1))).unwrap();
+    let (total, round_trips) = space.run_read_only(measure).unwrap();
+    assert!(total == 100 && round_trips < 20, "{total} in {round_trips} round trips");
+
+    set(&other, at(150 * PAGE), 2);
+    let (total, round_trips) = space.run(measure).unwrap();
+    assert!(total == 101 && round_trips < 20, "{total} in {round_trips} round trips by a writing section");
+}
+
+#[test]
+fn cached_readers_see_whole_sections_and_every_earlier_commit() {
+    let (cluster, writer) = start();
+    let transfer = |thread: u64, nth: u64| {
+        let (from, to) = ((thread * 31 + nth * 7) % PAGES, (thread * 17 + nth * 13) % PAGES);
+        writer
+            .run(|section| bump(section, at(from * PAGE), -5).and_then(|()| bump(section, at(to * PAGE), 5)))
+            .unwrap();
+    };
+    let read = |reader: &Space, mark: Addr| {
+        for round in 1..=30 {
+            set(&writer, mark, round);
+            let seen = reader.run_read_only(|section| Ok::<_, Error>((sum(section)?, get(section, mark)?)));
+            assert_eq!(seen, Ok((0, round)));
+        }
+    };
+    // The second cache is too small, so it evicts all the time.
+    let readers = [256, 1].map(|cache_mib| {
+        let mut options = Options::default();
+        (options.cache_mib, options.lanes, options.sections_per_lane) = (cache_mib, 2, 1);
+        Space::attach_with(cluster.cluster_file(), options).unwrap()
+    });
+    meanwhile(2, transfer, || {
+        thread::scope(|scope| {
+            for nth in 0..6 {
+                let (read, reader) = (&read, &readers[nth % 2]);
+                scope.spawn(move || read(reader, at(nth as u64 * STRIPE + 64)));
+            }
+        });
+    });
+}
+
+#[test]
+fn a_failover_voids_the_subscriptions() {
+    let (mut cluster, space) = start();
+    assert_eq!(space.run_read_only(sum), Ok(0));
+    let leader = cluster.leader_of(0);
+    cluster.kill(leader);
+    set(&attach(&cluster), at(0), 1);
+    assert_eq!(space.run_read_only(sum), Ok(1));
+}

@@ -1,0 +1,104 @@
+//! Nobody starves.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use super::*;
+
+const THREADS: u64 = 100;
+/// Far more than a section needs once it is the oldest; without a place in line it would never commit.
+const MOST_TRIES: u32 = 40;
+
+#[test]
+fn every_thread_gets_its_turn_at_one_counter() {
+    let (cluster, space) = start();
+    let (spaces, tries) = ([space, attach(&cluster)], AtomicU64::new(0));
+    thread::scope(|scope| {
+        for thread in 0..THREADS {
+            let (space, tries) = (&spaces[thread as usize % 2], &tries);
+            let count = |section: &mut Section| {
+                tries.fetch_add(1, Ordering::Relaxed);
+                bump(section, at(0), 1)
+            };
+            scope.spawn(move || (0..10).for_each(|_| space.run(count).unwrap()));
+        }
+    });
+    assert_eq!(current(&spaces[0], at(0)), THREADS as i64 * 10);
+    assert!(tries.into_inner() < THREADS * 10 * 4);
+}
+
+#[test]
+fn adds_do_not_conflict_with_each_other() {
+    let (_cluster, space) = start();
+    let add = |_, _| {
+        let mut section = space.begin().unwrap();
+        section.add(at(0), 1).and_then(|()| section.add(at(STRIPE), -1)).unwrap();
+        section.commit().unwrap();
+    };
+    let audit = || {
+        for _ in 0..100 {
+            let sum = space
+                .run_read_only(|section| Ok::<_, Error>(get(section, at(0))? + get(section, at(STRIPE))?));
+            assert_eq!(sum, Ok(0));
+        }
+    };
+    let steps = meanwhile(THREADS, add, audit);
+    assert_eq!(current(&space, at(0)) as u64, steps.iter().sum());
+}
+
+#[test]
+fn a_reader_of_a_counter_and_its_adders_all_get_through() {
+    let (_cluster, space) = start();
+    let mut drained = 0;
+    let drain = || {
+        for _ in 0..20 {
+            let take = |section: &mut Section| {
+                assert!(section.tries() < MOST_TRIES);
+                get(section, at(0)).and_then(|value| put(section, at(0), 0).map(|()| value))
+            };
+            drained += space.run(take).unwrap();
+        }
+    };
+    let steps = meanwhile(20, |_, _| space.run(|section| section.add(at(0), 1)).unwrap(), drain);
+    assert_eq!((drained + current(&space, at(0))) as u64, steps.iter().sum());
+}
+
+fn hot_page(nth: u64) -> Addr {
+    at(nth % 100 * 5 * PAGE)
+}
+
+#[test]
+fn a_slow_wide_section_commits_among_quick_ones() {
+    let (_cluster, space) = start();
+    let quick = |thread, nth| space.run(|section| bump(section, hot_page(thread * 7 + nth), 1)).unwrap();
+    let slow = |section: &mut Section| {
+        assert!(section.tries() < MOST_TRIES);
+        (0..100).try_for_each(|nth| {
+            // In all, longer than a claim lasts unless it is renewed.
+            thread::sleep(Duration::from_millis(10));
+            bump(section, hot_page(nth), 1)
+        })
+    };
+    let steps = meanwhile(30, quick, || space.run(slow).unwrap());
+    let total: i64 = (0..100).map(|nth| current(&space, hot_page(nth))).sum();
+    assert_eq!(total as u64, 100 + steps.iter().sum::<u64>());
+}
+
+#[test]
+fn wide_sections_that_only_write_or_only_read_commit_among_quick_ones() {
+    let (_cluster, space) = start();
+    let quick = |thread, nth| space.run(|section| bump(section, hot_page(thread * 7 + nth), 1)).unwrap();
+    let wide = |access: &dyn Fn(&mut Section, Addr) -> Result<()>| {
+        let body = |section: &mut Section| {
+            assert!(section.tries() < MOST_TRIES);
+            (0..100).try_for_each(|nth| access(section, hot_page(nth)))
+        };
+        space.run(body).unwrap();
+    };
+    meanwhile(THREADS, quick, || {
+        for _ in 0..5 {
+            wide(&|section, addr| put(section, addr + 8, 1));
+            wide(&|section, addr| get(section, addr).map(drop));
+        }
+    });
+}

@@ -1,0 +1,138 @@
+//! Sections while nodes and compute nodes fail.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use super::*;
+
+const ACCOUNTS: u64 = 16;
+const PAUSED_CHILD: &str = "HOLDFAST_TEST_PAUSED_CHILD";
+
+fn account(nth: u64) -> Addr {
+    at(nth % ACCOUNTS * STRIPE)
+}
+
+#[test]
+fn every_section_happens_once_while_leaders_die_and_pause() {
+    let (mut cluster, space) = start();
+    space.set_timeout(Duration::from_secs(60));
+    let counter = |thread: u64| at(thread * STRIPE + 64);
+    let transfer = |thread, nth| {
+        let body = |section: &mut Section| {
+            assert_eq!(get(section, counter(thread))?, nth as i64);
+            bump(section, counter(thread), 1)?;
+            bump(section, account(thread + nth), -3)?;
+            section.add(account(thread * 3 + nth * 5), 3)
+        };
+        space.run(body).unwrap();
+    };
+    let balance = || {
+        space
+            .run_read_only(|section| (0..ACCOUNTS).map(|nth| get(section, account(nth))).sum::<Result<i64>>())
+    };
+    let steps = meanwhile(24, transfer, || {
+        for home in 0..3 {
+            let leader = cluster.leader_of(home);
+            if home == 1 {
+                cluster.pause(leader)
+            } else {
+                cluster.kill(leader)
+            }
+            space
+                .run(|section| (0..HOMES).try_for_each(|home| section.add(account(home.into()), 0)))
+                .unwrap();
+            assert_eq!(balance(), Ok(0));
+            if home == 1 {
+                cluster.resume(leader)
+            } else {
+                cluster.start_node(leader)
+            }
+            cluster.wait_healthy();
+        }
+    });
+    assert_eq!(balance(), Ok(0));
+    assert!((0..).zip(steps).all(|(thread, steps)| current(&space, counter(thread)) == steps as i64));
+}
+
+#[test]
+fn a_lost_home_is_unavailable_and_the_others_go_on() {
+    let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+    let space = attach(&cluster);
+    set(&space, account(1), 1);
+    let leader = cluster.leader_of(1);
+    cluster.kill(leader);
+    // Whichever witness a try picks before it has touched anything, some try gets through.
+    for value in 0..6 {
+        let named_early = |section: &mut Section| {
+            section.id();
+            put(section, account(0), value)
+        };
+        space.run(named_early).unwrap();
+    }
+    space.set_timeout(Duration::from_millis(1500));
+    let both =
+        |section: &mut Section| put(section, account(0), 99).and_then(|()| put(section, account(1), 99));
+    assert!(matches!(space.run(both), Err(Error::Unavailable(_))));
+    assert!(matches!(space.run(|section| get(section, account(1))), Err(Error::Unavailable(_))));
+    space.set_timeout(Duration::from_secs(60));
+    assert_eq!(current(&space, account(0)), 5);
+    cluster.start_node(leader);
+    assert_eq!(current(&space, account(1)), 1);
+}
+
+#[test]
+fn another_clusters_file_is_denied() {
+    let cluster = Cluster::start(3, 1);
+    let stranger = Cluster::create(3, 1, |layout| layout.nodes = cluster.layout().nodes.clone());
+    assert!(matches!(Space::attach(stranger.cluster_file()), Err(Error::Denied(_))));
+}
+
+/// This test runs itself again as the compute node that is paused.
+#[test]
+fn a_paused_compute_node_is_fenced_and_rejoins() {
+    if let Some(cluster_file) = std::env::var_os(PAUSED_CHILD) {
+        return be_paused(&Space::attach(cluster_file).unwrap());
+    }
+    let (cluster, space) = start();
+    let mut child = Command::new(std::env::current_exe().unwrap())
+        .args(["a_paused_compute_node_is_fenced_and_rejoins", "--nocapture"])
+        .env(PAUSED_CHILD, cluster.cluster_file())
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().ends_with("holding a claim")));
+    let signal = |name| {
+        assert!(
+            Command::new("sh")
+                .args(["-c", &format!("kill -{name} {}", child.id())])
+                .status()
+                .unwrap()
+                .success()
+        )
+    };
+    signal("STOP");
+    let paused_at = Instant::now();
+    space.run(|section| bump(section, account(0), 10)).unwrap();
+    thread::sleep((cluster.layout().timing.fence() * 2).saturating_sub(paused_at.elapsed()));
+    signal("CONT");
+    writeln!(child.stdin.take().unwrap()).unwrap();
+    assert!(child.wait().unwrap().success());
+    assert_eq!([0, 1].map(|nth| current(&space, account(nth))), [11, 0]);
+}
+
+fn be_paused(space: &Space) {
+    let (mut claiming, mut blind) = (space.begin().unwrap(), space.begin().unwrap());
+    put(&mut claiming, account(0), 0).and_then(|()| claiming.retry()).unwrap();
+    bump(&mut claiming, account(0), 100).unwrap();
+    put(&mut blind, account(1), 100).unwrap();
+    let id = blind.id();
+    println!("holding a claim");
+    std::io::stdin().read_line(&mut String::new()).unwrap();
+    assert_eq!((blind.commit(), claiming.commit()), (Err(Error::Fenced), Err(Error::Fenced)));
+    assert_eq!(space.outcome(id), Ok(false));
+    claiming.retry().unwrap();
+    bump(&mut claiming, account(0), 1).and_then(|()| claiming.commit()).unwrap();
+}

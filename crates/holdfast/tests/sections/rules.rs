@@ -1,0 +1,155 @@
+//! What conflicts with what, and what `run`, ids and waiting promise.
+
+use std::time::Duration;
+
+use holdfast::{SectionId, block_on};
+
+use super::*;
+
+#[test]
+fn only_lines_that_were_read_conflict() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let mut section = space.begin().unwrap();
+    section.prefetch(&[(at(0), PAGE as usize), (at(STRIPE), 8)]).unwrap();
+    bump(&mut section, at(0), 1).unwrap();
+    put(&mut section, at(128), 1).unwrap();
+    section.add(at(192), 1).unwrap();
+    for offset in [64, 128, 192, STRIPE, 2 * STRIPE] {
+        set(&other, at(offset), 10);
+    }
+    // This moves the try past the change to what it had only prefetched.
+    assert_eq!(get(&mut section, at(2 * STRIPE)), Ok(10));
+    assert_eq!(get(&mut section, at(STRIPE)), Ok(10));
+    section.commit().unwrap();
+    assert_eq!([0, 128, 192].map(|offset| current(&other, at(offset))), [1, 1, 11]);
+
+    let mut section = space.begin().unwrap();
+    bump(&mut section, at(64), 1).unwrap();
+    set(&other, at(72), 1);
+    assert_eq!(section.commit(), Err(Error::Conflict(Some(at(64)))));
+}
+
+#[test]
+fn a_try_fails_rather_than_see_half_of_a_section() {
+    let (_cluster, space) = start();
+    let (mut writing, mut reading) = (space.begin().unwrap(), space.begin_read_only().unwrap());
+    assert_eq!((get(&mut writing, at(0)), get(&mut reading, at(0))), (Ok(0), Ok(0)));
+    space.run(|section| put(section, at(0), 1).and_then(|()| put(section, at(STRIPE), 1))).unwrap();
+    assert!(is_conflict(get(&mut writing, at(STRIPE))));
+    assert!(is_conflict(get(&mut writing, at(0))));
+    assert_eq!((get(&mut reading, at(STRIPE)), reading.commit()), (Ok(0), Ok(())));
+    writing.retry().unwrap();
+    assert_eq!((get(&mut writing, at(0)), get(&mut writing, at(STRIPE))), (Ok(1), Ok(1)));
+}
+
+#[test]
+fn an_error_comes_back_only_from_a_current_view() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    for (addr, by_wild_address) in [(at(0), false), (at(64), true)] {
+        let mut seen = Vec::new();
+        let result: Result<()> = space.run(|section| {
+            seen.push(get(section, addr)?);
+            put(section, at(STRIPE), 9)?;
+            if seen.len() == 1 {
+                set(&other, addr, 1);
+            }
+            if by_wild_address { put(section, Addr::NULL, 0) } else { Err(Error::Cancelled) }
+        });
+        assert_eq!(seen, [0, 1]);
+        assert!(if by_wild_address {
+            matches!(result, Err(Error::Invalid(_)))
+        } else {
+            result == Err(Error::Cancelled)
+        });
+    }
+    assert_eq!(current(&space, at(STRIPE)), 0);
+}
+
+#[test]
+fn any_compute_node_learns_an_outcome_and_asking_settles_it() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let mut ids = Vec::new();
+    for asked_early in [false, true] {
+        let mut section = space.begin().unwrap();
+        let id = section.id();
+        section.add(at(STRIPE), 1).unwrap();
+        if asked_early {
+            assert_eq!(other.outcome(id), Ok(false));
+        }
+        assert_eq!((section.commit().is_ok(), section.id()), (!asked_early, id));
+        ids.push(id);
+    }
+    drop(space);
+    assert_eq!((other.outcome(ids[0]), other.outcome(ids[1])), (Ok(true), Ok(false)));
+    assert_eq!(current(&other, at(STRIPE)), 1);
+    ids[0].0[9] ^= 1;
+    assert!(
+        [ids[0], SectionId::default()].iter().all(|&id| matches!(other.outcome(id), Err(Error::Invalid(_))))
+    );
+}
+
+#[test]
+fn a_waiting_section_wakes_when_what_it_read_changes() {
+    let (_cluster, space) = start();
+    let mut section = space.begin().unwrap();
+    get(&mut section, at(0)).unwrap();
+    set(&space, at(64), 1);
+    assert_eq!(section.wait_for_change(Duration::from_millis(100)), Ok(false));
+    drop(section);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(1500));
+            set(&space, at(0), 5);
+        });
+        let taken = space.run(|section| match get(section, at(0))? {
+            0 => section.wait_for_change(Duration::from_secs(60)).map(|_| 0),
+            value => Ok(value),
+        });
+        assert_eq!(taken, Ok(5));
+    });
+}
+
+#[test]
+fn one_thread_keeps_many_sections_open() {
+    let (_cluster, space) = start();
+    let mut sections: Vec<_> = (0..1000).map(|_| space.begin().unwrap()).collect();
+    for (nth, section) in sections.iter_mut().enumerate() {
+        bump(section, at(nth as u64 * 64), 1).unwrap();
+    }
+    sections.iter_mut().for_each(|section| section.commit().unwrap());
+    assert_eq!(current(&space, at(999 * 64)), 1);
+}
+
+#[test]
+fn an_inner_section_does_not_wait_for_its_own_threads_claims() {
+    let (_cluster, space) = start();
+    let mut outer = space.begin().unwrap();
+    bump(&mut outer, at(0), 1).unwrap();
+    set(&space, at(0), 10);
+    assert!(is_conflict(outer.commit()));
+    outer.retry().unwrap();
+    bump(&mut outer, at(0), 1).unwrap();
+    let inner = space.run(|section| bump(section, at(0), 10).map(|()| section.tries()));
+    assert_eq!(inner, Ok(1));
+    assert!(is_conflict(outer.commit()));
+}
+
+#[test]
+fn futures_move_between_threads_and_may_be_dropped() {
+    let (_cluster, space) = start();
+    set(&space, at(STRIPE), 3);
+    let mut section = space.begin_async();
+    let mut word = [0; 8];
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let _ = std::pin::pin!(section.read(at(0), &mut word)).poll(&mut context);
+    let rest = async move {
+        section.read(at(STRIPE), &mut word).await?;
+        section.write(at(0), &word)?;
+        section.commit().await
+    };
+    thread::spawn(|| block_on(rest)).join().unwrap().unwrap();
+    assert_eq!(current(&space, at(0)), 3);
+}
