@@ -22,9 +22,13 @@ pub struct Writer {
 
 impl Writer {
     pub fn create(path: &Path, shape: Shape) -> Result<Writer> {
-        let mut file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
+        // Under another name until it has its header, as the process may be killed here too.
+        let unfinished = path.with_extension("new");
+        let mut file =
+            File::create(&unfinished).with_context(|| format!("cannot create {}", path.display()))?;
         file.write_all(&[MAGIC, &postcard::to_stdvec_cobs(&shape)?].concat())?;
         file.sync_all()?;
+        fs::rename(unfinished, path)?;
         File::open(path.parent().context("a history needs a directory")?)?.sync_all()?;
         Ok(Writer { file, turn: Mutex::new(()) })
     }

@@ -36,6 +36,9 @@ pub struct Args {
     /// Recording compute nodes
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(2..))]
     pub computes: u8,
+    /// Rebuild a node's replicas after this long. At a few seconds, most faults also move replicas
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    repair_after_s: u64,
     #[command(flatten)]
     pub load: Load,
     /// Keep the records and logs in this new directory [default: a temporary one, kept only after a failure]
@@ -45,9 +48,16 @@ pub struct Args {
     pub sandboxed_in: Option<PathBuf>,
 }
 
+impl Args {
+    pub fn repair_after(&self) -> Duration {
+        Duration::from_secs(self.repair_after_s)
+    }
+}
+
 pub fn main(args: &Args, dir: &Path) -> Result<()> {
     // The next steps replace /run and the firewall's rules, which must never be the machine's own.
     ensure!(std::process::id() == 1, "--sandboxed-in is not for use by hand");
+    args.faults.iter().try_for_each(|scenario| scenario.fits(args))?;
     let mut lab = Lab::create(args, dir)?;
     let records = dir.join(RECORDS);
     let faults =
@@ -77,8 +87,10 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
 fn start(lab: &mut Lab) -> Result<()> {
     lab.nodes().into_iter().try_for_each(|node| lab.start(node))?;
     lab.await_whole(|_| true)?;
-    lab.computes().into_iter().try_for_each(|compute| lab.start(compute))?;
-    lab.computes().into_iter().try_for_each(|compute| lab.await_recorder(compute))
+    // One by one, so that the first loads the data.
+    lab.computes()
+        .into_iter()
+        .try_for_each(|compute| lab.start(compute).and_then(|()| lab.await_recorder(compute)))
 }
 
 fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anomaly, String)>) -> Result<()> {
@@ -88,11 +100,7 @@ fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anom
     loop {
         let mut round = args.faults.clone();
         if round.is_empty() {
-            round = Scenario::value_variants()
-                .iter()
-                .copied()
-                .filter(|one| args.nodes >= one.least_nodes())
-                .collect();
+            round = Scenario::value_variants().iter().copied().filter(|one| one.fits(args).is_ok()).collect();
             round.shuffle(&mut rng);
         }
         for scenario in round.into_iter().take_while(|_| !time_is_up()) {

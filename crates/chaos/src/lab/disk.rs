@@ -24,6 +24,9 @@ pub fn wipe(dir: &Path) -> Result<()> {
 
 /// The node must be stopped or paused.
 pub fn save_copy(dir: &Path) -> Result<()> {
+    if dir.with_extension("old").exists() {
+        fs::remove_dir_all(dir.with_extension("old"))?;
+    }
     run(tool("cp").args(["-a", "--sparse=always"]).arg(dir).arg(dir.with_extension("old"))).map(drop)
 }
 

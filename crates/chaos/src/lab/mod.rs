@@ -27,8 +27,6 @@ use status::Status;
 pub const DISKS: &str = "disks";
 pub const RECORDS: &str = "records";
 const LOGS: &str = "logs";
-/// In place of the default two minutes, and still longer than any other fault keeps a node away.
-pub const REPAIR_AFTER: Duration = Duration::from_secs(25);
 /// How long anything may take that no promise puts a figure on.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const PORT: u16 = 7000;
@@ -56,7 +54,7 @@ struct Machine {
 }
 
 pub struct Lab<'a> {
-    args: &'a Args,
+    pub args: &'a Args,
     dir: &'a Path,
     program: PathBuf,
     cluster_file: PathBuf,
@@ -87,7 +85,7 @@ impl<'a> Lab<'a> {
         let layout = ["--nodes", &addresses.join(","), "--homes", &args.homes.to_string(), "--space", "8GiB"];
         run(Command::new(&program).arg("init").args(layout).arg("--out").arg(&cluster_file))?;
         let mut cluster = ClusterFile::load(&cluster_file)?;
-        cluster.layout.timing.repair_ms = REPAIR_AFTER.as_millis() as u64;
+        cluster.layout.timing.repair_ms = args.repair_after().as_millis() as u64;
         cluster.save(&cluster_file)?;
         Ok(Lab { args, dir, program, cluster_file, machines, recorders_started: 0 })
     }
@@ -228,7 +226,7 @@ pub fn poll<T>(limit: Duration, mut probe: impl FnMut() -> Result<Option<T>>) ->
         if found.is_some() || Instant::now() >= deadline {
             return Ok(found);
         }
-        thread::sleep(Duration::from_millis(50));
+        thread::sleep(deadline.saturating_duration_since(Instant::now()).min(Duration::from_millis(50)));
     }
 }
 

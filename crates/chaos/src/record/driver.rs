@@ -8,7 +8,7 @@ use holdfast::{Error, Section, SectionId};
 use holdfast_checker::{Answer, Client, ClientId, Ending, Failure, Op, OpenTry, Plan};
 use rand::Rng;
 
-use super::Recorder;
+use super::{Data, Recorder};
 
 /// A plan with more steps than this always prefetches.
 const WIDE: usize = 32;
@@ -125,7 +125,7 @@ impl<'a> Driver<'a> {
         section: &mut Section,
         take_id: TakeId,
     ) -> Result<Option<SectionId>, Stop> {
-        let Recorder { args, base, clock, history, ids, .. } = self.recorder;
+        let Recorder { args, data: Data { base, .. }, clock, history, ids, .. } = self.recorder;
         let early_id = (take_id == TakeId::AtOnce && !plan.read_only).then(|| section.id());
         if plan.steps.len() > WIDE || rand::random() {
             section.prefetch(

@@ -4,6 +4,7 @@
 //! reads everything every second, one for each home that touches only that home, and one that asks for the outcomes
 //! of other threads' and processes' tries, open ones included.
 
+mod data;
 mod driver;
 mod ids;
 
@@ -14,13 +15,14 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use holdfast::{Addr, Error, SectionId, Space};
+use holdfast::{Error, SectionId, Space};
 use holdfast_checker::{Answer, Event, Micros, Plan, Shape, TryId};
 use rand::seq::IndexedRandom;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::clock::Clock;
 use crate::history_file::{self, Writer};
+use data::Data;
 use driver::Driver;
 
 const DAWDLE: Duration = Duration::from_millis(30);
@@ -69,16 +71,23 @@ pub struct Load {
     /// How many registers all recorders share. Fewer mean more conflicts
     #[arg(long, default_value_t = 2048, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     registers: u32,
+    /// Other data, written once and read back at the end, so that copies and checkpoints take time
+    #[arg(long, default_value_t = 64)]
+    ballast_mib: u32,
 }
 
 impl Load {
     pub fn shape(&self) -> Shape {
-        Shape::new(self.registers, self.registers.div_ceil(32), 64)
+        Shape::new(self.registers, self.registers.div_ceil(32), 64).with_quiet(16)
     }
 
-    pub fn to_arguments(&self) -> [String; 3] {
-        let Load { threads, think_ms, registers } = self;
-        [format!("--threads={threads}"), format!("--think-ms={think_ms}"), format!("--registers={registers}")]
+    pub fn to_arguments(&self) -> [String; 4] {
+        [
+            format!("--threads={}", self.threads),
+            format!("--think-ms={}", self.think_ms),
+            format!("--registers={}", self.registers),
+            format!("--ballast-mib={}", self.ballast_mib),
+        ]
     }
 }
 
@@ -87,7 +96,7 @@ struct Recorder<'a> {
     args: &'a Args,
     space: Space,
     shape: Shape,
-    base: Addr,
+    data: Data,
     clock: Clock,
     history: Writer,
     ids: ids::Slots,
@@ -102,7 +111,8 @@ pub fn main(args: &Args) -> Result<()> {
         recorder.settle(name, id)?;
     }
     Driver::new(&recorder, u16::MAX).section(&Plan::sweep(&recorder.shape))?;
-    recorder.history.flush()
+    recorder.history.flush()?;
+    if args.seconds == Some(0) { recorder.data.check_ballast(&recorder.space) } else { Ok(()) }
 }
 
 impl Recorder<'_> {
@@ -114,8 +124,8 @@ impl Recorder<'_> {
             signal_hook::flag::register(signal, stop.clone())?;
         }
         let shape = args.load.shape();
-        let space = Space::attach(&args.cluster)?;
-        let base = find_or_allocate(&space, &format!("{}/{}", args.name, args.load.registers), shape)?;
+        let space = data::until_answered(|| Space::attach(&args.cluster))?;
+        let data = Data::set_up(&space, &args.name, &args.load).context("cannot set up the load's data")?;
         std::fs::create_dir_all(&args.dir)?;
         let ids = ids::Slots::create(&args.dir, args.process).with_context(|| {
             format!("cannot record as process {}; has the number been used?", args.process)
@@ -123,7 +133,7 @@ impl Recorder<'_> {
         let history = Writer::create(&history_path(&args.dir, args.process), shape)?;
         let clock = if args.machine_clock { Clock::MACHINE } else { Clock::time_of_day() };
         let deadline = args.seconds.map_or(Micros::MAX, |seconds| clock.now() + seconds * 1_000_000);
-        Ok(Recorder { args, space, shape, base, clock, history, ids, stop, deadline })
+        Ok(Recorder { args, space, shape, data, clock, history, ids, stop, deadline })
     }
 
     fn run_load(&self) {
@@ -165,7 +175,7 @@ impl Recorder<'_> {
         for page in
             (0..pages).map(|step| (step + u32::from(self.args.process) * MAX_LOCAL_THREADS as u32) % pages)
         {
-            let home = self.space.home_of(self.base + self.shape.page_offset(page));
+            let home = self.space.home_of(self.data.base + self.shape.page_offset(page));
             if plans.len() < MAX_LOCAL_THREADS && plans.iter().all(|plan| plan.only_home != home) {
                 plans.extend(home.map(|home| Plan::local(&self.shape, page, home)));
             }
@@ -210,16 +220,4 @@ impl Recorder<'_> {
 
 pub fn history_path(dir: &Path, process: u16) -> PathBuf {
     dir.join(format!("p{process}.{}", history_file::EXTENSION))
-}
-
-fn find_or_allocate(space: &Space, root: &str, shape: Shape) -> Result<Addr> {
-    let found = space.run(|section| {
-        let mut base = section.root_get(root)?;
-        if base.is_null() {
-            base = section.alloc(shape.bytes() as usize, Addr::NULL)?;
-            section.root_set(root, base)?;
-        }
-        Ok::<_, Error>(base)
-    });
-    found.context("cannot set up the load's data")
 }

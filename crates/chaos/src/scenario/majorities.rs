@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 
 use super::trial::{A_WHILE, Trial, names, now};
 use crate::lab::status::Status;
-use crate::lab::{Host, REPAIR_AFTER, disk, network};
+use crate::lab::{Host, disk, network};
 
 /// Long enough for several elections that must not succeed.
 const BLOCKED: Duration = Duration::from_secs(7);
@@ -84,7 +84,7 @@ impl Trial<'_, '_> {
 
         self.say(node);
         self.lab.kill(&[node])?;
-        self.hold(REPAIR_AFTER)?;
+        self.hold(self.lab.args.repair_after())?;
         let due = now();
         self.lab.await_whole(|status| {
             sizes(status) == full && !status.groups().any(|g| hosted_by(&g.replicas))

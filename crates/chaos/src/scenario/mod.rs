@@ -2,14 +2,18 @@
 
 mod disks;
 mod majorities;
+mod mayhem;
 mod networks;
 mod processes;
 mod trial;
 
 use std::fmt;
+use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
+use crate::run::Args;
 pub use trial::Trial;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -70,16 +74,25 @@ pub enum Scenario {
     NewestAway,
     /// A node stays away until its replicas are rebuilt, and then another is killed
     MachineAway,
+    /// Kills, pauses, cuts and one bad disk, several a second and overlapping: no time bound, but nothing wrong
+    Mayhem,
 }
 
 impl Scenario {
-    pub fn least_nodes(self) -> u8 {
-        match self {
+    pub fn fits(self, args: &Args) -> Result<()> {
+        let least_nodes = match self {
             // The root's five replicas need somewhere to go, and must outlast the home.
             Scenario::MachineAway | Scenario::NewestAway => 6,
             Scenario::LoseMajority => 5,
             _ => 3,
-        }
+        };
+        ensure!(args.nodes >= least_nodes, "{self} needs --nodes {least_nodes}");
+        let counts_on_placement = matches!(self, Scenario::NewestAway | Scenario::LoseMajority);
+        ensure!(
+            !counts_on_placement || args.repair_after() >= Duration::from_secs(20),
+            "{self} needs the replicas to stay where they are: --repair-after-s 20 or more"
+        );
+        Ok(())
     }
 }
 
@@ -90,7 +103,7 @@ impl fmt::Display for Scenario {
 }
 
 impl Trial<'_, '_> {
-    fn play(&mut self, scenario: Scenario) -> anyhow::Result<()> {
+    fn play(&mut self, scenario: Scenario) -> Result<()> {
         let (leader, root, compute) = (self.home_leader(), self.root_leader(), self.compute());
         let any_leader = self.pick(&[leader, root]);
         match scenario {
@@ -121,6 +134,7 @@ impl Trial<'_, '_> {
             Scenario::DamagedDisk => self.damaged_disk(any_leader),
             Scenario::LoseMajority => self.lose_majority(),
             Scenario::NewestAway => self.newest_away(),
+            Scenario::Mayhem => self.mayhem(),
             Scenario::MachineAway => self.machine_away(any_leader),
         }
     }

@@ -103,6 +103,10 @@ impl Client {
                 plan.drop_at_end = self.rng.random_bool(0.03);
             }
         }
+        if self.shape.quiet > 0 && matches!(steps.first(), Some(Step::Read(_))) && self.rng.random_ratio(1, 3)
+        {
+            self.use_quiet(&mut plan);
+        }
         plan
     }
 
@@ -129,6 +133,18 @@ impl Client {
             steps.push(Step::Add(counter));
             if self.rng.random_bool(0.1) {
                 steps.push(Step::Sum(counter));
+            }
+        }
+    }
+
+    /// Reads some quiet registers, before or after the rest, and now and then rewrites one.
+    fn use_quiet(&mut self, plan: &mut Plan) {
+        for _ in 0..self.rng.random_range(1..=6) {
+            let register = self.shape.quiet_register(self.rng.random_range(0..self.shape.quiet));
+            let place = if self.rng.random() { 0 } else { plan.steps.len() };
+            plan.steps.insert(place, Step::Read(register));
+            if !plan.read_only && self.rng.random_ratio(1, 100) {
+                plan.steps.push(Step::Write(register));
             }
         }
     }

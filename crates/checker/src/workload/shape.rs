@@ -2,7 +2,8 @@
 //!
 //! The load uses `pages` pages, far enough apart to fall on different homes. Each holds a local register,
 //! then counters' halves, then registers' parts. Parts are unaligned and share lines with their neighbours, and
-//! the first one in each page starts in the page before.
+//! the first one in each page starts in the page before. Between those pages lie the quiet registers, with a page for
+//! each part. They are read often and written seldom, so that caches hold them.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,12 +18,14 @@ const PARTS_PER_PAGE: u32 = 36;
 const HALVES_AT: u64 = 3072;
 const HALVES_PER_PAGE: u32 = 12;
 const LOCAL_AT: u64 = 3968;
+const QUIET_AT: u64 = 8 * PAGE + 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub(super) registers: u32,
     pub(super) counters: u32,
     pages: u32,
+    pub(super) quiet: u32,
 }
 
 impl Shape {
@@ -30,7 +33,12 @@ impl Shape {
     pub fn new(registers: u32, counters: u32, pages: u32) -> Shape {
         let registers = registers.max(1);
         let needed = (2 * registers).div_ceil(PARTS_PER_PAGE).max((2 * counters).div_ceil(HALVES_PER_PAGE));
-        Shape { registers, counters, pages: pages.max(needed) }
+        Shape { registers, counters, pages: pages.max(needed), quiet: 0 }
+    }
+
+    /// Adds quiet registers: at most one for every two pages.
+    pub fn with_quiet(self, quiet: u32) -> Shape {
+        Shape { quiet: quiet.min(self.pages / 2), ..self }
     }
 
     /// The load's offsets are below this. The range must be page aligned, and zero at first.
@@ -46,9 +54,9 @@ impl Shape {
         self.counters
     }
 
-    /// The shared registers, and after them each page's local one.
+    /// The shared registers, then each page's local one, then the quiet ones.
     pub fn all_registers(&self) -> u32 {
-        self.registers + self.pages
+        self.quiet_register(self.quiet)
     }
 
     pub fn page_offset(&self, page: u32) -> u64 {
@@ -59,6 +67,10 @@ impl Shape {
         self.registers + page
     }
 
+    pub(super) fn quiet_register(&self, index: u32) -> u32 {
+        self.registers + self.pages + index
+    }
+
     /// Blind writes go to every fourth register only. The order of the others' versions is then known exactly.
     pub(super) fn blind_near(register: u32) -> u32 {
         register & !3
@@ -66,13 +78,16 @@ impl Shape {
 
     /// The offsets of a register's parts. Every third has just one, so that some sections touch a single home.
     pub(super) fn parts(&self, register: u32) -> impl Iterator<Item = u64> + use<> {
-        let shape = *self;
-        let local = register.checked_sub(self.registers);
-        let count = if local.is_some() || register % 3 == 2 { 1 } else { 2 };
-        (0..count).map(move |part| match local {
-            Some(page) => shape.page_offset(page) + LOCAL_AT,
-            None => shape.place(2 * register + part, PART_PITCH) - 19,
-        })
+        let (first, second) = if let Some(index) = register.checked_sub(self.quiet_register(0)) {
+            let part = |part| self.page_offset(2 * index + part) + QUIET_AT;
+            (part(0), Some(part(1)))
+        } else if let Some(page) = register.checked_sub(self.registers) {
+            (self.page_offset(page) + LOCAL_AT, None)
+        } else {
+            let part = |part| self.place(2 * register + part, PART_PITCH) - 19;
+            (part(0), (register % 3 != 2).then(|| part(1)))
+        };
+        [first].into_iter().chain(second)
     }
 
     pub(super) fn halves(&self, counter: u32) -> [u64; 2] {
@@ -107,7 +122,7 @@ mod tests {
 
     #[test]
     fn nothing_overlaps_even_when_the_pages_are_full() {
-        for shape in [Shape::new(1, 0, 1), Shape::new(180, 60, 1), Shape::new(1000, 7, 48)] {
+        for shape in [Shape::new(1, 0, 1), Shape::new(180, 60, 1), Shape::new(1000, 7, 48).with_quiet(99)] {
             let parts =
                 (0..shape.all_registers()).flat_map(|r| shape.parts(r)).map(|at| (at, PART_BYTES as u64));
             let halves = (0..shape.counters).flat_map(|c| shape.halves(c)).map(|at| (at, 8));

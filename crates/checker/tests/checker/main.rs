@@ -10,7 +10,14 @@ use holdfast_checker::{Anomaly, Rules, Shape, check};
 use store::{Bug, Load};
 
 fn load(bug: Option<Bug>) -> Load {
-    Load { shape: Shape::new(24, 2, 4), clients: 6, tries: 1500, bug, bug_chance: 0.02, rewrites_only: false }
+    Load {
+        shape: Shape::new(24, 2, 4).with_quiet(2),
+        clients: 6,
+        tries: 1500,
+        bug,
+        bug_chance: 0.02,
+        rewrites_only: false,
+    }
 }
 
 #[test]
