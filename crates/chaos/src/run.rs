@@ -104,11 +104,6 @@ fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anom
             round.shuffle(&mut rng);
         }
         for scenario in round.into_iter().take_while(|_| !time_is_up()) {
-            ensure!(
-                args.nodes >= scenario.least_nodes(),
-                "{scenario} needs {} nodes",
-                scenario.least_nodes()
-            );
             let at = started.elapsed().as_secs_f64();
             let mut trial = Trial::new(lab, scenario, SmallRng::from_rng(&mut rng))?;
             let outcome = trial.run();
