@@ -15,7 +15,8 @@ use holdfast_transport::Waker;
 use crate::Error;
 use crate::metrics::Metrics;
 
-const MAX_UNFLUSHED_BYTES: u64 = 128 << 20;
+/// A last resort: the protocol stops taking entries at half of this.
+const MAX_UNFLUSHED_BYTES: u64 = 256 << 20;
 /// A log that has been quiet for this long gets its end marked.
 const QUIET: Duration = Duration::from_secs(1);
 /// How often batches that wait for a segment or for room are tried again.

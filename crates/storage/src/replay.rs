@@ -49,7 +49,6 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
             Found::Hole { segment, offset } => {
                 replayed.holes.push((Name::Segment(segment).to_string(), offset));
                 for group in std::mem::take(&mut whole) {
-                    tracing::warn!(%group, file = %Name::Segment(segment), offset, "the log is damaged");
                     into.log_damaged(group);
                 }
                 return Ok(());
@@ -70,7 +69,6 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
                 if sound {
                     whole.insert(group);
                 } else {
-                    tracing::warn!(%group, "the checkpoint is damaged or missing");
                     into.checkpoint_damaged(group);
                 }
             }

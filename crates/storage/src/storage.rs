@@ -37,6 +37,9 @@ impl Storage {
         let listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
         let replayed = replay(&directory, &listing, into)?;
+        for (file, offset) in &replayed.holes {
+            tracing::warn!(file, offset, "part of the log is unreadable");
+        }
         for group in &replayed.absent {
             tracing::warn!(%group, "the base is unreadable, so the replica starts empty");
         }

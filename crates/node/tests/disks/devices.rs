@@ -1,0 +1,143 @@
+//! Disks that fill up, hang or fail. These tests mount small file systems, so without root they do nothing.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use crate::directories::node_command;
+use crate::load::Load;
+use crate::{NODES, cluster, wait_until};
+
+/// Gives this thread and its children mounts of their own, which go away with them.
+fn may_mount() -> bool {
+    // SAFETY: only unsharing the table of open files is unsound, and this leaves it shared.
+    let allowed = unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok();
+    match allowed {
+        true => drop(shell("mount --make-rprivate /", Path::new("/"))),
+        false => eprintln!("skipped: this test needs root"),
+    }
+    allowed
+}
+
+/// Runs a script with the path as `$0`.
+fn shell(script: &str, path: &Path) -> String {
+    let output = Command::new("sh").args(["-ec", script]).arg(path).output().unwrap();
+    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+struct Mount(PathBuf);
+
+impl Mount {
+    fn in_memory(dir: PathBuf) -> Mount {
+        shell(r#"mkdir -p "$0"; mount -t tmpfs -o size=48m tmpfs "$0""#, &dir);
+        Mount(dir)
+    }
+
+    fn on_loop_device(dir: PathBuf) -> Mount {
+        shell(
+            r#"mkdir -p "$0"; truncate -s 128M "$0.img"; mkfs.ext4 -q "$0.img"; mount -o loop "$0.img" "$0""#,
+            &dir,
+        );
+        Mount(dir)
+    }
+
+    /// Takes all the room that is free now, as another program might.
+    fn fill(&self) {
+        let mut filler = fs::File::options().create(true).append(true).open(self.0.join("filler")).unwrap();
+        while filler.write_all(&[0; 64 << 10]).is_ok() {}
+    }
+
+    fn make_room(&self) {
+        fs::remove_file(self.0.join("filler")).unwrap();
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = Command::new("fsfreeze").arg("--unfreeze").arg(&self.0).output();
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+#[test]
+fn full_disks_refuse_writes_and_recover_by_themselves() {
+    if !may_mount() {
+        return;
+    }
+    let mut cluster = cluster();
+    let mounts: Vec<_> = (0..NODES).map(|node| Mount::in_memory(cluster.dir(node))).collect();
+    cluster.start_all();
+    cluster.wait_healthy();
+    let load = Load::start(&cluster);
+    load.progress(600);
+
+    // One full disk stops nothing, and its node can even restart.
+    wait_until("node 0 is short of room", || {
+        mounts[0].fill();
+        cluster.status().nodes[0].problem.as_ref().is_some_and(|problem| problem.contains("disk"))
+    });
+    load.progress(600);
+    cluster.start_node(0);
+    load.progress(600);
+    mounts[0].make_room();
+    cluster.wait_healthy();
+
+    wait_until("a section is refused for space", || {
+        mounts.iter().for_each(Mount::fill);
+        load.refused_for_space() > 0
+    });
+    mounts.iter().for_each(Mount::make_room);
+    load.progress(600);
+    cluster.kill_all();
+    cluster.start_all();
+    load.finish(&mut cluster);
+}
+
+#[test]
+fn a_disk_that_hangs_is_done_without() {
+    if !may_mount() {
+        return;
+    }
+    let mut cluster = cluster();
+    let mount = Mount::on_loop_device(cluster.dir(0));
+    cluster.start_all();
+    cluster.wait_for("node 0 to lead", |status| status.homes.iter().any(|home| home.group.leader == Some(0)));
+    let load = Load::start(&cluster);
+    load.progress(100);
+    shell(r#"fsfreeze --freeze "$0""#, &mount.0);
+    load.progress(1000);
+    shell(r#"fsfreeze --unfreeze "$0""#, &mount.0);
+    load.finish(&mut cluster);
+}
+
+#[test]
+fn a_failed_flush_stops_the_node() {
+    if !may_mount() {
+        return;
+    }
+    let mut cluster = cluster();
+    let mount = Mount::on_loop_device(cluster.dir(0));
+    let mut node = node_command(&cluster, 0, &mount.0).spawn().unwrap();
+    (1..NODES).for_each(|node| cluster.start_node(node));
+    cluster.wait_healthy();
+    let load = Load::start(&cluster);
+    load.progress(100);
+
+    shell(
+        r#"device=$(findmnt -no SOURCE "$0"); truncate -s 0 "$0.img"; losetup --set-capacity $device"#,
+        &mount.0,
+    );
+    wait_until("the node has stopped", || node.try_wait().unwrap().is_some());
+    let output = node.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Check the path and the disk"));
+    load.progress(100);
+
+    drop(mount);
+    cluster.start_node(0);
+    load.finish(&mut cluster);
+}

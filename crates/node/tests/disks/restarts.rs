@@ -1,0 +1,161 @@
+//! Nodes come back with the same command line, whatever has become of their directories.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use holdfast::Error;
+use holdfast_storage::{RealDisk, inspect};
+use holdfast_testbed::Cluster;
+
+use crate::load::{Load, SECTION_BYTES};
+use crate::{LOG_LIMIT_BYTES, NODES, files, running_cluster};
+
+/// Enough sections for every group to be checkpointed, and the log before that to be trimmed.
+const LAP: u64 = LOG_LIMIT_BYTES / SECTION_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Empty,
+    OldCopy,
+    DamagedLog,
+    MissingSegment,
+    DamagedCheckpoints,
+}
+
+impl Fault {
+    /// Kills the node and spoils its directory.
+    fn strike(self, cluster: &mut Cluster, node: u32) {
+        cluster.kill(node);
+        let dir = cluster.dir(node);
+        match self {
+            Fault::Empty => return cluster.wipe(node),
+            Fault::OldCopy => {
+                fs::remove_dir_all(&dir).unwrap();
+                return fs::rename(dir.with_extension("old"), &dir).unwrap();
+            }
+            Fault::DamagedLog => files(&dir, "log").iter().for_each(|path| scribble(path)),
+            // The first may have been about to be recycled.
+            Fault::MissingSegment => fs::remove_file(&files(&dir, "log")[2]).unwrap(),
+            Fault::DamagedCheckpoints => files(&dir, "checkpoint").iter().for_each(|path| scribble(path)),
+        }
+        assert!(!is_sound(&dir), "the fault hit nothing");
+    }
+}
+
+/// Overwrites two blocks in the middle.
+fn scribble(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle..].iter_mut().take(8192).for_each(|byte| *byte ^= 0x55);
+    fs::write(path, bytes).unwrap();
+}
+
+fn is_sound(dir: &Path) -> bool {
+    inspect(RealDisk::open_read_only(dir).unwrap()).unwrap().is_sound()
+}
+
+/// Copies the directory of a node that goes on living.
+fn take_copy(cluster: &Cluster, node: u32) {
+    let copy = cluster.dir(node).with_extension("old");
+    fs::create_dir(&copy).unwrap();
+    cluster.pause(node);
+    for path in files(&cluster.dir(node), "") {
+        // A rename that was under way may still take a file away, as it may from any backup.
+        let _ = fs::copy(&path, copy.join(path.file_name().unwrap()));
+    }
+    cluster.resume(node);
+}
+
+/// The fault strikes each node in turn under load, so in the end all data has passed through a repair. Then
+/// all restart, to show that the repairs reached the disks.
+fn every_node_is_repaired(fault: Fault) {
+    let mut cluster = running_cluster();
+    let load = Load::start(&cluster);
+    for node in 0..NODES {
+        take_copy(&cluster, node);
+        load.progress(LAP);
+        fault.strike(&mut cluster, node);
+        load.progress(20);
+        cluster.start_node(node);
+        cluster.wait_healthy();
+    }
+    cluster.kill_all();
+    assert!((0..NODES).all(|node| is_sound(&cluster.dir(node))));
+    cluster.start_all();
+    load.progress(20);
+    load.finish(&mut cluster);
+}
+
+/// Only nodes 0 and 1 have the last sections. Node 0 loses them, and with node 2 it makes a majority.
+fn the_only_good_copy_is_waited_for(fault: Fault) {
+    let mut cluster = running_cluster();
+    let mut load = Load::start(&cluster);
+    load.progress(LAP);
+    take_copy(&cluster, 0);
+    cluster.wait_healthy();
+    cluster.kill(2);
+    load.progress(100);
+    load.pause();
+    cluster.kill(1);
+    fault.strike(&mut cluster, 0);
+
+    cluster.start_node(0);
+    cluster.start_node(2);
+    assert!(matches!(load.check(&cluster, Duration::from_secs(3)), Err(Error::Unavailable(_))));
+    cluster.start_node(1);
+    load.finish(&mut cluster);
+}
+
+macro_rules! for_each_fault {
+    ($($name:ident: $fault:ident),*) => {$(
+        mod $name {
+            #[test]
+            fn every_node_is_repaired() {
+                super::every_node_is_repaired(super::Fault::$fault);
+            }
+
+            #[test]
+            fn the_only_good_copy_is_waited_for() {
+                super::the_only_good_copy_is_waited_for(super::Fault::$fault);
+            }
+        }
+    )*};
+}
+
+for_each_fault! {
+    empty: Empty,
+    old_copy: OldCopy,
+    damaged_log: DamagedLog,
+    missing_segment: MissingSegment,
+    damaged_checkpoints: DamagedCheckpoints
+}
+
+#[test]
+fn the_whole_cluster_restarts_under_load() {
+    let mut cluster = running_cluster();
+    let load = Load::start(&cluster);
+    for sections in [20, LAP / 3, LAP] {
+        load.progress(sections);
+        cluster.kill_all();
+        cluster.start_all();
+    }
+    load.finish(&mut cluster);
+}
+
+#[test]
+fn the_disk_stays_bounded_under_load() {
+    let mut cluster = running_cluster();
+    let load = Load::start(&cluster);
+    for _ in 0..10 {
+        load.progress(LAP);
+        for node in 0..NODES {
+            let paths = files(&cluster.dir(node), "");
+            let bytes: u64 =
+                paths.iter().filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum();
+            // The limit, the spares, 2 MiB of data, and slack for a checkpoint that is late.
+            assert!(bytes < 3 * LOG_LIMIT_BYTES, "node {node} holds {bytes} bytes");
+        }
+    }
+    load.finish(&mut cluster);
+}
