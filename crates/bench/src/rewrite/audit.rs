@@ -63,8 +63,8 @@ impl Pieces {
 pub struct Sums {
     pub damaged: u64,
     pub first_damaged: Option<u64>,
-    /// The balances, less the opening balances and all that the lanes' owners moved. Leaving that out makes it
-    /// zero over all records even if those runs go on during the scan.
+    /// The balances, less the opening balances and all that other runs in the lanes moved. Leaving that out
+    /// makes it zero over all records even if those runs go on during the scan.
     pub imbalance: u64,
     /// The audited run's writes.
     pub writes: u64,
@@ -83,8 +83,8 @@ impl Sums {
             self.first_damaged.get_or_insert(number);
             return;
         };
-        let explained =
-            owners.iter().fold(OPENING_BALANCE, |sum, &lane| sum.wrapping_add(record.tally(lane).moved));
+        let others = owners.iter().filter(|&&lane| Some(lane) != audited);
+        let explained = others.fold(OPENING_BALANCE, |sum, &lane| sum.wrapping_add(record.tally(lane).moved));
         self.imbalance = self.imbalance.wrapping_add(record.balance.wrapping_sub(explained));
         if let Some(tally) = audited.map(|lane| record.tally(lane)) {
             self.writes += u64::from(tally.writes);
