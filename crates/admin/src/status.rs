@@ -113,7 +113,7 @@ pub struct Compute {
 impl Status {
     pub fn new(layout: &Layout, survey: &Survey) -> Status {
         let mut replicas = BTreeMap::<GroupId, BTreeMap<NodeId, &ReplicaStatus>>::new();
-        for status in (0..survey.answers.len()).filter_map(|node| survey.status_of(node as NodeId)) {
+        for status in survey.statuses() {
             for replica in &status.replicas {
                 replicas.entry(replica.group).or_default().insert(status.node, replica);
             }
@@ -147,15 +147,6 @@ impl Status {
     }
 }
 
-impl Survey {
-    pub fn status_of(&self, node: NodeId) -> Option<&NodeStatus> {
-        match self.answers.get(node as usize)? {
-            Answer::Status(status) => Some(status),
-            _ => None,
-        }
-    }
-}
-
 impl Node {
     fn new(id: NodeId, info: &NodeInfo, answer: &Answer) -> Node {
         let (state, problem) = match answer {
@@ -172,10 +163,11 @@ impl Node {
 
 impl Group {
     fn new(view: &GroupView, answers: &BTreeMap<NodeId, &ReplicaStatus>, survey: &Survey) -> Group {
-        let confirmed = |replica: &ReplicaStatus| {
-            matches!(replica.standing, Standing::Following | Standing::Elected | Standing::Leading)
-        };
-        let term = answers.values().filter(|replica| confirmed(replica)).map(|replica| replica.term).max();
+        let term = answers
+            .values()
+            .filter(|replica| replica.standing.is_confirmed())
+            .map(|replica| replica.term)
+            .max();
         // A leader of an earlier term has been deposed, and has yet to hear of it.
         let leader = answers.iter().find(|(_, it)| it.standing == Standing::Leading && Some(it.term) == term);
         let (leader, leading) = leader.map(|(&node, &replica)| (node, replica)).unzip();
@@ -187,7 +179,7 @@ impl Group {
         let (caught_up, behind): (Vec<NodeId>, Vec<NodeId>) = replicas.iter().partition(|node| {
             voters.contains(node)
                 && leading.is_some_and(|leading| leading.in_step.contains(node))
-                && answers.get(node).is_some_and(|replica| confirmed(replica))
+                && answers.get(node).is_some_and(|replica| replica.standing.is_confirmed())
         });
         let state = match leader {
             Some(_) if behind.is_empty() => GroupState::Healthy,

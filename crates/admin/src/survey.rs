@@ -34,6 +34,19 @@ pub struct Survey {
     pub answers: Vec<Answer>,
 }
 
+impl Survey {
+    pub fn status_of(&self, node: NodeId) -> Option<&NodeStatus> {
+        match self.answers.get(node as usize)? {
+            Answer::Status(status) => Some(status),
+            _ => None,
+        }
+    }
+
+    pub fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
+        (0..self.answers.len()).filter_map(|node| self.status_of(node as NodeId))
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum SurveyError {
     #[error("node {0} cannot be used: {1}")]
@@ -61,6 +74,11 @@ impl Surveyor {
     }
 
     pub fn survey(&mut self) -> Survey {
+        self.survey_some(|_| true)
+    }
+
+    /// The nodes that are not `wanted` count as silent.
+    pub fn survey_some(&mut self, wanted: impl Fn(NodeId) -> bool) -> Survey {
         self.discard_late_answers();
         let mut answers = Vec::new();
         let mut ask_at = Instant::now();
@@ -68,7 +86,7 @@ impl Surveyor {
         loop {
             answers.resize(self.view.nodes.len(), Answer::Silent);
             let silent = (0..).zip(&answers).filter(|(_, answer)| matches!(answer, Answer::Silent));
-            let silent: Vec<NodeId> = silent.map(|(node, _)| node).collect();
+            let silent: Vec<NodeId> = silent.map(|(node, _)| node).filter(|&node| wanted(node)).collect();
             let now = Instant::now();
             if silent.is_empty() || now >= deadline {
                 return Survey { view: self.view.clone(), answers };
@@ -102,9 +120,15 @@ impl Surveyor {
 
     /// Fails only if no node answered.
     pub fn status(&mut self) -> Result<Status, SurveyError> {
+        let survey = self.reach()?;
+        Ok(Status::new(&self.layout, &survey))
+    }
+
+    /// A survey that some node answered.
+    pub fn reach(&mut self) -> Result<Survey, SurveyError> {
         let survey = self.survey();
-        if survey.answers.iter().any(|answer| matches!(answer, Answer::Status(_))) {
-            return Ok(Status::new(&self.layout, &survey));
+        if survey.statuses().next().is_some() {
+            return Ok(survey);
         }
         let denied = (0..).zip(&survey.answers).find_map(|(node, answer)| match answer {
             Answer::Denied(why) => Some(SurveyError::Denied(node, *why)),
@@ -124,6 +148,11 @@ impl Surveyor {
                 _ => std::thread::sleep(WAIT_INTERVAL),
             }
         }
+    }
+
+    /// Sends a message that has no answer. It leaves with the next survey, ahead of the question.
+    pub fn tell(&mut self, node: NodeId, message: &Message) {
+        self.endpoint.send(Peer::Node(node), message);
     }
 
     fn ask(&mut self, nodes: &[NodeId]) {

@@ -25,10 +25,12 @@ impl Status {
             _ => format!("{count} more {} may fail.{note}", plural(count, unit)),
         };
         let no_majority = |group: &crate::Group| group.caught_up.len() * 2 <= group.replicas.len();
-        if self.root.state == GroupState::Lost {
-            "LOST: too many copies of the root are gone. See docs/operations.md.".into()
+        if self.nodes.iter().all(|node| node.state == NodeState::Down) {
+            "UNAVAILABLE: no node answers.".into()
+        } else if self.root.state == GroupState::Lost {
+            "LOST: too many copies of the root are gone. See `holdfast force --help`.".into()
         } else if lost > 0 {
-            format!("LOST: too many copies of {lost} of {all} homes are gone. See docs/operations.md.")
+            format!("LOST: too many copies of {lost} of {all} homes are gone. See `holdfast force --help`.")
         } else if self.root.leader.is_none() {
             "UNAVAILABLE: the root has no leader, so no section can begin.".into()
         } else if leaderless > 0 {

@@ -4,7 +4,9 @@
 //! success, 1 for failure and 2 for a command line that cannot be parsed.
 
 mod bench;
+mod conflicts;
 mod down;
+mod force;
 mod init;
 mod inspect;
 mod logging;
@@ -12,6 +14,7 @@ mod node;
 mod options;
 mod status;
 mod up;
+mod watch;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -46,6 +49,9 @@ enum Command {
     Up(up::Args),
     Down(down::Args),
     Status(status::Args),
+    Watch(watch::Args),
+    Conflicts(conflicts::Args),
+    Force(force::Args),
     Bench(bench::Args),
     /// Put a throwaway cluster under load and faults, and check every promise
     #[command(after_help = "Examples:
@@ -70,6 +76,9 @@ fn main() -> ExitCode {
         Command::Up(args) => up::run(args),
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),
+        Command::Watch(args) => watch::run(args),
+        Command::Conflicts(args) => conflicts::run(args),
+        Command::Force(args) => force::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Chaos(args) => holdfast_chaos::run(args),
         Command::Inspect(args) => inspect::run(args),

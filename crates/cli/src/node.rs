@@ -1,5 +1,6 @@
 //! `holdfast node`: runs one node.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use holdfast_protocol::NodeId;
@@ -28,14 +29,23 @@ pub struct Args {
     /// [default: four times the data and at least 256MiB, as far as the disk has room]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_limit: Option<u64>,
+    /// Serve this node's Prometheus metrics at http://ADDRESS/metrics, to anyone who can reach it
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    Ok(holdfast_node::run(holdfast_node::Options {
-        cluster_file: args.cluster.path,
+    let server = holdfast_node::Server::start(holdfast_node::Options {
+        cluster_file: args.cluster.path.clone(),
         id: args.id,
         dir: args.dir,
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,
-    })?)
+    })?;
+    if let Some(address) = args.metrics {
+        let address =
+            holdfast_watch::serve_node_metrics(&args.cluster.load()?, args.id, server.metrics(), address)?;
+        tracing::info!("metrics at http://{address}/metrics");
+    }
+    Ok(holdfast_node::run(server)?)
 }

@@ -45,9 +45,8 @@ pub enum Error {
 }
 
 /// Runs a node until SIGTERM or SIGINT, or until its disk fails.
-pub fn run(options: Options) -> Result<(), Error> {
-    // During the replay those signals still end the process at once, which is always safe.
-    let server = Server::start(options)?;
+pub fn run(server: Server) -> Result<(), Error> {
+    // Until now, during the replay, those signals ended the process at once, which is always safe.
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, stop.clone())

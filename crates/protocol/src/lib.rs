@@ -11,6 +11,7 @@
 //! - `replica`: Raft, restarts and copies, the same for both
 //! - [`node`]: a node, which hosts the replicas
 
+pub mod activity;
 pub mod compute;
 mod context;
 pub mod disk;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::Activity;
 use crate::disk::{Members, Position};
 use crate::ids::{Epoch, GroupId, NodeId, Term};
 use crate::view::View;
@@ -15,6 +16,8 @@ pub struct NodeStatus {
     pub view: Option<Box<View>>,
     /// From the root's leader: each live epoch's open sections.
     pub open_sections: Vec<(Epoch, u32)>,
+    /// From the root's leader: what the compute nodes have reported since it was elected.
+    pub activity: Activity,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +32,13 @@ pub enum Standing {
     Leading,
     /// Every member answered, and too few still have their data. Only the operator can go on.
     Lost,
+}
+
+impl Standing {
+    /// Whether the replica has caught up since it last started.
+    pub fn is_confirmed(self) -> bool {
+        matches!(self, Standing::Following | Standing::Elected | Standing::Leading)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

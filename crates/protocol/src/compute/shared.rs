@@ -6,6 +6,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use super::Cache;
 use super::port::TryNo;
+use crate::activity::Tally;
 use crate::ids::{Epoch, HomeId, TryId};
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
@@ -23,6 +24,7 @@ pub struct Shared {
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
     pub(super) cache: Arc<Cache>,
+    pub(super) tally: Tally,
 }
 
 /// The epoch and the map that a try begins under, and keeps.
@@ -58,6 +60,7 @@ impl Shared {
             tries: AtomicU64::new(0),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             cache,
+            tally: Tally::default(),
         }
     }
 

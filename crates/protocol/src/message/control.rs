@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::Activity;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Term};
 use crate::time::Time;
 use crate::view::ViewUpdate;
@@ -61,6 +62,8 @@ pub struct Beat {
     pub view_version: u64,
     pub readers: Readers,
     pub open_sections: u32,
+    /// Since the last beat.
+    pub activity: Activity,
 }
 
 /// Which old versions are needed.

@@ -359,17 +359,17 @@ impl Node {
     }
 
     pub fn status(&self, with_view: bool) -> NodeStatus {
-        let open_sections = match self.replicas.get(&GroupId::Root).map(|replica| &replica.machine) {
-            Some(Machine::Root(root)) => root.open_sections(),
-            _ => Vec::new(),
-        };
-        NodeStatus {
+        let mut status = NodeStatus {
             node: self.cx.me(),
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
             disk_low: self.cx.disk_low,
             view: with_view.then(|| Box::new(self.cx.view.clone())),
-            open_sections,
+            ..Default::default()
+        };
+        if let Some(Machine::Root(root)) = self.replicas.get(&GroupId::Root).map(|replica| &replica.machine) {
+            root.describe(&mut status);
         }
+        status
     }
 
     /// A hash of a home's pages as this node holds them, for comparing replicas.

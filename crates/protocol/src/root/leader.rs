@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{Command, State, repair};
+use crate::activity::Activity;
 use crate::context::Context;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
 use crate::message::{Beat, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled};
@@ -46,6 +47,7 @@ pub(super) struct Leader {
     /// Worked out at each tick, for the pulses.
     readers: Readers,
     settled: Settled,
+    pub activity: Activity,
 }
 
 impl Leader {
@@ -64,6 +66,7 @@ impl Leader {
             settled_below: BTreeMap::new(),
             readers: Readers::default(),
             settled: Settled::default(),
+            activity: Activity::default(),
         };
         if let Some(generation) = forced {
             leader.batch.push(&Command::Forced { generation });
@@ -164,6 +167,7 @@ impl Leader {
     }
 
     fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Context) -> RootReply {
+        self.activity.add(&beat.activity);
         if state.view.computes.contains_key(&beat.epoch) {
             let member = self.member(beat.epoch, cx.now);
             (member.heard_at, member.open_sections) = (cx.now, beat.open_sections);

@@ -17,6 +17,7 @@ use crate::ids::{Epoch, Peer, Term};
 use crate::layout::Layout;
 use crate::message::{Grant, Malformed, RootRequest, decode, encode};
 use crate::replica::{Seat, generation};
+use crate::status::NodeStatus;
 use crate::time::Time;
 use crate::view::{Change, View, ViewUpdate};
 
@@ -128,8 +129,10 @@ impl Root {
         self.leader.as_mut().map(|leader| leader.advance(seat, tick, &self.state, cx)).unwrap_or_default()
     }
 
-    pub fn open_sections(&self) -> Vec<(Epoch, u32)> {
-        self.leader.as_ref().map(Leader::open_sections).unwrap_or_default()
+    pub fn describe(&self, status: &mut NodeStatus) {
+        if let Some(leader) = &self.leader {
+            (status.open_sections, status.activity) = (leader.open_sections(), leader.activity.clone());
+        }
     }
 
     pub fn save(&self) -> Bytes {

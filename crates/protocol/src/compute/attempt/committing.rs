@@ -32,6 +32,7 @@ impl<P: Port> Try<P> {
             self.commit_writes().await
         };
         result.map_err(|failure| self.fail(failure))?;
+        self.shared.tally.count_commit(self.port.now().saturating_sub(self.began));
         self.this.state = State::Committed;
         self.this.pinned.clear();
         self.end();

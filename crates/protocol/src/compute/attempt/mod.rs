@@ -56,6 +56,8 @@ pub struct Try<P: Port> {
     port: P,
     shared: Arc<Shared>,
     history: History,
+    /// When the section's first try began.
+    began: Now,
     /// A home that the section's last try touched: a witness that this one will probably need anyway.
     last_home: Option<HomeId>,
     this: Progress,
@@ -131,6 +133,7 @@ impl<P: Port> Try<P> {
     /// Never waits. A try that begins while the compute node has no epoch fails as fenced.
     pub fn begin(port: P, shared: Arc<Shared>, mode: Mode) -> Try<P> {
         Try {
+            began: port.now(),
             port,
             this: Progress::new(&shared, mode, None),
             shared,
@@ -278,8 +281,9 @@ impl<P: Port> Try<P> {
     pub async fn retry(&mut self) -> Result<(), Failure> {
         let (age, mode) = (self.this.caller.age, self.mode());
         if self.has_committed() || self.this.woken {
-            self.history = History::default();
+            (self.history, self.began) = (History::default(), self.port.now());
         } else {
+            self.shared.tally.count_retry();
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);

@@ -82,7 +82,8 @@ impl<T> Coordinator<T> {
         let request = match self.membership.epoch {
             Some(epoch) => {
                 let (readers, open_sections) = (self.readers(), self.tries.len() as u32);
-                RootRequest::Beat(Beat { epoch, view_version, readers, open_sections })
+                let activity = self.shared.tally.take();
+                RootRequest::Beat(Beat { epoch, view_version, readers, open_sections, activity })
             }
             None => RootRequest::Join { name: self.config.name.clone(), view_version },
         };

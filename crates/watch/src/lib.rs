@@ -1,0 +1,84 @@
+//! What an operator watches: a live page for the cluster, and Prometheus metrics for it and for each node.
+//!
+//! [`watch`] surveys the cluster once a second, as `holdfast status` does. `history` turns the surveys into
+//! samples and `timeline` into events, and `page.html` draws them. It only asks: it joins no epoch, and no
+//! request to it changes anything.
+
+mod history;
+mod http;
+mod metrics;
+mod timeline;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use holdfast_admin::Surveyor;
+use holdfast_protocol::NodeId;
+use holdfast_transport::{ClusterFile, EndpointError};
+use parking_lot::Mutex;
+
+use crate::history::History;
+use crate::http::Response;
+
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot serve on {0}: {1}. Choose another address")]
+    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Endpoint(#[from] EndpointError),
+}
+
+/// Serves the live page at `/` and the cluster's metrics at `/metrics`, on threads of its own, for as long as
+/// the process lives. Returns the address, whose port is new if 0 was asked for.
+pub fn watch(cluster: &ClusterFile, address: SocketAddr) -> Result<SocketAddr, Error> {
+    let (listener, address) = listen(address)?;
+    let (mut surveyor, layout) = (Surveyor::new(cluster)?, cluster.layout.clone());
+    let history = Arc::new(Mutex::new(History::new(&layout, &surveyor.survey())));
+    let shown = history.clone();
+    http::serve(listener, move |path| match path {
+        "/" => Some(Response::new("text/html; charset=utf-8", include_str!("page/index.html"))),
+        "/page.css" => Some(Response::new("text/css", include_str!("page/page.css"))),
+        "/page.js" => Some(Response::new("text/javascript; charset=utf-8", include_str!("page/page.js"))),
+        "/state.json" => Some(Response::new("application/json", shown.lock().to_json())),
+        "/metrics" => Some(metrics::of_cluster(&shown.lock())),
+        _ => None,
+    });
+    thread::spawn(move || {
+        loop {
+            let due = history.lock().surveyed_at + SURVEY_INTERVAL;
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            let (began, survey) = (Instant::now(), surveyor.survey());
+            history.lock().add(&layout, &survey, began);
+        }
+    });
+    Ok(address)
+}
+
+/// Serves one node's metrics at `/metrics`, from inside its process.
+pub fn serve_node_metrics(
+    cluster: &ClusterFile,
+    node: NodeId,
+    counters: holdfast_node::Metrics,
+    address: SocketAddr,
+) -> Result<SocketAddr, Error> {
+    let (listener, address) = listen(address)?;
+    // The replicas belong to the protocol's thread, so we ask about them as any other client would.
+    let surveyor = Mutex::new(Surveyor::new(cluster)?);
+    http::serve(listener, move |path| {
+        (path == "/metrics").then(|| {
+            let survey = surveyor.lock().survey_some(|other| other == node);
+            metrics::of_node(&counters.read(), survey.status_of(node))
+        })
+    });
+    Ok(address)
+}
+
+fn listen(address: SocketAddr) -> Result<(TcpListener, SocketAddr), Error> {
+    let listener = TcpListener::bind(address).and_then(|listener| Ok((listener.local_addr()?, listener)));
+    listener.map(|(bound, listener)| (listener, bound)).map_err(|error| Error::Listen(address, error))
+}

@@ -1,0 +1,35 @@
+//! Any stream gives the same frames and the same error wherever the reads cut it, and any frame may be a greeting.
+
+#![no_main]
+
+use holdfast_protocol::Peer;
+use holdfast_protocol::message::WIRE_VERSION;
+use holdfast_transport::ClusterId;
+use holdfast_transport::frames::{self, FrameError, Splitter};
+use holdfast_transport::greeting::{Hello, Mark, Verdict};
+
+fn split(stream: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
+    let (mut splitter, mut bodies) = (Splitter::default(), Vec::new());
+    let result = stream.chunks(read_bytes).try_for_each(|read| {
+        splitter.feed::<FrameError>(read, |body| {
+            bodies.push(body.to_vec());
+            Ok(())
+        })
+    });
+    (bodies, result.is_ok())
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((&cut, stream)) = input.split_first() else { return };
+    let whole = split(stream, usize::MAX);
+    assert_eq!(split(stream, usize::from(cut) + 1), whole);
+
+    let mark = Mark { life: 1, dials: 0 };
+    let ours = Hello { wire_version: WIRE_VERSION, cluster: ClusterId([0; 16]), from: Peer::Node(0), mark };
+    for body in whole.0 {
+        if let Ok(theirs) = ours.read_other(&body) {
+            assert_eq!((theirs.wire_version, theirs.cluster), (ours.wire_version, ours.cluster));
+        }
+        let _ = frames::decode::<Verdict>(&body);
+    }
+});

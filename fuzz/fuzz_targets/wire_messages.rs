@@ -1,0 +1,20 @@
+//! Any frame is refused, or is a message that survives encoding and whose packed ops can be walked.
+
+#![no_main]
+
+use holdfast_protocol::Message;
+use holdfast_protocol::ops::Ops;
+use holdfast_transport::frames;
+
+libfuzzer_sys::fuzz_target!(|body: &[u8]| {
+    if let Ok(message) = frames::decode::<Message>(body) {
+        let mut frame = Vec::new();
+        frames::encode(&message, &mut frame).unwrap();
+        assert_eq!(frames::decode::<Message>(&frame[4..]).unwrap(), message);
+    }
+    if let Ok(ops) = frames::decode::<Ops>(body)
+        && ops.is_valid()
+    {
+        assert!(ops.iter().count() <= ops.len_bytes());
+    }
+});
