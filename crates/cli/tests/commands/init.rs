@@ -1,0 +1,67 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use holdfast_transport::ClusterFile;
+
+use crate::{assert_contains, exits, fails, succeeds};
+
+const THREE_MACHINES: &str =
+    "init --nodes a:7000,b:7000,[::1]:7000 --homes 12 --space 8GiB --out cluster.toml";
+
+#[test]
+fn writes_what_it_was_told_and_keeps_it_private() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_, warnings) = exits(0, folder.path(), &format!("{THREE_MACHINES} --domains x,y,z --fence-ms 4000"));
+    assert_eq!(warnings, "");
+    let path = folder.path().join("cluster.toml");
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    let layout = ClusterFile::load(path).unwrap().layout;
+    assert_eq!(
+        (layout.homes, layout.replicas, layout.space_bytes, layout.timing.fence_ms),
+        (12, 3, 8 << 30, 4000)
+    );
+    assert_eq!((&layout.nodes[1].address[..], &layout.nodes[1].domain[..]), ("b:7000", "y"));
+}
+
+#[test]
+fn warns_of_too_few_machines() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_, warnings) = exits(0, folder.path(), &THREE_MACHINES.replace("b:7000", "a:7004"));
+    assert_contains(&warnings, "warning: too few machines");
+}
+
+#[test]
+fn never_destroys_a_secret() {
+    let folder = tempfile::tempdir().unwrap();
+    let id_in = |name| ClusterFile::load(folder.path().join(name)).unwrap().id;
+    succeeds(folder.path(), THREE_MACHINES);
+    let first = id_in("cluster.toml");
+    assert_contains(&exits(0, folder.path(), THREE_MACHINES).1, "is now cluster.toml.old1");
+    succeeds(folder.path(), THREE_MACHINES);
+    assert!(id_in("cluster.toml.old1") == first && id_in("cluster.toml") != first);
+}
+
+#[test]
+fn refuses_nonsense_and_writes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    for (good, bad, advice) in [
+        ("b:7000", "b", "HOST:PORT"),
+        ("b:7000", "b:0", "port from 1"),
+        ("b:7000", "b:70000", "port from 1"),
+        ("b:7000", ":7000", "needs a host"),
+        ("b:7000", "a:7000", "its own port"),
+        ("b:7000,", "", "add nodes or lower replicas"),
+        ("12", "0", "homes must be"),
+        ("12", "12 --replicas 0", "replicas must be"),
+        ("12", "12 --domains x,y", "one for each node"),
+        ("12", "12 --failover-ms 1", "each timing"),
+        ("8GiB", "3TiB", "at most 2 TiB"),
+        ("8GiB", "0", "whole number of 4 KiB pages"),
+        ("cluster.toml", "missing/cluster.toml", "cannot write"),
+        ("cluster.toml", ".", "not a plain file"),
+    ] {
+        fails(folder.path(), &THREE_MACHINES.replace(good, bad), advice);
+    }
+    assert_contains(&exits(2, folder.path(), &THREE_MACHINES.replace("8GiB", "lots")).1, "such as 512MiB");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}

@@ -1,0 +1,77 @@
+use std::thread;
+
+use holdfast_testbed::{Cluster, GroupState};
+use serde_json::json;
+
+use crate::{assert_contains, attach, count, eventually, fails, status_json, succeeds};
+
+#[test]
+fn follows_a_cluster_through_its_faults() {
+    let mut cluster = Cluster::start(3, 2);
+    let folder = &cluster.folder().to_owned();
+    let text = || succeeds(folder, "status --cluster cluster.toml");
+    let status = succeeds(folder, "status --cluster cluster.toml --json --wait 60");
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    let (node, home) = (&status["nodes"][1], &status["homes"][1]);
+    let address = &cluster.layout().nodes[1].address;
+    assert_eq!(
+        json!([status["healthy"], node["id"], node["address"], node["state"]]),
+        json!([true, 1, address, "up"])
+    );
+    assert_eq!(json!([home["id"], home["replicas"], home["caught_up"]]), json!([1, [0, 1, 2], [0, 1, 2]]));
+    assert!(home["leader"].is_u64());
+
+    let space = attach(folder);
+    count(&space, 1);
+    eventually("we are listed", || text().contains(&std::process::id().to_string()));
+
+    cluster.pause(0);
+    assert_eq!(status_json(folder)["healthy"], false);
+    eventually("the others lead", || status_json(folder)["homes"][0]["caught_up"] == json!([1, 2]));
+    assert_eq!(status_json(folder)["nodes"][0]["state"], "down");
+    assert_contains(&text(), "no answer");
+    fails(folder, "status --cluster cluster.toml --wait 0", "not healthy");
+
+    cluster.kill(1);
+    eventually("nobody leads", || text().starts_with("UNAVAILABLE: the root has no leader"));
+    eventually("nobody leads", || status_json(folder)["homes"][0]["leader"].is_null());
+    assert_contains(&text(), "not running");
+
+    cluster.resume(0);
+    cluster.start_node(1);
+    eventually("it is healthy", || text().starts_with("HEALTHY: 1 more node may fail"));
+}
+
+#[test]
+fn a_home_whose_every_copy_is_gone_is_lost_until_it_is_forced() {
+    let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+    let folder = &cluster.folder().to_owned();
+    let node = cluster.leader_of(2);
+    cluster.wipe(node);
+    cluster.start_node(node);
+    let status =
+        cluster.wait_for("the loss", |it| it.homes[2].state == GroupState::Lost && it.root.leader.is_some());
+    assert!(!status.healthy && status.homes[2].leader.is_none());
+    assert!(succeeds(folder, "status --cluster cluster.toml").starts_with("LOST"));
+
+    assert_contains(
+        &succeeds(folder, "force --cluster cluster.toml --homes 2 --accept-loss"),
+        "ALL ITS DATA IS LOST",
+    );
+    cluster.wait_healthy();
+}
+
+#[test]
+fn conflicts_names_the_root_that_sections_fight_over() {
+    let cluster = Cluster::start(1, 2);
+    let spaces = [attach(cluster.folder()), attach(cluster.folder())];
+    count(&spaces[0], 1);
+    eventually("the counter is hot", || {
+        thread::scope(|scope| {
+            for space in spaces.iter().cycle().take(8) {
+                scope.spawn(move || (0..20).for_each(|_| _ = count(space, 1)));
+            }
+        });
+        succeeds(cluster.folder(), "conflicts --cluster cluster.toml --top 1").contains("root \"counter\"")
+    });
+}
