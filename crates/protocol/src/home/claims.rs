@@ -56,6 +56,8 @@ struct Holder {
     pages: SmallVec<[PageNo; 4]>,
     /// Set while it has a claim that is more than a turn.
     renewed_at: Option<Now>,
+    /// Likewise: its compute node.
+    peer: Option<Peer>,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +65,8 @@ pub struct Claims {
     /// Each sorted by age.
     queues: FxHashMap<PageNo, Vec<Place>>,
     holders: BTreeMap<Age, Holder>,
+    /// Compute nodes whose connection closed less than [`CLAIM_LAPSE`] ago, and when.
+    disconnected: BTreeMap<Peer, Now>,
     /// Pages whose queue may be able to move.
     pub stirred: Vec<PageNo>,
     /// Waiters that have lost their place and should simply be answered.
@@ -149,6 +153,18 @@ impl Claims {
         keys_in(&self.queues, range)
     }
 
+    /// Notes whose claims a section's are, once it has some.
+    pub fn attribute(&mut self, age: Age, peer: Peer) {
+        self.holders.entry(age).and_modify(|holder| holder.peer = Some(peer));
+    }
+
+    /// The compute node is probably dead, so its claims lapse at once, even those of its reads that still wait.
+    pub fn note_disconnected(&mut self, peer: Peer, now: Now) {
+        if self.holders.values().any(|holder| holder.peer == Some(peer)) {
+            self.disconnected.insert(peer, now);
+        }
+    }
+
     pub fn renew(&mut self, age: Age, now: Now) {
         if let Some(Holder { renewed_at: Some(at), .. }) = self.holders.get_mut(&age) {
             *at = now;
@@ -188,7 +204,11 @@ impl Claims {
 
     /// Drops the turns that have run out, and the claims of sections that have fallen silent.
     pub fn lapse(&mut self, now: Now) {
-        let is_silent = |holder: &Holder| holder.renewed_at.is_some_and(|at| now > at + CLAIM_LAPSE);
+        self.disconnected.retain(|_, &mut at| now <= at + CLAIM_LAPSE);
+        let is_silent = |holder: &Holder| {
+            holder.renewed_at.is_some_and(|at| now > at + CLAIM_LAPSE)
+                || holder.peer.is_some_and(|peer| self.disconnected.contains_key(&peer))
+        };
         let silent: Vec<Age> =
             self.holders.iter().filter(|(_, h)| is_silent(h)).map(|(&age, _)| age).collect();
         silent.into_iter().for_each(|age| self.release(age, |_| false));

@@ -203,8 +203,11 @@ impl Leader {
             }
             (Claim::IfContended, Some(_)) if dismissed => {}
             (Claim::IfContended, Some(lines)) => self.claims.place(lines, age, claim, Some(waiter), now),
-            _ => all_lines()
-                .for_each(|lines| self.claims.place(lines, age, claim, blocker.and(Some(waiter)), now)),
+            _ => {
+                all_lines()
+                    .for_each(|lines| self.claims.place(lines, age, claim, blocker.and(Some(waiter)), now));
+                self.claims.attribute(age, waiter.0);
+            }
         }
         blocker
             .map_or(Ok(()), |lines| Err(Blocked::Wait(dismissed.then_some(lines.page).into_iter().collect())))
