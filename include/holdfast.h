@@ -72,7 +72,8 @@ hf_status hf_write(hf_section *section, hf_addr addr, const void *from, size_t l
  * each other. A later read in the same try sees the sum. */
 hf_status hf_add(hf_section *section, hf_addr addr, int64_t delta);
 /* Sleeps until something that the try has read changes, or for ms at most, and says which. This
- * is how an idle worker waits for work. Afterwards, end the section or retry it. */
+ * is how an idle worker waits for work. A change fails the try with HF_CONFLICT, so
+ * hf_run runs the body again. It may also wake for a change nearby, or for a failover. */
 hf_status hf_wait_for_change(hf_section *section, uint32_t ms, int *changed);
 
 /* Zeroed memory, 16-byte aligned; from one page up, page aligned, and striped over the homes in

@@ -301,6 +301,7 @@ class Section {
   }
 
   // Sleeps until something that the try has read changes, and returns false if `timeout` passes first.
+  // A change fails the try, so Space::run runs the body again.
   bool wait_for_change(std::chrono::duration<std::uint32_t, std::milli> timeout) {
     int changed;
     check(hf_wait_for_change(handle_, timeout.count(), &changed));

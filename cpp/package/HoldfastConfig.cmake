@@ -1,6 +1,6 @@
 # find_package(Holdfast) defines:
 #   Holdfast::holdfast  holdfast.h and holdfast.hpp
-#   Holdfast::plain     holdfast_plain.hpp as well, with GCC on x86-64
+#   Holdfast::plain     holdfast/plain.hpp as well, with GCC on x86-64
 
 if(TARGET Holdfast::holdfast)
   return()

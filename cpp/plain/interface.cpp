@@ -1,4 +1,4 @@
-// The functions of holdfast_plain.hpp. That header needs -fgnu-tm, which this library is built without.
+// The functions of holdfast/plain.hpp. That header needs -fgnu-tm, which this library is built without.
 #include "transaction.hpp"
 
 namespace holdfast::plain {

@@ -10,7 +10,7 @@
 #error "plain pointers need g++ -fgnu-tm; with other compilers, use holdfast::Ptr from holdfast.hpp"
 #endif
 
-#include "holdfast.hpp"
+#include <holdfast.hpp>
 
 // The compiler calls such a function as it is, even inside a section.
 #define HOLDFAST_PURE __attribute__((transaction_pure))

@@ -1,0 +1,89 @@
+// holdfast.hpp.
+#include <memory>
+
+#include "check.hpp"
+
+using holdfast::Ptr;
+using holdfast::Section;
+
+struct Job {
+  static constexpr std::uint64_t holdfast_tag = holdfast::tag("Job");
+  std::int32_t weight, distance;
+  std::int64_t visits;
+  Ptr<Job> next;
+};
+struct Truck {
+  static constexpr std::uint64_t holdfast_tag = holdfast::tag("Truck");
+};
+
+static void a_section_commits_or_vanishes() {
+  const Ptr<std::int64_t> value(fresh(8));
+  {
+    Section section(ours());
+    section.store(value, 1);
+  }
+  CHECK(peek(value.addr()) == 0);
+  Section begun(ours());
+  Section section = std::move(begun);
+  section.store(value, section.load(value) + 1);
+  poke(value.addr(), 10);
+  THROWS(holdfast::Retry, section.commit());
+  CHECK(!ours().outcome(section.id()));
+  section.retry();
+  section.store(value, section.load(value) + 1);
+  section.commit();
+  CHECK(ours().outcome(section.id()) && peek(value.addr()) == 11);
+}
+
+static void pointers_follow_the_running_section() {
+  const Ptr<Job> first = ours().run([](Section &section) {
+    const Ptr<Job> job = section.make(Job{1, 2, 0, section.alloc<Job>(3)});
+    job->next->weight = job->weight + 10;
+    std::swap(job->weight, job->distance);
+    job->next[2] = *job;
+    section.add(job.field(&Job::visits), 5);
+    section.set_root("jobs", job);
+    return job;
+  });
+  ours().run_read_only([&](Section &section) {
+    const Ptr<Job> job = section.root<Job>("jobs");
+    section.prefetch({job.range(), job->next.range(3)});
+    const Job last = job->next[2];
+    CHECK(job == first && job->visits == 5 && job->next->weight == 11);
+    CHECK(last.weight == 2 && last.distance == 1 && last.visits == 0 && section.root<Job>("none") == nullptr);
+  });
+  THROWS(holdfast::Invalid, (void)first->weight);
+  THROWS(holdfast::Invalid, ours().run_read_only([&](Section &) { first->weight = 3; }));
+  THROWS(holdfast::Invalid, ours().run([](Section &) { return Ptr<Job>()->weight; }));
+  THROWS(holdfast::Invalid, ours().run([](Section &section) { section.root<Truck>("jobs"); }));
+  Section section(ours());
+  holdfast::Using scope(section);
+  CHECK(first->weight == 2);
+}
+
+static void an_exception_drops_the_writes_and_is_never_stale() {
+  const Ptr<std::int64_t> flag(fresh(128)), other = flag + 8;
+  THROWS(std::out_of_range, ours().run([&](Section &) {
+    *other = 1;
+    throw std::out_of_range("mine");
+  }));
+  CHECK(peek(other.addr()) == 0);
+  int tries = 0;
+  const auto moved_out = ours().run([&](Section &) {
+    const std::int64_t seen = *flag;
+    if (tries++ == 0) poke(flag.addr(), 7);
+    if (seen == 0) throw std::out_of_range("not found");
+    return std::make_unique<std::int64_t>(seen);
+  });
+  CHECK(tries == 2 && *moved_out == 7);
+}
+
+static void each_failure_has_its_exception() {
+  THROWS(holdfast::Invalid, holdfast::Space("/no/such/file"));
+  THROWS(holdfast::NoSpace, ours().run([](Section &section) { section.alloc<Job>(SIZE_MAX / 8); }));
+  THROWS(holdfast::Cancelled, ours().run([](Section &) { throw holdfast::Cancelled(); }));
+  THROWS(holdfast::Invalid, ours().run([](Section &section) { section.commit(); }));
+}
+
+MAIN(CASE(a_section_commits_or_vanishes), CASE(pointers_follow_the_running_section),
+     CASE(an_exception_drops_the_writes_and_is_never_stale), CASE(each_failure_has_its_exception))

@@ -1,0 +1,79 @@
+//! `holdfast.h`.
+
+use std::fs;
+use std::path::PathBuf;
+
+use holdfast_testbed::Cluster;
+
+use crate::tools::{Running, compile, program, run};
+
+fn compile_c(cluster: &Cluster, name: &str) -> PathBuf {
+    compile(cluster, "gcc -O1 -Wextra", &program(&format!("c/{name}.c")), "holdfast")
+}
+
+fn cluster_with_space(bytes: u64) -> Cluster {
+    Cluster::start_with(3, 4, |layout| layout.space_bytes = bytes)
+}
+
+#[test]
+fn sections() {
+    let cluster = cluster_with_space(8 << 30);
+    run(&cluster, &compile_c(&cluster, "sections"), &[]);
+    run(&cluster, &compile_c(&cluster, "run"), &[]);
+}
+
+#[test]
+fn bad_arguments() {
+    let cluster = Cluster::start(1, 2);
+    let stranger = Cluster::create(1, 2, |layout| layout.clone_from(cluster.layout()));
+    fs::copy(stranger.cluster_file(), cluster.folder().join("stranger.toml")).unwrap();
+    run(&cluster, &compile_c(&cluster, "arguments"), &[]);
+}
+
+#[test]
+fn the_heap_in_a_tiny_space_and_in_the_largest() {
+    for bytes in [6 << 20, 2 << 40] {
+        let cluster = cluster_with_space(bytes);
+        run(&cluster, &compile_c(&cluster, "heap"), &[]);
+        assert!(cluster.status().used_bytes < 64 << 20);
+    }
+}
+
+#[test]
+fn nothing_is_lost_or_leaked_when_leaders_and_workers_are_killed() {
+    let mut cluster = Cluster::start(3, 6);
+    let ledger = compile_c(&cluster, "ledger");
+    for home in 0..3 {
+        let mut workers = Running::start(&cluster, &ledger, "work");
+        let leader = cluster.leader_of(home);
+        workers.on("working", |_| cluster.kill(leader));
+        workers.on("working", |_| cluster.start_node(leader));
+        workers.on("working", |_| {});
+        drop(workers);
+        run(&cluster, &ledger, &["verify"]);
+        cluster.wait_healthy();
+    }
+    cluster.kill_all();
+    cluster.start_all();
+    cluster.wait_healthy();
+    run(&cluster, &ledger, &["verify"]);
+}
+
+#[test]
+fn a_paused_compute_node_is_fenced_and_rejoins() {
+    let mut cluster = Cluster::start(3, 3);
+    let mut program = Running::start(&cluster, &compile_c(&cluster, "outages"), "a_paused_node_is_fenced_and_rejoins");
+    program.on("pause me until I am fenced", |program| {
+        cluster.wait_for("the program to join", |status| !status.computes.is_empty());
+        program.signal("STOP");
+        cluster.wait_for("the fence", |status| status.computes.is_empty());
+        program.signal("CONT");
+    });
+    program.finish();
+}
+
+#[test]
+fn other_homes_go_on_without_one() {
+    let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+    Running::start(&cluster, &compile_c(&cluster, "outages"), "other_homes_go_on_without_one").finish_through_an_outage(&mut cluster);
+}

@@ -1,0 +1,8 @@
+//! C and C++ programs, compiled against an installed Holdfast and run against real node processes.
+//!
+//! The programs are in `../programs` and check themselves. The tests here give them a cluster and its faults.
+
+mod c;
+mod cpp;
+mod guides;
+mod tools;
