@@ -29,7 +29,7 @@ void *root(const char *name, std::uint64_t tag) noexcept { return Transaction::m
 void set_root(const char *name, const void *to, std::uint64_t tag) noexcept { Transaction::mine().set_root(name, to, tag); }
 void announce(Mode mode) noexcept { Transaction::mine().announce(mode); }
 void throw_if_failed() { Transaction::mine().throw_if_failed(); }
-bool never() noexcept { return false; }
+bool call(void (*function)(void *), void *argument) { return function(argument), false; }
 }  // namespace detail
 
 }  // namespace holdfast::plain

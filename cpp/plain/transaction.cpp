@@ -12,7 +12,8 @@ namespace {
 
 // From the transactional memory ABI: what the compiler says of a block, and what it can be told to do.
 constexpr std::uint32_t has_instrumented_code = 0x1, has_no_cancel = 0x8;
-constexpr std::uint32_t run_instrumented = 0x1, save_variables = 0x4, restore_variables = 0x8, skip_block = 0x10;
+// The ABI also has an order to restore local variables. GCC's code for that leads nowhere, so we never give it.
+constexpr std::uint32_t run_instrumented = 0x1, skip_block = 0x10;
 
 // A bare block rests this long before it asks an unavailable cluster again.
 constexpr std::chrono::milliseconds rest{50};
@@ -58,7 +59,7 @@ std::uint32_t Transaction::begin(std::uint32_t properties, const Registers &regi
         {registers, depth_, open_catches, uncaught_exceptions(), changes_.size(), actions_.size(), frees_.size()});
   }
   ++depth_;
-  return run_instrumented | save_variables;
+  return run_instrumented;
 }
 
 void Transaction::commit(bool escaping) {
@@ -134,7 +135,7 @@ hf_status Transaction::persist(hf_status status, bool &again) {
 void Transaction::restart() {
   roll_back(0);
   depth_ = 1;
-  holdfast_plain_resume(run_instrumented | restore_variables, &checkpoints_[0].registers);
+  holdfast_plain_resume(run_instrumented, &checkpoints_[0].registers);
 }
 
 void Transaction::skip(std::size_t checkpoint) {
@@ -143,7 +144,7 @@ void Transaction::skip(std::size_t checkpoint) {
   checkpoints_.pop_back();
   depth_ = start.depth;
   if (depth_ == 0) end();
-  holdfast_plain_resume(skip_block | restore_variables, &start.registers);
+  holdfast_plain_resume(skip_block, &start.registers);
 }
 
 // Undoes all since a checkpoint, which becomes the last. Only an inner one needs the space put back by hand.

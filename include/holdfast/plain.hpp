@@ -45,7 +45,22 @@ HOLDFAST_PURE void set_root(const char *name, const void *to, std::uint64_t tag)
 // The block that follows has this mode, and may be skipped if it fails.
 HOLDFAST_PURE void announce(Mode mode) noexcept;
 HOLDFAST_PURE void throw_if_failed();
-HOLDFAST_PURE bool never() noexcept;
+// Calls `function(argument)` out of the compiler's sight, and returns false.
+HOLDFAST_PURE bool call(void (*function)(void *), void *argument);
+
+// Only a block that can be cancelled can be skipped. GCC drops a cancel that is in a template, so this is none.
+__attribute__((noinline)) inline void skippable_block(void (*inner_block)(void *), void *body, Mode mode) {
+  announce(mode);
+  __transaction_atomic {
+    if (call(inner_block, body)) __transaction_cancel;
+  }
+  throw_if_failed();
+}
+
+template <class Body>
+void inner_block(void *body) {
+  __transaction_atomic { (*static_cast<Body *>(body))(); }
+}
 }  // namespace detail
 
 template <class T>
@@ -61,16 +76,10 @@ void set_root(const char *name, T *to) {
 // effects on this process and throws Unavailable, Unknown, NoSpace or Invalid. An exception from the body drops
 // its writes to the space, and comes out only if what it read was current.
 template <class Body>
-__attribute__((noinline)) auto atomically(Body body, Mode mode = Mode::writing) {
+auto atomically(Body body, Mode mode = Mode::writing) {
   using Value = decltype(body());
   if constexpr (std::is_void_v<Value>) {
-    detail::announce(mode);
-    __transaction_atomic {
-      body();
-      // Only a block that can be cancelled can be skipped.
-      if (detail::never()) __transaction_cancel;
-    }
-    detail::throw_if_failed();
+    detail::skippable_block(detail::inner_block<Body>, &body, mode);
   } else {
     Value value{};
     atomically([&] { value = body(); }, mode);

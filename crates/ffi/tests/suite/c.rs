@@ -62,7 +62,8 @@ fn nothing_is_lost_or_leaked_when_leaders_and_workers_are_killed() {
 #[test]
 fn a_paused_compute_node_is_fenced_and_rejoins() {
     let mut cluster = Cluster::start(3, 3);
-    let mut program = Running::start(&cluster, &compile_c(&cluster, "outages"), "a_paused_node_is_fenced_and_rejoins");
+    let mut program =
+        Running::start(&cluster, &compile_c(&cluster, "outages"), "a_paused_node_is_fenced_and_rejoins");
     program.on("pause me until I am fenced", |program| {
         cluster.wait_for("the program to join", |status| !status.computes.is_empty());
         program.signal("STOP");
@@ -75,5 +76,6 @@ fn a_paused_compute_node_is_fenced_and_rejoins() {
 #[test]
 fn other_homes_go_on_without_one() {
     let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
-    Running::start(&cluster, &compile_c(&cluster, "outages"), "other_homes_go_on_without_one").finish_through_an_outage(&mut cluster);
+    Running::start(&cluster, &compile_c(&cluster, "outages"), "other_homes_go_on_without_one")
+        .finish_through_an_outage(&mut cluster);
 }

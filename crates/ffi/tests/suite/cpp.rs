@@ -24,7 +24,8 @@ mod plain_pointers {
     fn at_every_level_of_optimization() {
         let cluster = Cluster::start(1, 2);
         for level in 0..=3 {
-            let build = |source: PathBuf| compile(&cluster, &format!("g++ -O{level}"), &source, "holdfast-plain");
+            let build =
+                |source: PathBuf| compile(&cluster, &format!("g++ -O{level}"), &source, "holdfast-plain");
             run(&cluster, &build(program("cpp/plain.cpp")), &[]);
             assert_eq!(run(&cluster, &build(in_repository("examples/queue/shared.cpp")), &[]), "1300\n");
         }

@@ -58,7 +58,10 @@ pub fn shell(cluster: &Cluster, line: &str) -> String {
 pub fn compile(cluster: &Cluster, compiler: &str, source: &Path, package: &str) -> PathBuf {
     let binary = cluster.folder().join(source.file_stem().unwrap());
     let (source, flags) = (source.display(), format!("$(pkg-config --cflags --libs {package})"));
-    shell(cluster, &format!("{compiler} -Wall -Werror -pthread '{source}' {flags} -o '{}'", binary.display()));
+    shell(
+        cluster,
+        &format!("{compiler} -Wall -Werror -pthread '{source}' {flags} -o '{}'", binary.display()),
+    );
     binary
 }
 

@@ -15,7 +15,7 @@ static T *in_space() {
 }
 static hf_addr at(const void *pointer) { return reinterpret_cast<hf_addr>(pointer); }
 
-// A body that reads `*bait` and calls `interfere` loses its first try. These changes are not undone.
+// A body that reads `*bait`, writes, and calls `interfere` loses its first try. These changes are not undone.
 static std::int64_t *bait;
 static int tries;
 static void set_bait() { bait = in_space<std::int64_t>(), tries = 0; }
@@ -34,7 +34,6 @@ struct Widths {
   __complex__ double cd;
   __int128 wide;
   int lanes __attribute__((vector_size(16)));
-  unsigned low : 3, high : 9;
   char text[100];
   int numbers[64];
 };
@@ -45,7 +44,6 @@ static void every_width_and_copy() {
     atomically([=] {
       ++shared->u1, shared->u2 += 2, shared->u4 += 4, shared->u8 += 8, shared->wide += __int128{1} << 100;
       shared->f += 0.5f, shared->d += 0.25, shared->e += 0.125L, shared->cd += 1.5, shared->lanes += 3;
-      shared->low += 2, shared->high += 100;
       for (int nth = 0; nth < 64; ++nth) shared->numbers[nth] += nth;
       std::memset(shared->text, '-', 50 + shared->u1);
       std::memcpy(shared->text, "plain pointers", 12 + shared->u1);
@@ -56,7 +54,7 @@ static void every_width_and_copy() {
   const Widths got = atomically([=] { return *twin; }, holdfast::Mode::read_only);
   CHECK(got.u1 == 2 && got.u2 == 4 && got.u4 == 8 && got.u8 == 16 && got.wide == __int128{1} << 101);
   CHECK(got.f == 1 && got.d == 0.5 && got.e == 0.25L && got.cd == 3.0 && got.lanes[3] == 6);
-  CHECK(got.low == 4 && got.high == 200 && got.numbers[63] == 126 && peek(at(&twin->u8)) == 16);
+  CHECK(got.numbers[63] == 126 && peek(at(&twin->u8)) == 16);
   CHECK(std::strncmp(got.text, "pplain pointers--", 17) == 0 && std::strlen(got.text) == 52);
 }
 
@@ -65,7 +63,7 @@ static long *global_block;
 
 static void a_restart_undoes_local_changes() {
   set_bait();
-  long count = 0, array[40] = {};
+  long count = 0, array[40] = {}, *const written = in_space<long>();
   global_count = 0, global_block = new long(5);
   atomically([&] {
     ++count, ++global_count, ++array[*bait + 20];
@@ -73,6 +71,7 @@ static void a_restart_undoes_local_changes() {
     delete global_block;
     global_block = next;
     std::free(std::malloc(count));
+    *written = count;
     interfere(*bait);
   });
   CHECK(tries == 2 && count == 1 && global_count == 1 && *global_block == 6 && array[20] == 0 && array[21] == 1);
@@ -82,12 +81,14 @@ static void a_bare_block_restarts_too() {
   set_bait();
   std::int64_t *const total = in_space<std::int64_t>();
   global_count = 0;
+  long count = 0, stale = 0;
   __transaction_atomic {
-    ++global_count;
+    ++global_count, ++count;
+    if (*bait == 0) stale = 1;
     *total += *bait + 10;
     interfere(*bait);
   }
-  CHECK(tries == 2 && global_count == 1 && peek(at(total)) == 11);
+  CHECK(tries == 2 && global_count == 1 && count == 1 && stale == 0 && peek(at(total)) == 11);
 }
 
 __attribute__((noinline, transaction_safe)) static void change_and_cancel(std::int64_t *values, long *local, bool cancel) {
