@@ -74,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let domains = domains.into_iter().chain(std::iter::repeat(String::new()));
     let nodes = nodes.iter().zip(domains).map(|(it, domain)| NodeInfo { address: it.trim().into(), domain });
     let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms } = timing;
-    let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms };
+    let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms, ..Timing::default() };
     let file =
         ClusterFile::create(Layout { nodes: nodes.collect(), homes, replicas, space_bytes: space, timing })?;
     for warning in warnings(&file.layout)? {

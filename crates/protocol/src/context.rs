@@ -21,9 +21,10 @@ pub struct Config {
     pub memory_budget_bytes: usize,
     /// The size of one piece of a checkpoint or copy.
     pub chunk_bytes: usize,
-    /// Throttles, so that neither checkpoints nor copies crowd out commits.
+    /// Throttles, so that checkpoints, copies and moving slots do not crowd out commits.
     pub checkpoint_bytes_per_s: u64,
     pub copy_bytes_per_s: u64,
+    pub move_bytes_per_s: u64,
     /// How many stamps ahead of its clock a leader logs its ceiling. A failover skips that many.
     pub ceiling_step: u64,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
@@ -40,6 +41,7 @@ impl Config {
             chunk_bytes: 256 << 10,
             checkpoint_bytes_per_s: 400 << 20,
             copy_bytes_per_s: 150 << 20,
+            move_bytes_per_s: 64 << 20,
             ceiling_step: 1 << 20,
             feed_changes: 1 << 16,
         }

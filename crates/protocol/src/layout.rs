@@ -36,11 +36,19 @@ pub struct Timing {
     pub fence_ms: u64,
     /// The root rebuilds elsewhere the replicas of a node that has been silent for this long.
     pub repair_ms: u64,
+    /// A home that commits more accesses a second than this, and far more than the others, sheds hot slots.
+    pub swamped_ops_per_s: u64,
 }
 
 impl Default for Timing {
     fn default() -> Timing {
-        Timing { failover_ms: 500, settle_ms: 400, fence_ms: 3_000, repair_ms: 120_000 }
+        Timing {
+            failover_ms: 500,
+            settle_ms: 400,
+            fence_ms: 3_000,
+            repair_ms: 120_000,
+            swamped_ops_per_s: 25_000,
+        }
     }
 }
 

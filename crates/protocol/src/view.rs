@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
 use crate::space::{PageNo, slot_of};
+use crate::time::Time;
 
 /// Enough that moving one slot shifts only a small part of a home's load.
-const SLOTS_PER_HOME: u32 = 32;
+pub const SLOTS_PER_HOME: u32 = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupView {
@@ -43,6 +44,23 @@ pub struct ComputeView {
     pub name: String,
 }
 
+/// Where a slot is on its way to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The view's version when the move began.
+    pub number: u64,
+    pub home: HomeId,
+}
+
+/// A slot's last move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    pub number: u64,
+    /// This home answers for the times before `since`.
+    pub from: HomeId,
+    pub since: Time,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// How many changes have been applied.
@@ -54,6 +72,10 @@ pub struct View {
     pub homes: Vec<GroupView>,
     /// Each slot's home.
     pub slots: Vec<HomeId>,
+    /// How many times `slots` has changed.
+    pub map_version: u64,
+    pub moves: BTreeMap<SlotId, Move>,
+    pub moved: BTreeMap<SlotId, Moved>,
     /// The epochs that have begun and not ended.
     pub computes: BTreeMap<Epoch, ComputeView>,
     pub next_epoch: Epoch,
@@ -74,6 +96,16 @@ pub enum Change {
     Wanted {
         group: GroupId,
         replicas: Vec<NodeId>,
+    },
+    MoveBegan {
+        slot: SlotId,
+        to: HomeId,
+    },
+    /// The old home has given the slot up, and every later stamp is at least `since`.
+    Moved {
+        slot: SlotId,
+        number: u64,
+        since: Time,
     },
 }
 
@@ -96,6 +128,9 @@ impl View {
             root: GroupView::new(layout.place_root()),
             homes: layout.place_homes().into_iter().map(GroupView::new).collect(),
             slots: (0..layout.homes * SLOTS_PER_HOME).map(|slot| slot % layout.homes).collect(),
+            map_version: 0,
+            moves: BTreeMap::new(),
+            moved: BTreeMap::new(),
             computes: BTreeMap::new(),
             next_epoch: 1,
         }
@@ -156,6 +191,21 @@ impl View {
             Change::Wanted { group, replicas } => {
                 if let Some(group) = self.group_mut(*group) {
                     group.wanted.clone_from(replicas);
+                }
+            }
+            &Change::MoveBegan { slot, to } => {
+                if self.slots.get(slot as usize).is_some_and(|&home| home != to)
+                    && (to as usize) < self.homes.len()
+                {
+                    self.moves.entry(slot).or_insert(Move { number: self.version, home: to });
+                }
+            }
+            &Change::Moved { slot, number, since } => {
+                if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {
+                    self.moves.remove(&slot);
+                    let from = std::mem::replace(&mut self.slots[slot as usize], to.home);
+                    self.moved.insert(slot, Moved { number, from, since });
+                    self.map_version += 1;
                 }
             }
         }

@@ -146,6 +146,7 @@ pub(super) struct Commit {
     pub read_at: Option<Time>,
     /// Each participant's ops. The witness is among them.
     pub shares: Vec<(HomeId, Ops)>,
+    pub map_version: u64,
 }
 
 #[derive(Debug)]

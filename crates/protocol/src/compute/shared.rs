@@ -1,5 +1,6 @@
 //! What tries can learn of their coordinator without asking it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, PoisonError, RwLock};
@@ -7,10 +8,10 @@ use std::sync::{Arc, PoisonError, RwLock};
 use super::Cache;
 use super::port::TryNo;
 use crate::activity::Tally;
-use crate::ids::{Epoch, HomeId, TryId};
+use crate::ids::{Epoch, HomeId, SlotId, TryId};
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
-use crate::view::View;
+use crate::view::{Moved, View};
 
 /// The memory that a coordinator has in common with its tries.
 #[derive(Debug)]
@@ -28,18 +29,42 @@ pub struct Shared {
 }
 
 /// The epoch and the map that a try begins under, and keeps.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Chart {
     pub epoch: Epoch,
     /// For each witness, the serial of the epoch's next id.
     pub serials: Arc<[AtomicU64]>,
     pub slots: Vec<HomeId>,
+    pub map_version: u64,
+    moved: BTreeMap<SlotId, Moved>,
+    /// No slot has moved at a later time.
+    moved_until: Time,
 }
 
 impl Chart {
     fn new(epoch: Epoch, view: &View) -> Chart {
         let serials = view.homes.iter().map(|_| AtomicU64::new(0)).collect();
-        Chart { epoch, serials, slots: view.slots.clone() }
+        let moved_until = view.moved.values().map(|moved| moved.since).max().unwrap_or_default();
+        Chart {
+            epoch,
+            serials,
+            slots: view.slots.clone(),
+            map_version: view.map_version,
+            moved: view.moved.clone(),
+            moved_until,
+        }
+    }
+
+    /// This epoch's chart for a read-only try: `newest`'s map, less the moves that came after the stamp.
+    pub fn as_of(self: &Arc<Chart>, stamp: Time, newest: &Chart) -> Arc<Chart> {
+        if self.map_version == newest.map_version && stamp >= self.moved_until {
+            return self.clone();
+        }
+        let mut chart = Chart { epoch: self.epoch, serials: self.serials.clone(), ..newest.clone() };
+        for (&slot, moved) in newest.moved.iter().filter(|(_, moved)| stamp < moved.since) {
+            chart.slots[slot as usize] = moved.from;
+        }
+        Arc::new(chart)
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {
@@ -88,9 +113,8 @@ impl Shared {
 
     pub(super) fn follow_map(&self, view: &View) {
         let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
-        if chart.slots != view.slots {
-            let serials = chart.serials.clone();
-            *chart = Arc::new(Chart { epoch: chart.epoch, serials, slots: view.slots.clone() });
+        if chart.map_version != view.map_version {
+            *chart = Arc::new(Chart { serials: chart.serials.clone(), ..Chart::new(chart.epoch, view) });
         }
     }
 

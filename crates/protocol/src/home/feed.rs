@@ -57,6 +57,12 @@ impl Feed {
         keys_in(&self.subscribed, range).into_iter().for_each(|page| self.note_write(page, proposal));
     }
 
+    /// Another home may write these pages from `since` on.
+    pub fn note_departure(&mut self, leaves: impl Fn(PageNo) -> bool, since: Time) {
+        let leaving: Vec<PageNo> = self.subscribed.keys().copied().filter(|&page| leaves(page)).collect();
+        leaving.into_iter().for_each(|page| self.note_write(page, since));
+    }
+
     pub fn notice(&self, since: FeedCursor, until: Time) -> Notice {
         let new = self.cursor.sequence.checked_sub(since.sequence).filter(|_| since.term == self.cursor.term);
         let first = new.and_then(|new| self.changes.len().checked_sub(usize::try_from(new).ok()?));

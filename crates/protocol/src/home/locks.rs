@@ -70,6 +70,14 @@ impl Locks {
             .or_else(|| keys_in(&self.holds, range).first().copied())
     }
 
+    pub fn pages(&self) -> impl Iterator<Item = PageNo> + '_ {
+        self.holds.keys().copied()
+    }
+
+    pub fn has_zeroes(&self) -> bool {
+        !self.zeroes.is_empty()
+    }
+
     /// The earliest time at which a prepared try may change these lines.
     pub fn earliest_write(&self, lines: Lines) -> Option<Time> {
         self.overlapping(lines).filter(|(mode, _)| *mode != Mode::Read).map(|(_, proposal)| proposal).min()

@@ -12,6 +12,7 @@ mod locks;
 mod outcomes;
 mod pages;
 mod state;
+mod tenure;
 mod versions;
 
 use bytes::Bytes;
@@ -20,11 +21,11 @@ use self::leader::Leader;
 use self::state::{Command, State};
 use crate::context::Context;
 use crate::ids::{GroupId, HomeId, NodeId, Peer, Term};
-use crate::message::{Grant, HomeReply, HomeRequest, Message, Pulse};
+use crate::message::{Grant, HomeReply, HomeRequest, Led, Message, Pulse};
 use crate::replica::Seat;
 use crate::stamps::StampAsk;
 use crate::status::ReplicaStatus;
-use crate::time::Time;
+use crate::time::Now;
 
 pub(crate) struct Home {
     id: HomeId,
@@ -40,8 +41,8 @@ enum Role {
 }
 
 impl Home {
-    pub fn new(id: HomeId) -> Home {
-        Home { id, state: State::default(), role: Role::Follower }
+    pub fn new(id: HomeId, homes: u32) -> Home {
+        Home { id, state: State::new(id, homes), role: Role::Follower }
     }
 
     pub fn apply(&mut self, data: &[u8], cx: &mut Context) {
@@ -68,6 +69,7 @@ impl Home {
     }
 
     pub fn follow(&mut self) {
+        self.state.pages.close_stream(leader::SLOT_STREAM);
         self.role = Role::Follower;
     }
 
@@ -120,11 +122,14 @@ impl Home {
         }
     }
 
-    pub fn settled_below(&self) -> Time {
-        match &self.role {
-            Role::Leader(leader) => leader.settled_below(&self.state),
-            _ => Time::ZERO,
+    pub fn report(&mut self, led: &mut Led, cx: &Context) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.report(led, &self.state, cx);
         }
+    }
+
+    pub fn next_wake(&self) -> Option<Now> {
+        if let Role::Leader(leader) = &self.role { leader.next_wake() } else { None }
     }
 
     pub fn describe(&self, status: &mut ReplicaStatus) {

@@ -12,10 +12,11 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::ids::SlotId;
 use crate::message::encode;
 use crate::ops::as_bytes;
 use crate::replica::StreamId;
-use crate::space::{Extent, PAGE_BYTES, PageNo};
+use crate::space::{Extent, PAGE_BYTES, PageNo, slot_of};
 use crate::time::Time;
 
 /// A stream whose reader is this far behind is given up, to be tried again.
@@ -50,6 +51,8 @@ pub enum Piece<'a> {
 #[derive(Debug)]
 struct Stream {
     id: StreamId,
+    /// Set if it carries only one slot, out of this many.
+    only: Option<(SlotId, usize)>,
     /// The pages still to be walked; all are at or after `passed`.
     ahead: BinaryHeap<Reverse<PageNo>>,
     passed: PageNo,
@@ -58,6 +61,10 @@ struct Stream {
 }
 
 impl Stream {
+    fn carries(&self, page: PageNo) -> bool {
+        self.only.is_none_or(|(slot, slots)| slot_of(page, slots) == slot)
+    }
+
     fn note(&mut self, page: PageNo, is_new: bool, patch: &Piece<'_>) {
         if page >= self.passed {
             self.ahead.extend(is_new.then_some(Reverse(page)));
@@ -123,7 +130,7 @@ impl Pages {
             let content = page.bytes.get_or_insert_with(|| Box::new([0; PAGE_BYTES]));
             content[usize::from(start)..][..bytes.len()].copy_from_slice(bytes);
         }
-        for stream in &mut self.streams {
+        for stream in self.streams.iter_mut().filter(|stream| stream.carries(page_no)) {
             stream.note(page_no, is_new, &Piece::Bytes { page: page_no, start, time, bytes });
         }
     }
@@ -142,9 +149,11 @@ impl Pages {
         });
     }
 
-    pub fn open_stream(&mut self, id: StreamId) {
-        let ahead = self.map.keys().copied().map(Reverse).collect();
-        self.streams.push(Stream { id, ahead, passed: 0, patches: Vec::new(), backlog_bytes: 0 });
+    pub fn open_stream(&mut self, id: StreamId, only: Option<(SlotId, usize)>) {
+        let mut stream =
+            Stream { id, only, ahead: BinaryHeap::new(), passed: 0, patches: Vec::new(), backlog_bytes: 0 };
+        stream.ahead = self.map.keys().copied().filter(|&page| stream.carries(page)).map(Reverse).collect();
+        self.streams.push(stream);
     }
 
     pub fn close_stream(&mut self, id: StreamId) {
@@ -152,7 +161,7 @@ impl Pages {
     }
 
     /// The patches so far and about `chunk_bytes` of further pages, and whether those were the last. None if
-    /// the stream has overrun. Closes the stream unless more is to come.
+    /// the stream has overrun, and is closed.
     pub fn stream(&mut self, id: StreamId, chunk_bytes: usize) -> Option<(Vec<Bytes>, bool)> {
         let stream = self.streams.iter_mut().find(|stream| stream.id == id)?;
         if std::mem::take(&mut stream.backlog_bytes) > MAX_BACKLOG_BYTES {
@@ -173,9 +182,7 @@ impl Pages {
         }
         chunks.extend((!chunk.is_empty()).then_some(chunk));
         let ended = stream.ahead.is_empty();
-        if ended {
-            self.close_stream(id);
-        }
+
         Some((chunks.into_iter().map(Bytes::from).collect(), ended))
     }
 

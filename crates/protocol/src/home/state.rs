@@ -9,11 +9,12 @@ use smallvec::SmallVec;
 
 use super::outcomes::{Commits, Ledgers};
 use super::pages::{Pages, Piece};
-use crate::ids::{Epoch, NodeId, TryKey};
-use crate::message::{Decision, Malformed, Participant, Settled, Witness, decode, encode};
+use super::tenure::{Tenure, Tenures};
+use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
+use crate::message::{Decision, Malformed, Participant, Settled, Shipment, Witness, decode, encode};
 use crate::ops::{Op, Ops};
 use crate::replica::{StreamId, Streamed};
-use crate::space::Extent;
+use crate::space::{Extent, PageNo};
 use crate::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +38,20 @@ pub enum Command {
         live: Vec<Epoch>,
         next_epoch: Epoch,
         sweep_below: Time,
+    },
+    /// Part of a slot that is moving here from home `from`. Ignored unless it is the next one.
+    Load {
+        from: HomeId,
+        slot: SlotId,
+        shipment: Shipment,
+        part: u64,
+        bytes: Bytes,
+    },
+    Tenure(SlotId, Tenure),
+    /// Drops the pages of the slot that was given in this move.
+    Purge {
+        slot: SlotId,
+        by_move: u64,
     },
 }
 
@@ -89,15 +104,16 @@ pub struct Prepared {
 }
 
 /// The small things that a home keeps.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Books {
     /// No leader has promised anything about a later time.
     pub ceiling: Time,
     pub ledgers: Ledgers,
     pub commits: Commits,
+    pub tenures: Tenures,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct State {
     pub pages: Pages,
     pub prepared: FxHashMap<TryKey, Prepared>,
@@ -111,6 +127,12 @@ pub trait Observer: FnMut(&Pages, Extent, Option<i64>) {}
 impl<F: FnMut(&Pages, Extent, Option<i64>)> Observer for F {}
 
 impl State {
+    pub fn new(home: HomeId, homes: u32) -> State {
+        let (ledgers, commits) = Default::default();
+        let books = Books { ceiling: Time::ZERO, ledgers, commits, tenures: Tenures::new(home, homes) };
+        State { pages: Pages::default(), prepared: FxHashMap::default(), books, loading: Vec::new() }
+    }
+
     pub fn apply(&mut self, command: Command) {
         match command {
             Command::HasReports => {}
@@ -125,7 +147,7 @@ impl State {
                 assert!(enacted.is_none_or(|enacted| enacted == decision), "a try was decided both ways");
                 let Decision::Commit(time) = decision else { return };
                 if enacted.is_none() {
-                    enact(&mut self.pages, &yes.ops, time, |_: &Pages, _, _| {});
+                    enact(&mut self.pages, &self.books.tenures, &yes.ops, time, |_: &Pages, _, _| {});
                 }
                 if let Some(witness) = yes.witness {
                     self.books.ledgers.commit(key.epoch, witness.serial);
@@ -139,6 +161,31 @@ impl State {
                 self.books.ledgers.age(&live, next_epoch);
                 self.pages.sweep(sweep_below);
             }
+            Command::Load { slot, shipment, part, bytes, .. } => {
+                if self.books.tenures.admit(slot, shipment, part) {
+                    if part == 0 {
+                        self.clear(slot);
+                    }
+                    self.load(&bytes).expect("another home's stream is well formed");
+                }
+            }
+            Command::Tenure(slot, tenure) => self.books.tenures.set(slot, tenure),
+            Command::Purge { slot, by_move: number } => {
+                if let Tenure::Given { by_move, from, since, kept: true } = self.books.tenures.of_slot(slot)
+                    && by_move == number
+                {
+                    self.books.tenures.set(slot, Tenure::Given { by_move, from, since, kept: false });
+                    self.clear(slot);
+                }
+            }
+        }
+    }
+
+    fn clear(&mut self, slot: SlotId) {
+        for page in self.pages.held_in(0..PageNo::MAX) {
+            if self.books.tenures.slot_of(page) == slot {
+                self.pages.write(page, 0, &[], Time::ZERO);
+            }
         }
     }
 
@@ -146,7 +193,7 @@ impl State {
     pub fn enact_early(&mut self, key: TryKey, decision: Decision, observer: impl Observer) -> bool {
         let Some(prepared) = self.prepared.get_mut(&key) else { return false };
         if let (None, Decision::Commit(time)) = (prepared.enacted.replace(decision), decision) {
-            enact(&mut self.pages, &prepared.yes.ops, time, observer);
+            enact(&mut self.pages, &self.books.tenures, &prepared.yes.ops, time, observer);
         }
         true
     }
@@ -157,6 +204,7 @@ impl State {
             Some((chunks, false)) => return Streamed::More(chunks),
             Some((chunks, true)) => chunks,
         };
+        self.pages.close_stream(stream);
         let mut rest = Vec::new();
         encode(&(self.pages.absent_since, &self.books, &self.prepared), &mut rest);
         // An empty part marks the end.
@@ -191,7 +239,7 @@ impl State {
     }
 }
 
-fn enact(pages: &mut Pages, ops: &Ops, time: Time, mut observer: impl Observer) {
+fn enact(pages: &mut Pages, tenures: &Tenures, ops: &Ops, time: Time, mut observer: impl Observer) {
     for op in ops.iter() {
         match op {
             Op::Read(_) => {}
@@ -208,7 +256,9 @@ fn enact(pages: &mut Pages, ops: &Ops, time: Time, mut observer: impl Observer) 
                 pages.write(page, start, &sum, time);
             }
             Op::Zero { first, count } => {
-                for page in pages.held_in(first..first + count) {
+                for page in
+                    pages.held_in(first..first + count).into_iter().filter(|&page| tenures.holds(page))
+                {
                     observer(pages, Extent::whole(page), None);
                     pages.write(page, 0, &[], time);
                 }

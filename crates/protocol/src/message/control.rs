@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::time::Time;
 use crate::view::ViewUpdate;
 
@@ -22,6 +22,8 @@ pub enum RootRequest {
     Beat(Beat),
     /// Answered by `Pulse`.
     Report(Report),
+    /// The operator's wish to move a slot. Not answered: the view shows how it goes.
+    MoveSlot { slot: SlotId, to: HomeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,7 @@ pub struct Grant {
     /// A majority of these must report the leader's term before the grant is believed.
     pub voters: smallvec::SmallVec<[NodeId; 6]>,
     pub view_version: u64,
+    pub map_version: u64,
     /// The asker's epoch has ended.
     pub fenced: bool,
 }
@@ -90,6 +93,10 @@ pub struct Led {
     pub members: Vec<NodeId>,
     /// Every try that this home has prepared, or will, with a lower proposal is durably decided here.
     pub settled_below: Time,
+    /// The accesses prepared on each slot since the last report.
+    pub load: Vec<(SlotId, u32)>,
+    /// The slots given up in moves that the view still lists: each with its move's number, and from when.
+    pub given: Vec<(SlotId, u64, Time)>,
 }
 
 /// The root's answer to a node's report.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::ids::{Age, Epoch, HomeId, Term, TryId, TryKey};
+use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
 use crate::space::{Extent, Lines, PageNo};
 use crate::time::{Span, Time};
@@ -63,6 +63,27 @@ pub enum HomeRequest {
         from: HomeId,
         testimony: Testimony,
     },
+    /// Part of a slot that is moving here from home `from`. Answered by `Loaded` once it is committed.
+    Load {
+        from: HomeId,
+        slot: SlotId,
+        shipment: Shipment,
+        part: u64,
+        bytes: Bytes,
+    },
+    Loaded {
+        shipment: Shipment,
+        parts: u64,
+    },
+}
+
+/// One attempt to send a slot's pages to its new home. A later one is greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shipment {
+    pub by_move: u64,
+    /// The sending leader's term, and its count of shipments.
+    pub term: Term,
+    pub attempt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +186,8 @@ pub struct Prepare {
     pub direct: bool,
     /// The try's size over all participants, in whole MiB: a large try is given longer to arrive.
     pub size_mib: u8,
+    /// The version of the map by which the try was split among its homes.
+    pub map_version: u64,
     pub ops: Ops,
 }
 

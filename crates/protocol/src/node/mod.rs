@@ -314,8 +314,12 @@ impl Node {
         self.reported_at = Some(self.cx.now);
         let led = self.replicas.iter_mut().filter_map(|(&group, replica)| {
             let (term, members) = (replica.leading()?, replica.members().all().collect());
-            let settled_below = replica.machine.as_home().map_or(Time::ZERO, |home| home.settled_below());
-            Some(Led { group, term, members, settled_below })
+            let mut led =
+                Led { group, term, members, settled_below: Time::ZERO, load: Vec::new(), given: Vec::new() };
+            if let Some(home) = replica.machine.as_home() {
+                home.report(&mut led, &self.cx);
+            }
+            Some(led)
         });
         let report = Report { view_version: self.cx.view.version, led: led.collect() };
         let report = Message::ToRoot(RootRequest::Report(report));

@@ -15,7 +15,7 @@ const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 
 /// Spaces out a stream's chunks to a rate, allowing a short burst after a long round.
 #[derive(Debug)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     pub next_at: Now,
 }
 

@@ -8,6 +8,7 @@ use crate::home::Home;
 use crate::ids::{GroupId, NodeId, Term};
 use crate::message::{Malformed, encode};
 use crate::root::Root;
+use crate::time::Now;
 
 /// An entry is closed once it is this large.
 const ENTRY_BYTES: usize = 256 << 10;
@@ -79,7 +80,7 @@ impl Machine {
     pub fn empty(group: GroupId, cx: &Context) -> Machine {
         match group {
             GroupId::Root => Machine::Root(Box::new(Root::new(&cx.config.layout))),
-            GroupId::Home(home) => Machine::Home(Box::new(Home::new(home))),
+            GroupId::Home(home) => Machine::Home(Box::new(Home::new(home, cx.config.layout.homes))),
         }
     }
 
@@ -133,6 +134,10 @@ impl Machine {
         matches!(self, Machine::Home(home) if home.has_long_readers())
     }
 
+    pub fn next_wake(&self) -> Option<Now> {
+        if let Machine::Home(home) = self { home.next_wake() } else { None }
+    }
+
     pub fn pages(&self) -> u64 {
         match self {
             Machine::Root(_) => 0,
@@ -142,7 +147,7 @@ impl Machine {
 
     pub fn open_stream(&mut self, stream: StreamId) {
         if let Machine::Home(home) = self {
-            home.state.pages.open_stream(stream);
+            home.state.pages.open_stream(stream, None);
         }
     }
 

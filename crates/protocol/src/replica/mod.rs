@@ -22,6 +22,7 @@ mod stored;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub(crate) use checkpoint::Pace;
 pub(crate) use machine::{Batch, Machine, Seat, StreamId, Streamed};
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
@@ -346,7 +347,7 @@ impl Replica {
         let streams = self.outbound.values().map(Outbound::next_wake);
         let checkpoint = self.checkpoint.as_ref().and_then(Checkpoint::next_wake);
         let ready = self.raft.has_ready().then_some(cx.now);
-        streams.chain([checkpoint, ready, self.stands_at(cx)]).flatten().min()
+        streams.chain([checkpoint, ready, self.machine.next_wake(), self.stands_at(cx)]).flatten().min()
     }
 
     fn append(&mut self, entry: Entry) {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use super::balance::Balancer;
 use super::{Command, State, repair};
 use crate::activity::Activity;
 use crate::context::Context;
@@ -48,6 +49,7 @@ pub(super) struct Leader {
     readers: Readers,
     settled: Settled,
     pub activity: Activity,
+    balancer: Balancer,
 }
 
 impl Leader {
@@ -67,6 +69,7 @@ impl Leader {
             readers: Readers::default(),
             settled: Settled::default(),
             activity: Activity::default(),
+            balancer: Balancer::default(),
         };
         if let Some(generation) = forced {
             leader.batch.push(&Command::Forced { generation });
@@ -95,6 +98,7 @@ impl Leader {
             stamp: Time::of_stamp(count),
             voters: seat.voters.clone(),
             view_version: state.view.version,
+            map_version: state.view.map_version,
             fenced: epoch.is_some_and(|epoch| state.view.is_fenced(epoch)),
         })
     }
@@ -111,6 +115,9 @@ impl Leader {
             Command::Ceiling(_) if self.issued.is_none() => self.issued = Some(self.start),
             Command::Change(change) => {
                 self.pending.retain(|pending| pending != change);
+                if let (Change::Moved { since, .. }, Some(issued)) = (change, &mut self.issued) {
+                    *issued = since.stamp_count().max(*issued);
+                }
                 if let Change::Joined(compute) = change
                     && let Some(version) = self.joining.remove(&compute.peer)
                 {
@@ -132,6 +139,10 @@ impl Leader {
             }
             (Peer::Compute(_), RootRequest::Leave(epoch)) if state.view.computes.contains_key(&epoch) => {
                 self.propose(Change::Fenced(epoch));
+                None
+            }
+            (_, RootRequest::MoveSlot { slot, to }) if !state.view.moves.contains_key(&slot) => {
+                self.propose(Change::MoveBegan { slot, to });
                 None
             }
             (Peer::Compute(_), RootRequest::Beat(beat)) => Some(self.handle_beat(beat, state, cx)),
@@ -180,7 +191,17 @@ impl Leader {
 
     fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) -> RootReply {
         self.nodes_heard_at.insert(node, cx.now);
-        for Led { group, term, members, settled_below } in report.led {
+        for Led { group, term, members, settled_below, load, given } in report.led {
+            load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
+            for (slot, number, since) in given {
+                // The stamps will leap to `since`, and the ceiling has to be there first.
+                self.start = self.start.max(since.stamp_count());
+                if since.stamp_count() <= state.ceiling
+                    && state.view.moves.get(&slot).is_some_and(|to| to.number == number)
+                {
+                    self.propose(Change::Moved { slot, number, since });
+                }
+            }
             let Some(known) = state.view.group(group) else { continue };
             if known.leader.is_some_and(|(_, known)| known > term) {
                 continue;
@@ -224,8 +245,25 @@ impl Leader {
                 tracing::warn!(?change, "rebuilding a replica elsewhere");
                 self.propose(change);
             }
+            self.balance(state, cx);
         }
         self.batch.take()
+    }
+
+    fn balance(&mut self, state: &State, cx: &Context) {
+        let is_served =
+            |home| self.settled_below.get(&home).is_some_and(|&(_, at)| cx.now < at + cx.failover());
+        if self.pending.is_empty()
+            && let Some(change) = self.balancer.next_move(
+                &state.view,
+                is_served,
+                cx.config.layout.timing.swamped_ops_per_s,
+                cx.now,
+            )
+        {
+            tracing::info!(?change, "relieving a swamped home");
+            self.propose(change);
+        }
     }
 
     fn fence_the_silent(&mut self, state: &State, cx: &Context) {

@@ -3,6 +3,7 @@
 //! Its log holds the view's changes and its leaders' ceilings. Who is alive, which readers are open and what
 //! the homes have settled is known only to the [`leader`], and is soon told again to the next one.
 
+mod balance;
 mod leader;
 mod repair;
 

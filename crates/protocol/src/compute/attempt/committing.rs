@@ -76,7 +76,12 @@ impl<P: Port> Try<P> {
         // This is how things stand if the program drops the future that awaits the answer.
         self.this.state = State::Failed(Failure::Unknown);
         self.this.round_trips += 1;
-        let result = self.call(Task::Commit(self.this.caller, Commit { id, read_at, shares })).await;
+        let result = self
+            .call(Task::Commit(
+                self.this.caller,
+                Commit { id, read_at, shares, map_version: self.this.chart.map_version },
+            ))
+            .await;
         // The coordinator ends a try that it has begun to commit.
         (self.this.state, self.this.known) = (State::Open, matches!(result, Err(Failure::Overloaded)));
         result.map(drop)

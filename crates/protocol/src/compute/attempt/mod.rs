@@ -318,7 +318,12 @@ impl<P: Port> Try<P> {
         match self.this.stamp {
             Some(stamp) if !fresh => Ok(stamp),
             _ => match self.call(Task::Stamp { caller: self.this.caller, fresh }).await? {
-                Done::Stamp(stamp) => Ok(*self.this.stamp.insert(stamp)),
+                Done::Stamp(stamp) => {
+                    if self.mode() == Mode::ReadOnly {
+                        self.this.chart = self.this.chart.as_of(stamp, &self.shared.chart());
+                    }
+                    Ok(*self.this.stamp.insert(stamp))
+                }
                 _ => unreachable!("a stamp was asked for"),
             },
         }

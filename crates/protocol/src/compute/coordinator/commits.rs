@@ -129,7 +129,7 @@ impl<T> Coordinator<T> {
     }
 
     fn send_prepares(&mut self, Unsent { ticket, caller, commit, deadline, .. }: Unsent<T>, stamp: Time) {
-        let Commit { id, read_at, shares } = commit;
+        let Commit { id, read_at, shares, map_version } = commit;
         let last = self.commits.last_key;
         let key = TryKey {
             epoch: caller.epoch,
@@ -156,6 +156,7 @@ impl<T> Coordinator<T> {
                 witness: (home == id.witness).then_some(witness),
                 direct,
                 size_mib,
+                map_version,
                 ops,
             };
             let sent_on = self.send(home, HomeRequest::Prepare(prepare));

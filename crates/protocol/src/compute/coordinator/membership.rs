@@ -150,6 +150,7 @@ impl<T> Coordinator<T> {
         if self.view.update(update) {
             self.shared.follow_map(&self.view);
             self.follow_view();
+            self.sweep_stamp_waiters();
             if self.membership.epoch.is_some_and(|epoch| self.view.is_fenced(epoch)) {
                 self.fence();
             }

@@ -40,6 +40,7 @@ struct Ask {
 #[derive(Clone, Copy)]
 struct Granted {
     ask: u64,
+    map_version: u64,
     sent_at: Now,
     stamp: Time,
 }
@@ -75,7 +76,8 @@ impl<T> Stamper<T> {
 
     /// No stamp that is yet to be handed out is below this, if any ask is out.
     pub fn floor(&self) -> Option<Time> {
-        self.asks.front().map(|ask| ask.floor)
+        let held_back = self.granted.filter(|_| !self.waiters.is_empty()).map(|granted| granted.stamp);
+        self.asks.front().map(|ask| ask.floor).into_iter().chain(held_back).min()
     }
 
     pub fn reset(&mut self) {
@@ -103,9 +105,13 @@ impl<T> Coordinator<T> {
     }
 
     fn serve(&mut self, waiter: Waiter<T>) {
+        // A reader picks its homes by its stamp, so it needs the map that the stamp was issued under.
+        let lacks_map = waiter.caller.role == Role::Reader
+            && self.stamper.granted.is_some_and(|granted| granted.map_version > self.view.map_version);
         let result = if !self.is_current(waiter.caller) {
             Err(Failure::Fenced)
-        } else if let Some(stamp) = self.stamper.stamp_for(waiter.first_ask, self.now) {
+        } else if let Some(stamp) = self.stamper.stamp_for(waiter.first_ask, self.now).filter(|_| !lacks_map)
+        {
             if waiter.caller.role == Role::Reader {
                 self.tries.reads_at(waiter.caller.number, stamp);
             }
@@ -146,7 +152,11 @@ impl<T> Coordinator<T> {
         let Some(place) = self.stamper.asks.iter().position(|ask| ask.number == number) else { return };
         let ask = &mut self.stamper.asks[place];
         let Some((leader, grant)) = ask.tally.count(from, term, grant) else { return };
-        let granted = Granted { ask: number, sent_at: ask.sent_at, stamp: grant.stamp };
+        let granted =
+            Granted { ask: number, sent_at: ask.sent_at, stamp: grant.stamp, map_version: grant.map_version };
+        if grant.map_version > self.view.map_version {
+            self.beat_now();
+        }
         self.follow_root(Some(leader));
         if grant.fenced {
             return self.fence();

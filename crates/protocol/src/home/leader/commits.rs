@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::home::locks::{Access, Mode, accesses};
 use crate::home::pages::Pages;
 use crate::home::state::{Command, Report, State, Yes};
+use crate::home::tenure::Tenure;
 use crate::ids::{Peer, TryKey};
 use crate::message::{Decision, HomeReply, Outcome, Prepare, Refusal, Vote};
 use crate::ops::Ops;
@@ -69,7 +70,7 @@ impl Leader {
             return self.reply(from, HomeReply::Vote(key, Vote::Unsure), cx);
         }
         match self.validate(&prepare, state, cx) {
-            Ok(proposal) => self.accept(from, prepare, proposal, cx),
+            Ok(proposal) => self.accept(from, prepare, proposal, state, cx),
             Err(refusal) => {
                 if let Refusal::Conflict(offset) = refusal {
                     self.count_conflict(offset);
@@ -119,6 +120,9 @@ impl Leader {
                 Access::Lines { lines, mode, validate } => {
                     self.check_lines(lines, mode, validate, prepare, state, cx)?
                 }
+                Access::Zero(_) if !self.agrees_on_map(prepare.map_version, state, cx) => {
+                    return Err(Refusal::WrongHome);
+                }
                 Access::Zero(range) => {
                     let taken =
                         self.locks.first_in(range.clone()).or(self.claims.refuses_zero(range, prepare.age));
@@ -139,8 +143,12 @@ impl Leader {
         state: &State,
         cx: &Context,
     ) -> Result<(), Refusal> {
-        if cx.view.home_of(lines.page) != self.home {
-            Err(Refusal::WrongHome)
+        let slot = state.books.tenures.slot_of(lines.page);
+        let Tenure::Held { since, .. } = state.books.tenures.of_slot(slot) else {
+            return Err(Refusal::WrongHome);
+        };
+        if self.is_frozen(slot) || (validate && prepare.read_at < since) {
+            Err(Refusal::Stale)
         } else if mode != Mode::Read && self.seat.out_of_room {
             Err(Refusal::NoSpace)
         } else if self.locks.blocks(lines, mode)
@@ -153,13 +161,16 @@ impl Leader {
         }
     }
 
-    fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, cx: &Context) {
+    fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Context) {
         let Prepare { key, participants, witness, direct, size_mib, ops, .. } = prepare;
         for access in accesses(&ops) {
             match &access {
                 Access::Lines { mode: Mode::Read, .. } => {}
                 Access::Lines { lines, .. } => self.feed.note_write(lines.page, proposal),
                 Access::Zero(range) => self.feed.note_zero(range.clone(), proposal),
+            }
+            if let Access::Lines { lines, .. } = access {
+                *self.load.entry(state.books.tenures.slot_of(lines.page)).or_default() += 1;
             }
             self.locks.lock(access, proposal);
         }

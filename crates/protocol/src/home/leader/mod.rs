@@ -1,28 +1,33 @@
 //! A home's leader: it answers [`reads`], votes on and decides [`commits`], and [`settle`]s what is left open.
+//! It also carries out [`moves`] of slots.
 //!
 //! It acts on its whole log, not only on what is applied: a try holds its locks from the moment its yes is
 //! queued, and loses them when its decision is enacted, which is before any later yes in the log.
 
 mod commits;
+mod moves;
 mod reads;
 mod settle;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use self::commits::Open;
+use self::moves::Departure;
+pub use self::moves::SLOT_STREAM;
 use self::reads::Waiting;
 use super::claims::{Claims, Waiter};
 use super::feed::Feed;
 use super::locks::Locks;
 use super::outcomes::AGE_STEP;
 use super::state::{Command, State};
+use super::tenure::Tenure;
 use super::versions::Versions;
 use crate::context::Context;
-use crate::ids::{Epoch, HomeId, Peer, Term, TryKey};
-use crate::message::{HomeReply, HomeRequest, Message, Pulse};
+use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
+use crate::message::{HomeReply, HomeRequest, Led, Message, Pulse};
 use crate::replica::{Batch, Seat};
 use crate::status::ReplicaStatus;
 use crate::time::{Now, Time};
@@ -54,6 +59,15 @@ pub struct Leader {
     askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
     /// When the last [`Command::Age`] was logged, by both clocks.
     aged_at: (Now, Time),
+    departure: Option<Departure>,
+    shipments: u64,
+    /// The changes of tenure that are logged and not yet applied.
+    giving: Option<(SlotId, Tenure)>,
+    taken: BTreeSet<(SlotId, u64)>,
+    /// The last version of the map that was acted on.
+    map_version: u64,
+    /// The accesses prepared on each slot since the last report.
+    load: FxHashMap<SlotId, u32>,
     commits: u64,
     conflicts: u64,
     hot_lines: FxHashMap<u64, u64>,
@@ -80,6 +94,12 @@ impl Leader {
             orders_pruned_below: 0,
             askers: BTreeMap::new(),
             aged_at: (cx.now, Time::ZERO),
+            departure: None,
+            shipments: 0,
+            giving: None,
+            taken: BTreeSet::new(),
+            map_version: 0,
+            load: FxHashMap::default(),
             commits: 0,
             conflicts: 0,
             hot_lines: FxHashMap::default(),
@@ -116,6 +136,12 @@ impl Leader {
                     );
                 }
             }
+            HomeRequest::Load { from, slot, shipment, part, bytes } => {
+                if !self.seat.out_of_room && (slot as usize) < state.books.tenures.slot_count() {
+                    self.batch.push(&Command::Load { from, slot, shipment, part, bytes });
+                }
+            }
+            HomeRequest::Loaded { shipment, parts } => self.handle_loaded(from, shipment, parts, cx),
             HomeRequest::Testimony { key, from, testimony } => {
                 self.handle_testimony(key, from, testimony, state, cx)
             }
@@ -127,12 +153,17 @@ impl Leader {
             Command::Prepare(yes) => self.vote_yes(yes, cx),
             &Command::Decide(key, decision) => self.apply_decision(key, decision, state, cx),
             Command::Ceiling(_) => self.waiting.stir_all(),
+            &Command::Tenure(slot, tenure) => self.applied_tenure(slot, tenure),
             _ => {}
         }
         match command {
             Command::Close { epoch, serial } => {
                 state.apply(command);
                 self.answer_askers(epoch, serial, state.books.ledgers.outcome(epoch, serial), cx);
+            }
+            Command::Load { from, slot, .. } => {
+                state.apply(command);
+                self.acknowledge_load(from, slot, state, cx);
             }
             Command::Age { .. } => {
                 state.apply(command);
@@ -145,6 +176,7 @@ impl Leader {
     pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Context) {
         // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
         self.clock = self.clock.max(pulse.latest);
+        self.purge_given(&pulse.readers, state, cx);
         self.versions.set_readers(&pulse.readers, cx.version_budget_bytes, &state.pages);
         if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.batch
@@ -156,7 +188,19 @@ impl Leader {
         self.versions.has_pinned_readers()
     }
 
-    pub fn settled_below(&self, state: &State) -> Time {
+    pub fn report(&mut self, led: &mut Led, state: &State, cx: &Context) {
+        led.settled_below = self.settled_below(state);
+        led.load = self.load.drain().collect();
+        for (&slot, to) in &cx.view.moves {
+            if let Tenure::Given { by_move, since, .. } = state.books.tenures.of_slot(slot)
+                && by_move == to.number
+            {
+                led.given.push((slot, by_move, since));
+            }
+        }
+    }
+
+    fn settled_below(&self, state: &State) -> Time {
         let applied = state.prepared.values().map(|prepared| prepared.yes.proposal);
         applied.chain(self.open.values().map(|open| open.proposal)).fold(self.promised(state), Time::min)
     }
@@ -169,6 +213,7 @@ impl Leader {
             self.settle_overdue(state, cx);
             self.age(cx);
         }
+        self.advance_moves(tick, state, cx);
         self.serve_waiting(state, cx);
         let step = cx.config.ceiling_step;
         if self.clock.stamp_count() + step / 2 >= self.logged_ceiling.stamp_count() {

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::locks::{Access, Mode};
 use crate::home::state::State;
+use crate::home::tenure::Tenure;
 use crate::ids::{Age, Peer};
 use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Read, Refusal, RequestId, When};
 use crate::space::{Lines, PageNo};
@@ -122,6 +123,29 @@ impl Leader {
         Some(self.promised(state)).filter(|&until| until >= time).ok_or(Blocked::Wait(PageList::new()))
     }
 
+    /// The times for which this home knows the page. `for_latest`: they must have no end.
+    fn answers_for(
+        &self,
+        page: PageNo,
+        for_latest: bool,
+        state: &State,
+        cx: &Context,
+    ) -> Result<Span, Blocked> {
+        let slot = state.books.tenures.slot_of(page);
+        match self.tenure(slot, state) {
+            Tenure::Held { since, .. } if !(for_latest && self.is_frozen(slot)) => {
+                Ok(Span { from: since, until: Time::MAX })
+            }
+            Tenure::Given { from, since, kept: true, .. } if !for_latest => {
+                Ok(Span { from, until: since.previous() })
+            }
+            // In mid-move nobody else could answer either, so the asker would only spin.
+            Tenure::Arriving { .. } | Tenure::Held { .. } => Err(Blocked::Wait(PageList::new())),
+            _ if cx.view.slots[slot as usize] == self.home => Err(Blocked::Wait(PageList::new())),
+            _ => Err(Blocked::Refused(Refusal::WrongHome)),
+        }
+    }
+
     /// How long these lines are sure to stay as they are, unless a prepared write may fall at or before `time`.
     fn holds_until(&self, lines: Lines, time: Time, until: Time) -> Result<Time, Blocked> {
         match self.locks.earliest_write(lines) {
@@ -143,11 +167,19 @@ impl Leader {
         if len > MAX_READ_BYTES || !read.extents.iter().all(|extent| extent.is_valid()) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
-        if read.extents.iter().any(|extent| cx.view.home_of(extent.page) != self.home) {
+        let (When::Snapshot(mut time) | When::Latest { at_least: mut time, .. }) = read.when;
+        let is_latest = matches!(read.when, When::Latest { .. });
+        let mut held = Span { from: Time::ZERO, until: Time::MAX };
+        for extent in &read.extents {
+            let Span { from, until } = self.answers_for(extent.page, is_latest, state, cx)?;
+            held = Span { from: held.from.max(from), until: held.until.min(until) };
+        }
+        if is_latest {
+            time = time.max(held.from);
+        } else if !(held.from..=held.until).contains(&time) {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
-        let (When::Snapshot(time) | When::Latest { at_least: time, .. }) = read.when;
-        let mut span = Span { from: Time::ZERO, until: self.reach(time, state)? };
+        let mut span = Span { until: self.reach(time, state)?.min(held.until), ..held };
         match read.when {
             When::Snapshot(_) => {
                 for &extent in &read.extents {
@@ -160,7 +192,7 @@ impl Leader {
         let (mut bytes, mut is_current) = (Vec::with_capacity(len), true);
         for &extent in &read.extents {
             let changed_at = self.versions.changed_at(extent.into(), &state.pages);
-            if changed_at <= time || matches!(read.when, When::Latest { .. }) {
+            if changed_at <= time || is_latest {
                 span.from = span.from.max(changed_at);
                 bytes.extend_from_slice(state.pages.read(extent));
             } else if self.versions.read_past(extent, time, &state.pages, &mut bytes) {
@@ -176,7 +208,7 @@ impl Leader {
         }
         let pages = || read.extents.iter().map(|extent| extent.page);
         let is_quiet = |page| self.locks.earliest_write(Lines { page, mask: u64::MAX }).is_none();
-        let subscribes = read.subscribe && is_current && pages().all(is_quiet);
+        let subscribes = read.subscribe && is_current && held.until == Time::MAX && pages().all(is_quiet);
         let cursor = subscribes.then(|| self.feed.subscribe(pages()));
         Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
     }
@@ -221,8 +253,8 @@ impl Leader {
         cx: &Context,
     ) -> Result<(), Blocked> {
         for &lines in lines {
-            if cx.view.home_of(lines.page) != self.home {
-                return Err(Blocked::Refused(Refusal::WrongHome));
+            if read_at < self.answers_for(lines.page, true, state, cx)?.from {
+                return Err(Blocked::Refused(Refusal::Stale));
             }
             if self.versions.changed_at(lines, &state.pages) > read_at {
                 return Err(Blocked::Refused(Refusal::Conflict(lines.offset())));

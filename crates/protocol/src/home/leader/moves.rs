@@ -1,0 +1,267 @@
+//! Moving a slot to another home while sections go on.
+//!
+//! 1. The root lists the move in the view.
+//! 2. The old home streams the slot's pages, and then the writes to them, into the new home's log.
+//! 3. When the stream has caught up, it refuses new prepares on the slot until the open ones are decided and
+//!    shipped. Then it logs that the slot is given, and from which time.
+//! 4. It reports that to the root, which issues no lower stamp from then on and changes the map.
+//! 5. The new home sees the map, and logs that it holds the slot.
+//!
+//! Each step follows from replicated state, so any successor carries on. A new leader of the old home starts a new
+//! shipment, and the new home drops what it had of the last.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Leader;
+use crate::context::Context;
+use crate::home::state::{Command, State};
+use crate::home::tenure::Tenure;
+use crate::ids::{GroupId, HomeId, Peer, SlotId};
+use crate::message::{HomeRequest, Message, Readers, Shipment};
+use crate::replica::{Pace, StreamId};
+use crate::time::{Now, Time};
+
+const MAX_PARTS_IN_FLIGHT: usize = 4;
+const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// If the slot is not handed over this soon after it was frozen, it thaws for as long again.
+const FREEZE_LIMIT: Duration = Duration::from_millis(250);
+
+/// The slot that this home is sending away.
+pub(super) struct Departure {
+    slot: SlotId,
+    to: HomeId,
+    shipment: Shipment,
+    pace: Pace,
+    /// Made and not acknowledged; the first has the number `acknowledged`, and the first `sent` are on their way.
+    parts: VecDeque<Bytes>,
+    acknowledged: u64,
+    sent: usize,
+    /// The new home's leader, once it has answered.
+    receiver: Option<Peer>,
+    resend_at: Now,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Streaming {
+        freeze_after: Now,
+    },
+    Frozen {
+        until: Now,
+    },
+    /// Logged as given, and not yet applied.
+    Giving,
+}
+
+impl Leader {
+    /// Whether new prepares on the slot must be refused.
+    pub(super) fn is_frozen(&self, slot: SlotId) -> bool {
+        self.departure
+            .as_ref()
+            .is_some_and(|it| it.slot == slot && !matches!(it.phase, Phase::Streaming { .. }))
+    }
+
+    /// A zero names a range, not pages, so it needs every home to agree with its coordinator on the map.
+    pub(super) fn agrees_on_map(&self, map_version: u64, state: &State, cx: &Context) -> bool {
+        let is_settled = |(slot, tenure): (SlotId, Tenure)| {
+            matches!(tenure, Tenure::Held { .. }) == (cx.view.slots[slot as usize] == self.home)
+        };
+        map_version == cx.view.map_version
+            && self.departure.as_ref().is_none_or(|it| !self.is_frozen(it.slot))
+            && state.books.tenures.changed().all(is_settled)
+    }
+
+    pub(super) fn advance_moves(&mut self, tick: bool, state: &mut State, cx: &mut Context) {
+        if tick || self.map_version != cx.view.map_version {
+            if std::mem::replace(&mut self.map_version, cx.view.map_version) != cx.view.map_version {
+                self.waiting.stir_all();
+            }
+            self.take_arrivals(state, cx);
+            self.begin_departure(state, cx);
+        }
+        cx.awaiting_view |= !cx.view.moves.is_empty()
+            && cx.view.moves.iter().any(|(&slot, to)| {
+                to.home == self.home
+                    || matches!(state.books.tenures.of_slot(slot), Tenure::Given { kept: true, .. })
+            });
+        let Some(mut departure) = self.departure.take() else { return };
+        if departure.phase == Phase::Giving || self.ship(&mut departure, state, cx) {
+            self.departure = Some(departure);
+        }
+    }
+
+    fn begin_departure(&mut self, state: &mut State, cx: &mut Context) {
+        let is_ours = |(slot, by_move): (SlotId, u64)| matches!(state.books.tenures.of_slot(slot), Tenure::Held { by_move: came, .. } if came < by_move);
+        let mut moves = cx.view.moves.iter().filter(|(_, to)| to.home != self.home);
+        let Some((&slot, &to)) =
+            moves.find(|&(&slot, to)| self.departure.is_none() && is_ours((slot, to.number)))
+        else {
+            return;
+        };
+        tracing::info!(slot, from = self.home, to = to.home, "moving a slot");
+        self.shipments += 1;
+        let tenures = &state.books.tenures;
+        state.pages.open_stream(SLOT_STREAM, Some((slot, tenures.slot_count())));
+        self.departure = Some(Departure {
+            slot,
+            to: to.home,
+            shipment: Shipment { by_move: to.number, term: self.term, attempt: self.shipments },
+            pace: Pace { next_at: cx.now },
+            // An empty first part makes the new home clear the slot, even if there is nothing to send.
+            parts: VecDeque::from([Bytes::new()]),
+            acknowledged: 0,
+            sent: 0,
+            receiver: None,
+            resend_at: cx.now + RESEND_AFTER,
+            phase: Phase::Streaming { freeze_after: cx.now },
+        });
+    }
+
+    /// Returns false if the stream has overrun, and a new shipment is needed.
+    fn ship(&mut self, it: &mut Departure, state: &mut State, cx: &mut Context) -> bool {
+        let mut caught_up = false;
+        let is_frozen = matches!(it.phase, Phase::Frozen { .. });
+        while !caught_up
+            && it.parts.len() < MAX_PARTS_IN_FLIGHT
+            && (is_frozen || it.pace.take(cx.config.move_bytes_per_s, cx))
+        {
+            let Some((chunks, ended)) = state.pages.stream(SLOT_STREAM, cx.config.chunk_bytes) else {
+                return false;
+            };
+            it.parts.extend(chunks);
+            caught_up = ended;
+        }
+        match it.phase {
+            Phase::Streaming { freeze_after }
+                if caught_up && cx.now >= freeze_after && it.receiver.is_some() =>
+            {
+                it.phase = Phase::Frozen { until: cx.now + FREEZE_LIMIT };
+            }
+            Phase::Frozen { .. } if caught_up && it.parts.is_empty() && !self.is_locked(it.slot, state) => {
+                self.give(it, state, cx);
+            }
+            Phase::Frozen { until } if cx.now > until => {
+                it.phase = Phase::Streaming { freeze_after: cx.now + FREEZE_LIMIT };
+                self.waiting.stir_all();
+            }
+            _ => {}
+        }
+        if cx.now >= it.resend_at {
+            it.resend_at = cx.now + RESEND_AFTER;
+            if !it.parts.is_empty() {
+                (it.sent, it.receiver) = (0, None);
+            }
+        }
+        // Until the leader is known, only one part goes, to every replica.
+        let window = if it.receiver.is_some() { MAX_PARTS_IN_FLIGHT } else { 1 };
+        for (part, bytes) in (it.acknowledged..).zip(&it.parts).take(window).skip(it.sent) {
+            let load = HomeRequest::Load {
+                from: self.home,
+                slot: it.slot,
+                shipment: it.shipment,
+                part,
+                bytes: bytes.clone(),
+            };
+            match it.receiver {
+                Some(receiver) => cx.send(receiver, Message::ToHome(it.to, load)),
+                None => cx.send_to_hosts(GroupId::Home(it.to), &Message::ToHome(it.to, load)),
+            }
+            it.sent += 1;
+        }
+        true
+    }
+
+    fn is_locked(&self, slot: SlotId, state: &State) -> bool {
+        self.locks.has_zeroes() || self.locks.pages().any(|page| state.books.tenures.slot_of(page) == slot)
+    }
+
+    fn give(&mut self, it: &mut Departure, state: &mut State, cx: &Context) {
+        // Far enough ahead that no stamp reaches it before the map changes, yet below every home's ceiling.
+        let since = Time::of_stamp(self.clock.stamp_count() + cx.config.ceiling_step / 16 + 1);
+        self.feed.note_departure(|page| state.books.tenures.slot_of(page) == it.slot, since);
+        let Tenure::Held { since: from, .. } = state.books.tenures.of_slot(it.slot) else {
+            unreachable!("only this leader gives the slot away")
+        };
+        let tenure = Tenure::Given { by_move: it.shipment.by_move, from, since, kept: true };
+        self.batch.push(&Command::Tenure(it.slot, tenure));
+        self.giving = Some((it.slot, tenure));
+        state.pages.close_stream(SLOT_STREAM);
+        it.phase = Phase::Giving;
+    }
+
+    /// The slot's tenure as of the end of the log, where that is less than what is applied.
+    pub(super) fn tenure(&self, slot: SlotId, state: &State) -> Tenure {
+        self.giving
+            .filter(|(given, _)| *given == slot)
+            .map_or_else(|| state.books.tenures.of_slot(slot), |it| it.1)
+    }
+
+    pub(super) fn handle_loaded(&mut self, from: Peer, shipment: Shipment, parts: u64, cx: &Context) {
+        let Some(it) = self.departure.as_mut().filter(|it| it.shipment == shipment) else { return };
+        it.receiver = Some(from);
+        while it.acknowledged < parts && it.parts.pop_front().is_some() {
+            it.acknowledged += 1;
+            it.sent = it.sent.saturating_sub(1);
+            it.resend_at = cx.now + RESEND_AFTER;
+        }
+    }
+
+    /// Tells the old home how much has arrived.
+    pub(super) fn acknowledge_load(&self, from: HomeId, slot: SlotId, state: &State, cx: &mut Context) {
+        if let Tenure::Arriving { shipment, parts } = state.books.tenures.of_slot(slot) {
+            cx.send_to_hosts(
+                GroupId::Home(from),
+                &Message::ToHome(from, HomeRequest::Loaded { shipment, parts }),
+            );
+        }
+    }
+
+    fn take_arrivals(&mut self, state: &State, cx: &Context) {
+        for (slot, tenure) in state.books.tenures.changed() {
+            // A zero that was prepared before the slot came must not be enacted on it.
+            if let (Tenure::Arriving { shipment, .. }, Some(moved)) = (tenure, cx.view.moved.get(&slot))
+                && moved.number == shipment.by_move
+                && !self.locks.has_zeroes()
+                && self.taken.insert((slot, moved.number))
+            {
+                self.clock = self.clock.max(moved.since);
+                self.batch
+                    .push(&Command::Tenure(slot, Tenure::Held { by_move: moved.number, since: moved.since }));
+            }
+        }
+    }
+
+    pub(super) fn applied_tenure(&mut self, slot: SlotId, tenure: Tenure) {
+        self.taken.retain(|&(taken, _)| taken != slot);
+        if self.giving.take_if(|giving| *giving == (slot, tenure)).is_some() {
+            self.departure = None;
+        }
+        self.waiting.stir_all();
+    }
+
+    /// Drops the pages of given slots that no reader can need any more.
+    pub(super) fn purge_given(&mut self, readers: &Readers, state: &State, cx: &Context) {
+        let oldest = readers.older.first().map_or(readers.horizon, |&oldest| oldest);
+        for (slot, tenure) in state.books.tenures.changed() {
+            if let Tenure::Given { by_move, since, kept: true, .. } = tenure
+                && oldest >= since
+                && cx.view.moved.get(&slot).is_some_and(|moved| moved.number >= by_move)
+            {
+                self.batch.push(&Command::Purge { slot, by_move });
+            }
+        }
+    }
+
+    pub fn next_wake(&self) -> Option<Now> {
+        let it = self.departure.as_ref()?;
+        (matches!(it.phase, Phase::Streaming { .. }) && it.parts.len() < MAX_PARTS_IN_FLIGHT)
+            .then_some(it.pace.next_at)
+    }
+}
+
+/// A home sends one slot at a time, so its stream needs only this one name.
+pub const SLOT_STREAM: StreamId = 0;

@@ -1,0 +1,91 @@
+//! Which slots a home holds. This is replicated, so no stale view can make a home answer for a slot it gave away.
+//!
+//! A move cuts time at a stamp, `since`: the old home stays right about everything before it, and the new home is
+//! right from then on. So a reader that began before the move finishes at the old home, with the old versions there.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{HomeId, SlotId};
+use crate::message::Shipment;
+use crate::space::{PageNo, slot_of};
+use crate::time::Time;
+use crate::view::SLOTS_PER_HOME;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tenure {
+    Never,
+    /// This many parts of the shipment are in the pages.
+    Arriving {
+        shipment: Shipment,
+        parts: u64,
+    },
+    Held {
+        by_move: u64,
+        since: Time,
+    },
+    /// It was held from `from` up to `since`. `kept`: the pages are still here, for readers of those times.
+    Given {
+        by_move: u64,
+        from: Time,
+        since: Time,
+        kept: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tenures {
+    home: HomeId,
+    homes: u32,
+    /// Only the slots that have been moved to or from this home.
+    changed: FxHashMap<SlotId, Tenure>,
+}
+
+impl Tenures {
+    pub fn new(home: HomeId, homes: u32) -> Tenures {
+        Tenures { home, homes, changed: FxHashMap::default() }
+    }
+
+    pub fn slot_count(&self) -> usize {
+        (self.homes * SLOTS_PER_HOME) as usize
+    }
+
+    pub fn slot_of(&self, page: PageNo) -> SlotId {
+        slot_of(page, self.slot_count())
+    }
+
+    pub fn of_slot(&self, slot: SlotId) -> Tenure {
+        match self.changed.get(&slot) {
+            Some(&tenure) => tenure,
+            None if slot % self.homes == self.home => Tenure::Held { by_move: 0, since: Time::ZERO },
+            None => Tenure::Never,
+        }
+    }
+
+    pub fn holds(&self, page: PageNo) -> bool {
+        matches!(self.of_slot(self.slot_of(page)), Tenure::Held { .. })
+    }
+
+    pub fn changed(&self) -> impl Iterator<Item = (SlotId, Tenure)> + '_ {
+        self.changed.iter().map(|(&slot, &tenure)| (slot, tenure))
+    }
+
+    pub fn set(&mut self, slot: SlotId, tenure: Tenure) {
+        self.changed.insert(slot, tenure);
+    }
+
+    /// Counts the part in, if it is the next of the present shipment or the first of a later one.
+    pub fn admit(&mut self, slot: SlotId, shipment: Shipment, part: u64) -> bool {
+        let admitted = match self.of_slot(slot) {
+            Tenure::Never => part == 0,
+            Tenure::Arriving { shipment: present, parts } if present == shipment => part == parts,
+            Tenure::Arriving { shipment: present, .. } => part == 0 && shipment > present,
+            Tenure::Given { by_move, .. } => part == 0 && shipment.by_move > by_move,
+            Tenure::Held { .. } => false,
+        };
+        if admitted {
+            self.set(slot, Tenure::Arriving { shipment, parts: part + 1 });
+        }
+        admitted
+    }
+}

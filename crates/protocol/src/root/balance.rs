@@ -1,0 +1,154 @@
+//! Choosing which hot slots to move off a swamped home.
+//!
+//! Only a home that is both busy and far busier than the average sheds slots, so an even or a light load moves nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::{HomeId, SlotId};
+use crate::time::Now;
+use crate::view::{Change, View};
+
+const WINDOW: Duration = Duration::from_millis(500);
+/// A home must be swamped for this many windows in a row, so that a burst or a failover moves nothing.
+const PATIENCE_WINDOWS: u32 = 6;
+/// A home starts to shed slots at this multiple of the average load, and stops at the second.
+const SWAMPED: f64 = 1.4;
+const RELIEVED: f64 = 1.1;
+/// A slot that has moved stays for this long.
+const REST: Duration = Duration::from_secs(120);
+const MAX_MOVES: usize = 16;
+
+#[derive(Debug, Default)]
+pub struct Balancer {
+    /// For each slot, the ops reported in this window, and a running average of its ops a second.
+    counted: Vec<u64>,
+    rates: Vec<f64>,
+    window_began: Option<Now>,
+    /// For each home, how many windows it has been swamped.
+    swamped_for: Vec<u32>,
+    moved_at: BTreeMap<SlotId, Now>,
+}
+
+impl Balancer {
+    pub fn count(&mut self, slot: SlotId, ops: u32) {
+        if let Some(counted) = self.counted.get_mut(slot as usize) {
+            *counted += u64::from(ops);
+        }
+    }
+
+    /// The load of each home, as it will be when the moves under way are done.
+    fn loads(&self, view: &View) -> Vec<f64> {
+        let mut loads = vec![0.0; view.homes.len()];
+        for (slot, rate) in self.rates.iter().enumerate() {
+            loads[view.moves.get(&(slot as SlotId)).map_or(view.slots[slot], |to| to.home) as usize] += rate;
+        }
+        loads
+    }
+
+    fn close_window(&mut self, view: &View, swamped_ops_per_s: u64, now: Now) {
+        self.counted.resize(view.slots.len(), 0);
+        self.rates.resize(view.slots.len(), 0.0);
+        self.swamped_for.resize(view.homes.len(), 0);
+        let took = now - *self.window_began.get_or_insert(now);
+        if took < WINDOW {
+            return;
+        }
+        self.window_began = Some(now);
+        for (rate, counted) in self.rates.iter_mut().zip(&mut self.counted) {
+            *rate = 0.7 * *rate + 0.3 * std::mem::take(counted) as f64 / took.as_secs_f64();
+        }
+        let loads = self.loads(view);
+        let average = loads.iter().sum::<f64>() / loads.len() as f64;
+        for (windows, load) in self.swamped_for.iter_mut().zip(loads) {
+            let is_swamped = match *windows >= PATIENCE_WINDOWS {
+                true => load > average * RELIEVED && load * SWAMPED > swamped_ops_per_s as f64,
+                false => load > average * SWAMPED && load > swamped_ops_per_s as f64,
+            };
+            *windows = if is_swamped { *windows + 1 } else { 0 };
+        }
+        self.moved_at.retain(|_, at| now < *at + REST);
+    }
+
+    /// `is_served`: the home has a live leader. A home takes part in one move at a time.
+    pub fn next_move(
+        &mut self,
+        view: &View,
+        is_served: impl Fn(HomeId) -> bool,
+        swamped_ops_per_s: u64,
+        now: Now,
+    ) -> Option<Change> {
+        self.close_window(view, swamped_ops_per_s, now);
+        let is_swamped = |home: HomeId| self.swamped_for[home as usize] >= PATIENCE_WINDOWS;
+        // A dead home makes all the others look swamped.
+        let homes = || 0..view.homes.len() as HomeId;
+        if view.moves.len() >= MAX_MOVES || !homes().any(is_swamped) || !homes().all(is_served) {
+            return None;
+        }
+        let loads = self.loads(view);
+        let by_load = |a: &HomeId, b: &HomeId| loads[*a as usize].total_cmp(&loads[*b as usize]);
+        let is_free = |home: &HomeId| {
+            view.moves.iter().all(|(&slot, to)| ![view.slots[slot as usize], to.home].contains(home))
+        };
+        let to = homes().filter(is_free).min_by(by_load)?;
+        let mut swamped: Vec<HomeId> = homes().filter(|home| is_swamped(*home) && is_free(home)).collect();
+        swamped.sort_by(|a, b| by_load(b, a));
+        let slot = swamped.into_iter().find_map(|from| {
+            // Worth the copying, and not so hot that the trouble would only move with it.
+            let gap = loads[from as usize] - loads[to as usize];
+            let helps = |slot: &SlotId| {
+                (loads[from as usize] / 100.0..gap * 0.75).contains(&self.rates[*slot as usize])
+            };
+            let slots = (0..view.slots.len() as SlotId).filter(|&slot| view.slots[slot as usize] == from);
+            let slots = slots.filter(|slot| helps(slot) && !self.moved_at.contains_key(slot));
+            slots.max_by(|&a, &b| self.rates[a as usize].total_cmp(&self.rates[b as usize]))
+        })?;
+        self.moved_at.insert(slot, now);
+        Some(Change::MoveBegan { slot, to })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Layout, NodeInfo, Timing};
+    use crate::time::Time;
+
+    /// Runs a minute of this load on 8 homes, and returns the moves made and the busiest home's share.
+    fn balance(ops_per_tick: impl Fn(SlotId) -> u32) -> (usize, f64) {
+        let nodes = vec![NodeInfo { address: "a:1".into(), domain: String::new() }];
+        let mut view = View::initial(&Layout {
+            nodes,
+            homes: 8,
+            replicas: 1,
+            space_bytes: 1,
+            timing: Timing::default(),
+        });
+        let (mut balancer, mut moves) = (Balancer::default(), 0);
+        for tick in 0..600 {
+            (0..view.slots.len() as SlotId).for_each(|slot| balancer.count(slot, ops_per_tick(slot)));
+            if let Some(change @ Change::MoveBegan { slot, .. }) =
+                balancer.next_move(&view, |_| true, 20_000, Duration::from_millis(100) * tick)
+            {
+                view.apply(&change);
+                view.apply(&Change::Moved { slot, number: view.version, since: Time(1) });
+                moves += 1;
+            }
+        }
+        let loads = balancer.loads(&view);
+        (moves, loads.iter().copied().fold(0.0, f64::max) / loads.iter().sum::<f64>())
+    }
+
+    #[test]
+    fn two_swamped_homes_shed_slots_until_the_load_is_even() {
+        let (moves, share) = balance(|slot| if slot % 8 < 2 { 700 } else { 100 });
+        assert!(moves < 50 && share < 0.15, "{moves} moves left a share of {share}");
+    }
+
+    #[test]
+    fn an_even_load_a_light_one_and_one_hot_slot_move_nothing() {
+        assert_eq!(balance(|_| 700).0, 0);
+        assert_eq!(balance(|slot| if slot % 8 < 2 { 7 } else { 1 }).0, 0);
+        assert_eq!(balance(|slot| if slot == 5 { 20_000 } else { 1 }).0, 0);
+    }
+}
