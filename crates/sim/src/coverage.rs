@@ -47,6 +47,7 @@ pub enum Seen {
     CopyFinished,
     Reconfiguration,
     ReplicaDropped,
+    SlotShipped,
     GroupLost,
     CacheNotice,
     CachedPageChanged,

@@ -90,6 +90,7 @@ impl Setup {
             chunk_bytes: self.chunk_bytes,
             checkpoint_bytes_per_s: self.stream_bytes_per_s,
             copy_bytes_per_s: self.stream_bytes_per_s,
+            move_bytes_per_s: self.stream_bytes_per_s,
             ceiling_step: self.ceiling_step,
             feed_changes: self.feed_changes,
             ..Config::new(id, self.layout.clone(), seed)

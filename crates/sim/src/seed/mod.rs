@@ -21,7 +21,7 @@ use strum::IntoEnumIterator;
 pub use self::batch::{Summary, run_all};
 use self::nemesis::{Fault, Nemesis, draw_weather};
 use crate::load::Load;
-use crate::world::Weather;
+use crate::world::{Mover, Weather};
 use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
 
 /// With no fault left, the cluster must be whole within this, and then every thread must finish within this.
@@ -71,6 +71,7 @@ pub fn run(seed: u64, options: Options) -> Run {
         load.dawdling = load.dawdling.min(200 * MILLI);
     }
     let mut world = World::new(setup.clone(), rng.random());
+    world.mover = Mover::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime));
     world.trace.text = options.trace.then(|| format!("seed {seed}: {regime:?}\n{setup:?}\n{load:?}\n"));
     let result = catch_unwind(AssertUnwindSafe(|| Runner::new(&mut world, regime, load).run()));
     let (slowest, failure) = match result {

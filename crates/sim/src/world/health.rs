@@ -81,6 +81,8 @@ impl World {
                 is_quiet
             })
         };
+        let has_moved = |world: &World| world.view().is_some_and(|view| view.moves.is_empty());
+        assert!(self.run_until(limit, has_moved), "no progress: a slot never arrives\n{}", self.describe());
         assert!(self.run_until(limit, agree), "no progress: some try is never settled\n{}", self.describe());
         self.coverage.note(Seen::ReplicasCompared);
     }

@@ -12,6 +12,7 @@ mod compute;
 mod drive;
 mod faults;
 mod health;
+mod mover;
 mod network;
 mod program;
 mod script;
@@ -32,6 +33,7 @@ use rand::{Rng, SeedableRng};
 pub use self::compute::Job;
 pub use self::drive::Drive;
 pub use self::faults::Death;
+pub use self::mover::Mover;
 pub use self::network::{Network, Weather};
 pub use self::program::{Books, Program};
 pub use self::script::Letter;
@@ -49,6 +51,7 @@ const POLL_PERIOD: Micros = 50_000;
 type Filter = Box<dyn FnMut(&Letter) -> bool>;
 
 pub struct World {
+    pub mover: Option<Mover>,
     pub setup: Setup,
     pub rng: SmallRng,
     pub network: Network,
@@ -148,6 +151,7 @@ impl World {
             intercepted: Vec::new(),
             ambush: None,
             ambushed: None,
+            mover: None,
         };
         world.nodes().for_each(|node| world.start(node));
         world

@@ -53,6 +53,7 @@ impl World {
 
     /// Shows a message to the ambush and the interceptor. Returns whether it was intercepted.
     pub(super) fn waylay(&mut self, letter: &Letter) -> bool {
+        self.consider_a_move(letter);
         if self.ambushed.is_none() && self.ambush.as_mut().is_some_and(|wanted| wanted(letter)) {
             self.ambushed = Some(letter.clone());
         }

@@ -26,6 +26,8 @@ use crate::time::{Now, Time};
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
 const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// How often new writes are looked for once the stream has caught up.
+const PATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// If the slot is not handed over this soon after it was frozen, it thaws for as long again.
 const FREEZE_LIMIT: Duration = Duration::from_millis(250);
 
@@ -134,6 +136,9 @@ impl Leader {
             };
             it.parts.extend(chunks);
             caught_up = ended;
+        }
+        if caught_up {
+            it.pace.next_at = it.pace.next_at.max(cx.now + PATCH_INTERVAL);
         }
         match it.phase {
             Phase::Streaming { freeze_after }
