@@ -37,7 +37,11 @@ impl Batch {
         }
     }
 
-    pub fn take(&mut self) -> Vec<Bytes> {
+    /// Nothing while leadership is being handed over: a successor whose log is behind would lose its election.
+    pub fn take(&mut self, seat: &Seat) -> Vec<Bytes> {
+        if seat.handing_over {
+            return Vec::new();
+        }
         if !self.open.is_empty() {
             self.closed.push(Bytes::copy_from_slice(&self.open));
             self.open.clear();

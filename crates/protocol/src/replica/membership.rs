@@ -28,6 +28,7 @@ impl Replica {
         let known_to_root =
             cx.view.group(self.group).and_then(|group| group.leader) == Some((cx.me(), self.term()));
         if known_to_root
+            && self.raft.raft.lead_transferee.is_none()
             && !self.raft.raft.has_pending_conf()
             && let Some(members) = self.next_members(cx)
         {

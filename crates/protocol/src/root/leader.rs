@@ -247,7 +247,7 @@ impl Leader {
             }
             self.balance(state, cx);
         }
-        self.batch.take()
+        self.batch.take(seat)
     }
 
     fn balance(&mut self, state: &State, cx: &Context) {

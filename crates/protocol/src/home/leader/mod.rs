@@ -220,7 +220,7 @@ impl Leader {
             self.logged_ceiling = Time::of_stamp(self.clock.stamp_count() + step);
             self.batch.push(&Command::Ceiling(self.logged_ceiling));
         }
-        self.batch.take()
+        self.batch.take(seat)
     }
 
     fn age(&mut self, cx: &Context) {
