@@ -48,6 +48,14 @@ impl Setup {
         }
     }
 
+    /// Deals the nodes out over this many machines.
+    pub fn on_machines(mut self, machines: usize) -> Setup {
+        for (id, node) in self.layout.nodes.iter_mut().enumerate() {
+            node.address = format!("machine{}:{}", id % machines, 7000 + id);
+        }
+        self
+    }
+
     /// Where time bounds are checked, the machines are sound and the timing is the real one. Elsewhere they may be
     /// slow, and so short of memory and log that checkpoints and copies never cease.
     pub fn draw(rng: &mut SmallRng, regime: Regime, nodes: Option<u32>) -> Setup {
@@ -60,6 +68,10 @@ impl Setup {
                 Setup::new(replicas + [0, 0, 1, 2][rng.random_range(0..4)], rng.random_range(1..=3), replicas)
             }
         };
+        // Two nodes on each of three machines: every replica has one place to move to, and the root can move whole.
+        if nodes.is_none() && replicas == 3 && rng.random_ratio(1, 6) {
+            setup = Setup::new(6, setup.layout.homes, replicas).on_machines(3);
+        }
         let slowest = if timed { MILLI } else { 16 * MILLI };
         setup.latency = spread(rng, 50, slowest);
         setup.disk_latency = spread(rng, 100, slowest);

@@ -78,7 +78,7 @@ pub struct Condition {
 }
 
 /// A replica's answer to a probe.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub term: Term,
     pub last: Position,

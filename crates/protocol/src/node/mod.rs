@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::disk::{DiskEvent, DiskOp, Record};
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
 use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest};
-use crate::replica::{Machine, Replica, Stored};
+use crate::replica::{Machine, Replica, Stored, answer_as_absent};
 use crate::stamps::StampAsk;
 use crate::status::NodeStatus;
 use crate::time::{Now, Time};
@@ -92,6 +92,8 @@ impl Node {
             (Peer::Node(node), Message::Replica(message)) => {
                 if let Some(replica) = self.replicas.get_mut(&message.group) {
                     replica.handle_message(node, *message, &mut self.cx);
+                } else {
+                    answer_as_absent(node, &message, &mut self.cx);
                 }
             }
             (_, Message::ToRoot(request)) => self.handle_root_request(from, request),

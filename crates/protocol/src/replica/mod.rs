@@ -26,7 +26,7 @@ pub(crate) use checkpoint::Pace;
 pub(crate) use machine::{Batch, Machine, Seat, StreamId, Streamed};
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
-pub(crate) use recovery::generation;
+pub(crate) use recovery::{answer_as_absent, generation};
 pub(crate) use stored::Stored;
 
 use self::checkpoint::Checkpoint;
@@ -60,6 +60,8 @@ pub(crate) struct Replica {
     leading: Option<Term>,
     /// None once this replica is confirmed.
     recovery: Option<Recovery>,
+    /// The batch that records the confirmation. Until it is flushed, a crash would undo it.
+    confirmed_batch: u64,
     /// The disk was empty or damaged, and this replica has not been confirmed since.
     blank: bool,
     /// The operator forced the group on without this replica, so its state belongs to another history.
@@ -132,6 +134,7 @@ impl Replica {
             machine,
             leading: None,
             recovery: Some(Recovery::default()),
+            confirmed_batch: 0,
             blank,
             obsolete: false,
             peers: BTreeMap::new(),
@@ -403,6 +406,8 @@ impl Replica {
             self.raft.raft.raft_log.applied = entry.at.index;
             if entry.reconfigures {
                 self.reconfigure(membership::decode(&entry.data));
+                // Otherwise a restart would wait for a member that was removed because it is dead.
+                self.write_state(cx);
             } else {
                 self.machine.apply(&entry.data, cx);
             }
@@ -456,6 +461,7 @@ impl Replica {
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let standing = match &self.recovery {
             Some(recovery) => recovery.standing(),
+            None if self.flushed_batch < self.confirmed_batch => Standing::CatchingUp,
             None if self.machine.is_serving() => Standing::Leading,
             None if self.is_leader() => Standing::Elected,
             None => Standing::Following,

@@ -13,12 +13,14 @@ use super::codec::raft_id;
 use super::{MAX_APPENDS_IN_FLIGHT, PeerState, Replica, membership, start_raft};
 use crate::context::Context;
 use crate::disk::{Entry, Members, Position, Record};
-use crate::ids::{GroupId, NodeId, Term};
-use crate::message::{Account, Life, ReplicaBody};
+use crate::ids::{GroupId, NodeId, Peer, Term};
+use crate::message::{Account, Condition, Life, Message, ReplicaBody, ReplicaMessage};
 use crate::status::Standing;
 use crate::time::Now;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// No replica draws this.
+const NO_LIFE: Life = 0;
 
 /// Forcing a group on starts a new history, whose terms share these high bits.
 pub(crate) fn generation(term: Term) -> u64 {
@@ -60,7 +62,10 @@ enum Finding {
 
 /// `accounts` includes the asker's own. `never_served`: the group is known never to have acknowledged anything.
 fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool) -> Finding {
-    let Some(newest) = accounts.values().max_by_key(|account| (generation(account.term), account.applied))
+    let Some(newest) = accounts
+        .values()
+        .filter(|account| !account.members.voters.is_empty())
+        .max_by_key(|account| (generation(account.term), account.applied))
     else {
         return Finding::TooFewAnswers;
     };
@@ -81,6 +86,22 @@ fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool) -> Finding {
         Finding::AllPresent(answers().map(|account| account.last).max().unwrap_or_default())
     } else {
         Finding::TooFewDisks
+    }
+}
+
+/// Answers a probe for a group that this node has no replica of, as an empty disk would. The asker may be waiting for
+/// this very node: one that was removed just before a crash, or that lost its disk and cannot yet reach the root.
+pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
+    if let ReplicaBody::Probe { round } = probe.body {
+        let answer = ReplicaMessage {
+            group: probe.group,
+            from_life: NO_LIFE,
+            to_life: probe.from_life,
+            ballot: 0,
+            condition: Condition { fit: false, disk_low: false },
+            body: ReplicaBody::Account { round, account: Account { blank: true, ..Account::default() } },
+        };
+        cx.send(Peer::Node(from), Message::Replica(Box::new(answer)));
     }
 }
 
@@ -174,7 +195,7 @@ impl Replica {
         {
             tracing::info!(group = %self.group, index = floor.index, "caught up");
             self.recovery = None;
-            self.blank = false;
+            self.confirmed_batch = if std::mem::take(&mut self.blank) { cx.batch } else { 0 };
             self.write_state(cx);
             self.begin_standing(votes_early, cx);
         }

@@ -42,6 +42,8 @@ pub(super) struct Leader {
     /// The view version of each compute node that waits for an epoch.
     joining: BTreeMap<u64, u64>,
     elected_at: Now,
+    /// See [`repair`].
+    founders: Vec<NodeId>,
     nodes_heard_at: BTreeMap<NodeId, Now>,
     /// Each home's last mark, and when it last moved or was fully up to date.
     settled_below: BTreeMap<HomeId, (Time, Now)>,
@@ -64,6 +66,7 @@ impl Leader {
             members: BTreeMap::new(),
             joining: BTreeMap::new(),
             elected_at: cx.now,
+            founders: cx.config.layout.place_root(),
             nodes_heard_at: BTreeMap::new(),
             settled_below: BTreeMap::new(),
             readers: Readers::default(),
@@ -238,9 +241,12 @@ impl Leader {
             self.fence_the_silent(state, cx);
             self.sum_up_readers();
             self.sum_up_settled(state, cx);
-            let silence = |node| cx.now - self.nodes_heard_at.get(&node).copied().unwrap_or(self.elected_at);
+            let heard_at = |node| self.nodes_heard_at.get(&node).copied();
+            let is_up = |node| heard_at(node).is_some_and(|at| cx.now < at + cx.failover() * 2);
+            let is_gone =
+                |node| cx.now > heard_at(node).unwrap_or(self.elected_at) + cx.config.layout.timing.repair();
             if self.pending.is_empty()
-                && let Some(change) = repair::next_move(&state.view, silence, &cx.config.layout.timing)
+                && let Some(change) = repair::next_move(&state.view, &self.founders, is_up, is_gone)
             {
                 tracing::warn!(?change, "rebuilding a replica elsewhere");
                 self.propose(change);

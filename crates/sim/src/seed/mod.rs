@@ -133,6 +133,7 @@ impl<'a> Runner<'a> {
     fn run(mut self) -> BTreeMap<String, Micros> {
         if self.regime != Regime::Storm || self.world.rng.random_ratio(4, 5) {
             self.demand_whole();
+            self.nemesis.look_at_health(self.world);
         }
         (0..self.load.computes).for_each(|_| _ = self.load.attach(self.world));
         match self.regime {
@@ -176,6 +177,9 @@ impl<'a> Runner<'a> {
         self.nemesis.wait(self.world, blow.lasts);
         self.world.run_for(SECOND);
         self.demand_whole();
+        // Leaders that moved are handed their places back, and that is part of the fault's cost.
+        let settled = self.world.run_until(RECOVERY_LIMIT, World::has_preferred_leaders);
+        assert!(settled, "no progress: leaders stay out of place\n{}", self.world.describe());
         let number = |peer: &Peer| match *peer {
             Peer::Compute(number) => number as u16,
             Peer::Node(_) => unreachable!("victims are compute nodes"),
@@ -206,6 +210,7 @@ impl<'a> Runner<'a> {
             if self.world.rng.random_ratio(1, 8) {
                 self.nemesis.lift_all(self.world);
                 self.world.run_until(2 * SECOND, World::is_whole);
+                self.nemesis.look_at_health(self.world);
             }
         }
         let rest = spread(&mut self.world.rng, 10 * MILLI, 4 * SECOND);
@@ -228,9 +233,10 @@ impl<'a> Runner<'a> {
             self.world.run_for(3 * SECOND);
             return false;
         }
-        // Storage notices that there is room again only when it next looks, and then has to tell the leaders.
+        // A disk counts as full until storage next looks, and again for a moment whenever a late packet says so.
         if self.world.coverage[Seen::FullDisk] > 0 {
-            self.world.run_for(SECOND / 2);
+            self.world
+                .run_for(self.world.network.last_straggler.saturating_sub(self.world.now()) + SECOND / 2);
         }
         self.demand_whole();
         self.world.books.borrow_mut().closing = true;

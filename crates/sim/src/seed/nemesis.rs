@@ -83,6 +83,8 @@ pub struct Nemesis {
     old_disks: Vec<(NodeId, MemoryDisk)>,
     /// The node whose disk was spoiled last, until the cluster is seen to be whole again.
     spoiled: Option<NodeId>,
+    /// Until then every disk is an empty one that has not caught up.
+    was_ever_whole: bool,
 }
 
 impl Nemesis {
@@ -95,6 +97,7 @@ impl Nemesis {
             remedies: Vec::new(),
             old_disks: Vec::new(),
             spoiled: None,
+            was_ever_whole: false,
         }
     }
 
@@ -111,6 +114,12 @@ impl Nemesis {
 
     pub fn lift_all(&mut self, world: &mut World) {
         std::mem::take(&mut self.remedies).into_iter().for_each(|(_, remedy)| self.apply(world, remedy));
+    }
+
+    pub fn look_at_health(&mut self, world: &World) {
+        if world.is_whole() {
+            (self.spoiled, self.was_ever_whole) = (None, true);
+        }
     }
 
     /// Copies a disk as it is now, for an [`Fault::OldDisk`] later.
@@ -252,9 +261,8 @@ impl Nemesis {
 
     /// Stops a node and spoils its disk. Unless reckless, it keeps to one node until that has caught up.
     fn spoil(&mut self, world: &mut World, fault: Fault, mut node: NodeId, death: Death) -> Option<Remedy> {
-        if world.is_whole() {
-            self.spoiled = None;
-        }
+        self.look_at_health(world);
+        self.was_ever_whole.then_some(())?;
         let old_disk =
             self.old_disks.iter().filter(|(of, _)| self.spoiled.is_none_or(|spoiled| spoiled == *of));
         let old_disk =

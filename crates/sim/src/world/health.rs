@@ -63,6 +63,13 @@ impl World {
         })
     }
 
+    pub fn has_preferred_leaders(&self) -> bool {
+        let groups = self.replicas();
+        let leader = |group| leader_among(groups.get(&group)?).map(|(node, _)| node);
+        self.view()
+            .is_some_and(|view| view.groups().all(|(group, place)| leader(group) == place.wanted.first()))
+    }
+
     /// Once the load has stopped, every try must be settled, and each home's replicas must come to hold the same.
     pub fn demand_agreement(&mut self, limit: Micros) {
         let agree = |world: &World| {

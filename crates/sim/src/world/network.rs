@@ -26,6 +26,8 @@ pub struct Network {
     /// One way; each packet takes up to twice this.
     pub latency: Micros,
     pub weather: Weather,
+    /// When the last late or repeated packet arrives.
+    pub last_straggler: Micros,
     /// How many cuts lie between a sender and a receiver.
     cuts: FxHashMap<(Peer, Peer), u32>,
     /// When the last packet on each link arrives, so that the next does not overtake it.
@@ -98,6 +100,8 @@ impl Network {
             arrival = arrival.max(*last);
             *last = arrival;
         }
-        [Some(arrival), repeated.then(|| arrival + crate::spread(rng, 1, LATEST))]
+        let again = repeated.then(|| arrival + crate::spread(rng, 1, LATEST));
+        self.last_straggler = self.last_straggler.max(again.unwrap_or(arrival));
+        [Some(arrival), again]
     }
 }

@@ -23,9 +23,7 @@ pub fn stage() -> (World, Peer, Peer) {
 pub fn stage_with(setup: Setup) -> (World, Peer, Peer) {
     let mut world = World::new(setup, 1);
     await_whole(&mut world);
-    assert!(world.run_until(10 * SECOND, |world| {
-        [0, 1].map(|home| world.leader(GroupId::Home(home))) == [Some(0), Some(2)]
-    }));
+    assert!(world.has_preferred_leaders());
     let [a, b] = [(); 2].map(|()| {
         let peer = world.attach();
         world.perform(peer, async |program| load::join(&program).await);
