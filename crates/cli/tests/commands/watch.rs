@@ -1,10 +1,13 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
 use holdfast_testbed::Cluster;
 use serde_json::Value;
 
 use crate::{Background, assert_contains, attach, count, eventually};
+
+const WATCH: &str = "watch --cluster cluster.toml --listen 127.0.0.1:0";
 
 fn request(address: &str, head: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
@@ -28,8 +31,7 @@ fn metric(address: &str, name: &str) -> f64 {
 #[test]
 fn the_page_shows_sections_faults_and_recoveries() {
     let mut cluster = Cluster::start(3, 2);
-    let words = "watch --cluster cluster.toml --listen 127.0.0.1:0";
-    let (_watch, url) = Background::start(cluster.folder(), words, "http://");
+    let (_watch, url) = Background::start(cluster.folder(), WATCH, "http://");
     let address = url.trim_end_matches('/');
     assert_contains(&get(address, "/"), "page.js");
     assert_contains(&request(address, "POST / HTTP/1.1"), "405");
@@ -40,7 +42,7 @@ fn the_page_shows_sections_faults_and_recoveries() {
     let space = attach(cluster.folder());
     eventually("sections are counted", || {
         count(&space, 1);
-        metric(address, "section_seconds_count") >= 10.0
+        metric(address, "section_seconds_bucket{le=\"+Inf\"}") >= 10.0
     });
     let state: Value = serde_json::from_str(&get(address, "/state.json")).unwrap();
     assert!(state["samples"].as_array().unwrap().iter().any(|sample| sample["p99_ms"].as_f64() > Some(0.0)));
@@ -69,4 +71,20 @@ fn a_node_serves_metrics_and_logs_json() {
     assert!(metric(address, "log_flushes_total") > flushes);
     assert_eq!(metric(address, "replica_leading{group=\"0\"}"), 1.0);
     eventually("the commit is counted", || metric(address, "replica_commits_total{group=\"0\"}") >= 1.0);
+}
+
+#[test]
+#[ignore = "needs chromium"]
+fn a_browser_draws_the_page() {
+    let mut cluster = Cluster::start(3, 2);
+    let (_watch, url) = Background::start(cluster.folder(), WATCH, "http://");
+    cluster.kill(2);
+    eventually("the page shows the fault", || {
+        let mut browser = Command::new("chromium");
+        browser.args(["--headless", "--no-sandbox", "--disable-background-networking", "--disable-component-update"]);
+        browser.arg(format!("--user-data-dir={}/browser", cluster.folder().display()));
+        browser.args(["--virtual-time-budget=500", "--dump-dom", &format!("http://{url}")]);
+        let page = String::from_utf8(browser.output().unwrap().stdout).unwrap();
+        [">DEGRADED<", "<b>home 1</b>", "<line class=\"fault\"", "Down: node 2"].iter().all(|it| page.contains(it))
+    });
 }
