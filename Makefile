@@ -17,6 +17,8 @@ install: build
 demo: build
 	target/release/freight demo
 
+# `cargo test` has built the command, so the testbed need not build it again with other features.
+test: export HOLDFAST_BIN := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/holdfast
 test: lint
 	@scripts/need c++ go namespaces
 	cargo test --workspace --locked

@@ -158,8 +158,9 @@ impl Collector for Snapshot {
             }
         }
         let Some(activity) = &self.latency else { return Ok(()) };
-        let buckets =
-            activity.buckets().map(|(limit, count)| (limit.map_or(f64::INFINITY, |it| it.as_secs_f64()), count));
+        let buckets = activity
+            .buckets()
+            .map(|(limit, count)| (limit.map_or(f64::INFINITY, |it| it.as_secs_f64()), count));
         let help = "Committed sections, by their time from beginning to commit, retries included";
         encoder
             .encode_descriptor("section_seconds", help, None, MetricType::Histogram)?

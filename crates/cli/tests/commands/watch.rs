@@ -81,10 +81,17 @@ fn a_browser_draws_the_page() {
     cluster.kill(2);
     eventually("the page shows the fault", || {
         let mut browser = Command::new("chromium");
-        browser.args(["--headless", "--no-sandbox", "--disable-background-networking", "--disable-component-update"]);
+        browser.args([
+            "--headless",
+            "--no-sandbox",
+            "--disable-background-networking",
+            "--disable-component-update",
+        ]);
         browser.arg(format!("--user-data-dir={}/browser", cluster.folder().display()));
         browser.args(["--virtual-time-budget=500", "--dump-dom", &format!("http://{url}")]);
         let page = String::from_utf8(browser.output().unwrap().stdout).unwrap();
-        [">DEGRADED<", "<b>home 1</b>", "<line class=\"fault\"", "Down: node 2"].iter().all(|it| page.contains(it))
+        [">DEGRADED<", "<b>home 1</b>", "<line class=\"fault\"", "Down: node 2"]
+            .iter()
+            .all(|it| page.contains(it))
     });
 }
