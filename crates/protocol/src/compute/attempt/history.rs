@@ -1,8 +1,9 @@
 //! What a section's failed tries tell its next one: which lines to claim, and how.
 //!
 //! A shared claim is enough for the oldest section to win. An exclusive one also keeps others from wasting a try on a
-//! line that this one will write, but on a line that everybody only reads it would stop them all. Lines that a try only
-//! adds to are claimed as a last resort: one claim refuses every other adder, whose retries would then claim too.
+//! line that this one will write, but on a line that everybody only reads it would stop them all. So a line that no
+//! earlier try wrote or lost on is shared: a retry that follows other pointers meets many such lines. Lines that a try
+//! only adds to are claimed as a last resort: one claim refuses every other adder, whose retries would then claim too.
 
 use std::time::Duration;
 
@@ -22,8 +23,6 @@ const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
 pub struct History {
     pub failed_tries: u32,
     uses: FxHashMap<PageNo, Use>,
-    /// Some try got as far as its commit, so it showed which lines are only read.
-    ran_through: bool,
     /// The lines on which tries lost.
     lost: Vec<Lines>,
     lost_on_blind_write: bool,
@@ -35,6 +34,7 @@ pub struct History {
 #[derive(Clone, Copy, Default)]
 struct Use {
     written: LineMask,
+    /// Known only of a try that got as far as its commit.
     only_read: LineMask,
 }
 
@@ -42,7 +42,6 @@ impl History {
     pub fn learn(&mut self, reads: &ReadSet, writes: &WriteBuffer, ran_through: bool, lost_at: Option<u64>) {
         self.failed_tries += 1;
         if ran_through {
-            self.ran_through = true;
             self.uses =
                 reads.read().map(|lines| (lines.page, Use { written: 0, only_read: lines.mask })).collect();
         }
@@ -80,10 +79,8 @@ impl History {
             return Claim::IfContended;
         }
         let known = self.uses.get(&page).copied().unwrap_or_default();
-        let may_write = mask & !known.only_read != 0
-            && (self.ran_through
-                || self.failed_tries > 1
-                || self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0));
+        let lost_here = self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0);
+        let may_write = lost_here && mask & !known.only_read != 0;
         if mask & known.written != 0 || may_write { Claim::Exclusive } else { Claim::Shared }
     }
 
@@ -99,5 +96,21 @@ impl History {
             }));
         }
         lines
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retry_that_reads_elsewhere_does_not_shut_others_out() {
+        let (mut history, mut writes) = (History::default(), WriteBuffer::default());
+        writes.write(Extent { page: 1, start: 0, len: 1 }, &[1]);
+        for _ in 0..2 {
+            history.learn(&ReadSet::default(), &writes, true, Some(0));
+        }
+        let claims = [0, 1, 2].map(|page| history.claim(Lines { page, mask: 1 }));
+        assert_eq!(claims, [Claim::Exclusive, Claim::Exclusive, Claim::Shared]);
     }
 }
