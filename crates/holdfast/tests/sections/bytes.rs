@@ -71,7 +71,8 @@ fn sixteen_mebibytes_commit_in_one_write_or_in_many() {
 fn bad_calls_are_invalid_and_lose_the_try() {
     let (_cluster, space) = start();
     let end = at(space.len_bytes());
-    let bad_calls: [&dyn Fn(&mut Section) -> Result<()>; 6] = [
+    type Call<'a> = &'a dyn Fn(&mut Section) -> Result<()>;
+    let bad_calls: [Call; 6] = [
         &|section| get(section, Addr::NULL).map(drop),
         &|section| get(section, Addr(end.0 - 4)).map(drop),
         &|section| put(section, Addr(u64::MAX - 3), 1),

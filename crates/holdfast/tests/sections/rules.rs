@@ -31,6 +31,17 @@ fn only_lines_that_were_read_conflict() {
 }
 
 #[test]
+fn a_section_never_loses_to_one_that_has_returned() {
+    let (cluster, space) = start();
+    let spaces = [space, attach(&cluster)];
+    for value in 0..2000 {
+        let mut section = spaces[value as usize / 2 % 2].begin().unwrap();
+        put(&mut section, at(0), value).and_then(|()| put(&mut section, at(STRIPE), value)).unwrap();
+        assert_eq!(section.commit(), Ok(()), "commit {value}");
+    }
+}
+
+#[test]
 fn a_try_fails_rather_than_see_half_of_a_section() {
     let (_cluster, space) = start();
     let (mut writing, mut reading) = (space.begin().unwrap(), space.begin_read_only().unwrap());

@@ -23,7 +23,7 @@ const WITNESS_HEAD_START: Duration = Duration::from_millis(100);
 /// A try that holds locks here.
 pub(super) struct Open {
     pub proposal: Time,
-    ops: Ops,
+    pub ops: Ops,
     /// Its serial, if this home is its witness.
     pub serial: Option<u64>,
     /// None if it was prepared under an earlier leader.

@@ -7,6 +7,7 @@
 mod commits;
 mod moves;
 mod reads;
+mod second_look;
 mod settle;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +28,7 @@ use super::tenure::Tenure;
 use super::versions::Versions;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
-use crate::message::{HomeReply, HomeRequest, Led, Message, Pulse};
+use crate::message::{HomeReply, HomeRequest, Led, Message, Prepare, Pulse};
 use crate::replica::{Batch, Seat};
 use crate::status::ReplicaStatus;
 use crate::time::{Now, Time};
@@ -51,6 +52,8 @@ pub struct Leader {
     waiting: Waiting,
     /// The tries that hold locks: from their yes until their decision is enacted.
     open: FxHashMap<TryKey, Open>,
+    /// Prepares that wait for a [`second_look`], in the order in which they came.
+    set_aside: Vec<(Peer, Prepare)>,
     /// For each epoch, no prepare up to this order may be accepted any more.
     orders: FxHashMap<Epoch, u64>,
     /// A fenced epoch below this may have been dropped from `orders`.
@@ -90,6 +93,7 @@ impl Leader {
             feed: Feed::new(term, cx.config.feed_changes),
             waiting: Waiting::default(),
             open: FxHashMap::default(),
+            set_aside: Vec::new(),
             orders: FxHashMap::default(),
             orders_pruned_below: 0,
             askers: BTreeMap::new(),
@@ -123,8 +127,11 @@ impl Leader {
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
             | HomeRequest::AskChanges { request: id, .. } => self.handle_read((from, id), request, state, cx),
-            HomeRequest::Prepare(prepare) => self.handle_prepare(from, prepare, state, cx),
-            HomeRequest::Decide(key, decision) => self.decide(key, decision, state),
+            HomeRequest::Prepare(prepare) => self.receive_prepare(from, prepare, state, cx),
+            HomeRequest::Decide(key, decision) => {
+                self.drop_set_aside(key);
+                self.decide(key, decision, state)
+            }
             HomeRequest::Release(age) => self.claims.release(age, |_| false),
             HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.now)),
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
@@ -213,6 +220,7 @@ impl Leader {
             self.settle_overdue(state, cx);
             self.age(cx);
         }
+        self.take_second_look(state, cx);
         self.advance_moves(tick, state, cx);
         self.serve_waiting(state, cx);
         let step = cx.config.ceiling_step;
