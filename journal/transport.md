@@ -43,9 +43,12 @@ keys do. On the way in, only the part of a frame that is split between reads is 
 | 4 | 1 MiB | 7.8 ms | 538 | 1.42 ms |
 
 A lone message costs 60 times a batched one, nearly all of it the kernel and waking up. So the transport never
-writes on `send`, only on `flush`; a round is three system calls (wait, read, write). Messages of a megabyte cost
+writes on `send`, only on `flush`; a round is three system calls (wait, read, write; `strace -c` shows no
+read that finds nothing). Messages of a megabyte cost
 twice as much a byte as those of 4 KiB: they span reads, and are gathered in a growing buffer. Keep bulk messages
-well under the 256 KiB batch where there is a choice.
+well under the 256 KiB batch where there is a choice. Reserving a frame's whole length at once was tried on the guess
+that the regrowth was the cost: 1.70, 1.94 and 2.27 ms of CPU against 2.09, 2.11 and 1.90 on a swamped machine. That
+shows nothing, so it was left out.
 
 ## Keys, not certificates
 The plan was a private certificate authority made by `init`. But clocks jump by hours, so validity would have had
@@ -96,3 +99,11 @@ replies. With one, the hard case is not two dials that cross but a hello from an
 the link is made, and looks like a request to replace it. Counting dials, and saying the count in the verdict,
 tells them apart. It costs a round trip, since nothing is sent before the verdict; in exchange a lost tie loses no
 message. A test runs 100 random interleavings of the two greetings.
+
+## Strangers and crowds
+Against a real node: 10,000 connections that say nothing, or most of a handshake record, left it with 2,060 open files
+and 12 MB more memory, and `holdfast status` still got through in 10 ms. Refusing newcomers when full would have let the
+flood win, so the oldest stranger makes room instead. 2,000 real peers that dialled at once were all answered in 0.7 s,
+and the node grew by 53 MB, handshakes and what the allocator kept of them included. Neither caused an election.
+
+The two wire fuzzers ran for 45 s each (1.1 and 1.9 million inputs) and found nothing. That is a short run.

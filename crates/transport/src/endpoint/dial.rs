@@ -118,12 +118,13 @@ impl Endpoint {
             }
             _ => (None, RETRY_AFTER),
         };
+        let due = Instant::now() + pause;
         if let Some(notice) = notice {
             // A link that we were dialling around is dead too, if nothing of ours listens there.
             self.end_link(peer);
             self.notices.push(notice);
+            self.dial_mut(node).give_up_at = due + GIVE_UP_AFTER;
         }
-        let due = Instant::now() + pause;
         let dial = self.dial_mut(node);
         dial.attempts.retain(|&other| Some(other) != key);
         dial.greeting = None;

@@ -117,6 +117,22 @@ fn a_paused_peer_keeps_its_link_and_costs_bounded_memory() {
 }
 
 #[test]
+fn so_does_one_whose_buffer_fills_with_small_packets() {
+    let cluster = cluster(1);
+    let (mut paused, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    deliver(&mut compute, &mut paused);
+    let (message, mut sent) = (numbered(0, 100), 0);
+    while compute.endpoint.waiting_bytes(Peer::Node(0)) == 0 {
+        compute.endpoint.send(Peer::Node(0), &message);
+        compute.poll();
+        sent += 1;
+    }
+    run_for([&mut compute], Duration::from_secs(4));
+    assert!(compute.endpoint.is_linked(Peer::Node(0)));
+    run([&mut compute, &mut paused], |[_, paused]| paused.heard.len() == sent);
+}
+
+#[test]
 fn a_host_name_is_resolved() {
     let mut cluster = cluster(1);
     cluster.layout.nodes[0].address = cluster.layout.nodes[0].address.replace("127.0.0.1", "localhost");

@@ -1,0 +1,20 @@
+# Status, and watching a cluster
+
+**The problem.** An operator needs the truth most when the root is down, and scripts act on `healthy`: a rolling
+restart that believes a stale "yes" takes out a second replica. The options here were weighed on paper.
+
+**Ask the root, or ask everyone.** The root hears from every node, so one question would do, but its picture is a
+report or a timeout old, and gone with the root. So `status` asks every node at once, and counts a replica as caught up
+only if it and its leader both say so now. That costs a connection for each node. Measured: 10 ms for three nodes, and
+1.02 s for six with one paused. A view is large, so only the root's replicas and about eight others are asked for
+theirs. At 1,000 nodes only the text has been tested, on a made-up survey.
+
+**Whose latency.** A probe section from `watch` would not be read-only, and would measure an idle client. The homes see
+only the time from prepare to decision. So each try counts its section, from its beginning to its commit, into its compute
+node's histogram, and the counts ride on the beat that goes to the root anyway. The root's leader keeps the sum in memory,
+so what it gathered since the last survey goes with it: in a run with the root's leader paused, the page showed a second at
+zero where the benchmark had counted 1,489 sections.
+
+**What the page found.** Its first run under faults showed a home changing leader every second with nothing wrong. After a
+restart, each hand-over to the preferred node failed, because the old leader kept appending and the successor lost its
+election. Rate and verification had hidden it.
