@@ -56,3 +56,16 @@ and then stay spread. The limit is soft: a group that cannot checkpoint yet (it 
 ## Identity
 It is a file's name, not its content. A node has to come back from flipped bytes in *any* file with the same command line, and
 with a damaged identity it could neither refuse another cluster's directory nor safely accept its own.
+
+## Under the main job
+Both runs were made while the machine was badly overloaded by other work, so only the ratios mean much.
+
+- **BOX, first minute, load included.** Each node wrote 2.6 GB of log in 37,000 flushes (p50 0.5 ms, p99 6 ms), of which 3.3% was
+  padding. Zeros for new segments added 0.2 to 2.7%, and checkpoints 33%. The limit settled at 2.2 GB for 0.54 GB of data.
+- **3 GiB in three homes on a disk of 8 GiB** (three nodes, each on a tmpfs). The limit settled at 3.3 to 3.6 GB. Sampled every 3 s,
+  one node never had less than 1.7 GiB free, and no node reported low room, in the first load either, when checkpoints lag far behind
+  the data. The price of the small disk is that checkpoints write more than the log does. A later deadline (seven eighths) and a smaller
+  reserve would save about a fifth of them, on paper; the slack was kept. A node restarted from that disk in 4.2 s.
+  Memory was 1.08 times the data, 93% of it in huge pages.
+
+An idle node of three, with six homes, used 0.8% of a core.
