@@ -35,6 +35,11 @@ enum Part {
     Record(record::Args),
     /// Check records against the promises
     Check(verdict::Args),
+    /// Print records as JSON, one event a line, with times in microseconds
+    Show {
+        #[arg(required = true, value_name = "FILE_OR_DIR")]
+        paths: Vec<std::path::PathBuf>,
+    },
 }
 
 /// Fails if a promise was broken.
@@ -42,6 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.part {
         Some(Part::Record(args)) => record::main(&args),
         Some(Part::Check(args)) => verdict::main(&args),
+        Some(Part::Show { paths }) => verdict::show(&paths),
         None => match &args.run.sandboxed_in {
             Some(dir) => run::main(&args.run, dir),
             None => sandbox::enter(args.run.dir.as_deref()),

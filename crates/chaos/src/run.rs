@@ -17,6 +17,9 @@ use crate::record::Load;
 use crate::scenario::{Scenario, Trial};
 use crate::verdict;
 
+/// So that the first fault too finds the load in full swing.
+const WARM_UP: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args, Debug)]
 #[group(id = "run")]
 pub struct Args {
@@ -67,6 +70,8 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
         args.nodes, args.homes, args.computes, args.seed
     );
     start(&mut lab).context("the cluster did not start")?;
+
+    std::thread::sleep(WARM_UP);
 
     let mut findings = Vec::new();
     let outcome = inflict(args, &mut lab, &faults, &mut findings).and_then(|()| finish(&mut lab));

@@ -1,9 +1,10 @@
 //! `holdfast chaos check`: reads histories and has them judged.
 
+use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_checker::{Event, Micros, Report, Rules, check};
+use holdfast_checker::{Event, Micros, Report, Rules, Shape, check};
 
 use crate::history_file;
 
@@ -31,7 +32,18 @@ pub fn announce(report: &Report) -> Result<()> {
     Ok(())
 }
 
-pub fn judge(paths: &[PathBuf], clock_error: Micros) -> Result<Report> {
+pub fn show(paths: &[PathBuf]) -> Result<()> {
+    let mut out = BufWriter::new(stdout().lock());
+    for event in read(paths)?.1 {
+        // A reader such as `head` may have seen enough.
+        if writeln!(out, "{}", serde_json::to_string(&event)?).is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn read(paths: &[PathBuf]) -> Result<(Shape, Vec<Event>)> {
     let (mut events, mut shape) = (Vec::new(), None);
     for path in histories_among(paths)? {
         let found = history_file::read(&path, &mut events)?;
@@ -41,7 +53,11 @@ pub fn judge(paths: &[PathBuf], clock_error: Micros) -> Result<Report> {
             path.display()
         );
     }
-    let shape = shape.context("there is no history there")?;
+    Ok((shape.context("there is no history there")?, events))
+}
+
+pub fn judge(paths: &[PathBuf], clock_error: Micros) -> Result<Report> {
+    let (shape, events) = read(paths)?;
     let faults_recorded = events.iter().any(|event| matches!(event, Event::Fault(_)));
     Ok(check(
         events,

@@ -133,6 +133,8 @@ impl<'a> Driver<'a> {
             )?;
         }
         let (mut bytes, mut wrote) = (Vec::new(), false);
+        // After a read, and before the id is out: a question would close the try, and hide a fence that failed to.
+        let mut ops_before_dawdling = rand::random_range(1..=plan.steps.len());
         while let Some(op) = open.next_op() {
             wrote |= !matches!(op, Op::Read { .. });
             match op {
@@ -144,12 +146,15 @@ impl<'a> Driver<'a> {
                 Op::Write { offset, bytes } => section.write(*base + offset, &bytes)?,
                 Op::Add { offset, delta } => section.add(*base + offset, delta)?,
             }
+            ops_before_dawdling = ops_before_dawdling.wrapping_sub(1);
+            if ops_before_dawdling == 0 {
+                sleep(self.dawdle);
+            }
         }
         let id = (wrote && take_id != TakeId::IfNeeded).then(|| early_id.unwrap_or_else(|| section.id()));
         if let Some(id) = id {
             ids.publish(open.id(), id).map_err(Stop::Recording)?;
         }
-        sleep(self.dawdle);
         if plan.drop_at_end {
             return Err(Error::Cancelled.into());
         }

@@ -1,6 +1,6 @@
 //! `holdfast chaos record`: one compute node under the checker's load.
 //!
-//! Besides the threads that run sections as fast as they can, there is one that dawdles before each commit, one that
+//! Besides the threads that run sections as fast as they can, there are two that dawdle in mid-try, one that
 //! reads everything every second, one for each home that touches only that home, and one that asks for the outcomes
 //! of other threads' and processes' tries, open ones included.
 
@@ -147,6 +147,9 @@ impl Recorder<'_> {
             }
             let mut slow = driver().dawdling(DAWDLE);
             scope.spawn(move || self.repeat(think, || slow.random_section()));
+            let (mut patient, plan) =
+                (driver().dawdling(4 * DAWDLE), Plan::never_stale(&self.shape, self.args.process));
+            scope.spawn(move || self.repeat(Duration::ZERO, || patient.section(&plan)));
             let (mut sweeper, sweep) = (driver(), Plan::sweep(&self.shape));
             scope.spawn(move || self.repeat(SWEEP_EVERY, || sweeper.section(&sweep)));
             for plan in self.local_plans() {

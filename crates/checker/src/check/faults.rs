@@ -173,16 +173,31 @@ fn check_settling(history: &History, fault: &Fault, silent_from: Micros, report:
         return;
     }
     let mut first_reads = FxHashMap::<u32, (Micros, &Entry)>::default();
+    // The versions that committed orphans replaced. By the deadline each was replayed, or else never would be.
+    let mut replaced = FxHashMap::default();
     for orphan in of_victims(history, fault).filter(|entry| !entry.record.writes.is_empty()) {
         let called =
             orphan.record.commit_called.is_some_and(|since| orphan.record.began + since < silent_from);
         if called && orphan.ended.is_none_or(|ended| ended > silent_from) {
             report.counts.orphans += 1;
+            let rewritten = orphan.record.reads.iter().filter(|read| orphan.record.writes.contains(&read.0));
+            replaced.extend(rewritten.filter(|_| orphan.committed()).map(|&read| (read, orphan)));
             first_reads
                 .extend(orphan.record.writes.iter().map(|&register| (register, (Micros::MAX, orphan))));
         }
     }
     for reader in history.tries.iter().filter(|entry| entry.committed()) {
+        if (deadline..fault.to).contains(&reader.record.began) {
+            for orphan in reader.record.reads.iter().filter_map(|read| replaced.get(read)) {
+                report.flag(Anomaly::FencedWrite, || {
+                    let (orphan, reader) = (history.describe(orphan), history.describe(reader));
+                    format!(
+                        "{orphan} took effect only after {reader}, long into {}",
+                        describe(history, fault)
+                    )
+                });
+            }
+        }
         if (silent_from..deadline).contains(&reader.record.began) {
             for (register, _) in &reader.record.reads {
                 first_reads.entry(*register).and_modify(|(first, _)| *first = reader.latest.min(*first));

@@ -18,6 +18,8 @@ pub use shape::Shape;
 
 use crate::history::{ClientId, Micros, TryId};
 
+const CLIQUES: u32 = 8;
+const CLIQUE_SIZE: u32 = 4;
 pub(crate) const LANES: usize = 16;
 pub(crate) const LANE_BITS: usize = 4;
 
@@ -51,6 +53,16 @@ impl Plan {
     pub fn sweep(shape: &Shape) -> Plan {
         let steps = (0..shape.all_registers()).map(Step::Read).chain((0..shape.counters).map(Step::Sum));
         Plan { read_only: true, steps: steps.collect(), ..Plan::default() }
+    }
+
+    /// Reads a register that nobody writes, and writes another blindly. However long such a try stays open, its
+    /// reads stay valid, so only a fence can be what stops it. The shape must have quiet registers.
+    pub fn never_stale(shape: &Shape, process: u16) -> Plan {
+        let steps = vec![
+            Step::Read(shape.quiet_register(0)),
+            Step::Write(Shape::blind_near((shape.registers / 2 + 4 * u32::from(process)) % shape.registers)),
+        ];
+        Plan { steps, ..Plan::default() }
     }
 
     /// Rewrites the local register of `page`, which the driver knows to be on `home`.
@@ -103,7 +115,7 @@ impl Client {
                 plan.drop_at_end = self.rng.random_bool(0.03);
             }
         }
-        if self.shape.quiet > 0 && matches!(steps.first(), Some(Step::Read(_))) && self.rng.random_ratio(1, 3)
+        if self.shape.quiet > 1 && matches!(steps.first(), Some(Step::Read(_))) && self.rng.random_ratio(1, 3)
         {
             self.use_quiet(&mut plan);
         }
@@ -140,7 +152,7 @@ impl Client {
     /// Reads some quiet registers, before or after the rest, and now and then rewrites one.
     fn use_quiet(&mut self, plan: &mut Plan) {
         for _ in 0..self.rng.random_range(1..=6) {
-            let register = self.shape.quiet_register(self.rng.random_range(0..self.shape.quiet));
+            let register = self.shape.quiet_register(self.rng.random_range(1..self.shape.quiet));
             let place = if self.rng.random() { 0 } else { plan.steps.len() };
             plan.steps.insert(place, Step::Read(register));
             if !plan.read_only && self.rng.random_ratio(1, 100) {
@@ -149,10 +161,15 @@ impl Client {
         }
     }
 
-    /// A third of the picks go to a sixteenth of the registers, so that tries meet.
+    /// A third of the picks go to a sixteenth of the registers, so that tries meet. A cycle needs them to meet twice,
+    /// which in a large shape they seldom would, so there some sections keep to one of a few small cliques.
     fn registers(&mut self, least: usize, most: usize) -> Vec<u32> {
         let count = self.rng.random_range(least..=most);
         let all = self.shape.registers;
+        if all > 2 * CLIQUES * CLIQUE_SIZE && self.rng.random_ratio(1, 6) {
+            let first = all - CLIQUE_SIZE * self.rng.random_range(1..=CLIQUES);
+            return (0..count).map(|_| first + self.rng.random_range(0..CLIQUE_SIZE)).collect();
+        }
         let mut pick = || {
             let among = if self.rng.random_ratio(1, 3) { all.div_ceil(16) } else { all };
             self.rng.random_range(0..among)

@@ -266,6 +266,12 @@ fn a_paused_process_is_fenced_and_its_tries_settled() {
     let read_at = |began| found(&TIMED, &[orphan.clone(), section(2, began, began + 9).reads(X, 1)], &pause);
     assert_eq!(read_at(5 * SECOND), []);
     assert_eq!(read_at(7 * SECOND), [SlowSettling]);
+    let unaware = |n, began| section(n, began, began + 9).reads(X, ZERO);
+    assert_eq!(found(&TIMED, &[orphan.clone(), unaware(2, 2 * SECOND)], &pause), []);
+    assert_eq!(
+        found(&TIMED, &[orphan, unaware(2, 2 * SECOND), unaware(3, 7 * SECOND)], &pause),
+        [FencedWrite]
+    );
 }
 
 #[test]

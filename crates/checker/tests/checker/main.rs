@@ -11,7 +11,7 @@ use store::{Bug, Load};
 
 fn load(bug: Option<Bug>) -> Load {
     Load {
-        shape: Shape::new(24, 2, 4).with_quiet(2),
+        shape: Shape::new(24, 2, 6).with_quiet(3),
         clients: 6,
         tries: 1500,
         bug,
