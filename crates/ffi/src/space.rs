@@ -60,8 +60,8 @@ pub unsafe extern "C" fn hf_space_bytes(space: *const SpaceHandle) -> u64 {
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_outcome(space: *const SpaceHandle, id: SectionId) -> Status {
-    // SAFETY: see the crate's rule.
     report(|| {
+        // SAFETY: see the crate's rule.
         unsafe { Handle::open(space, "space") }?.outcome(id)?.then_some(()).ok_or(Error::Conflict(None))
     })
 }

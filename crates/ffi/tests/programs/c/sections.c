@@ -52,6 +52,26 @@ static void sections_conflict_by_line(void) {
   CHECK(peek(page + 128) == 11);
 }
 
+static void a_retry_does_not_lose_to_its_own_last_try(void) {
+  const hf_addr read = fresh(MIB), written = read + 64 * KIB;
+  hf_section *section = begin(0);
+  put(section, written, get(section, read));
+  poke(read, 1);
+  IS(HF_CONFLICT, hf_commit(section));
+  OK(hf_retry(section));
+  put(section, written, get(section, read));
+  commit_and_end(section);
+}
+
+static void a_thread_does_not_lose_to_its_own_last_section(void) {
+  const hf_addr block = fresh(8);
+  for (int turn = 0; turn < 300; ++turn) {
+    hf_section *section = begin(0);
+    put(section, block, turn);
+    commit_and_end(section);
+  }
+}
+
 static void a_doomed_try_sees_no_half_section(void) {
   const hf_addr left = fresh(MIB), right = left + 64 * KIB;
   hf_section *doomed = begin(0), *writer = begin(0);
@@ -175,6 +195,7 @@ static void forked_children_attach_anew(void) {
 }
 
 MAIN(CASE(any_range_reads_back), CASE(ending_or_retrying_drops_the_writes), CASE(sections_conflict_by_line),
-     CASE(a_doomed_try_sees_no_half_section), CASE(a_reader_neither_blocks_nor_loses),
+     CASE(a_retry_does_not_lose_to_its_own_last_try),
+     CASE(a_thread_does_not_lose_to_its_own_last_section), CASE(a_doomed_try_sees_no_half_section), CASE(a_reader_neither_blocks_nor_loses),
      CASE(a_try_may_write_16_mib_but_not_without_end), CASE(adds_commute_and_wrap), CASE(any_node_learns_an_outcome),
      CASE(a_waiter_wakes_on_a_change), CASE(forked_children_attach_anew))

@@ -23,6 +23,7 @@ const WITNESS_HEAD_START: Duration = Duration::from_millis(100);
 /// A try that holds locks here.
 pub(super) struct Open {
     pub proposal: Time,
+    /// What it has locked.
     pub ops: Ops,
     /// Its serial, if this home is its witness.
     pub serial: Option<u64>,
@@ -200,6 +201,11 @@ impl Leader {
         if let Some(open) = self.open.get_mut(&key).filter(|open| !open.decided) {
             open.decided = true;
             self.batch.push(&Command::Decide(key, decision));
+            // An abort need not wait for its yes to be applied, by when its own retry may have met its locks.
+            if decision == Decision::Abort {
+                let (ops, proposal) = (std::mem::take(&mut open.ops), open.proposal);
+                self.unlock(&ops, proposal);
+            }
             self.enact(key, decision, state);
         }
     }
@@ -218,8 +224,12 @@ impl Leader {
         // Whoever writes next what this try only read must come after it too.
         self.clock = self.clock.max(time);
         self.commits += u64::from(decision != Decision::Abort);
-        for access in accesses(&open.ops) {
-            self.locks.unlock(&access, open.proposal);
+        self.unlock(&open.ops, open.proposal);
+    }
+
+    fn unlock(&mut self, ops: &Ops, proposal: Time) {
+        for access in accesses(ops) {
+            self.locks.unlock(&access, proposal);
             self.stir(access);
         }
     }
