@@ -42,6 +42,9 @@ struct Invocation<Options: clap::Args> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // The allocator gives each thread sparsely used memory of its own. Huge pages would make all of it
+    // resident: 1.5 MiB for each of thousands of threads.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     match args.workload {
         Workload::Rewrite(Invocation { cluster, options, json }) => {
             rewrite::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
