@@ -29,6 +29,8 @@ pub struct Config {
     pub ceiling_step: u64,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
     pub feed_changes: usize,
+    /// How often a home makes its ended epochs older. Their outcomes are kept for a fixed number of these steps.
+    pub age_step: Now,
 }
 
 impl Config {
@@ -44,6 +46,7 @@ impl Config {
             move_bytes_per_s: 64 << 20,
             ceiling_step: 1 << 20,
             feed_changes: 1 << 16,
+            age_step: crate::home::AGE_STEP,
         }
     }
 }

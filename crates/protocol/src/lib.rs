@@ -21,6 +21,7 @@ pub mod layout;
 pub mod message;
 pub mod node;
 pub mod ops;
+pub mod planted;
 mod replica;
 mod root;
 pub mod space;

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use crate::context::Context;
 use crate::ids::{GroupId, NodeId, Term};
 use crate::message::{Grant, Message, RootRequest};
+use crate::planted::{Bug, planted};
 use crate::time::{Now, Time};
 
 /// The answers to one ask so far. Make a new one, with a new ask number, to ask again.
@@ -34,7 +35,8 @@ impl Tally {
         }
         let (leader, term, grant) = self.grant.as_ref()?;
         let agreeing = grant.voters.iter().filter(|&&voter| self.terms.contains(&(voter, *term))).count();
-        (agreeing > grant.voters.len() / 2).then(|| (*leader, grant.clone()))
+        (agreeing > grant.voters.len() / 2 || planted(Bug::StampWithoutMajority))
+            .then(|| (*leader, grant.clone()))
     }
 }
 

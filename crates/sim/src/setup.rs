@@ -1,5 +1,7 @@
 //! The cluster that a world holds, and how fast its network, disks and clocks are.
 
+use std::time::Duration;
+
 use holdfast_protocol::layout::{NodeInfo, Timing};
 use holdfast_protocol::node::Config;
 use holdfast_protocol::{Layout, NodeId};
@@ -16,6 +18,8 @@ pub struct Setup {
     /// One way.
     pub latency: Micros,
     pub disk_latency: Micros,
+    /// Packets and disks take up to twice their latency.
+    pub jitter: bool,
     /// Clocks run fast or slow by up to this many thousandths.
     pub skew: u64,
     pub storage: holdfast_storage::Config,
@@ -25,6 +29,8 @@ pub struct Setup {
     pub stream_bytes_per_s: u64,
     pub ceiling_step: u64,
     pub feed_changes: usize,
+    /// None: the real step, which no run is long enough to see.
+    pub age_step: Option<Duration>,
     pub cache_bytes: usize,
 }
 
@@ -37,6 +43,7 @@ impl Setup {
             layout: Layout { nodes, homes, replicas, space_bytes: 1 << 40, timing: Timing::default() },
             latency: 200,
             disk_latency: 200,
+            jitter: true,
             skew: 0,
             storage: holdfast_storage::Config::tiny(),
             memory_budget_bytes: 256 << 20,
@@ -44,6 +51,7 @@ impl Setup {
             stream_bytes_per_s: 10 << 20,
             ceiling_step: 1 << 10,
             feed_changes: 1 << 10,
+            age_step: None,
             cache_bytes: 1 << 20,
         }
     }
@@ -85,6 +93,9 @@ impl Setup {
         if regime != Regime::Calm && rng.random_ratio(2, 3) {
             setup.memory_budget_bytes = spread(rng, 4 << 10, 256 << 10) as usize;
         }
+        if !timed && rng.random_ratio(1, 6) {
+            setup.age_step = Some(Duration::from_millis(spread(rng, 25, 800)));
+        }
         let timing = &mut setup.layout.timing;
         if regime != Regime::Reckless && rng.random() {
             timing.repair_ms = spread(rng, 1_000, 4_000);
@@ -97,7 +108,9 @@ impl Setup {
     }
 
     pub fn node_config(&self, id: NodeId, seed: u64) -> Config {
+        let real = Config::new(id, self.layout.clone(), seed);
         Config {
+            age_step: self.age_step.unwrap_or(real.age_step),
             memory_budget_bytes: self.memory_budget_bytes,
             chunk_bytes: self.chunk_bytes,
             checkpoint_bytes_per_s: self.stream_bytes_per_s,
@@ -105,7 +118,7 @@ impl Setup {
             move_bytes_per_s: self.stream_bytes_per_s,
             ceiling_step: self.ceiling_step,
             feed_changes: self.feed_changes,
-            ..Config::new(id, self.layout.clone(), seed)
+            ..real
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use holdfast_protocol::disk::{DiskEvent, Record};
+use holdfast_protocol::planted::{Bug, planted};
 use serde::Serialize;
 
 use crate::buffer::Buffer;
@@ -44,6 +45,9 @@ impl Head {
     }
 
     pub fn flush(&mut self) -> Result<()> {
+        if planted(Bug::SkippedFlush) {
+            return Ok(());
+        }
         self.file.flush().doing("flush", Name::Segment(self.segment.number))
     }
 

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::pages::keys_in;
 use crate::ids::Term;
 use crate::message::{FeedCursor, Notice};
+use crate::planted::{Bug, planted};
 use crate::space::PageNo;
 use crate::time::Time;
 
@@ -44,7 +45,10 @@ impl Feed {
 
     /// A try that writes the page is prepared at `proposal`.
     pub fn note_write(&mut self, page: PageNo, proposal: Time) {
-        if !self.subscribed.is_empty() && self.subscribed.remove(&page).is_some() {
+        if !self.subscribed.is_empty()
+            && self.subscribed.remove(&page).is_some()
+            && !planted(Bug::CacheNotTold)
+        {
             if self.changes.len() >= self.max_changes {
                 self.changes.pop_front();
             }

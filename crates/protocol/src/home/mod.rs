@@ -18,6 +18,7 @@ mod versions;
 use bytes::Bytes;
 
 use self::leader::Leader;
+pub(crate) use self::outcomes::AGE_STEP;
 use self::state::{Command, State};
 use crate::context::Context;
 use crate::ids::{GroupId, HomeId, NodeId, Peer, Term};

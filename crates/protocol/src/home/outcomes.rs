@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, HomeId, TryKey};
 use crate::message::{Outcome, Participant, Settled};
+use crate::planted::{Bug, planted};
 use crate::time::Time;
 
 /// Ended epochs grow older in logged steps, so that a failover delays their forgetting by one step at most.
@@ -113,7 +114,7 @@ pub struct Commits {
 
 impl Commits {
     pub fn record(&mut self, key: TryKey, time: Time, participants: Arc<[Participant]>) {
-        if participants.len() > 1 {
+        if participants.len() > 1 && !planted(Bug::CommitForgottenEarly) {
             self.recent.push((key, time, participants));
         }
     }

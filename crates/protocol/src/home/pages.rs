@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::SlotId;
 use crate::message::encode;
 use crate::ops::as_bytes;
+use crate::planted::{Bug, planted};
 use crate::replica::StreamId;
 use crate::space::{Extent, PAGE_BYTES, PageNo, slot_of};
 use crate::time::Time;
@@ -68,7 +69,7 @@ impl Stream {
     fn note(&mut self, page: PageNo, is_new: bool, patch: &Piece<'_>) {
         if page >= self.passed {
             self.ahead.extend(is_new.then_some(Reverse(page)));
-        } else if self.backlog_bytes <= MAX_BACKLOG_BYTES {
+        } else if self.backlog_bytes <= MAX_BACKLOG_BYTES && !planted(Bug::CheckpointMissesWrites) {
             if self.patches.last().is_none_or(|chunk| chunk.len() >= PATCH_CHUNK_BYTES) {
                 self.patches.push(Vec::new());
             }

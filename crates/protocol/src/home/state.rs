@@ -13,6 +13,7 @@ use super::tenure::{Tenure, Tenures};
 use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
 use crate::message::{Decision, Malformed, Participant, Settled, Shipment, Witness, decode, encode};
 use crate::ops::{Op, Ops};
+use crate::planted::{Bug, planted};
 use crate::replica::{StreamId, Streamed};
 use crate::space::{Extent, PageNo};
 use crate::time::Time;
@@ -146,7 +147,7 @@ impl State {
                 let Some(Prepared { yes, enacted }) = self.prepared.remove(&key) else { return };
                 assert!(enacted.is_none_or(|enacted| enacted == decision), "a try was decided both ways");
                 let Decision::Commit(time) = decision else { return };
-                if enacted.is_none() {
+                if enacted.is_none() || planted(Bug::AddAppliedTwice) {
                     enact(&mut self.pages, &self.books.tenures, &yes.ops, time, |_: &Pages, _, _| {});
                 }
                 if let Some(witness) = yes.witness {

@@ -39,6 +39,7 @@ use crate::context::Context;
 use crate::disk::{DiskEvent, Entry, Members, Position, Record};
 use crate::ids::{GroupId, NodeId, Peer, Term};
 use crate::message::{Condition, Life, Message, RaftMessage, ReplicaBody, ReplicaMessage};
+use crate::planted::{Bug, planted};
 use crate::space::PAGE_BYTES;
 use crate::status::{ReplicaStatus, Standing};
 use crate::time::Now;
@@ -133,7 +134,7 @@ impl Replica {
             members,
             machine,
             leading: None,
-            recovery: Some(Recovery::default()),
+            recovery: (blank || !planted(Bug::OldDiskVotes)).then(Recovery::default),
             confirmed_batch: 0,
             blank,
             obsolete: false,
@@ -381,7 +382,10 @@ impl Replica {
             // A heartbeat's answer promises nothing, and a slow disk must not look like a dead node.
             let is_harmless =
                 |message: &eraftpb::Message| message.msg_type == MessageType::MsgHeartbeatResponse;
-            let from_follower = ready.take_persisted_messages().into_iter().map(|m| (is_harmless(&m), m));
+            let from_follower = ready
+                .take_persisted_messages()
+                .into_iter()
+                .map(|m| (is_harmless(&m) || planted(Bug::FollowerAnswersBeforeFlush), m));
             for (at_once, message) in from_leader.chain(from_follower) {
                 let message = self.address_raft(message, cx);
                 if at_once { cx.messages.extend(message) } else { held_back.extend(message) }

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::disk::{Entry, Members, Position, Record};
 use crate::ids::{GroupId, NodeId, Peer, Term};
 use crate::message::{Account, Condition, Life, Message, ReplicaBody, ReplicaMessage};
+use crate::planted::{Bug, planted};
 use crate::status::Standing;
 use crate::time::Now;
 
@@ -122,7 +123,7 @@ impl Replica {
             *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
         }
         // A candidate may hold the earlier life's vote. It must not add ours after we have given an account.
-        self.ballot += 1;
+        self.ballot += u64::from(!planted(Bug::RestartVoidsNoElection));
         self.greet_peers(cx);
     }
 

@@ -113,6 +113,14 @@ impl<'a> Runner<'a> {
         let mut faults: Vec<_> = Fault::iter().filter(allowed).collect();
         let kinds = spread(&mut world.rng, 2, 12) as usize;
         faults = faults.choose_multiple(&mut world.rng, kinds).copied().collect();
+        // Plots are few among the faults, and find the most.
+        if regime == Regime::Storm && world.rng.random() {
+            let plots: Vec<_> =
+                Fault::iter().filter(|fault| *fault >= Fault::Censorship).filter(allowed).collect();
+            faults.extend(
+                plots.choose(&mut world.rng).into_iter().flat_map(|&plot| vec![plot; kinds.div_ceil(2)]),
+            );
+        }
         if regime == Regime::Reckless {
             faults.extend(vec![Fault::EmptyDisk; kinds.div_ceil(2)]);
         }
@@ -131,6 +139,7 @@ impl<'a> Runner<'a> {
     }
 
     fn run(mut self) -> BTreeMap<String, Micros> {
+        self.world.network.cuts_delay = self.world.rng.random();
         if self.regime != Regime::Storm || self.world.rng.random_ratio(4, 5) {
             self.demand_whole();
             self.nemesis.look_at_health(self.world);
@@ -267,8 +276,10 @@ impl<'a> Runner<'a> {
         };
         let report = checker::check(std::mem::take(&mut self.world.books.borrow_mut().history), &rules);
         let excused = |anomaly| match anomaly {
-            // Nobody can tell a jump of the clock from two minutes, or a day, really passing.
-            Anomaly::ForgottenEarly => self.world.coverage[Seen::ClockJump] > 0,
+            // These make the two minutes, or the day, pass sooner.
+            Anomaly::ForgottenEarly => {
+                self.world.coverage[Seen::ClockJump] > 0 || self.world.setup.age_step.is_some()
+            }
             // The load itself keeps such sections open, and others wait their turn behind them.
             Anomaly::SlowSection => self.load.dawdling > SECOND,
             _ => false,

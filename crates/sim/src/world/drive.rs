@@ -17,7 +17,7 @@ use crate::{Micros, Seen};
 pub struct Drive {
     /// Replace it only while the node is down.
     pub disk: MemoryDisk,
-    /// Each op takes up to twice this.
+    /// The least that an op takes.
     pub latency: Micros,
     pub(super) storage: Option<Storage>,
     /// Counts the node's starts, so that a chore of an earlier life is known.
@@ -118,7 +118,8 @@ impl World {
         let Drive { latency, life, .. } = *self.drive(node);
         let takes = match chore {
             Chore::Tend => Keeper::PERIOD.as_micros() as Micros,
-            Chore::Flush | Chore::File => latency + self.rng.random_range(0..=latency),
+            _ if self.setup.jitter => latency + self.rng.random_range(0..=latency),
+            _ => latency,
         };
         self.schedule(self.now + takes, Event::Disk { node, life, chore });
     }

@@ -119,5 +119,8 @@ impl World {
     pub fn mend(&mut self, links: &[(Peer, Peer)]) {
         self.say(format_args!("*** mended:{}", Brief(links)));
         links.iter().for_each(|&(from, to)| self.network.mend(from, to));
+        for (from, to, packet) in std::mem::take(&mut self.network.held) {
+            self.post(from, to, packet);
+        }
     }
 }

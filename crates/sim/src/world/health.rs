@@ -78,19 +78,18 @@ impl World {
                 let Some((_, leader)) = leader_among(&replicas) else { return false };
                 let digest = |node: NodeId| world.node(node).and_then(|node| node.digest(home));
                 let voters = || replicas.iter().filter(|(node, _)| leader.members.voters.contains(node));
-                let is_quiet = voters().all(|(_, it)| it.prepared == 0 && it.applied == leader.last.index);
+                let is_quiet = voters().all(|(_, it)| it.prepared == 0);
                 let digests: BTreeSet<_> = voters().map(|&(node, _)| digest(node)).collect();
-                assert!(
-                    !is_quiet || digests.len() == 1,
-                    "the replicas of {group} differ\n{}",
-                    world.describe()
-                );
-                is_quiet
+                is_quiet && digests.len() == 1
             })
         };
         let has_moved = |world: &World| world.view().is_some_and(|view| view.moves.is_empty());
         assert!(self.run_until(limit, has_moved), "no progress: a slot never arrives\n{}", self.describe());
-        assert!(self.run_until(limit, agree), "no progress: some try is never settled\n{}", self.describe());
+        assert!(
+            self.run_until(limit, agree),
+            "replicas differ, or some try is never settled\n{}",
+            self.describe()
+        );
         self.coverage.note(Seen::ReplicasCompared);
     }
 

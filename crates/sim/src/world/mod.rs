@@ -37,8 +37,8 @@ pub use self::mover::Mover;
 pub use self::network::{Network, Weather};
 pub use self::program::{Books, Program};
 pub use self::script::Letter;
-pub use self::trace::{Trace, raft_kind};
-use self::{clock::Clock, compute::Compute, drive::Chore, trace::Brief, wiretap::Wiretap};
+pub use self::trace::{Brief, Trace, raft_kind};
+use self::{clock::Clock, compute::Compute, drive::Chore, wiretap::Wiretap};
 use crate::{Coverage, Micros, Setup};
 
 /// How long a process takes to get round to its inputs, at most. What arrives meanwhile shares the round.
@@ -135,7 +135,7 @@ impl World {
         };
         let mut world = World {
             machines: setup.layout.nodes.iter().map(machine).collect(),
-            network: Network::new(setup.latency),
+            network: Network::new(setup.latency, setup.jitter),
             setup,
             rng,
             coverage: Coverage::default(),
@@ -255,7 +255,7 @@ impl World {
 
     fn tell_link_down(&mut self, to: Peer, gone: Peer) {
         if !self.network.is_cut(gone, to) {
-            self.schedule(self.now + self.network.latency, Event::Arrive(to, Input::LinkDown(gone)));
+            self.schedule(self.now + self.setup.latency, Event::Arrive(to, Input::LinkDown(gone)));
         }
     }
 
@@ -290,9 +290,10 @@ impl World {
         let node = self.machines[id as usize].node.as_mut().expect("it is up");
         for input in inbox {
             match input {
-                Input::Packet(from, packet) => {
-                    unpack(&packet, |message| node.handle_message(now, from, message))
-                }
+                Input::Packet(from, packet) => unpack(&packet, |message| {
+                    self.wiretap.see_arrive(&message, node.view());
+                    node.handle_message(now, from, message);
+                }),
                 Input::LinkDown(peer) => node.handle_link_down(now, peer),
                 Input::Disk(event) => node.handle_disk(now, event),
             }
@@ -325,18 +326,22 @@ impl World {
             });
             message::encode(&letter.message, &mut packets[index].1);
         }
-        for (to, packet) in packets {
-            self.trace.absorb((self.now, from, to, &packet));
-            let [first, second] =
-                self.network.arrivals((from, to), self.now, &mut self.rng, &mut self.coverage);
-            let input = Input::Packet(from, packet);
-            if let Some(at) = second {
-                self.schedule(at, Event::Arrive(to, input.clone()));
-            }
-            match first {
-                Some(at) => self.schedule(at, Event::Arrive(to, input)),
-                None => self.say(format_args!("{} > {} lost", Brief(from), Brief(to))),
-            }
+        packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
+    }
+
+    fn post(&mut self, from: Peer, to: Peer, packet: Vec<u8>) {
+        if self.network.cuts_delay && self.network.is_cut(from, to) {
+            return self.network.held.push((from, to, packet));
+        }
+        self.trace.absorb((self.now, from, to, &packet));
+        let [first, second] = self.network.arrivals((from, to), self.now, &mut self.rng, &mut self.coverage);
+        let input = Input::Packet(from, packet);
+        if let Some(at) = second {
+            self.schedule(at, Event::Arrive(to, input.clone()));
+        }
+        match first {
+            Some(at) => self.schedule(at, Event::Arrive(to, input)),
+            None => self.say(format_args!("{} > {} lost", Brief(from), Brief(to))),
         }
     }
 }

@@ -23,9 +23,14 @@ pub struct Weather {
 
 #[derive(Debug, Default)]
 pub struct Network {
-    /// One way; each packet takes up to twice this.
-    pub latency: Micros,
+    /// As in the [`Setup`](crate::Setup).
+    latency: Micros,
+    jitter: bool,
     pub weather: Weather,
+    /// A cut holds packets back until it is mended, as TCP does, instead of losing them.
+    pub cuts_delay: bool,
+    /// The packets that cuts are holding back, oldest first.
+    pub(super) held: Vec<(Peer, Peer, Vec<u8>)>,
     /// When the last late or repeated packet arrives.
     pub last_straggler: Micros,
     /// How many cuts lie between a sender and a receiver.
@@ -37,8 +42,8 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(latency: Micros) -> Network {
-        Network { latency, ..Network::default() }
+    pub fn new(latency: Micros, jitter: bool) -> Network {
+        Network { latency, jitter, ..Network::default() }
     }
 
     /// Loses what `from` sends to `to`, and not the other way round.
@@ -68,6 +73,7 @@ impl Network {
 
     /// Ends a process's connections, and returns who was at their other ends.
     pub(super) fn hang_up(&mut self, peer: Peer) -> Vec<Peer> {
+        self.held.retain(|&(from, to, _)| from != peer && to != peer);
         let ended = self.dialled.extract_if(|&(from, to)| from == peer || to == peer);
         let mut others: Vec<_> = ended.map(|(from, to)| if from == peer { to } else { from }).collect();
         others.sort_unstable();
@@ -92,7 +98,8 @@ impl Network {
             return [None, None];
         }
         let (late, repeated) = (happens(lateness, Seen::PacketLate), happens(repeats, Seen::PacketRepeated));
-        let mut arrival = now + self.latency + rng.random_range(0..=self.latency);
+        let mut arrival =
+            now + self.latency + if self.jitter { rng.random_range(0..=self.latency) } else { 0 };
         if late {
             arrival += crate::spread(rng, 1, LATEST);
         } else if !reorders {

@@ -5,11 +5,12 @@
 
 use holdfast_protocol::ids::{TryId, TryKey};
 use holdfast_protocol::message::{
-    Decision, HomeReply, HomeRequest, Outcome, Refusal, ReplicaBody, RequestId, Testimony, Vote,
+    Decision, HomeReply, HomeRequest, Life, Outcome, Refusal, ReplicaBody, RequestId, Testimony, Vote,
 };
-use holdfast_protocol::{GroupId, HomeId, Message, Peer, Term, Time};
+use holdfast_protocol::{GroupId, HomeId, Message, Peer, Term, Time, View};
 use rustc_hash::FxHashMap;
 
+use super::raft_kind;
 use crate::coverage::{Coverage, Seen};
 
 #[derive(Debug, Default)]
@@ -18,11 +19,13 @@ pub struct Wiretap {
     decisions: FxHashMap<TryKey, Decision>,
     /// Each participant's durable proposal.
     proposals: FxHashMap<(TryKey, HomeId), Time>,
+    /// Whether the node knew the epoch to be fenced when the prepare first reached it.
+    came_fenced: FxHashMap<(TryKey, HomeId), bool>,
     keys: FxHashMap<TryId, TryKey>,
     questions: FxHashMap<(Peer, RequestId), TryId>,
     /// Whether the witness has said that the try committed.
     outcomes: FxHashMap<TryId, bool>,
-    leaders: FxHashMap<(GroupId, Term), Peer>,
+    leaders: FxHashMap<(GroupId, Term), (Peer, Life)>,
     newest_leaders: FxHashMap<GroupId, (Term, Peer)>,
 }
 
@@ -61,19 +64,34 @@ impl Wiretap {
                     *newest = (*term, from);
                     coverage.note(Seen::NewLeader);
                 }
-                agree(&mut self.leaders, (*group, *term), from, "leaders")
+                Ok(())
             }
             Message::Replica(message) => {
                 match &message.body {
                     ReplicaBody::Copy { end: Some(_), .. } => coverage.note(Seen::CopyFinished),
-                    ReplicaBody::Raft(raft) if raft.entries.iter().any(|entry| entry.reconfigures) => {
-                        coverage.note(Seen::Reconfiguration);
+                    ReplicaBody::Raft(raft) if matches!(raft_kind(raft), "append" | "ping") => {
+                        if raft.entries.iter().any(|entry| entry.reconfigures) {
+                            coverage.note(Seen::Reconfiguration);
+                        }
+                        agree(
+                            &mut self.leaders,
+                            (message.group, raft.term),
+                            (from, message.from_life),
+                            "leaders",
+                        )?;
                     }
                     _ => {}
                 }
                 Ok(())
             }
             _ => Ok(()),
+        }
+    }
+
+    /// A node whose view is `view` is about to handle the message.
+    pub fn see_arrive(&mut self, message: &Message, view: &View) {
+        if let Message::ToHome(home, HomeRequest::Prepare(prepare)) = message {
+            self.came_fenced.entry((prepare.key, *home)).or_insert(view.is_fenced(prepare.key.epoch));
         }
     }
 
@@ -121,6 +139,9 @@ impl Wiretap {
         coverage: &mut Coverage,
     ) -> Result<(), String> {
         match *reply {
+            HomeReply::Vote(key, Vote::Yes(_)) if self.came_fenced[&(key, home)] => {
+                return Err(format!("a yes for {key:?}, whose epoch was known to be fenced"));
+            }
             HomeReply::Vote(key, Vote::Yes(proposal)) => {
                 return agree(&mut self.proposals, (key, home), proposal, "proposals");
             }

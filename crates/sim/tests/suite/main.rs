@@ -1,5 +1,8 @@
 //! The simulator's tests, in one program so that the planted bugs can be run past all the others.
 
+mod golden;
+#[cfg(debug_assertions)]
+mod planted;
 mod regressions;
 mod seeds;
 mod stage;

@@ -2,7 +2,7 @@
 
 use holdfast_sim::seed::{Options, run, run_all};
 
-const SEEDS: u64 = 500;
+pub const SEEDS: u64 = 500;
 
 pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)

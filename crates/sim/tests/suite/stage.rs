@@ -3,10 +3,10 @@
 //! Five nodes hold the root. Home 0 is on nodes 0, 1 and 2, and home 1 on nodes 2, 3 and 4; the first leads.
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::message::{HomeReply, HomeRequest, Vote};
+use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, Vote};
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Letter, Program, raft_kind};
 use holdfast_sim::{SECOND, Setup, World, load};
 
 /// Two words on home 0.
@@ -135,6 +135,13 @@ pub fn is_decision(letter: &Letter, home: HomeId) -> bool {
 
 pub fn is_yes(letter: &Letter) -> bool {
     matches!(letter.message, Message::FromHome(_, HomeReply::Vote(_, Vote::Yes(_)) | HomeReply::Held { .. }))
+}
+
+/// Whether it is Raft's message of this kind, about home 0.
+pub fn is_raft(letter: &Letter, kind: &str) -> bool {
+    let Message::Replica(message) = &letter.message else { return false };
+    message.group == GroupId::Home(0)
+        && matches!(&message.body, ReplicaBody::Raft(raft) if raft_kind(raft) == kind)
 }
 
 /// Whether it asks anybody to settle a try.

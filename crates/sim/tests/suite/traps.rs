@@ -1,8 +1,8 @@
 //! The traps that have broken other systems, each staged on purpose. `journal/simulator.md` lists them.
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::message::Outcome;
-use holdfast_protocol::{Message, Peer};
+use holdfast_protocol::message::{Outcome, RootReply};
+use holdfast_protocol::{GroupId, Message, Peer};
 use holdfast_sim::world::{Death, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::Disk;
@@ -139,6 +139,7 @@ pub fn trap_06_unrelated_pages_keep_real_time_order() {
     let (mut world, a, b) = stage();
     // Home 1 and compute node b hear of no time after this, while the reader's stamp and home 0 move on.
     write(&mut world, b, Y, 0);
+    (0..2).for_each(|_| write(&mut world, a, Z, 0));
     let (mut reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, Z);
     write(&mut world, a, X, 1);
     write(&mut world, b, Y, 1);
@@ -168,6 +169,31 @@ pub fn trap_07_not_found_is_never_concluded_from_a_stale_view() {
 }
 
 #[test]
+pub fn trap_07_a_deposed_leader_cannot_mislead_a_reader() {
+    let (mut world, a, b) = stage();
+    // Node 0 leads both the root and home 0, and sleeps through its deposing.
+    let deposed = Peer::Node(0);
+    let links: Vec<_> = (1..5).map(Peer::Node).flat_map(|node| [(deposed, node), (node, deposed)]).collect();
+    world.cut(&links);
+    world.pause(deposed);
+    world.pause(a);
+    world.intercept(move |letter| letter.to == a && letter.from != deposed);
+    write(&mut world, b, X, 1);
+    world.resume(deposed);
+    world.resume(a);
+    let reader = world.spawn(a, async |program| get(&mut program.begin(Mode::ReadOnly), X).await);
+    // First the reader hears only the deposed leader. Then it gets a true stamp, but still no news of home 0.
+    world.run_for(100 * MILLI);
+    world.intercept(move |letter| {
+        let is_stamp = matches!(letter.message, Message::FromRoot(RootReply::Stamp { .. }));
+        letter.to == a && letter.from != deposed && !is_stamp
+    });
+    world.run_for(300 * MILLI);
+    world.stop_intercepting();
+    assert_eq!(world.finish(reader), Ok(1));
+}
+
+#[test]
 pub fn trap_08_the_receiver_checks_the_epoch() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);
@@ -189,7 +215,7 @@ pub fn trap_08_the_receiver_checks_the_epoch() {
 /// Home 0 must block until node 0 is back.
 fn blocks_with_a_spoiled_disk(mut world: World, peer: Peer, spoil: impl FnOnce(&mut World)) {
     world.intercept(|letter| {
-        let of_home_0 = matches!(&letter.message, Message::Replica(it) if it.group == holdfast_protocol::GroupId::Home(0));
+        let of_home_0 = matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(0));
         of_home_0 && letter.to == Peer::Node(2)
     });
     (1..=8).for_each(|value| write(&mut world, peer, X, value));
@@ -222,6 +248,49 @@ pub fn trap_09_after_a_restart_of_all_every_replica_must_be_present() {
     assert!(matches!(read(&mut world, a, [X]), Err(Failure::Unavailable(_))));
     world.start(0);
     assert_eq!(read(&mut world, a, [X]), Ok([1]));
+}
+
+#[test]
+pub fn trap_09_a_forgotten_vote_elects_no_second_leader() {
+    let (mut world, ..) = stage_with(Setup::new(5, 1, 5));
+    let [leader, candidate, voter, latecomer] = [0, 1, 2, 3].map(Peer::Node);
+    let old = world.drive(2).disk.copy();
+    // While the leader sleeps, only the voter gets the candidate's request. The candidate then lacks one vote.
+    world.pause(leader);
+    let links = [(candidate, leader), (voter, leader)];
+    world.cut(&links);
+    world.intercept(move |letter| is_raft(letter, "ask-vote") && letter.to != voter);
+    assert_eq!(
+        world.run_until_sent(SECOND, |letter| is_raft(letter, "vote")).map(|vote| vote.to),
+        Some(candidate)
+    );
+    world.run_for(MILLI);
+    let requests = world.stop_intercepting();
+    world.pause(candidate);
+    world.isolate(&[candidate]);
+
+    // The voter forgets, and is confirmed by the three that never heard of the election.
+    world.kill(voter, Death::Killed);
+    world.drive(2).disk = old;
+    world.mend(&links);
+    world.resume(leader);
+    world.start(2);
+    world.run_for(300 * MILLI);
+    assert_eq!(world.leader(GroupId::Home(0)), Some(0));
+
+    // It helps to elect another in the same term, and only then does the last request arrive.
+    world.isolate(&[latecomer]);
+    world.intercept(|letter| is_raft(letter, "pong") || is_raft(letter, "appended"));
+    assert!(world.run_until_sent(2 * SECOND, |letter| is_raft(letter, "vote")).is_some());
+    world.stop_intercepting();
+    world.run_for(100 * MILLI);
+    world.intercept(move |letter| letter.to == candidate && is_raft(letter, "vote"));
+    requests.iter().filter(|request| request.to == latecomer).for_each(|request| world.deliver(request));
+    world.run_for(10 * MILLI);
+    world.stop_intercepting().iter().for_each(|vote| world.deliver(vote));
+    world.resume(candidate);
+    // The wiretap fails the test if the candidate now acts as a leader.
+    world.run_for(100 * MILLI);
 }
 
 #[test]

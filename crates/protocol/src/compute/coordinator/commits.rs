@@ -17,6 +17,7 @@ use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
 use crate::message::{
     Decision, HomeRequest, Outcome, Participant, Prepare, Refusal, RequestId, Vote, Witness,
 };
+use crate::planted::{Bug, planted};
 use crate::time::{Now, Time};
 
 /// With no more commits than this under way, latency matters more than the number of messages.
@@ -144,7 +145,9 @@ impl<T> Coordinator<T> {
             forced => forced == Direct::Always,
         };
         let read_at = read_at.unwrap_or(stamp);
-        let witness = Witness { serial: id.serial, forget_below: self.tries.forget_below(id.witness) };
+        let forget_below =
+            if planted(Bug::OutcomeForgottenEarly) { id.serial } else { self.tries.forget_below(id.witness) };
+        let witness = Witness { serial: id.serial, forget_below };
         let mut ballots = Vec::with_capacity(shares.len());
         for (home, ops) in shares {
             let prepare = Prepare {
@@ -295,7 +298,12 @@ impl<T> Coordinator<T> {
             }
         }
         self.commits.sent = sent;
-        expired.into_iter().for_each(|key| self.finish(key, Err(Failure::Unknown)));
+        for key in expired {
+            if planted(Bug::CoordinatorAbortsOnTimeout) {
+                self.decide(key, Decision::Abort, Err(Failure::Conflict(None)));
+            }
+            self.finish(key, Err(Failure::Unknown));
+        }
     }
 
     /// Asks the witness if a vote is overdue or may be lost. Votes still count meanwhile.

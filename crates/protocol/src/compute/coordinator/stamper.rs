@@ -10,6 +10,7 @@ use super::Coordinator;
 use crate::compute::port::{Caller, Done, Failure, Role};
 use crate::ids::{GroupId, NodeId, Peer, Term};
 use crate::message::{Grant, Message, RootRequest};
+use crate::planted::{Bug, planted};
 use crate::stamps::Tally;
 use crate::time::{Now, Time};
 
@@ -66,7 +67,7 @@ impl<T> Stamper<T> {
 
     /// A young stamp from ask `first_ask` or a later one. If there is none, one is on its way.
     pub fn stamp_for(&mut self, first_ask: u64, now: Now) -> Option<Time> {
-        let granted = self.granted.filter(|granted| granted.ask >= first_ask)?;
+        let granted = self.granted.filter(|granted| granted.ask >= first_ask || planted(Bug::StampReused))?;
         let is_young = now.saturating_sub(granted.sent_at) < STAMP_LIFE;
         if !is_young && self.wanted <= granted.ask {
             self.want();

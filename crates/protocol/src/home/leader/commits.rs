@@ -12,6 +12,7 @@ use crate::home::tenure::Tenure;
 use crate::ids::{Peer, TryKey};
 use crate::message::{Decision, HomeReply, Outcome, Prepare, Refusal, Vote};
 use crate::ops::Ops;
+use crate::planted::{Bug, planted};
 use crate::space::{Lines, PAGE_BYTES};
 use crate::time::{Now, Time};
 
@@ -59,8 +60,12 @@ impl Leader {
                 self.batch.push(&Command::Decide(key, decision));
                 continue;
             }
-            accesses(&prepared.yes.ops).for_each(|access| self.locks.lock(access, prepared.yes.proposal));
-            self.open.insert(key, Open { settle_at: cx.now, ..Open::new(&prepared.yes, None, cx.now) });
+            let mut open = Open { settle_at: cx.now, ..Open::new(&prepared.yes, None, cx.now) };
+            if planted(Bug::ReadLocksLostOnFailover) {
+                open.ops = crate::planted::without_reads(&open.ops);
+            }
+            accesses(&open.ops).for_each(|access| self.locks.lock(access, open.proposal));
+            self.open.insert(key, open);
         }
     }
 
@@ -89,6 +94,7 @@ impl Leader {
     fn take_order(&mut self, prepare: &Prepare, cx: &Context) -> bool {
         let TryKey { epoch, order } = prepare.key;
         let named = prepare.participants.iter().any(|to| (to.home, to.term) == (self.home, self.term));
+        let named = named || planted(Bug::PrepareAcceptedInAnyTerm);
         if !named || (epoch < self.orders_pruned_below && cx.view.is_fenced(epoch)) {
             return false;
         }
@@ -101,7 +107,7 @@ impl Leader {
     /// Returns the time to propose.
     fn validate(&mut self, prepare: &Prepare, state: &State, cx: &Context) -> Result<Time, Refusal> {
         let epoch = prepare.key.epoch;
-        if cx.view.is_fenced(epoch) {
+        if cx.view.is_fenced(epoch) && !planted(Bug::IgnoredFence) {
             return Err(Refusal::Fenced(epoch));
         }
         if !prepare.ops.is_valid()
@@ -113,7 +119,7 @@ impl Leader {
             self.askers.contains_key(&(epoch, witness.serial))
                 || state.books.ledgers.outcome(epoch, witness.serial).is_some()
         });
-        if is_closed || self.seat.handing_over {
+        if (is_closed && !planted(Bug::WitnessAcceptsClosedId)) || self.seat.handing_over {
             return Err(Refusal::Stale);
         }
         for access in accesses(&prepare.ops) {
@@ -222,7 +228,9 @@ impl Leader {
         }
         let Some(open) = self.open.remove(&key) else { return };
         // Whoever writes next what this try only read must come after it too.
-        self.clock = self.clock.max(time);
+        if !planted(Bug::ClockNotRaisedByCommit) {
+            self.clock = self.clock.max(time);
+        }
         self.commits += u64::from(decision != Decision::Abort);
         self.unlock(&open.ops, open.proposal);
     }

@@ -22,13 +22,14 @@ use self::reads::Waiting;
 use super::claims::{Claims, Waiter};
 use super::feed::Feed;
 use super::locks::Locks;
-use super::outcomes::AGE_STEP;
+
 use super::state::{Command, State};
 use super::tenure::Tenure;
 use super::versions::Versions;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
 use crate::message::{HomeReply, HomeRequest, Led, Message, Prepare, Pulse};
+use crate::planted::{Bug, planted};
 use crate::replica::{Batch, Seat};
 use crate::status::ReplicaStatus;
 use crate::time::{Now, Time};
@@ -118,7 +119,7 @@ impl Leader {
 
     /// The latest time that this leader may promise anything about.
     fn promised(&self, state: &State) -> Time {
-        self.clock.min(state.books.ceiling)
+        if planted(Bug::NoCeiling) { self.clock } else { self.clock.min(state.books.ceiling) }
     }
 
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
@@ -232,7 +233,7 @@ impl Leader {
     }
 
     fn age(&mut self, cx: &Context) {
-        if cx.now >= self.aged_at.0 + AGE_STEP {
+        if cx.now >= self.aged_at.0 + cx.config.age_step {
             let (live, next_epoch) = (cx.view.computes.keys().copied().collect(), cx.view.next_epoch);
             self.batch.push(&Command::Age { live, next_epoch, sweep_below: self.aged_at.1 });
             self.aged_at = (cx.now, self.clock);

@@ -16,6 +16,7 @@ use crate::home::state::State;
 use crate::home::tenure::Tenure;
 use crate::ids::{Age, Peer};
 use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Read, Refusal, RequestId, When};
+use crate::planted::{Bug, planted};
 use crate::space::{Lines, PageNo};
 use crate::time::{Now, Span, Time};
 
@@ -149,6 +150,7 @@ impl Leader {
     /// How long these lines are sure to stay as they are, unless a prepared write may fall at or before `time`.
     fn holds_until(&self, lines: Lines, time: Time, until: Time) -> Result<Time, Blocked> {
         match self.locks.earliest_write(lines) {
+            Some(_) if planted(Bug::ReadIgnoresPreparedWrite) => Ok(until),
             Some(proposal) if proposal <= time => Err(Blocked::Wait(smallvec![lines.page])),
             Some(proposal) => Ok(until.min(proposal.previous())),
             None => Ok(until),

@@ -1,6 +1,8 @@
 //! Draws faults, inflicts them, and later lifts them.
 
-use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody};
+mod plots;
+
+use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, RootReply};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_storage::{Disk, MemoryDisk};
 use rand::Rng;
@@ -22,6 +24,8 @@ pub enum Fault {
     NodeIsCutOff,
     /// With some of the compute nodes.
     NodeIsCutOffWithClients,
+    /// The compute nodes still reach it.
+    NodeIsCutFromNodes,
     NodeCannotSend,
     NodeCannotHear,
     LinkIsCut,
@@ -40,6 +44,13 @@ pub enum Fault {
     Partition,
     BadWeather,
     PowerLossOfAll,
+    // See [`plots`].
+    Censorship,
+    Zombie,
+    Relapse,
+    DoubleVote,
+    StaleWriter,
+    Ageing,
 }
 
 impl Fault {
@@ -48,7 +59,10 @@ impl Fault {
     }
 
     pub fn spoils_a_disk(self) -> bool {
-        matches!(self, Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk)
+        matches!(
+            self,
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk | Fault::Relapse | Fault::DoubleVote
+        )
     }
 }
 
@@ -57,6 +71,7 @@ enum Remedy {
     Resume(Peer),
     Mend(Vec<(Peer, Peer)>),
     ClearWeather,
+    StopCensoring,
     RestoreDisk(NodeId),
     Attach,
 }
@@ -124,7 +139,7 @@ impl Nemesis {
 
     /// Copies a disk as it is now, for an [`Fault::OldDisk`] later.
     pub fn copy_a_disk(&mut self, world: &mut World) {
-        if self.old_disks.len() == MAX_OLD_DISKS {
+        if self.old_disks.len() >= MAX_OLD_DISKS {
             self.old_disks.swap_remove(world.rng.random_range(0..MAX_OLD_DISKS));
         }
         let node = world.rng.random_range(world.nodes());
@@ -133,9 +148,10 @@ impl Nemesis {
 
     /// Lies in wait for a message that is sent at a delicate moment, and returns one of its ends.
     pub fn ambush(&mut self, world: &mut World) -> Option<Peer> {
-        let moment = world.rng.random_range(0..8);
+        let moment = world.rng.random_range(0..9);
         let letter = world.run_until_sent(300 * MILLI, move |Letter { message, .. }| match message {
-            Message::ToHome(_, HomeRequest::Prepare(_)) => moment <= 1,
+            Message::FromRoot(RootReply::Stamp { .. }) => moment == 0,
+            Message::ToHome(_, HomeRequest::Prepare(_)) => moment == 1 || moment == 8,
             Message::FromHome(_, HomeReply::Vote(..) | HomeReply::Held { .. }) => moment == 2,
             Message::ToHome(_, HomeRequest::Decide(..)) => moment == 3,
             Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..)) => moment == 4,
@@ -163,8 +179,7 @@ impl Nemesis {
         let computes = world.computes();
         let compute =
             target.filter(|peer| computes.contains(peer)).or(computes.choose(&mut world.rng).copied());
-        let (peer, death) =
-            (Peer::Node(node), if world.rng.random() { Death::Killed } else { Death::PowerLoss });
+        let (peer, death) = (Peer::Node(node), draw_death(world));
         let remedy = match fault {
             Fault::NodeDies => {
                 world.kill(peer, death);
@@ -179,6 +194,7 @@ impl Nemesis {
                 blow.victims.extend(compute);
                 Some(Remedy::Mend(world.isolate(&[&[peer], &blow.victims[..]].concat())))
             }
+            Fault::NodeIsCutFromNodes => Some(Remedy::Mend(plots::cut_from_nodes(world, &[node]))),
             Fault::NodeCannotSend => Some(cut(world, world.links_from(&[peer]))),
             Fault::NodeCannotHear => {
                 Some(cut(world, world.links_from(&[peer]).into_iter().map(|(from, to)| (to, from)).collect()))
@@ -245,6 +261,27 @@ impl Nemesis {
                 world.network.weather = draw_weather(world, 0.3);
                 Some(Remedy::ClearWeather)
             }
+            Fault::Censorship => Some(plots::censor(world, target.unwrap_or(peer))),
+            Fault::Zombie => {
+                compute.into_iter().for_each(|compute| self.zombie(world, node, compute));
+                None
+            }
+            Fault::StaleWriter => {
+                compute.into_iter().for_each(|compute| self.stale_writer(world, compute));
+                None
+            }
+            Fault::Ageing => {
+                compute.into_iter().for_each(|compute| self.age(world, compute));
+                None
+            }
+            Fault::Relapse => {
+                self.relapse(world);
+                None
+            }
+            Fault::DoubleVote => {
+                self.double_vote(world);
+                None
+            }
             Fault::PowerLossOfAll => {
                 world.coverage.note(Seen::PowerLossOfAll);
                 for node in world.nodes() {
@@ -299,6 +336,7 @@ impl Nemesis {
             Remedy::Start(node) => world.start(node),
             Remedy::Resume(peer) => world.resume(peer),
             Remedy::Mend(links) => world.mend(&links),
+            Remedy::StopCensoring => plots::stop_censoring(world),
             Remedy::ClearWeather => world.network.weather = self.climate,
             Remedy::RestoreDisk(node) => {
                 world.say(format_args!("*** n{node}'s disk is well again"));
@@ -319,10 +357,18 @@ pub fn draw_weather(world: &mut World, worst: f64) -> Weather {
     weather
 }
 
+fn draw_death(world: &mut World) -> Death {
+    if world.rng.random() { Death::Killed } else { Death::PowerLoss }
+}
+
+fn pick_group(world: &mut World) -> GroupId {
+    let home = world.rng.random_range(0..=world.setup.layout.homes);
+    if home == world.setup.layout.homes { GroupId::Root } else { GroupId::Home(home) }
+}
+
 /// Half of the time a leader.
 fn pick_node(world: &mut World) -> NodeId {
-    let home = world.rng.random_range(0..=world.setup.layout.homes);
-    let group = if home == world.setup.layout.homes { GroupId::Root } else { GroupId::Home(home) };
+    let group = pick_group(world);
     let leader = if world.rng.random() { world.leader(group) } else { None };
     leader.unwrap_or_else(|| world.rng.random_range(world.nodes()))
 }
