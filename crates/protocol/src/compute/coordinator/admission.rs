@@ -2,7 +2,8 @@
 //!
 //! Beyond what the cluster can serve, more tries at once only conflict more. So a section's first try waits its turn,
 //! first come first served, before its first read. A retry goes straight in, since it has a place in line at the homes.
-//! A try stops counting when it ends or after [`LAPSE`], so slow, stuck and idle ones hold nobody up for long.
+//! A try stops counting when it ends or its turn lapses, so slow, stuck and idle ones hold nobody up for long.
+//! The lapse grows with the time that commits take: a fixed one would lift the limit just when the cluster is swamped.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,11 +12,16 @@ use super::Coordinator;
 use crate::compute::port::{Caller, Failure, Request, Role, TryNo};
 use crate::time::Now;
 
-const LAPSE: Duration = Duration::from_millis(100);
+const SHORTEST_LAPSE: Duration = Duration::from_millis(100);
+const LONGEST_LAPSE: Duration = Duration::from_millis(500);
+const COMMITS_PER_LAPSE: u32 = 8;
+/// How many commits the moving mean remembers, roughly.
+const COMMITS_IN_MEAN: u32 = 64;
 
 pub struct Admission<T> {
     in_flight: usize,
-    /// The tries let in during the last [`LAPSE`], oldest first.
+    mean_commit: Duration,
+    /// The tries whose turns have not lapsed, oldest first.
     admitted: VecDeque<(TryNo, Now)>,
     /// At most one request for each open section.
     queue: VecDeque<(Caller, T, Request)>,
@@ -23,7 +29,17 @@ pub struct Admission<T> {
 
 impl<T> Admission<T> {
     pub fn new() -> Admission<T> {
-        Admission { in_flight: 0, admitted: VecDeque::new(), queue: VecDeque::new() }
+        Admission {
+            in_flight: 0,
+            mean_commit: Duration::ZERO,
+            admitted: VecDeque::new(),
+            queue: VecDeque::new(),
+        }
+    }
+
+    pub fn note_commit(&mut self, took: Duration) {
+        self.mean_commit =
+            (self.mean_commit * (COMMITS_IN_MEAN - 1) + took.min(LONGEST_LAPSE)) / COMMITS_IN_MEAN;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -75,8 +91,9 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn sweep_admission(&mut self) {
+        let lapse = (self.admission.mean_commit * COMMITS_PER_LAPSE).clamp(SHORTEST_LAPSE, LONGEST_LAPSE);
         while let Some(&(number, at)) = self.admission.admitted.front()
-            && self.since(at) >= LAPSE
+            && self.since(at) >= lapse
         {
             self.admission.admitted.pop_front();
             self.leave_flight(number);

@@ -237,6 +237,7 @@ impl<T> Coordinator<T> {
         sent.time = sent.time.max(proposal);
         if sent.ballots.iter().all(|ballot| ballot.yes) {
             let time = sent.time;
+            self.admission.note_commit(self.now.saturating_sub(sent.sent_at));
             self.shared.learn_time(time);
             self.decide(key, Decision::Commit(time), Ok(Done::Nothing));
         }

@@ -12,6 +12,8 @@ mod open_tries;
 mod questions;
 mod routes;
 mod stamper;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

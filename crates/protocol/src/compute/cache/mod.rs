@@ -5,6 +5,9 @@
 //! notice, and one notice extends all such pages at no cost per page. A page keeps a few older versions, for
 //! readers with older stamps. A try takes a home's lock once for each page, and then keeps the bytes itself.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};

@@ -1,0 +1,100 @@
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const PAGES: u64 = 6;
+
+/// A home's leader, reduced to what a cache sees. A page's content is the time of its last write.
+struct Home {
+    clock: u64,
+    term: u64,
+    writes: Vec<Vec<u64>>,
+    subscribed: BTreeSet<PageNo>,
+    feed: Vec<(PageNo, Time)>,
+}
+
+enum Reply {
+    Page(PageNo, (Bytes, Span), Option<FeedCursor>),
+    Notice(Notice),
+}
+
+impl Home {
+    fn cursor(&self) -> FeedCursor {
+        FeedCursor { term: self.term, sequence: self.feed.len() as u64 }
+    }
+
+    fn content(&self, page: PageNo, at: u64) -> u64 {
+        *self.writes[page as usize].iter().rfind(|&&time| time <= at).unwrap()
+    }
+
+    fn prepare(&mut self, page: PageNo, commits: bool) {
+        if self.subscribed.remove(&page) {
+            self.feed.push((page, Time(self.clock)));
+        }
+        self.clock += 1;
+        self.writes[page as usize].extend(commits.then_some(self.clock));
+    }
+
+    fn read(&mut self, page: PageNo, at: u64) -> Reply {
+        let from = self.content(page, at);
+        let is_current = from == self.content(page, self.clock);
+        self.subscribed.extend(is_current.then_some(page));
+        let span = Span { from: Time(from), until: Time(if is_current { self.clock } else { at }) };
+        Reply::Page(page, (from.to_le_bytes().to_vec().into(), span), is_current.then(|| self.cursor()))
+    }
+
+    fn notice(&self, asked: FeedCursor) -> Reply {
+        let changed =
+            self.feed.get(asked.sequence as usize..).filter(|rest| asked.term == self.term && rest.len() < 5);
+        Reply::Notice(Notice {
+            cursor: self.cursor(),
+            until: Time(self.clock),
+            changed: changed.map(<[_]>::to_vec),
+        })
+    }
+}
+
+#[test]
+fn a_hit_is_right_in_whatever_order_pages_and_notices_arrive() {
+    let mut hits_by_notice = 0;
+    for seed in 0..400 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let capacity = random.random_range(2..20);
+        let cache = Cache::new(1, capacity * PAGE_BYTES);
+        let writes = vec![vec![0]; PAGES as usize];
+        let mut home = Home { clock: 1, term: 1, writes, subscribed: BTreeSet::new(), feed: Vec::new() };
+        let mut on_the_way = Vec::new();
+        for _ in 0..300 {
+            let page = random.random_range(0..PAGES);
+            match random.random_range(0..100) {
+                0 => {
+                    home = Home { term: home.term + 1, subscribed: BTreeSet::new(), feed: Vec::new(), ..home }
+                }
+                1..15 => home.prepare(page, random.random_bool(0.7)),
+                15..35 => {
+                    on_the_way.push(home.read(page, home.clock.saturating_sub(random.random_range(0..3))))
+                }
+                35..50 => on_the_way
+                    .extend(cache.cursor_if_behind(0, Time(home.clock)).map(|asked| home.notice(asked))),
+                _ if on_the_way.is_empty() => {}
+                _ => match on_the_way.swap_remove(random.random_range(0..on_the_way.len())) {
+                    Reply::Page(page, version, cursor) => cache.insert(0, page, version, cursor, false),
+                    Reply::Notice(notice) => cache.apply(0, &notice),
+                },
+            }
+            for at in home.clock.saturating_sub(8)..=home.clock {
+                if let Lookup::Hit(bytes, span) = cache.look_up(0, page, Time(at)) {
+                    for time in [span.from.0, at, span.until.0] {
+                        assert_eq!(bytes[..], home.content(page, time).to_le_bytes(), "seed {seed}");
+                    }
+                    hits_by_notice += usize::from(Time(at) > cache.shelf(0).pages[&page].newest().until);
+                }
+            }
+            assert!(
+                cache.shelf(0).pages.values().map(|entry| entry.versions.len()).sum::<usize>() <= capacity
+            );
+        }
+    }
+    assert!(hits_by_notice > 1000);
+}

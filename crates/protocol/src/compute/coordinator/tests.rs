@@ -1,0 +1,222 @@
+//! The rules that take minutes to show, against a cluster of one node that agrees to everything.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use super::*;
+use crate::compute::{Mode, Port, Try};
+use crate::layout::NodeInfo;
+use crate::message::{Grant, HomeRequest, Prepare, Readers, RootReply, RootRequest, Vote};
+use crate::ops::Op;
+use crate::space::RUN_BYTES;
+use crate::time::{Span, Time};
+use crate::view::ViewUpdate;
+
+const STEP: Duration = Duration::from_millis(5);
+
+struct World {
+    coordinator: Coordinator<()>,
+    now: Now,
+    stamps: u64,
+    prepares: Vec<Prepare>,
+    readers: Readers,
+    silent_home: Option<HomeId>,
+}
+
+#[derive(Clone)]
+struct Bench(Rc<RefCell<World>>);
+
+impl World {
+    fn step(&mut self) {
+        self.now += STEP;
+        self.coordinator.advance(self.now);
+        for (from, message) in self.coordinator.drain_messages().collect::<Vec<_>>() {
+            if let Some(reply) = self.answer(message) {
+                self.coordinator.handle_message(self.now, from, reply);
+            }
+        }
+    }
+
+    fn answer(&mut self, message: Message) -> Option<Message> {
+        let view = ViewUpdate::Changes { after: 0, changes: Vec::new() };
+        Some(match message {
+            Message::ToRoot(RootRequest::Join { .. }) => {
+                Message::FromRoot(RootReply::Joined { epoch: 1, view })
+            }
+            Message::ToRoot(RootRequest::Beat(beat)) => {
+                assert!(beat.readers.horizon >= self.readers.horizon);
+                self.readers = beat.readers;
+                self.stamps += 1;
+                Message::FromRoot(RootReply::Beaten { latest: Time::of_stamp(self.stamps), view })
+            }
+            Message::ToRoot(RootRequest::AskStamp { ask, .. }) => {
+                self.stamps += 1;
+                let (stamp, voters) = (Time::of_stamp(self.stamps), [0][..].into());
+                let grant = Grant { stamp, voters, view_version: 0, map_version: 0, fenced: false };
+                Message::FromRoot(RootReply::Stamp { ask, term: 1, grant: Some(grant) })
+            }
+            Message::WhoLeads(GroupId::Home(home)) | Message::ToHome(home, _)
+                if self.silent_home == Some(home) =>
+            {
+                return None;
+            }
+            Message::WhoLeads(group) => Message::Leads(group, 1),
+            Message::ToHome(home, HomeRequest::Prepare(prepare)) => {
+                self.prepares.push(prepare.clone());
+                Message::FromHome(home, HomeReply::Vote(prepare.key, Vote::Yes(prepare.after.next()?)))
+            }
+            Message::ToHome(home, HomeRequest::Read(request, read)) => {
+                let bytes = vec![0; read.extents[0].len.into()].into();
+                let span = Span { from: Time::ZERO, until: Time::of_stamp(self.stamps) };
+                Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor: None })
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl Port for Bench {
+    fn now(&self) -> Now {
+        self.0.borrow().now
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_secs(10)
+    }
+
+    async fn call(&mut self, request: Request) -> Completion {
+        let now = self.now();
+        self.0.borrow_mut().coordinator.submit(now, (), request);
+        let completed = || self.0.borrow_mut().coordinator.drain_completions().next();
+        poll_fn(|_| completed().map_or(Poll::Pending, |((), completion)| Poll::Ready(completion))).await
+    }
+
+    fn tell(&mut self, note: Note) {
+        let now = self.now();
+        self.0.borrow_mut().coordinator.tell(now, note);
+    }
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let nodes = vec![NodeInfo { address: "node:1".into(), domain: String::new() }];
+        let layout =
+            Layout { nodes, homes: 2, replicas: 1, space_bytes: 1 << 30, timing: Default::default() };
+        let coordinator =
+            Coordinator::new(Config::new(layout, String::new()), Arc::new(Cache::new(2, 0)), Now::ZERO);
+        let (prepares, readers) = Default::default();
+        let world = World { coordinator, now: Now::ZERO, stamps: 0, prepares, readers, silent_home: None };
+        let bench = Bench(Rc::new(RefCell::new(world)));
+        bench.wait(1);
+        bench
+    }
+
+    fn wait(&self, seconds: u64) {
+        (0..Duration::from_secs(seconds).div_duration_f64(STEP) as u64)
+            .for_each(|_| self.0.borrow_mut().step());
+    }
+
+    fn run<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        loop {
+            if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                return value;
+            }
+            self.0.borrow_mut().step();
+        }
+    }
+
+    fn begin(&self, mode: Mode) -> Try<Bench> {
+        let shared = self.0.borrow().coordinator.shared();
+        Try::begin(self.clone(), shared, mode)
+    }
+
+    fn begin_writing(&self, offsets: &[u64]) -> Try<Bench> {
+        let mut attempt = self.begin(Mode::Writing);
+        offsets.iter().for_each(|&offset| attempt.write(offset, &[1]).unwrap());
+        attempt
+    }
+
+    fn commit(&self, mut attempt: Try<Bench>) -> Prepare {
+        self.run(attempt.commit()).unwrap();
+        self.0.borrow_mut().prepares.pop().unwrap()
+    }
+}
+
+#[test]
+fn a_witness_may_forget_only_tries_that_ended_two_minutes_ago() {
+    let bench = Bench::new();
+    let forget_below = || bench.commit(bench.begin_writing(&[0])).witness.unwrap().forget_below;
+    assert_eq!(forget_below(), 0);
+    let mut open = bench.begin_writing(&[0]);
+    assert_eq!(open.id().serial, 1);
+    bench.wait(120);
+    assert_eq!(forget_below(), 0);
+    bench.wait(600);
+    assert_eq!(forget_below(), 1);
+    drop(open);
+    bench.wait(120);
+    assert_eq!(forget_below(), 1);
+    bench.wait(60);
+    assert_eq!(forget_below(), 4);
+}
+
+#[test]
+fn a_slow_try_commits_with_a_new_stamp() {
+    let bench = Bench::new();
+    let mut attempt = bench.begin_writing(&[0]);
+    attempt.id();
+    bench.wait(2);
+    let issued = Time::of_stamp(bench.0.borrow().stamps);
+    assert!(bench.commit(attempt).after > issued);
+}
+
+#[test]
+fn a_reader_keeps_its_versions_without_holding_back_the_horizon() {
+    let bench = Bench::new();
+    let mut reader = bench.begin(Mode::ReadOnly);
+    bench.run(reader.read(0, &mut [0])).unwrap();
+    bench.wait(60);
+    let Readers { horizon, older } = bench.0.borrow().readers.clone();
+    assert!(older.len() == 1 && horizon.stamp_count() > older[0].stamp_count() + 500);
+    bench.wait(600);
+    assert_eq!(bench.0.borrow().readers.older, []);
+}
+
+#[test]
+fn nothing_is_prepared_while_a_participant_has_no_leader() {
+    let bench = Bench::new();
+    bench.0.borrow_mut().silent_home = Some(1);
+    let result = bench.run(bench.begin_writing(&[0, RUN_BYTES]).commit());
+    assert_eq!(result, Err(Failure::Unavailable(GroupId::Home(1))));
+    assert_eq!(bench.0.borrow().prepares, []);
+}
+
+#[test]
+fn a_missing_vote_is_unknown_and_never_an_abort() {
+    let bench = Bench::new();
+    bench.commit(bench.begin_writing(&[0, RUN_BYTES]));
+    bench.0.borrow_mut().silent_home = Some(1);
+    assert_eq!(bench.run(bench.begin_writing(&[0, RUN_BYTES]).commit()), Err(Failure::Unknown));
+}
+
+#[test]
+fn zeroing_keeps_its_place_among_writes() {
+    let bench = Bench::new();
+    let mut attempt = bench.begin_writing(&[0, 4096]);
+    attempt.zero(1, 2).and_then(|()| attempt.zero(3, 1)).and_then(|()| attempt.add(8192, 7)).unwrap();
+    let mut bytes = [9; 3];
+    (0..)
+        .zip(bytes.chunks_mut(1))
+        .for_each(|(page, byte)| assert_eq!(attempt.read_at_hand(page * 4096, byte), Ok(true)));
+    assert_eq!(bytes, [1, 0, 7]);
+    let expected = [
+        Op::Zero { first: 1, count: 3 },
+        Op::Write { page: 0, start: 0, read: false, bytes: &[1] },
+        Op::Add { page: 2, start: 0, delta: 7 },
+    ];
+    assert!(bench.commit(attempt).ops.iter().eq(expected));
+}
