@@ -76,6 +76,13 @@ impl AsyncSection {
         self.read_at(offset, into).await
     }
 
+    /// Like [`AsyncSection::read`], but bytes that were prefetched do not join the read set. They may then be out of
+    /// date, so they may only decide between choices that are all right.
+    pub(crate) async fn glance(&mut self, addr: Addr, into: &mut [u8]) -> Result<()> {
+        let offset = self.offset_of(addr, into.len())?;
+        if self.attempt.glance(offset, into) { self.check() } else { self.read(addr, into).await }
+    }
+
     /// A hint: fetches these ranges side by side, so that reading them waits no more.
     pub async fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
         let offsets = ranges.iter().map(|&(addr, len)| Ok((self.offset_of(addr, len)?, len)));

@@ -40,13 +40,17 @@ impl Block {
         block_bytes: usize,
         entry_bytes: usize,
     ) -> Result<Block> {
-        let mut block = Block::fresh(addr, block_bytes, entry_bytes);
-        section.read(addr, &mut block.stored).await?;
-        let (header, body) = block.stored.split_at(HEADER_BYTES);
-        let header: Header = bytemuck::pod_read_unaligned(header);
-        let entries = body.get(..header.count as usize * entry_bytes);
-        block.entries = entries.ok_or_else(|| damaged(addr, "counts more entries than fit"))?.to_vec();
-        Ok(Block { height: header.height, table: header.table, ..block })
+        let mut stored = vec![0; block_bytes];
+        section.read(addr, &mut stored).await?;
+        Block::parse(addr, stored, entry_bytes)
+    }
+
+    pub fn parse(addr: Addr, stored: Vec<u8>, entry_bytes: usize) -> Result<Block> {
+        let (header, body) = stored.split_at(HEADER_BYTES);
+        let Header { count, height, table } = bytemuck::pod_read_unaligned(header);
+        let entries = body.get(..count as usize * entry_bytes);
+        let entries = entries.ok_or_else(|| damaged(addr, "counts more entries than fit"))?.to_vec();
+        Ok(Block { addr, height, table, entry_bytes, entries, stored })
     }
 
     /// A new, empty block of the same form, on the same home if possible.

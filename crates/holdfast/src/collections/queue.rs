@@ -1,8 +1,8 @@
 //! A priority queue of one or more shards, as bytes. Lower priorities leave first.
 //!
 //! With one shard it is exact, and its pops take turns. With more, a push goes to a random shard, and a pop
-//! looks at two random shards side by side and takes the more urgent entry (a MultiQueue). Sections then
-//! rarely meet, and on average about 5/6 as many entries as there are shards are more urgent than the one
+//! looks at two random shards side by side and takes the more urgent entry (a MultiQueue). Only that
+//! shard can make it conflict, so sections rarely meet. On average about 5/6 as many entries as there are shards are more urgent than the one
 //! popped. A pop finds nothing only if every shard is empty.
 
 use std::time::Duration;
@@ -10,10 +10,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::index::sample;
 
-use super::block::{HEADER_BYTES, Header};
+use super::block::HEADER_BYTES;
 use super::handle::{Contents, Handle, Kind, invalid};
 use super::shard::{PRIORITY_BYTES, Shard};
-use crate::{Addr, AsyncSection, Error, Ptr, Result};
+use crate::{Addr, AsyncSection, Error, Result};
 
 /// An idle pop watches one line of each shard.
 pub const MAX_SHARDS: u64 = 1 << 16;
@@ -58,7 +58,7 @@ pub async fn pop_wait(
 pub async fn peek(section: &mut AsyncSection, queue: &Handle, value: &mut [u8]) -> Result<Option<u64>> {
     check_value(queue, value)?;
     let Some(index) = choose(section, queue).await? else { return Ok(None) };
-    Shard::of(queue, index).peek(section, Some(value)).await
+    Shard::of(queue, index).peek(section, value).await
 }
 
 /// The number of the shard that a pop should take from. `None` if all are empty, and then the section has
@@ -67,7 +67,9 @@ pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option
     check(queue)?;
     let pair = sample(&mut rand::rng(), queue.count as usize, queue.count.min(2) as usize);
     let pair: Vec<u64> = pair.into_iter().map(|index| index as u64).collect();
-    if let Some(index) = most_urgent(section, queue, &pair).await? {
+    if let Some(index) = most_urgent(section, queue, &pair).await?
+        && !Shard::of(queue, index).is_empty(section).await?
+    {
         return Ok(Some(index));
     }
     let (mut scanned, mut batch) = (0, SCAN_GROWTH);
@@ -78,14 +80,13 @@ pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option
         section.prefetch(&headers.collect::<Vec<_>>()).await?;
         let mut found = Vec::new();
         for index in indexes {
-            if found.len() < 2
-                && section.load(Ptr::<Header>::at(Shard::of(queue, index).front)).await?.count > 0
-            {
+            if found.len() < 2 && !Shard::of(queue, index).is_empty(section).await? {
                 found.push(index);
             }
         }
         if !found.is_empty() {
-            return most_urgent(section, queue, &found).await;
+            // These have been read, so they are not empty, whatever a glance at them says.
+            return Ok(most_urgent(section, queue, &found).await?.or(Some(found[0])));
         }
         (scanned, batch) = (end, batch * SCAN_GROWTH);
     }
@@ -151,7 +152,7 @@ async fn most_urgent(section: &mut AsyncSection, queue: &Handle, indexes: &[u64]
     section.prefetch(&shards.map(|shard| (shard.front, shard.block_bytes)).collect::<Vec<_>>()).await?;
     let mut heads = Vec::new();
     for &index in indexes {
-        heads.extend(Shard::of(queue, index).peek(section, None).await?.map(|priority| (priority, index)));
+        heads.extend(Shard::of(queue, index).glance(section).await?.map(|priority| (priority, index)));
     }
     Ok(heads.into_iter().min_by_key(|&(priority, _)| priority).map(|(_, index)| index))
 }

@@ -7,9 +7,9 @@
 //! out it takes over the first leaf: it is empty only if the queue is. Equal priorities leave in the order
 //! in which they came.
 
-use super::block::{Block, HEADER_BYTES};
+use super::block::{Block, HEADER_BYTES, Header};
 use super::handle::{Contents, Handle, damaged};
-use crate::{Addr, AsyncSection, Result};
+use crate::{Addr, AsyncSection, Ptr, Result};
 
 pub(super) const PRIORITY_BYTES: usize = 8;
 const INDEX_ENTRY_BYTES: usize = PRIORITY_BYTES + 8;
@@ -41,14 +41,22 @@ impl Shard {
         Addr(self.front.0.wrapping_add(self.block_bytes as u64))
     }
 
-    /// The next entry's priority; its value goes into `value`, if given.
-    pub async fn peek(self, section: &mut AsyncSection, value: Option<&mut [u8]>) -> Result<Option<u64>> {
+    /// What the next entry's priority was when the front was prefetched. It can cause no conflict.
+    pub async fn glance(self, section: &mut AsyncSection) -> Result<Option<u64>> {
+        let mut stored = vec![0; self.block_bytes];
+        section.glance(self.front, &mut stored).await?;
+        Ok(Block::parse(self.front, stored, self.entry_bytes)?.entries().next_back().map(priority_of))
+    }
+
+    pub async fn is_empty(self, section: &mut AsyncSection) -> Result<bool> {
+        Ok(section.load(Ptr::<Header>::at(self.front)).await?.count == 0)
+    }
+
+    pub async fn peek(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {
         let front = self.leaf(section, self.front).await?;
-        let next = front.entries().next_back();
-        if let (Some(entry), Some(value)) = (next, value) {
-            value.copy_from_slice(&entry[PRIORITY_BYTES..]);
-        }
-        Ok(next.map(priority_of))
+        let Some(entry) = front.entries().next_back() else { return Ok(None) };
+        value.copy_from_slice(&entry[PRIORITY_BYTES..]);
+        Ok(Some(priority_of(entry)))
     }
 
     pub async fn pop(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {

@@ -123,7 +123,7 @@ impl ReadSet {
         true
     }
 
-    /// Copies what lies on `lines`, which have joined, into the same place of `into`, which stands for `extent`.
+    /// Copies what lies on `lines`, which are at hand, into the same place of `into`, which stands for `extent`.
     pub fn copy(&self, extent: Extent, lines: LineMask, into: &mut [u8]) {
         let wanted = extent.bytes();
         for piece in self.pages.get(&extent.page).into_iter().flat_map(|page| &page.pieces) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::read_set::{ALWAYS, ReadSet};
-use super::{Mode, Try};
+use super::{Mode, Progress, Try};
 use crate::compute::port::{Failure, Port, Query, Question};
 use crate::ids::HomeId;
 use crate::message::{Claim, FeedCursor, HomeReply, MAX_READ_BYTES, Read, When};
@@ -45,6 +45,24 @@ impl<P: Port> Try<P> {
             into = rest;
         }
         Ok(true)
+    }
+
+    /// Copies prefetched bytes as a hint: they do not join the read set, and need not agree with it. False if they are
+    /// not at hand, or if the try has changed them.
+    pub fn glance(&self, offset: u64, mut into: &mut [u8]) -> bool {
+        let Progress { reads, writes, .. } = &self.this;
+        for extent in Extent::split(offset, into.len() as u64) {
+            let changed = writes.page(extent.page).map_or(0, |page| page.put_lines() | page.added_lines());
+            let at_hand =
+                if writes.is_zeroed(extent.page) { 0 } else { reads.fetched(extent.page).0 & !changed };
+            if extent.lines() & !at_hand != 0 {
+                return false;
+            }
+            let (here, rest) = into.split_at_mut(extent.len.into());
+            reads.copy(extent, extent.lines(), here);
+            into = rest;
+        }
+        true
     }
 
     fn read_extent(&mut self, extent: Extent, into: &mut [u8]) -> bool {
