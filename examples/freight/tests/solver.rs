@@ -79,6 +79,7 @@ fn the_demo_rides_out_its_faults() {
             .unwrap();
     let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success() && printed.contains("no dangling pointer, no leak"), "{printed}");
+    assert!(printed.contains("http://127.0.0.1:"), "{printed}");
     assert!(std::fs::read_to_string(picture).unwrap().contains("<polyline"));
 }
 

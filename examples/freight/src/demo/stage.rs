@@ -91,7 +91,7 @@ impl Drop for Process {
 pub struct Stage {
     /// Each worker's present process, and its place in the record's lives.
     workers: Vec<(Process, usize)>,
-    _live_page: Option<Process>,
+    live_page: Option<Process>,
     nodes: LocalNodes,
     // After the processes, which must be gone before their folder is.
     folder: TempDir,
@@ -134,7 +134,7 @@ impl Stage {
         ensure!(init.status.success(), "holdfast init failed: {}", String::from_utf8_lossy(&init.stderr));
         let mut stage = Stage {
             workers: Vec::new(),
-            _live_page: None,
+            live_page: None,
             nodes: LocalNodes::new(&holdfast, folder.path()),
             folder,
             holdfast,
@@ -146,7 +146,18 @@ impl Stage {
         (0..NODES).try_for_each(|node| stage.nodes.start(node))?;
         stage.await_health()?;
         println!("Started {NODES} nodes with {HOMES} homes, each home replicated on all three.");
+        stage.open_live_page()?;
         Ok(stage)
+    }
+
+    fn open_live_page(&mut self) -> Result<()> {
+        let mut watch = Command::new(&self.holdfast);
+        watch.args(["watch", "--listen", "127.0.0.1:0", "--cluster"]).arg(self.cluster_file());
+        let watch = local::tie_to_starter(&mut watch).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        let output = self.live_page.insert(Process(watch)).0.stdout.as_mut().expect("it is piped");
+        let address = BufReader::new(output).lines().next().context("holdfast watch did not start")??;
+        println!("{address}");
+        Ok(())
     }
 
     pub fn cluster_file(&self) -> PathBuf {

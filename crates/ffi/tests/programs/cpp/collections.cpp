@@ -1,0 +1,76 @@
+// holdfast/collections.hpp: takes over what Rust wrote, and leaves its own for Rust. See suite/collections.rs.
+#include <holdfast/collections.hpp>
+
+#include "check.hpp"
+
+using holdfast::Section;
+
+struct Parcel {
+  std::uint32_t weight, zone, label;
+};
+
+struct Depot {
+  holdfast::Array<Parcel> parcels;
+  holdfast::Map<std::uint32_t, Parcel> by_label;
+  holdfast::Queue<Parcel> exact;
+  holdfast::ShardedQueue<Parcel> sharded;
+};
+
+static const std::uint32_t PARCELS = 1000;
+
+static Parcel parcel(std::uint32_t label) { return {label * 7 % 100, label % 5, label}; }
+static bool is(const Parcel &found, std::uint32_t label) {
+  const Parcel expected = parcel(label);
+  return std::memcmp(&found, &expected, sizeof expected) == 0;
+}
+
+static void reads_what_rust_wrote() {
+  ours().run([](Section &section) {
+    const Depot depot = section.load(section.root<Depot>("from rust"));
+    CHECK(depot.parcels.size() == PARCELS && depot.by_label.entries(section).size() == PARCELS);
+    CHECK(depot.sharded.entries(section).size() == PARCELS);
+    std::vector<bool> seen(PARCELS);
+    for (std::uint32_t label = 0; label < PARCELS; ++label) {
+      CHECK(is(depot.parcels.get(section, label), label) && is(*depot.parcels.at(section, label), label));
+      CHECK(is(depot.by_label.remove(section, label).value(), label) && !depot.by_label.get(section, label));
+      CHECK(depot.exact.peek(section).value().first == label + 1);
+      CHECK(is(depot.exact.pop(section).value().second, PARCELS - 1 - label));
+      seen.at(depot.sharded.pop(section).value().second.label) = true;
+    }
+    CHECK(seen == std::vector<bool>(PARCELS, true));
+    CHECK(!depot.exact.pop(section) && !depot.sharded.pop(section, std::chrono::milliseconds(20)));
+    depot.parcels.destroy(section);
+    depot.by_label.destroy(section);
+    depot.exact.destroy(section);
+    depot.sharded.destroy(section);
+  });
+}
+
+static void writes_for_rust() {
+  ours().run([](Section &section) {
+    Depot depot;
+    depot.parcels = depot.parcels.create(section, PARCELS);
+    depot.by_label = depot.by_label.create(section);
+    depot.exact = depot.exact.create(section);
+    depot.sharded = depot.sharded.create(section, 7);
+    for (std::uint32_t label = 0; label < PARCELS; ++label) {
+      depot.parcels.set(section, label, parcel(label));
+      CHECK(!depot.by_label.insert(section, label, parcel(0)));
+      CHECK(is(depot.by_label.insert(section, label, parcel(label)).value(), 0));
+      depot.exact.push(section, PARCELS - label, parcel(label));
+      depot.sharded.push(section, label, parcel(label));
+    }
+    section.set_root("from c++", section.make(depot));
+  });
+}
+
+static void misuse_throws() {
+  THROWS(holdfast::Invalid, ours().run([](Section &section) { holdfast::Queue<int>().pop(section); }));
+  THROWS(holdfast::Invalid, ours().run([](Section &section) { holdfast::Array<int>::create(section, 3).get(section, 3); }));
+  THROWS(holdfast::Invalid, ours().run([](Section &section) {
+    const auto stored = section.make(holdfast::Queue<int>::create(section));
+    section.load(holdfast::Ptr<holdfast::Queue<Parcel>>(stored.addr())).entries(section);
+  }));
+}
+
+MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(misuse_throws))

@@ -1,0 +1,70 @@
+//! The collections have one layout: C++ takes over what Rust wrote, and Rust reads what C++ wrote.
+
+use holdfast::collections::{Array, Map, Queue, ShardedQueue};
+use holdfast::{Result, Section, Space};
+use holdfast_testbed::Cluster;
+
+use crate::tools::{compile, program, run};
+
+const PARCELS: u32 = 1_000;
+
+holdfast::plain! {
+    #[derive(Debug, PartialEq)]
+    struct Parcel {
+        weight: u32,
+        zone: u32,
+        label: u32,
+    }
+
+    struct Depot {
+        parcels: Array<Parcel>,
+        by_label: Map<u32, Parcel>,
+        exact: Queue<Parcel>,
+        sharded: ShardedQueue<Parcel>,
+    }
+}
+
+fn parcels() -> Vec<Parcel> {
+    (0..PARCELS).map(|label| Parcel { weight: label * 7 % 100, zone: label % 5, label }).collect()
+}
+
+fn write(section: &mut Section) -> Result<()> {
+    let depot = Depot {
+        parcels: Array::from_slice(section, &parcels())?,
+        by_label: Map::create(section, 0)?,
+        exact: Queue::create(section)?,
+        sharded: ShardedQueue::create(section, 7)?,
+    };
+    for parcel in parcels() {
+        depot.by_label.insert(section, &parcel.label, &parcel)?;
+        depot.exact.push(section, (PARCELS - parcel.label).into(), &parcel)?;
+        depot.sharded.push(section, parcel.label.into(), &parcel)?;
+    }
+    let depot = section.create(&depot)?;
+    section.set_root("from rust", depot)
+}
+
+fn read(section: &mut Section) -> Result<()> {
+    let depot = section.root::<Depot>("from c++")?.unwrap();
+    let depot = section.load(depot)?;
+    assert_eq!(depot.parcels.to_vec(section)?, parcels());
+    for parcel in parcels().into_iter().rev() {
+        assert_eq!(depot.by_label.get(section, &parcel.label)?, Some(parcel));
+        assert_eq!(depot.exact.pop(section)?, Some(((PARCELS - parcel.label).into(), parcel)));
+    }
+    let mut entries = depot.sharded.entries(section)?;
+    entries.sort_by_key(|&(priority, _)| priority);
+    assert!(entries.into_iter().eq((0..).zip(parcels())));
+    Ok(())
+}
+
+#[test]
+fn each_language_reads_what_the_other_wrote() {
+    let cluster = Cluster::start(1, 2);
+    let space = Space::attach(cluster.cluster_file()).unwrap();
+    for compiler in ["g++ -std=c++17 -O2 -Wextra -pedantic", "clang++ -std=c++20 -O2 -Wextra -pedantic"] {
+        space.run(write).unwrap();
+        run(&cluster, &compile(&cluster, compiler, &program("cpp/collections.cpp"), "holdfast"), &[]);
+        space.run(read).unwrap();
+    }
+}
