@@ -92,7 +92,8 @@ def etcd(workshop):
             f"--listen-client-urls={clients[member]}", f"--advertise-client-urls={clients[member]}",
             f"--listen-peer-urls={peers[member]}", f"--initial-advertise-peer-urls={peers[member]}",
             "--initial-cluster=" + ",".join(f"m{index}={url}" for index, url in enumerate(peers)),
-            f"--quota-backend-bytes={8 << 30}", "--max-txn-ops=512", "--experimental-backend-bbolt-freelist-type=map"])
+            f"--quota-backend-bytes={8 << 30}", "--max-txn-ops=512", "--backend-batch-limit=1000",
+            "--experimental-backend-bbolt-freelist-type=map"])
         for member in range(3)]
     wait_for("etcd", 60, lambda: all("serving client traffic" in member.log.read_text() for member in members))
     return ["--etcd", ",".join(clients)]

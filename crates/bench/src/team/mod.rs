@@ -157,6 +157,9 @@ impl<'a> Member<'a> {
         let Teaming { part, gather, .. } = *self.teaming;
         // Time for every part to hear of the start, and to start its threads.
         let lead_ms = if part.count > 1 { 1_000 } else { 50 } + u64::from(self.pace.threads) / 8;
+        if part.count == 1 {
+            return Ok(Instant::now() + Duration::from_millis(lead_ms));
+        }
         let give_up = Instant::now() + Duration::from_secs(gather.into());
         let start_unix_ms = loop {
             let (head, parts) = self.run.look(|section| {
