@@ -49,6 +49,7 @@ pub enum Seen {
     ReplicaDropped,
     SlotShipped,
     GroupLost,
+    Forced,
     CacheNotice,
     CachedPageChanged,
     ReadsConfirmed,

@@ -41,12 +41,14 @@ impl Load {
     pub fn draw(rng: &mut SmallRng) -> Load {
         let registers = spread(rng, 1, 48) as u32;
         let (computes, threads) = (rng.random_range(2..=3), rng.random_range(1..=3));
-        let burst = spread(rng, 1, 6) as u32;
+        // A few runs keep the homes busy without a break, which costs too much to do in all.
+        let (burst, rest) =
+            if rng.random_ratio(1, 16) { (8, MILLI) } else { (spread(rng, 1, 6) as u32, 25 * MILLI) };
         Load {
             shape: Shape::new(registers, rng.random_range(0..4), rng.random_range(2..=6)),
             computes,
             threads,
-            think: spread(rng, 25 * MILLI, 100 * MILLI) * u64::from(computes * threads) * u64::from(burst),
+            think: spread(rng, rest, 4 * rest) * u64::from(computes * threads) * u64::from(burst),
             burst,
             readers: [0.0, 0.0, 0.3, 0.9][rng.random_range(0..4)],
             prefetches: [0.0, 0.5, 1.0][rng.random_range(0..3)],

@@ -127,10 +127,11 @@ pub async fn visit(program: Program, load: Load, mut rng: SmallRng) {
         program.nap(rng.random_range(1..4 * load.think)).await;
         let slab = Slab::of(rng.random_range(0..=program.process), &load);
         let mut attempt = program.begin(if rng.random() { Mode::ReadOnly } else { Mode::Writing });
-        if slab.check(&mut attempt, None).await.is_ok() && rng.random_ratio(1, 4) {
-            if attempt.wait_for_change(WATCH).await == Ok(true) {
-                program.note(Seen::WokenByChange);
-            }
+        if slab.check(&mut attempt, None).await.is_ok()
+            && rng.random_ratio(1, 4)
+            && attempt.wait_for_change(WATCH).await == Ok(true)
+        {
+            program.note(Seen::WokenByChange);
         }
     }
 }

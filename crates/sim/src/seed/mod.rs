@@ -151,7 +151,22 @@ impl<'a> Runner<'a> {
             Regime::Storm | Regime::Reckless => self.storm(),
         }
         let healed = self.heal();
-        self.judge(healed)
+        let slowest = self.judge(healed);
+        if !healed {
+            self.force();
+        }
+        slowest
+    }
+
+    /// The operator gives up on what was lost. Answers may be wrong from here on, but the cluster must work again.
+    fn force(&mut self) {
+        self.world.computes().into_iter().for_each(|peer| self.world.kill(peer, Death::Killed));
+        let deadline = self.world.now() + RECOVERY_LIMIT;
+        while self.world.now() < deadline && !self.world.run_until(SECOND, World::is_whole) {
+            self.world.force_a_lost_group();
+        }
+        self.demand_whole();
+        self.demand_service();
     }
 
     fn demand_whole(&mut self) {
@@ -253,6 +268,12 @@ impl<'a> Runner<'a> {
         let finished = self.world.run_until(RECOVERY_LIMIT, World::is_idle);
         assert!(finished, "no progress: some thread never finished\n{}", self.world.describe());
 
+        self.demand_service();
+        true
+    }
+
+    /// A new compute node must be able to write everywhere and read everything, and the replicas must agree.
+    fn demand_service(&mut self) {
         let peer = self.world.attach();
         for last in [Load::touch_all, Load::sweep] {
             let job = last(self.load, self.world, peer);
@@ -263,10 +284,9 @@ impl<'a> Runner<'a> {
             );
         }
         self.world.demand_agreement(RECOVERY_LIMIT);
-        true
     }
 
-    fn judge(self, healed: bool) -> BTreeMap<String, Micros> {
+    fn judge(&mut self, healed: bool) -> BTreeMap<String, Micros> {
         let rules = Rules {
             final_read: healed.then_some(self.load.shape),
             least_writers: healed.into(),

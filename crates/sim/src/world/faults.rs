@@ -1,12 +1,13 @@
 //! What can be done to a process: starting, killing, pausing, cutting off, and setting its clock.
 
 use holdfast_protocol::node::Restore;
-use holdfast_protocol::{NodeId, Peer};
+use holdfast_protocol::status::Standing;
+use holdfast_protocol::{Message, NodeId, Peer};
 use holdfast_storage::{Identity, Storage};
 use rand::Rng;
 
 use super::trace::Brief;
-use super::{Chore, Process, World};
+use super::{Chore, Letter, Process, World};
 use crate::{Micros, Seen};
 
 /// How far a dying node may still get with the writes that it had queued.
@@ -91,6 +92,24 @@ impl World {
         self.wake(peer, self.now);
     }
 
+    /// Does what `holdfast force` does, to the first group that is lost.
+    pub fn force_a_lost_group(&mut self) {
+        let mut groups = self.replicas().into_iter();
+        let lost = groups.find(|(_, replicas)| replicas.iter().any(|(_, it)| it.standing == Standing::Lost));
+        let best =
+            lost.and_then(|(_, replicas)| replicas.into_iter().max_by_key(|(_, it)| (it.last, it.applied)));
+        let Some((node, replica)) = best else { return };
+        self.coverage.note(Seen::Forced);
+        self.wiretap.tolerant = true;
+        let operator = self.attach();
+        self.deliver(&Letter {
+            from: operator,
+            to: Peer::Node(node),
+            message: Message::Force(replica.group, replica.term),
+        });
+        self.kill(operator, Death::Killed);
+    }
+
     /// Every node, and every compute node that is alive.
     pub fn peers(&self) -> Vec<Peer> {
         self.nodes().map(Peer::Node).chain(self.computes()).collect()
@@ -111,7 +130,8 @@ impl World {
 
     pub fn cut(&mut self, links: &[(Peer, Peer)]) {
         self.say(format_args!("*** cut:{}", Brief(links)));
-        let two_way = links.iter().all(|&(from, to)| links.contains(&(to, from)));
+        let all: rustc_hash::FxHashSet<_> = links.iter().collect();
+        let two_way = links.iter().all(|&(from, to)| all.contains(&(to, from)));
         self.coverage.note(if two_way { Seen::Cut } else { Seen::OneWayCut });
         links.iter().for_each(|&(from, to)| self.network.cut(from, to));
     }

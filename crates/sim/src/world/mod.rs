@@ -312,7 +312,9 @@ impl World {
         for (to, message) in messages {
             assert_ne!(from, to, "a process sent itself {message:?}");
             self.say(format_args!("{} > {} {}", Brief(from), Brief(to), Brief(&message)));
-            if let Err(contradiction) = self.wiretap.hear(from, to, &message, &mut self.coverage) {
+            if let Err(contradiction) = self.wiretap.hear(from, to, &message, &mut self.coverage)
+                && !self.wiretap.tolerant
+            {
                 panic!("{contradiction}, from {}", Brief(from));
             }
             let letter = Letter { from, to, message };

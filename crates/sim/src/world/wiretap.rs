@@ -15,6 +15,8 @@ use crate::coverage::{Coverage, Seen};
 
 #[derive(Debug, Default)]
 pub struct Wiretap {
+    /// The operator has accepted a loss, so the nodes may contradict what they said before.
+    pub tolerant: bool,
     /// The first that was heard of each try's fate.
     decisions: FxHashMap<TryKey, Decision>,
     /// Each participant's durable proposal.

@@ -1,0 +1,80 @@
+//! The last trap: moving a slot, here the one that holds [`X`] and [`Z`], from home 0 to home 1.
+
+use holdfast_protocol::compute::{Failure, Mode};
+use holdfast_protocol::message::{HomeRequest, RootReply, RootRequest};
+use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_sim::world::Letter;
+use holdfast_sim::{SECOND, World};
+
+use crate::stage::*;
+
+fn order_the_move(world: &mut World, from: Peer) {
+    let to = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
+    world.deliver(&Letter { from, to, message: Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 }) });
+}
+
+fn has_moved(world: &World) -> bool {
+    world.view().is_some_and(|view| view.home_of(0) == 1)
+}
+
+#[test]
+fn trap_12_a_move_drains_the_slots_prepares() {
+    let (mut world, a, b) = stage();
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    order_the_move(&mut world, b);
+    assert!(!world.run_until(2 * SECOND, has_moved), "the slot left with a try in doubt on it");
+    world.stop_intercepting();
+    assert!(world.run_until(2 * SECOND, has_moved));
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+}
+
+#[test]
+fn trap_12_readers_keep_their_past_and_caches_lose_their_pages() {
+    let (mut world, a, b) = stage();
+    write(&mut world, b, X, 1);
+    (0..3).for_each(|_| assert_eq!(read(&mut world, a, [X]), Ok([1])));
+    let (mut reader, _) = open_and_get(&mut world, a, Mode::ReadOnly, Y);
+    write(&mut world, b, Z, 1);
+    order_the_move(&mut world, b);
+    assert!(world.run_until(SECOND, has_moved));
+    write(&mut world, b, X, 2);
+    write(&mut world, b, Z, 2);
+    world.run_for(2 * SECOND);
+    assert_eq!(read(&mut world, a, [X, Z]), Ok([2, 2]));
+    let seen = world.perform(a, async move |_| (get(&mut reader, X).await, get(&mut reader, Z).await));
+    assert_eq!(seen, (Ok(1), Ok(0)));
+}
+
+#[test]
+fn trap_12_the_old_home_refuses_the_slot_even_under_its_next_leader() {
+    let (mut world, a, b) = stage();
+    world.intercept(move |letter| {
+        letter.to == a && matches!(letter.message, Message::FromRoot(RootReply::Beaten { .. }))
+    });
+    let attempts = [(); 2].map(|()| write_both(&mut world, a));
+    order_the_move(&mut world, b);
+    assert!(world.run_until(SECOND, has_moved));
+    for attempt in attempts {
+        assert!(matches!(commit(&mut world, a, attempt), Err(Failure::Conflict(_))));
+        fail_over(&mut world, 0);
+        await_whole(&mut world);
+    }
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+}
+
+#[test]
+fn trap_12_a_move_survives_the_loss_of_both_leaders() {
+    let (mut world, a, b) = stage();
+    write(&mut world, a, X, 1);
+    order_the_move(&mut world, b);
+    for home in [0, 1] {
+        let is_load =
+            |letter: &Letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. }));
+        assert!(world.run_until_sent(2 * SECOND, is_load).is_some());
+        fail_over(&mut world, home);
+    }
+    assert!(world.run_until(5 * SECOND, has_moved));
+    assert_eq!(read(&mut world, b, [X]), Ok([1]));
+}
