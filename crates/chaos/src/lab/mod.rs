@@ -1,8 +1,9 @@
 //! A cluster to experiment on: hosts that each run one process, a node or a recorder.
 //!
-//! The lab reaches the system only as an operator would, through the `holdfast` command.
+//! The lab reaches the system only as an operator would, through the `holdfast` command; only [`mover`] sends messages.
 
 pub mod disk;
+pub mod mover;
 pub mod network;
 pub mod shim;
 pub mod status;
@@ -20,6 +21,7 @@ use holdfast_transport::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::run::Args;
+use mover::Mover;
 use shim::Shim;
 use status::Status;
 
@@ -108,6 +110,10 @@ impl<'a> Lab<'a> {
 
     pub fn shim(&self, host: Host) -> &Shim {
         &self.machines[&host].shim
+    }
+
+    pub fn mover(&self) -> Result<Mover> {
+        Mover::new(&self.cluster_file, &self.args.load)
     }
 
     pub fn disk(&self, host: Host) -> PathBuf {

@@ -17,19 +17,20 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use holdfast::{Error, SectionId, Space};
 use holdfast_checker::{Answer, Event, Micros, Plan, Shape, TryId};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::clock::Clock;
 use crate::history_file::{self, Writer};
-use data::Data;
+pub use data::Data;
 use driver::Driver;
 
+pub const DEFAULT_NAME: &str = "chaos";
 const DAWDLE: Duration = Duration::from_millis(30);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const LOCAL_EVERY: Duration = Duration::from_millis(50);
 const ASK_EVERY: Duration = Duration::from_millis(20);
-const MAX_LOCAL_THREADS: usize = 16;
+const MAX_LOCAL_THREADS: u32 = 16;
 
 #[derive(clap::Args, Debug)]
 #[group(id = "record")]
@@ -46,7 +47,7 @@ pub struct Args {
     #[arg(long)]
     seconds: Option<u64>,
     /// Names the data. A check needs every record that was ever made under the name
-    #[arg(long, default_value = "chaos")]
+    #[arg(long, default_value = DEFAULT_NAME)]
     name: String,
     /// Flush the record before each commit. Needed if DIR may lose power
     #[arg(long)]
@@ -152,9 +153,12 @@ impl Recorder<'_> {
             scope.spawn(move || self.repeat(Duration::ZERO, || patient.section(&plan)));
             let (mut sweeper, sweep) = (driver(), Plan::sweep(&self.shape));
             scope.spawn(move || self.repeat(SWEEP_EVERY, || sweeper.section(&sweep)));
-            for plan in self.local_plans() {
+            // With many homes, each process takes others.
+            let (homes, first) = (self.space.home_count(), u32::from(self.args.process) * MAX_LOCAL_THREADS);
+            for home in (first..first + homes.min(MAX_LOCAL_THREADS)).map(|home| home % homes) {
                 let mut local = driver();
-                scope.spawn(move || self.repeat(LOCAL_EVERY, || local.section(&plan)));
+                let section = move || self.local_plan(home).map_or(Ok(()), |plan| local.section(&plan));
+                scope.spawn(move || self.repeat(LOCAL_EVERY, section));
             }
             self.repeat(ASK_EVERY, || self.ask_about_somebody());
         });
@@ -171,19 +175,11 @@ impl Recorder<'_> {
         }
     }
 
-    /// One plan for each home, or for as many as there may be threads. Each process starts at another page.
-    fn local_plans(&self) -> Vec<Plan> {
-        let pages = self.shape.pages();
-        let mut plans: Vec<Plan> = Vec::new();
-        for page in
-            (0..pages).map(|step| (step + u32::from(self.args.process) * MAX_LOCAL_THREADS as u32) % pages)
-        {
-            let home = self.space.home_of(self.data.base + self.shape.page_offset(page));
-            if plans.len() < MAX_LOCAL_THREADS && plans.iter().all(|plan| plan.only_home != home) {
-                plans.extend(home.map(|home| Plan::local(&self.shape, page, home)));
-            }
-        }
-        plans
+    /// Drawn anew each time, since slots move. None if no page of the load is on `home`.
+    fn local_plan(&self, home: u32) -> Option<Plan> {
+        let is_there = |&page: &u32| self.space.home_of(self.data.base + self.shape.page_offset(page)) == Some(home);
+        let page = (0..self.shape.pages()).filter(is_there).choose(&mut rand::rng())?;
+        Some(Plan::local(&self.shape, page, home))
     }
 
     fn ask_about_somebody(&self) -> Result<()> {

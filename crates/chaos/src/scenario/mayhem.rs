@@ -11,6 +11,7 @@ use rand::Rng;
 use rustix::process::Signal;
 
 use super::trial::{Trial, now};
+use crate::lab::mover::Mover;
 use crate::lab::shim::Knob;
 use crate::lab::{Host, disk, network};
 
@@ -34,11 +35,11 @@ impl Trial<'_, '_> {
     pub(super) fn mayhem(&mut self) -> Result<()> {
         let unlucky = self.pick(&self.lab.nodes());
         self.copy_disk(unlucky)?;
-        self.with_outage(None, |trial| trial.rampage(unlucky))?;
+        self.with_mover(|trial, mover| trial.with_outage(None, |trial| trial.rampage(unlucky, mover)))?;
         self.lab.computes().into_iter().try_for_each(|compute| self.lab.await_recorder(compute))
     }
 
-    fn rampage(&mut self, unlucky: Host) -> Result<()> {
+    fn rampage(&mut self, unlucky: Host, mover: &mut Mover) -> Result<()> {
         let (end, hosts) = (now() + DURATION, self.lab.hosts());
         let (mut hurt, mut faults, mut disk_is_sound) = (Hurt::new(), 0, true);
         while now() < end || !hurt.is_empty() {
@@ -48,6 +49,7 @@ impl Trial<'_, '_> {
                 hurt.remove(&host);
                 self.mend(host, harm, &hurt)?;
             }
+            mover.order(1, &mut self.rng);
             let host = self.pick(&hosts);
             if now() < end && hurt.len() < MOST_HURT_AT_ONCE && !hurt.contains_key(&host) {
                 let other = self.pick(&hosts);

@@ -3,6 +3,7 @@
 mod disks;
 mod majorities;
 mod mayhem;
+mod moves;
 mod networks;
 mod processes;
 mod trial;
@@ -74,7 +75,9 @@ pub enum Scenario {
     NewestAway,
     /// A node stays away until its replicas are rebuilt, and then another is killed
     MachineAway,
-    /// Kills, pauses, cuts and one bad disk, several a second and overlapping: no time bound, but nothing wrong
+    /// The slots in use keep moving, and a leader is killed or paused in mid-move
+    MoveSlots,
+    /// Kills, pauses, cuts, moves and one bad disk, several a second and overlapping: no time bound, but nothing wrong
     Mayhem,
 }
 
@@ -134,6 +137,7 @@ impl Trial<'_, '_> {
             Scenario::DamagedDisk => self.damaged_disk(any_leader),
             Scenario::LoseMajority => self.lose_majority(),
             Scenario::NewestAway => self.newest_away(),
+            Scenario::MoveSlots => self.move_slots(any_leader),
             Scenario::Mayhem => self.mayhem(),
             Scenario::MachineAway => self.machine_away(any_leader),
         }

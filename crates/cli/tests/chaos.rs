@@ -1,0 +1,53 @@
+//! `holdfast chaos` on a small cluster, and its recorder and checker as commands of their own.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use holdfast_testbed::Cluster;
+
+fn chaos() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_holdfast"));
+    command.arg("chaos");
+    command
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    text(&output)
+}
+
+#[test]
+fn the_promises_hold_through_a_short_run() {
+    let report = succeed(chaos().args([
+        "--faults=kill-leader,kill-compute,cut-with-clients,old-disk,lose-majority,kill-all",
+        "--nodes=5",
+        "--homes=5",
+        "--computes=2",
+        "--threads=4",
+        "--think-ms=2",
+    ]));
+    println!("{report}");
+    assert!(report.contains("PASSED"));
+}
+
+#[test]
+fn records_made_by_hand_pass_only_when_complete() {
+    let cluster = Cluster::start(3, 3);
+    let dir = tempfile::tempdir().unwrap();
+    for arguments in [["--process=1", "--seconds=3"], ["--process=2", "--seconds=0"]] {
+        let mut record = chaos();
+        record.args(["record", "--sync", "--threads=4", "--cluster"]).arg(cluster.cluster_file());
+        succeed(record.args(arguments).arg("--dir").arg(dir.path()));
+    }
+    succeed(chaos().args(["check", "--clock-error-ms=1"]).arg(dir.path()));
+
+    fs::remove_file(dir.path().join("p1.history")).unwrap();
+    let output = chaos().arg("check").arg(dir.path()).output().unwrap();
+    assert!(!output.status.success());
+    assert!(text(&output).contains("not in the record") && text(&output).contains("EmptyRun"));
+}
