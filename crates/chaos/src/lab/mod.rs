@@ -5,6 +5,7 @@
 pub mod disk;
 pub mod mover;
 pub mod network;
+pub mod probe;
 pub mod shim;
 pub mod status;
 
@@ -22,6 +23,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::run::Args;
 use mover::Mover;
+use probe::Probe;
 use shim::Shim;
 use status::Status;
 
@@ -62,6 +64,7 @@ pub struct Lab<'a> {
     cluster_file: PathBuf,
     machines: BTreeMap<Host, Machine>,
     recorders_started: u16,
+    pub probe: Probe,
 }
 
 impl<'a> Lab<'a> {
@@ -89,7 +92,8 @@ impl<'a> Lab<'a> {
         let mut cluster = ClusterFile::load(&cluster_file)?;
         cluster.layout.timing.repair_ms = args.repair_after().as_millis() as u64;
         cluster.save(&cluster_file)?;
-        Ok(Lab { args, dir, program, cluster_file, machines, recorders_started: 0 })
+        let probe = Probe::start(&dir.join(DISKS))?;
+        Ok(Lab { probe, args, dir, program, cluster_file, machines, recorders_started: 0 })
     }
 
     pub fn hosts(&self) -> Vec<Host> {

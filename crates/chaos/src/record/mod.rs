@@ -177,7 +177,8 @@ impl Recorder<'_> {
 
     /// Drawn anew each time, since slots move. None if no page of the load is on `home`.
     fn local_plan(&self, home: u32) -> Option<Plan> {
-        let is_there = |&page: &u32| self.space.home_of(self.data.base + self.shape.page_offset(page)) == Some(home);
+        let is_there =
+            |&page: &u32| self.space.home_of(self.data.base + self.shape.page_offset(page)) == Some(home);
         let page = (0..self.shape.pages()).filter(is_there).choose(&mut rand::rng())?;
         Some(Plan::local(&self.shape, page, home))
     }

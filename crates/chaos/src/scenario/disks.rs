@@ -7,13 +7,29 @@ use rustix::process::Signal;
 
 use super::trial::{A_WHILE, SILENCE, Trial};
 use crate::lab::shim::Knob;
-use crate::lab::{Host, disk, poll};
+use crate::lab::{Host, Lab, disk, poll};
+
+const HICCUP: Duration = Duration::from_millis(800);
 
 impl Trial<'_, '_> {
     pub(super) fn slow_disk(&mut self, node: Host) -> Result<()> {
         let delay_ms = self.pick(&[300, 1000, 3000, 10_000]);
         self.say(format_args!("{delay_ms} ms a flush at {node}"));
         self.with_knob(node, Knob::FlushDelayMs, delay_ms, |trial| trial.hold(SILENCE))
+    }
+
+    pub(super) fn disk_hiccup(&mut self) -> Result<()> {
+        let nodes = self.lab.nodes();
+        let set_all =
+            |lab: &Lab, knob, value| nodes.iter().try_for_each(|&node| lab.shim(node).set(knob, value));
+        set_all(self.lab, Knob::AffectedCalls, 0)?;
+        set_all(self.lab, Knob::FlushDelayMs, i64::MAX)?;
+        self.hold(HICCUP)?;
+        set_all(self.lab, Knob::FlushDelayMs, 0)?;
+        let affected =
+            nodes.iter().map(|&node| self.lab.shim(node).get(Knob::AffectedCalls)).sum::<Result<i64>>()?;
+        self.require_effect(affected as u64, "flushes affected");
+        self.hold(A_WHILE)
     }
 
     /// The node may stop itself or stay up. Either way it is restarted once its disk works again.

@@ -55,6 +55,8 @@ pub enum Scenario {
     PacketLoss,
     /// Each of a leader's flushes takes 0.3 s to 10 s
     SlowDisk,
+    /// Every disk stands still for 0.8 s, as when they share a device
+    DiskHiccup,
     /// A leader's flushes fail
     FailedFlush,
     /// A leader's disk is full for 10 s
@@ -128,6 +130,7 @@ impl Trial<'_, '_> {
             Scenario::CutWithClients => self.cut_with_clients(any_leader),
             Scenario::PacketLoss => self.lose_packets(any_leader),
             Scenario::SlowDisk => self.slow_disk(any_leader),
+            Scenario::DiskHiccup => self.disk_hiccup(),
             Scenario::FailedFlush => self.fail_flushes(any_leader),
             Scenario::FullDisk => self.full_disk(any_leader),
             Scenario::ClockJump => self.jump_clocks(),

@@ -23,15 +23,26 @@ impl Trial<'_, '_> {
             mover.order(BURST, &mut trial.rng);
             let into_the_moves = Duration::from_millis(trial.rng.random_range(0..40));
             trial.hold(into_the_moves)?;
-            if by_kill { trial.lab.kill(&[leader])? } else { trial.lab.signal(leader, Signal::STOP)? }
+            if by_kill {
+                trial.lab.kill(&[leader])?
+            } else {
+                trial.lab.signal(leader, Signal::STOP)?
+            }
             trial.trickle(mover)?;
-            if by_kill { trial.restart(&[leader])? } else { trial.lab.signal(leader, Signal::CONT)? }
+            if by_kill {
+                trial.restart(&[leader])?
+            } else {
+                trial.lab.signal(leader, Signal::CONT)?
+            }
             trial.trickle(mover)
         })
     }
 
     /// Afterwards, waits for the moves that `work` ordered to end.
-    pub(super) fn with_mover(&mut self, work: impl FnOnce(&mut Self, &mut Mover) -> Result<()>) -> Result<()> {
+    pub(super) fn with_mover(
+        &mut self,
+        work: impl FnOnce(&mut Self, &mut Mover) -> Result<()>,
+    ) -> Result<()> {
         let mut mover = self.lab.mover()?;
         let (before, _) = mover.look();
         work(self, &mut mover)?;

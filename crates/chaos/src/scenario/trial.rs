@@ -57,6 +57,14 @@ impl<'a, 'lab> Trial<'a, 'lab> {
     }
 
     pub fn run(&mut self) -> Result<()> {
+        let outcome = self.play_and_rest();
+        if let Some(stall) = self.lab.probe.take_stall() {
+            self.say(format_args!("and the whole machine stalled for {stall:?}"));
+        }
+        outcome
+    }
+
+    fn play_and_rest(&mut self) -> Result<()> {
         self.play(self.scenario)?;
         self.recover()?;
         // Sometimes the next fault strikes as soon as the cluster calls itself healthy.
