@@ -6,6 +6,7 @@
 //! - [`queue`] measures the priority queues.
 
 pub mod counter;
+pub mod heap;
 pub mod queue;
 pub mod rewrite;
 pub mod runner;

@@ -1,7 +1,7 @@
 //! `holdfast bench`: runs a workload, checks its result, and fails unless that is right.
 
 use holdfast::Space;
-use holdfast_bench::{counter, queue, rewrite};
+use holdfast_bench::{counter, heap, queue, rewrite};
 
 use crate::options::ClusterOption;
 
@@ -26,6 +26,8 @@ enum Workload {
     Rewrite(Invocation<rewrite::Options>),
     /// Every thread increments one counter: rate, tries and fairness
     Counter(Invocation<counter::Options>),
+    /// Threads allocate blocks and free each other's: rate and tries
+    Heap(Invocation<heap::Options>),
     /// Every thread pops from one priority queue and pushes to it: rate and rank error
     Queue(Invocation<queue::Options>),
 }
@@ -51,6 +53,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Workload::Queue(Invocation { cluster, options, json }) => {
             queue::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
+        }
+        Workload::Heap(Invocation { cluster, options, json }) => {
+            heap::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
         }
         Workload::Counter(Invocation { cluster, options, json }) => {
             counter::run(&Space::attach(cluster.path)?, &options)?.conclude(json)

@@ -215,6 +215,9 @@ impl Allocator {
 
     async fn alloc_in_gap(&mut self, memory: &mut impl Memory, len: u64) -> Result<Option<u64>> {
         let (books, align) = (self.books(), alignment(len));
+        // Searches made at once would all find the same gap. Queueing at one line costs them far less than that.
+        memory.read(&[books.turnstile()]).await?;
+        memory.write(books.turnstile().start, &[0])?;
         for _ in 0..MAX_GAPS_TRIED {
             let gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
             let Some(start) = gap else { break };

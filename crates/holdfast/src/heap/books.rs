@@ -109,6 +109,12 @@ impl Books {
         Node { level: self.levels, lane, index: 0 }
     }
 
+    /// A byte, always zero, that searches of the whole space take turns on. It has a line to itself.
+    pub(super) fn turnstile(&self) -> Bytes {
+        let at = self.family(self.top(0)).end;
+        at..at + 1
+    }
+
     /// A node and the real nodes above it.
     pub(super) fn path(&self, node: Node) -> impl Iterator<Item = Node> + use<> {
         let levels = self.levels;

@@ -53,7 +53,7 @@ fn a_terabyte_costs_kilobytes() {
     attempt.alloc(1 << 40, None).unwrap();
     let (round_trips, bytes) = (attempt.memory.round_trips, attempt.memory.bytes_moved);
     println!("1 TiB: {round_trips} round trips, {bytes} bytes");
-    assert!(round_trips <= 6 && bytes < MIB / 2);
+    assert!(round_trips <= 7 && bytes < MIB / 2);
 }
 
 #[test]
