@@ -28,20 +28,22 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let in_hand: Vec<AtomicU64> = shelf.iter().map(|_| 0.into()).collect();
     let before = look(space, |section| section.allocations())?;
 
-    let measured = Runner::new(&options.pace, space.home_count(), 1).run(Instant::now() + LEAD, |thread| {
-        let (shelf, in_hand) = (&shelf, &in_hand[thread as usize]);
-        move |lap: &mut Lap| {
-            let (old, mut new) = (Addr(in_hand.load(Relaxed)), Addr::NULL);
-            commit_once(space, lap, |section| {
-                section.prefetch_for(&[Foresight::Free(old), Foresight::Alloc { len, near: Addr::NULL }])?;
-                new = section.alloc(len, Addr::NULL)?;
-                if old.is_null() { Ok(()) } else { section.free(old) }
-            })?;
-            lap.touch(space.home_of(new));
-            in_hand.store(shelf[rand::random_range(0..shelf.len())].swap(new.0, Relaxed), Relaxed);
-            Ok(())
-        }
-    })?;
+    let measured =
+        Runner::new(&options.pace, space.home_count(), 1).run(Instant::now() + LEAD, |thread| {
+            let (shelf, in_hand) = (&shelf, &in_hand[thread as usize]);
+            move |lap: &mut Lap| {
+                let (old, mut new) = (Addr(in_hand.load(Relaxed)), Addr::NULL);
+                commit_once(space, lap, |section| {
+                    section
+                        .prefetch_for(&[Foresight::Free(old), Foresight::Alloc { len, near: Addr::NULL }])?;
+                    new = section.alloc(len, Addr::NULL)?;
+                    if old.is_null() { Ok(()) } else { section.free(old) }
+                })?;
+                lap.touch(space.home_of(new));
+                in_hand.store(shelf[rand::random_range(0..shelf.len())].swap(new.0, Relaxed), Relaxed);
+                Ok(())
+            }
+        })?;
 
     let left: Vec<Addr> = shelf.iter().chain(&in_hand).map(|addr| Addr(addr.load(Relaxed))).collect();
     for batch in left.chunks(256) {
@@ -52,7 +54,9 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     }
     let mut report = Report::new(&measured);
     if look(space, |section| section.allocations())? != before {
-        report.problems.push("the heap is not as it was; blocks leaked, or another program is using it".into());
+        report
+            .problems
+            .push("the heap is not as it was; blocks leaked, or another program is using it".into());
     }
     Ok(report)
 }

@@ -131,6 +131,8 @@ pub enum When {
     Snapshot(Time),
     /// A writing try: the newest bytes, once no prepared write covers them. The span reaches `at_least`.
     Latest { at_least: Time, age: Age, claim: Claim },
+    /// A hint: whatever bytes the leader has now, without waiting for anyone. The span means nothing.
+    Peek,
 }
 
 /// What a read asks of the home's line. Claims are advisory: safety rests on validation alone.

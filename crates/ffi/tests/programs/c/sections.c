@@ -92,6 +92,9 @@ static void a_reader_neither_blocks_nor_loses(void) {
   hf_section *reader = begin(HF_READ_ONLY);
   CHECK(get(reader, block) == 1);
   for (int turn = 2; turn < 100; ++turn) poke(block + turn % 8 * 64 * KIB, turn);
+  hf_section *freer = begin(0);
+  OK(hf_free(freer, block));
+  commit_and_end(freer);
   sleep(2);
   for (int nth = 0; nth < 8; ++nth) CHECK(get(reader, block + nth * 64 * KIB) == 1);
   commit_and_end(reader);

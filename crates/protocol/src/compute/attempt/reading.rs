@@ -228,6 +228,7 @@ impl<P: Port> Try<P> {
             }
             When::Snapshot(_) => ALWAYS,
             When::Latest { .. } => data.span,
+            When::Peek => return Err(GARBLED),
         };
         let mut bytes = data.bytes;
         for &extent in &data.read.extents {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Try;
 use super::reading::Data;
 use crate::compute::port::{Failure, Port, Query, Question, deadline};
-use crate::message::{Claim, Read};
+use crate::message::{Read, When};
 use crate::space::Extent;
 
 /// How long to wait before looking whether the coordinator has given the home up.
@@ -32,11 +32,7 @@ impl<P: Port> Try<P> {
         let (end, mut patience) = (deadline(&self.port), FIRST_PATIENCE);
         while self.renew_patience(ranges, &mut patience, end).ok()? {
             let questions = extents(ranges).map(|extent| {
-                let read = Read {
-                    when: self.latest(Claim::IfContended),
-                    extents: [extent][..].into(),
-                    subscribe: false,
-                };
+                let read = Read { when: When::Peek, extents: [extent][..].into(), subscribe: false };
                 Question::new(self.this.chart.home_of(extent.page), Query::Read(read))
             });
             match self.ask(questions.collect()).await {

@@ -169,7 +169,9 @@ impl Leader {
         if len > MAX_READ_BYTES || !read.extents.iter().all(|extent| extent.is_valid()) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
-        let (When::Snapshot(mut time) | When::Latest { at_least: mut time, .. }) = read.when;
+        let (When::Snapshot(mut time) | When::Latest { at_least: mut time, .. }) = read.when else {
+            return self.peek(waiter, read, state, cx);
+        };
         let is_latest = matches!(read.when, When::Latest { .. });
         let mut held = Span { from: Time::ZERO, until: Time::MAX };
         for extent in &read.extents {
@@ -182,13 +184,12 @@ impl Leader {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
         let mut span = Span { until: self.reach(time, state)?.min(held.until), ..held };
-        match read.when {
-            When::Snapshot(_) => {
-                for &extent in &read.extents {
-                    span.until = self.holds_until(extent.into(), time, span.until)?;
-                }
+        if let When::Latest { age, claim, .. } = read.when {
+            self.take_turn(waiter, read, age, claim, dismissed, cx.now)?;
+        } else {
+            for &extent in &read.extents {
+                span.until = self.holds_until(extent.into(), time, span.until)?;
             }
-            When::Latest { age, claim, .. } => self.take_turn(waiter, read, age, claim, dismissed, cx.now)?,
         }
 
         let (mut bytes, mut is_current) = (Vec::with_capacity(len), true);
@@ -213,6 +214,22 @@ impl Leader {
         let subscribes = read.subscribe && is_current && held.until == Time::MAX && pages().all(is_quiet);
         let cursor = subscribes.then(|| self.feed.subscribe(pages()));
         Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
+    }
+
+    fn peek(
+        &mut self,
+        waiter: Waiter,
+        read: &Read,
+        state: &State,
+        cx: &Context,
+    ) -> Result<HomeReply, Blocked> {
+        let mut bytes = Vec::new();
+        for &extent in &read.extents {
+            self.answers_for(extent.page, true, state, cx)?;
+            bytes.extend_from_slice(state.pages.read(extent));
+        }
+        let span = Span { from: Time::ZERO, until: Time::ZERO };
+        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor: None })
     }
 
     /// Passes once no prepared write covers the extents and nobody is ahead in line for them.
