@@ -149,6 +149,12 @@ pub(super) struct Commit {
     pub map_version: u64,
 }
 
+impl Commit {
+    pub fn len_bytes(&self) -> usize {
+        self.shares.iter().map(|(_, ops)| ops.len_bytes()).sum()
+    }
+}
+
 #[derive(Debug)]
 pub struct Completion(pub(super) Result<Done, Failure>);
 

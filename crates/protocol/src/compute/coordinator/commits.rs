@@ -28,11 +28,21 @@ const PATIENCE_PER_MIB: Duration = Duration::from_millis(100);
 /// How long to wait for a witness that the try does not otherwise need. The next try picks another.
 const IDLE_WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 
+/// A try of at least this size is large. Large tries take turns, or they would overflow a connection's queue.
+const LARGE_BYTES: usize = 128 << 10;
+const MAX_LARGE_BYTES_IN_FLIGHT: usize = 32 << 20;
+/// By now a large try is stuck at some home, and no longer in a queue.
+const LARGE_TURN_LAPSE: Duration = Duration::from_secs(2);
+
 pub struct Commits<T> {
     /// Waiting for a stamp.
     unstamped: Vec<Unsent<T>>,
     /// Waiting for a leader.
     unrouted: Vec<Unsent<T>>,
+    /// Large, and waiting for room. First come, first served.
+    oversize: Vec<Unsent<T>>,
+    /// The large tries that are sent, with their sizes and when.
+    large: Vec<(TryKey, usize, Now)>,
     sent: FxHashMap<TryKey, Sent<T>>,
     /// The requests by which witnesses were asked.
     settling: FxHashMap<RequestId, TryKey>,
@@ -74,6 +84,8 @@ impl<T> Commits<T> {
         Commits {
             unstamped: Vec::new(),
             unrouted: Vec::new(),
+            oversize: Vec::new(),
+            large: Vec::new(),
             sent: FxHashMap::default(),
             settling: FxHashMap::default(),
             last_key: TryKey { epoch: 0, order: 0 },
@@ -81,7 +93,17 @@ impl<T> Commits<T> {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.unstamped.is_empty() && self.unrouted.is_empty() && self.sent.is_empty()
+        self.unstamped.is_empty()
+            && self.unrouted.is_empty()
+            && self.oversize.is_empty()
+            && self.sent.is_empty()
+    }
+
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let in_flight = || self.large.iter().map(|&(_, bytes, _)| bytes).sum::<usize>();
+        bytes < LARGE_BYTES
+            || (self.oversize.is_empty()
+                && (self.large.is_empty() || in_flight() + bytes <= MAX_LARGE_BYTES_IN_FLIGHT))
     }
 
     pub fn is_settling(&self, request: RequestId) -> bool {
@@ -103,6 +125,13 @@ impl<T> Coordinator<T> {
             .for_each(|unsent| self.send_when_ready(unsent));
     }
 
+    fn send_oversize_commits(&mut self) {
+        self.commits.large.retain(|&(.., sent_at)| self.now < sent_at + LARGE_TURN_LAPSE);
+        std::mem::take(&mut self.commits.oversize)
+            .into_iter()
+            .for_each(|unsent| self.send_when_ready(unsent));
+    }
+
     fn send_when_ready(&mut self, unsent: Unsent<T>) {
         let Some(first_ask) = self.tries.get_mut(unsent.caller.number).map(|open| open.first_ask) else {
             return self.complete(unsent.ticket, Err(Failure::Fenced));
@@ -117,7 +146,11 @@ impl<T> Coordinator<T> {
         self.note_stall(unsent.caller, unsent.since);
         let expired = self.has_passed(unsent.deadline);
         let failure = match (missing, self.stamper.stamp_for(first_ask, self.now)) {
-            (None, Some(stamp)) => return self.send_prepares(unsent, stamp),
+            (None, Some(stamp)) if self.commits.has_room_for(unsent.commit.len_bytes()) => {
+                return self.send_prepares(unsent, stamp);
+            }
+            (None, Some(_)) if expired => Failure::Overloaded,
+            (None, Some(_)) => return self.commits.oversize.push(unsent),
             (None, None) if expired => Failure::Unavailable(GroupId::Root),
             (None, None) => return self.commits.unstamped.push(unsent),
             (Some(_), _) if !is_needed && (expired || self.since(unsent.since) > IDLE_WITNESS_PATIENCE) => {
@@ -130,6 +163,7 @@ impl<T> Coordinator<T> {
     }
 
     fn send_prepares(&mut self, Unsent { ticket, caller, commit, deadline, .. }: Unsent<T>, stamp: Time) {
+        let len_bytes = commit.len_bytes();
         let Commit { id, read_at, shares, map_version } = commit;
         let last = self.commits.last_key;
         let key = TryKey {
@@ -139,7 +173,8 @@ impl<T> Coordinator<T> {
         self.commits.last_key = key;
         let participants: Arc<[Participant]> =
             shares.iter().map(|&(home, _)| Participant { home, term: self.routes.get(home).term }).collect();
-        let size_mib = (shares.iter().map(|(_, ops)| ops.len_bytes()).sum::<usize>() >> 20) as u8;
+        let size_mib = (len_bytes >> 20) as u8;
+        self.commits.large.extend((len_bytes >= LARGE_BYTES).then_some((key, len_bytes, self.now)));
         let direct = match self.config.direct {
             Direct::WhenLight => self.commits.sent.len() < LIGHT_LOAD,
             forced => forced == Direct::Always,
@@ -273,6 +308,10 @@ impl<T> Coordinator<T> {
         if let Some((request, _)) = sent.asked {
             self.commits.settling.remove(&request);
         }
+        if let Some(place) = self.commits.large.iter().position(|&(large, ..)| large == key) {
+            self.commits.large.remove(place);
+            self.send_oversize_commits();
+        }
         self.end_commit(sent.ticket, sent.caller, result);
     }
 
@@ -285,6 +324,7 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn sweep_commits(&mut self) {
+        self.send_oversize_commits();
         self.send_stamped_commits();
         std::mem::take(&mut self.commits.unrouted)
             .into_iter()

@@ -24,6 +24,7 @@ struct World {
     prepares: Vec<Prepare>,
     readers: Readers,
     silent_home: Option<HomeId>,
+    votes: bool,
 }
 
 #[derive(Clone)]
@@ -66,7 +67,8 @@ impl World {
             Message::WhoLeads(group) => Message::Leads(group, 1),
             Message::ToHome(home, HomeRequest::Prepare(prepare)) => {
                 self.prepares.push(prepare.clone());
-                Message::FromHome(home, HomeReply::Vote(prepare.key, Vote::Yes(prepare.after.next()?)))
+                let yes = Vote::Yes(prepare.after.next().filter(|_| self.votes)?);
+                Message::FromHome(home, HomeReply::Vote(prepare.key, yes))
             }
             Message::ToHome(home, HomeRequest::Read(request, read)) => {
                 let bytes = vec![0; read.extents[0].len.into()].into();
@@ -108,7 +110,15 @@ impl Bench {
         let coordinator =
             Coordinator::new(Config::new(layout, String::new()), Arc::new(Cache::new(2, 0)), Now::ZERO);
         let (prepares, readers) = Default::default();
-        let world = World { coordinator, now: Now::ZERO, stamps: 0, prepares, readers, silent_home: None };
+        let world = World {
+            coordinator,
+            now: Now::ZERO,
+            stamps: 0,
+            prepares,
+            readers,
+            silent_home: None,
+            votes: true,
+        };
         let bench = Bench(Rc::new(RefCell::new(world)));
         bench.wait(1);
         bench
@@ -201,6 +211,29 @@ fn a_missing_vote_is_unknown_and_never_an_abort() {
     bench.commit(bench.begin_writing(&[0, RUN_BYTES]));
     bench.0.borrow_mut().silent_home = Some(1);
     assert_eq!(bench.run(bench.begin_writing(&[0, RUN_BYTES]).commit()), Err(Failure::Unknown));
+}
+
+#[test]
+fn large_tries_take_turns_and_small_ones_pass() {
+    let bench = Bench::new();
+    bench.commit(bench.begin_writing(&[0, RUN_BYTES]));
+    bench.0.borrow_mut().votes = false;
+    for len in [20 << 20, 20 << 20, 1] {
+        let mut attempt = bench.begin(Mode::Writing);
+        attempt.write(0, &vec![1; len]).unwrap();
+        assert!(pin!(attempt.commit()).poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    }
+    let sizes_after = |seconds| {
+        bench.wait(seconds);
+        let prepares = &bench.0.borrow().prepares;
+        prepares
+            .iter()
+            .filter(|prepare| prepare.key.order > 1 && prepare.witness.is_some())
+            .map(|prepare| prepare.size_mib)
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(sizes_after(1), [20, 0]);
+    assert_eq!(sizes_after(2), [20, 0, 20]);
 }
 
 #[test]
