@@ -17,23 +17,24 @@ thread_local! {
 /// A failure-atomic section. Dropping it drops whatever was not committed. A thread may hold several.
 ///
 /// Each method is [`AsyncSection`]'s of the same name.
-pub struct Section(
-    pub(crate) AsyncSection,
-    #[expect(dead_code, reason = "it is only counted")] Option<Arc<AtomicU64>>,
-);
+pub struct Section(pub(crate) AsyncSection, Option<Arc<AtomicU64>>);
 
 impl Section {
-    /// A thread that waits in one section cannot get on with its others, so the later one goes ahead of those in line.
-    pub(crate) fn new(mut section: AsyncSection) -> Section {
+    pub(crate) fn new(section: AsyncSection) -> Section {
         let oldest = if section.is_read_only() { None } else { OLDEST_OPEN.try_with(Arc::clone).ok() };
-        if let Some(oldest) = &oldest {
-            let holds_others = Arc::strong_count(oldest) > 2;
-            if holds_others {
-                section.attempt.precede(Time(oldest.load(Relaxed)));
-            }
-            oldest.store(section.attempt.born().0, Relaxed);
+        let mut section = Section(section, oldest);
+        section.precede_siblings();
+        section
+    }
+
+    /// A thread that waits in one section cannot get on with its others, so its newest try goes ahead of those.
+    fn precede_siblings(&mut self) {
+        let Section(section, Some(oldest)) = self else { return };
+        let has_siblings = Arc::strong_count(oldest) > 2;
+        if has_siblings {
+            section.attempt.precede(Time(oldest.load(Relaxed)));
         }
-        Section(section, oldest)
+        oldest.store(section.attempt.born().0, Relaxed);
     }
 
     pub fn space(&self) -> &Space {
@@ -84,11 +85,15 @@ impl Section {
     }
 
     pub fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
-        block_on(self.0.finish(body_succeeded))
+        block_on(self.0.finish(body_succeeded)).inspect(|&done| {
+            if !done {
+                self.precede_siblings()
+            }
+        })
     }
 
     pub fn retry(&mut self) -> Result<()> {
-        block_on(self.0.retry())
+        block_on(self.0.retry()).map(|()| self.precede_siblings())
     }
 
     pub fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {

@@ -143,9 +143,14 @@ fn an_inner_section_does_not_wait_for_its_own_threads_claims() {
     assert!(is_conflict(outer.commit()));
     outer.retry().unwrap();
     bump(&mut outer, at(0), 1).unwrap();
-    let inner = space.run(|section| bump(section, at(0), 10).map(|()| section.tries()));
-    assert_eq!(inner, Ok(1));
+    let mut inner = space.begin().unwrap();
+    assert_eq!(bump(&mut inner, at(0), 10).and_then(|()| inner.commit()), Ok(()));
     assert!(is_conflict(outer.commit()));
+
+    let mut later = space.begin().unwrap();
+    later.retry().and_then(|()| bump(&mut later, at(0), 1)).unwrap();
+    outer.retry().and_then(|()| bump(&mut outer, at(0), 1)).unwrap();
+    assert_eq!(outer.commit(), Ok(()));
 }
 
 #[test]

@@ -11,12 +11,12 @@
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::Try;
 use super::reading::{Data, MAX_FETCH_BYTES};
+use super::{Mode, Try};
 use crate::compute::cache::Lookup;
 use crate::compute::port::{Failure, Port, Query, Question, Task};
 use crate::message::{Read, When};
-use crate::space::{Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use crate::space::{Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo, RUN_BYTES};
 use crate::time::Time;
 
 /// After this many round trips a try counts as wide: it will read more, and use a page more than once.
@@ -25,6 +25,13 @@ const WIDE_AFTER: u32 = 3;
 const CACHEABLE_FETCHES_BEFORE_USE: u32 = 2;
 
 impl<P: Port> Try<P> {
+    /// A long read may be part of a scan, so it may fill the cache but pushes nothing out.
+    pub(super) fn is_worth_caching(&self, offset: u64, len: usize) -> bool {
+        len as u64 <= RUN_BYTES
+            || self.mode() == Mode::ReadOnly
+                && self.shared.cache.has_room(self.this.chart.home_of(offset / PAGE_BYTES as u64), len)
+    }
+
     /// Looks the pages up as of `at`, after having the cache extended if that can help.
     async fn look_up(&mut self, extents: &[Extent], at: Time) -> Result<Vec<Lookup>, Failure> {
         let look = |this: &Self, page| this.shared.cache.look_up(this.this.chart.home_of(page), page, at);

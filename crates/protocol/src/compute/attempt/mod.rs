@@ -107,7 +107,8 @@ impl Progress {
             (Mode::Writing, Some(_)) => Role::Retry,
         };
         let tie_break = (number << AGE_EPOCH_BITS) | (chart.epoch % (1 << AGE_EPOCH_BITS));
-        let age = age.unwrap_or(Age { born: shared.latest(), tie_break });
+        // Even before any time is known, there must be room for another section to precede this one.
+        let age = age.unwrap_or(Age { born: shared.latest().max(Time::of_stamp(1)), tie_break });
         Progress {
             caller: Caller { number, epoch: chart.epoch, age, role },
             chart,
@@ -155,7 +156,7 @@ impl<P: Port> Try<P> {
         self.this.caller.age.born
     }
 
-    /// Puts a section that has just begun ahead of one that was born at `born`, so that it never waits for that one.
+    /// Puts a try that has just begun ahead of one that was born at `born`, so that it never waits for that one.
     pub fn precede(&mut self, born: Time) {
         self.this.caller.age.born = self.born().min(born.previous());
     }

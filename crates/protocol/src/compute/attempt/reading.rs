@@ -10,12 +10,14 @@ use super::read_set::{ALWAYS, ReadSet};
 use super::{Mode, Progress, Try};
 use crate::compute::port::{Failure, Port, Query, Question};
 use crate::ids::HomeId;
-use crate::message::{Claim, FeedCursor, HomeReply, MAX_READ_BYTES, Read, When};
+use crate::message::{Claim, FeedCursor, HomeReply, Read, When};
 use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
 use crate::time::Span;
 
 /// The most that a try asks for at once.
 pub const MAX_FETCH_BYTES: usize = 4 << 20;
+/// An answer this small stays in the processor's cache on its way, and costs half as much for each byte.
+const MAX_EXTENTS_PER_READ: usize = 32;
 /// Beyond this a try lets go of the bytes that it has fetched.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// A writing try that has fetched from a page this often is walking through it, and gets the rest.
@@ -97,8 +99,7 @@ impl<P: Port> Try<P> {
 
     pub async fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
         self.begin_call()?;
-        // A read that would fill much of the cache is a scan, and would only push out what is worth keeping.
-        let cacheable = into.len() <= self.shared.cache.capacity_bytes() / 4;
+        let cacheable = self.is_worth_caching(offset, into.len());
         for (offset, into) in
             (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES))
         {
@@ -205,7 +206,7 @@ impl<P: Port> Try<P> {
         sorted.sort_unstable_by_key(|&(home, rank, _)| (home, rank));
         let alike = sorted.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
         let mut questions = Vec::with_capacity(sorted.len().min(16));
-        questions.extend(alike.flat_map(|alike| alike.chunks(MAX_READ_BYTES / PAGE_BYTES)).map(|group| {
+        questions.extend(alike.flat_map(|alike| alike.chunks(MAX_EXTENTS_PER_READ)).map(|group| {
             let (home, _, first) = group[0];
             let extents = group.iter().map(|&(.., extent)| extent).collect();
             Question::new(home, Query::Read(Read { when: when(first.into()), extents, subscribe: false }))

@@ -86,8 +86,9 @@ impl Cache {
         }
     }
 
-    pub(super) fn capacity_bytes(&self) -> usize {
-        self.versions_per_home * self.shelves.len() * PAGE_BYTES
+    /// Whether `len` bytes that are striped over the homes would fit, to judge by this one.
+    pub(super) fn has_room(&self, home: HomeId, len: usize) -> bool {
+        self.shelf(home).versions + (len / PAGE_BYTES).div_ceil(self.shelves.len()) <= self.versions_per_home
     }
 
     fn shelf(&self, home: HomeId) -> RwLockReadGuard<'_, Shelf> {
