@@ -24,6 +24,7 @@ bugs! {
     FollowerAnswersBeforeFlush,
     OldDiskVotes,
 RestartVoidsNoElection,
+RestartLeavesTermOpen,
     CheckpointMissesWrites,
     IgnoredFence,
     PrepareAcceptedInAnyTerm,

@@ -26,9 +26,10 @@ pub struct ReplicaMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaBody {
     Raft(RaftMessage),
-    /// From a replica that has restarted: how far has the group got?
+    /// From a replica that has restarted: how far has the group got? The receiver first moves to `term`, if it is behind.
     Probe {
         round: u64,
+        term: Term,
     },
     Account {
         round: u64,

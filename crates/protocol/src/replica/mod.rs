@@ -216,7 +216,7 @@ impl Replica {
         }
         match message.body {
             ReplicaBody::Hello => {}
-            ReplicaBody::Probe { round } => self.answer_probe(from, round, cx),
+            ReplicaBody::Probe { round, term } => self.answer_probe(from, round, term, cx),
             _ if !for_this_life => self.send(from, ReplicaBody::Hello, cx),
             ReplicaBody::Account { round, account } => self.handle_account(from, round, account, cx),
             ReplicaBody::Raft(raft) => self.handle_raft(from, raft, message.ballot, cx),

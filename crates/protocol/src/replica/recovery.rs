@@ -38,6 +38,8 @@ pub(super) struct Recovery {
     floor: Option<Position>,
     /// There may be no leader to catch up from until this replica helps to elect one.
     votes_early: bool,
+    /// Above every term in which an earlier life can have acknowledged anything. See [`Finding::TermStillOpen`].
+    new_term: Option<Term>,
     lost: bool,
 }
 
@@ -58,11 +60,14 @@ enum Finding {
     Led(Position),
     /// Every voter answered, and those that kept their disks overlap every quorum.
     AllPresent(Position),
+    /// As above, but the last leader is gone, and what it sent may still be on its way to a voter that has answered.
+    /// That voter's copy and this replica's lost one could then make a quorum. So all must first leave the term.
+    TermStillOpen,
     TooFewDisks,
 }
 
 /// `accounts` includes the asker's own. `never_served`: the group is known never to have acknowledged anything.
-fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool) -> Finding {
+fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool, new_term: Option<Term>) -> Finding {
     let Some(newest) = accounts
         .values()
         .filter(|account| !account.members.voters.is_empty())
@@ -84,7 +89,14 @@ fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool) -> Finding {
     if answers().count() < voters.len() {
         Finding::TooFewAnswers
     } else if never_served || answers().filter(|account| !account.blank).count() >= overlapping {
-        Finding::AllPresent(answers().map(|account| account.last).max().unwrap_or_default())
+        let highest = answers().map(|account| account.term).max().unwrap_or(0);
+        let has_leader = answers().any(|account| account.leads && account.term == highest);
+        let all_left = new_term.is_some_and(|term| answers().all(|account| account.term >= term));
+        if highest == 0 || has_leader || all_left || planted(Bug::RestartLeavesTermOpen) {
+            Finding::AllPresent(answers().map(|account| account.last).max().unwrap_or_default())
+        } else {
+            Finding::TermStillOpen
+        }
     } else {
         Finding::TooFewDisks
     }
@@ -93,14 +105,17 @@ fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool) -> Finding {
 /// Answers a probe for a group that this node has no replica of, as an empty disk would. The asker may be waiting for
 /// this very node: one that was removed just before a crash, or that lost its disk and cannot yet reach the root.
 pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
-    if let ReplicaBody::Probe { round } = probe.body {
+    if let ReplicaBody::Probe { round, term } = probe.body {
         let answer = ReplicaMessage {
             group: probe.group,
             from_life: NO_LIFE,
             to_life: probe.from_life,
             ballot: 0,
             condition: Condition { fit: false, disk_low: false },
-            body: ReplicaBody::Account { round, account: Account { blank: true, ..Account::default() } },
+            body: ReplicaBody::Account {
+                round,
+                account: Account { term, blank: true, ..Account::default() },
+            },
         };
         cx.send(Peer::Node(from), Message::Replica(Box::new(answer)));
     }
@@ -147,7 +162,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn answer_probe(&mut self, from: NodeId, round: u64, cx: &mut Context) {
+    pub(super) fn answer_probe(&mut self, from: NodeId, round: u64, term: Term, cx: &mut Context) {
+        if term > self.term() && self.shares_history(term) {
+            self.raft.raft.become_follower(term, 0);
+            self.sync_role(cx);
+        }
         self.send(from, ReplicaBody::Account { round, account: self.account() }, cx);
     }
 
@@ -172,7 +191,11 @@ impl Replica {
             GroupId::Home(_) => !has_led && cx.view_is_fresh,
         };
         let term = accounts.values().map(|account| account.term).max().unwrap_or(0);
-        let finding = weigh(&accounts, never_served);
+        let finding = weigh(&accounts, never_served, recovery.new_term);
+        if finding == Finding::TermStillOpen && recovery.new_term.is_none() {
+            (recovery.new_term, recovery.probe_at) = (Some(term + 1), cx.now);
+            return self.raft.raft.become_follower(term + 1, 0);
+        }
         recovery.lost = finding == Finding::TooFewDisks && (has_led || self.group == GroupId::Root);
         let (Finding::Led(floor) | Finding::AllPresent(floor)) = finding else { return };
         recovery.votes_early = matches!(finding, Finding::AllPresent(_));
@@ -206,7 +229,7 @@ impl Replica {
         let Some(recovery) = &mut self.recovery else { return };
         recovery.round += 1;
         recovery.probe_at = cx.now + PROBE_INTERVAL;
-        let round = recovery.round;
+        let (round, term) = (recovery.round, recovery.new_term.unwrap_or(0));
         let told = recovery.accounts.values().flat_map(|(_, account)| &account.members.voters);
         let mut peers: Vec<NodeId> =
             told.chain(&self.members.voters).copied().chain(cx.hosts(self.group)).collect();
@@ -214,7 +237,7 @@ impl Replica {
         peers.dedup();
         peers.retain(|&peer| peer != cx.me());
         for peer in peers {
-            self.send(peer, ReplicaBody::Probe { round }, cx);
+            self.send(peer, ReplicaBody::Probe { round, term }, cx);
         }
     }
 
@@ -268,7 +291,7 @@ mod tests {
     }
 
     fn finding(accounts: &[Account], never_served: bool) -> Finding {
-        weigh(&(0..).zip(accounts).collect(), never_served)
+        weigh(&(0..).zip(accounts).collect(), never_served, Some(3))
     }
 
     #[test]
@@ -281,6 +304,14 @@ mod tests {
     fn after_a_power_loss_the_best_log_is_the_floor() {
         let accounts = [4, 9, 7].map(|index| account(index, false, false, false));
         assert_eq!(finding(&accounts, false), Finding::AllPresent(Position { term: 3, index: 9 }));
+    }
+
+    #[test]
+    fn without_a_leader_every_voter_must_first_leave_its_term() {
+        let accounts = [4, 9, 7].map(|index| account(index, true, false, false));
+        for new_term in [None, Some(4)] {
+            assert_eq!(weigh(&(0..).zip(&accounts).collect(), false, new_term), Finding::TermStillOpen);
+        }
     }
 
     #[test]

@@ -21,8 +21,7 @@ use strum::IntoEnumIterator;
 pub use self::batch::{Summary, run_all};
 use self::nemesis::{Fault, Nemesis, draw_weather};
 use crate::load::Load;
-use crate::world::Death;
-use crate::world::{Mover, Weather};
+use crate::world::{Death, Mover, Weather};
 use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
 
 /// With no fault left, the cluster must be whole within this, and then every thread must finish within this.

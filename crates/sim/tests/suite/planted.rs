@@ -21,6 +21,7 @@ fn trap_for(bug: Bug) -> Option<fn()> {
         Bug::IgnoredFence => trap_08_the_receiver_checks_the_epoch,
         Bug::OldDiskVotes => trap_09_an_old_disk_does_not_vote,
         Bug::RestartVoidsNoElection => trap_09_a_forgotten_vote_elects_no_second_leader,
+        Bug::RestartLeavesTermOpen => trap_09_a_dead_leaders_last_append_makes_no_quorum_with_its_lost_disk,
         Bug::SkippedFlush => trap_10_what_was_acknowledged_survives_losing_unflushed_writes,
         Bug::AddAppliedTwice => trap_11_a_snapshot_sees_adds_by_commit_time,
         Bug::CheckpointMissesWrites => trap_11_replay_over_a_checkpoint_adds_nothing_twice,

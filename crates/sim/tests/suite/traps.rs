@@ -3,9 +3,9 @@
 use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::message::{Outcome, RootReply};
 use holdfast_protocol::{GroupId, Message, Peer};
-use holdfast_sim::world::{Death, Program};
+use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
-use holdfast_storage::Disk;
+use holdfast_storage::{Disk, MemoryDisk};
 
 use crate::stage::*;
 
@@ -291,6 +291,37 @@ pub fn trap_09_a_forgotten_vote_elects_no_second_leader() {
     world.resume(candidate);
     // The wiretap fails the test if the candidate now acts as a leader.
     world.run_for(100 * MILLI);
+}
+
+#[test]
+pub fn trap_09_a_dead_leaders_last_append_makes_no_quorum_with_its_lost_disk() {
+    let (mut world, a, b) = stage();
+    let mut attempt = write_both(&mut world, a);
+    // Home 0's leader flushes its yes and tells the coordinator so, while its appends are still on their way.
+    let is_pre_vote = |letter: &Letter| is_raft(letter, "ask-pre-vote");
+    world.intercept(move |letter| {
+        letter.from == Peer::Node(0) && is_raft(letter, "append")
+            || is_settling(letter)
+            || is_pre_vote(letter)
+    });
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    world.run_for(10 * MILLI);
+    world.kill(Peer::Node(0), Death::Killed);
+    world.drive(0).disk = MemoryDisk::new(0);
+    world.start(0);
+    world.run_for(200 * MILLI);
+
+    // Node 2 has told the new life that it lacks the entry. Now it gets it, and then takes no part in the election.
+    let late = world
+        .stop_intercepting()
+        .into_iter()
+        .filter(|letter| letter.to == Peer::Node(2) && is_raft(letter, "append"));
+    world.intercept(|letter| {
+        letter.from == Peer::Node(2) && (is_raft(letter, "ask-pre-vote") || is_raft(letter, "pre-vote"))
+    });
+    late.for_each(|append| world.deliver(&append));
+    let value = u64::from(world.finish(job).is_ok());
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([value, value]));
 }
 
 #[test]

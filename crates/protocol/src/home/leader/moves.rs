@@ -21,11 +21,13 @@ use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
 use crate::ids::{GroupId, HomeId, Peer, SlotId};
 use crate::message::{HomeRequest, Message, Readers, Shipment};
-use crate::replica::{Pace, StreamId};
+use crate::replica::{Pace, StreamId, generation};
 use crate::time::{Now, Time};
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
 const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// The new home may have been forced on without the parts that it had acknowledged.
+const START_OVER_AFTER: Duration = Duration::from_secs(5);
 /// How often new writes are looked for once the stream has caught up.
 const PATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// If the slot is not handed over this soon after it was frozen, it thaws for as long again.
@@ -44,6 +46,7 @@ pub(super) struct Departure {
     /// The new home's leader, once it has answered.
     receiver: Option<Peer>,
     resend_at: Now,
+    progressed_at: Now,
     phase: Phase,
 }
 
@@ -83,6 +86,9 @@ impl Leader {
                 self.waiting.stir_all();
             }
             self.take_arrivals(state, cx);
+            if generation(self.term) > 0 {
+                self.catch_up_with_map(state, cx);
+            }
             self.begin_departure(state, cx);
         }
         cx.awaiting_view |= !cx.view.moves.is_empty()
@@ -99,9 +105,11 @@ impl Leader {
     fn begin_departure(&mut self, state: &mut State, cx: &mut Context) {
         let is_ours = |(slot, by_move): (SlotId, u64)| matches!(state.books.tenures.of_slot(slot), Tenure::Held { by_move: came, .. } if came < by_move);
         let mut moves = cx.view.moves.iter().filter(|(_, to)| to.home != self.home);
-        let Some((&slot, &to)) =
-            moves.find(|&(&slot, to)| self.departure.is_none() && is_ours((slot, to.number)))
-        else {
+        let Some((&slot, &to)) = moves.find(|&(&slot, to)| {
+            self.departure.is_none()
+                && is_ours((slot, to.number))
+                && self.taken.iter().all(|taken| taken.0 != slot)
+        }) else {
             return;
         };
         tracing::info!(slot, from = self.home, to = to.home, "moving a slot");
@@ -119,12 +127,20 @@ impl Leader {
             sent: 0,
             receiver: None,
             resend_at: cx.now + RESEND_AFTER,
+            progressed_at: cx.now,
             phase: Phase::Streaming { freeze_after: cx.now },
         });
     }
 
-    /// Returns false if the stream has overrun, and a new shipment is needed.
+    /// Returns false if the stream has overrun or is stuck, and a new shipment is needed.
     fn ship(&mut self, it: &mut Departure, state: &mut State, cx: &mut Context) -> bool {
+        if it.parts.is_empty() {
+            it.progressed_at = cx.now;
+        } else if cx.now > it.progressed_at + START_OVER_AFTER {
+            state.pages.close_stream(SLOT_STREAM);
+            self.waiting.stir_all();
+            return false;
+        }
         let mut caught_up = false;
         let is_frozen = matches!(it.phase, Phase::Frozen { .. });
         while !caught_up
@@ -210,6 +226,7 @@ impl Leader {
         it.receiver = Some(from);
         while it.acknowledged < parts && it.parts.pop_front().is_some() {
             it.acknowledged += 1;
+            it.progressed_at = cx.now;
             it.sent = it.sent.saturating_sub(1);
             it.resend_at = cx.now + RESEND_AFTER;
         }
@@ -236,6 +253,31 @@ impl Leader {
                 self.clock = self.clock.max(moved.since);
                 self.batch
                     .push(&Command::Tenure(slot, Tenure::Held { by_move: moved.number, since: moved.since }));
+            }
+        }
+    }
+
+    /// A home that the operator forced on may have lost the record of a move that the root has completed. Whatever it
+    /// still has of the slot is then the best there is.
+    fn catch_up_with_map(&mut self, state: &State, cx: &Context) {
+        for (&slot, moved) in &cx.view.moved {
+            let known = match state.books.tenures.of_slot(slot) {
+                Tenure::Never => 0,
+                Tenure::Arriving { shipment, .. } => shipment.by_move,
+                Tenure::Held { by_move, .. } | Tenure::Given { by_move, .. } => by_move,
+            };
+            let (by_move, since) = (moved.number, moved.since);
+            let tenure = if cx.view.slots[slot as usize] == self.home {
+                Tenure::Held { by_move, since }
+            } else {
+                Tenure::Given { by_move, from: since, since, kept: true }
+            };
+            if known < by_move
+                && self.departure.as_ref().is_none_or(|it| it.slot != slot)
+                && self.taken.insert((slot, by_move))
+            {
+                self.clock = self.clock.max(since);
+                self.batch.push(&Command::Tenure(slot, tenure));
             }
         }
     }

@@ -48,6 +48,7 @@ pub enum Fault {
     Censorship,
     Zombie,
     Relapse,
+    LastWords,
     DoubleVote,
     StaleWriter,
     Ageing,
@@ -61,7 +62,12 @@ impl Fault {
     pub fn spoils_a_disk(self) -> bool {
         matches!(
             self,
-            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk | Fault::Relapse | Fault::DoubleVote
+            Fault::OldDisk
+                | Fault::EmptyDisk
+                | Fault::DamagedDisk
+                | Fault::Relapse
+                | Fault::LastWords
+                | Fault::DoubleVote
         )
     }
 }
@@ -272,6 +278,10 @@ impl Nemesis {
             }
             Fault::Ageing => {
                 compute.into_iter().for_each(|compute| self.age(world, compute));
+                None
+            }
+            Fault::LastWords => {
+                self.last_words(world, node);
                 None
             }
             Fault::Relapse => {

@@ -160,6 +160,25 @@ impl Nemesis {
         }
     }
 
+    /// A node comes back from an old or empty disk before the last things that it said have arrived.
+    pub(super) fn last_words(&mut self, world: &mut World, node: NodeId) {
+        self.look_at_health(world);
+        self.old_disks = vec![(node, world.drive(node).disk.copy())];
+        let hearer = world.rng.random::<bool>().then(|| Peer::Node(world.rng.random_range(world.nodes())));
+        world.intercept(move |Letter { from, to, message }| {
+            *from == Peer::Node(node) && Some(*to) != hearer && matches!(message, Message::Replica(_))
+        });
+        self.hustle(world, 12 * (world.setup.latency + world.setup.disk_latency));
+        let mut words = world.stop_intercepting();
+        let fault = if world.rng.random() { Fault::OldDisk } else { Fault::EmptyDisk };
+        self.restart_spoiled(world, fault, node);
+        let deaf = Peer::Node(world.rng.random_range(world.nodes()));
+        words.retain(|word| word.to != deaf);
+        let delay = spread(&mut world.rng, MILLI, 400 * MILLI);
+        self.wait(world, delay);
+        words.iter().for_each(|word| world.deliver(word));
+    }
+
     /// A compute node is paused with prepares still in its buffers, and they leave once it may have been fenced.
     pub(super) fn stale_writer(&mut self, world: &mut World, compute: Peer) {
         let is_held = move |letter: &Letter| {
