@@ -19,6 +19,8 @@ pub struct Membership<T> {
     pub next_beat: Now,
     pub has_left: bool,
     last_epoch: Epoch,
+    /// The root has answered a beat. A section born before that would be older than everybody's, and jump the line.
+    knows_time: bool,
     root_leader: Option<NodeId>,
     heard_at: Now,
     beats: usize,
@@ -33,6 +35,7 @@ impl<T> Membership<T> {
             next_beat: now,
             has_left: false,
             last_epoch: 0,
+            knows_time: false,
             root_leader: None,
             heard_at: now,
             beats: 0,
@@ -56,7 +59,7 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn await_epoch(&mut self, ticket: T, deadline: Now) {
-        match self.membership.epoch {
+        match self.membership.epoch.filter(|_| self.membership.knows_time) {
             Some(_) => self.complete(ticket, Ok(Done::Nothing)),
             None => self.membership.joiners.push((ticket, deadline)),
         }
@@ -124,6 +127,9 @@ impl<T> Coordinator<T> {
             RootReply::Beaten { latest, view } => {
                 self.follow_root(Some(from));
                 self.shared.learn_time(latest);
+                if !std::mem::replace(&mut self.membership.knows_time, true) {
+                    self.sweep_now();
+                }
                 self.update_view(&view);
             }
             RootReply::Pulse(_) => {}
