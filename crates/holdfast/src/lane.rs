@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_protocol::compute::{Cache, Completion, Config, Coordinator, Note, Port, Request, Shared};
 use holdfast_protocol::{NodeId, Now};
-use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Refusal};
+use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
 use crate::{Error, Result};
 
@@ -91,6 +91,7 @@ impl Lane {
 
     fn run(&self, mut endpoint: Endpoint, mut coordinator: Coordinator<Arc<Mailbox>>) {
         let (mut letters, mut view_version) = (Vec::new(), 0);
+        let mut pacer = Pacer::default();
         loop {
             let closed = {
                 let mut inbox = lock(&self.inbox);
@@ -119,6 +120,7 @@ impl Lane {
             if closed {
                 return;
             }
+            pacer.pause(endpoint.counters().packets_sent);
             self.listen(&mut endpoint, &mut coordinator);
         }
     }

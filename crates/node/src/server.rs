@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use holdfast_protocol::Now;
 use holdfast_protocol::node::{Config, Node, Restore};
 use holdfast_storage::{Identity, RealDisk, Storage};
-use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event};
+use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
 use crate::disk_threads::DiskThreads;
 use crate::metrics::Metrics;
@@ -81,9 +81,10 @@ impl Server {
     pub fn serve(mut self, stop: &AtomicBool) -> Result<(), Error> {
         let dir = self.dir.clone();
         let failed = |cause| Error::Storage { dir: dir.clone(), cause };
-        let mut counters_logged = Instant::now();
+        let (mut counters_logged, mut pacer) = (Instant::now(), Pacer::default());
         while !stop.load(Ordering::Relaxed) {
             self.round().map_err(failed)?;
+            pacer.pause(self.endpoint.counters().packets_sent);
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
                 counters_logged = Instant::now();
                 self.metrics.log();

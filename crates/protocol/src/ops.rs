@@ -1,64 +1,80 @@
 //! What a try did at one home, packed once by the compute node and carried unchanged into the log.
+//!
+//! Every replica walks the ops several times, so they have a fixed layout that needs no decoding to speak of: a kind
+//! byte, the page as 4 bytes, and then, little-endian as well:
+//!
+//! | kind | rest |
+//! |---|---|
+//! | 0, read | the lines' mask (8) |
+//! | 1, write; 2, read and write | start (2), length (2), the bytes |
+//! | 3, add | start (2), the amount (8) |
+//! | 4, zero | the number of pages (8) |
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 
+const _: () = assert!(OFFSET_LIMIT / PAGE_BYTES as u64 == 1 << 32, "a page's number fills four bytes");
+
 /// One access. A try's ops take effect in the order in which they are packed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Op<'a> {
     /// The try read these lines: they must not have changed since.
     Read(Lines),
     /// `read`: the try also read every line that this touches, which saves a separate `Read`.
-    Write {
-        page: PageNo,
-        start: u16,
-        read: bool,
-        #[serde(serialize_with = "as_bytes")]
-        bytes: &'a [u8],
-    },
+    Write { page: PageNo, start: u16, read: bool, bytes: &'a [u8] },
     /// Adds, wrapping, to the aligned little-endian `i64` at `start`.
     Add { page: PageNo, start: u16, delta: i64 },
     /// Zeroes whole pages at no cost per byte. The range may span other homes' pages too.
     Zero { first: PageNo, count: u64 },
 }
 
-pub(crate) fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }
 
 impl Op<'_> {
     fn is_valid(&self) -> bool {
         match *self {
-            Op::Read(lines) => lines.mask != 0 && Extent::whole(lines.page).is_valid(),
+            Op::Read(lines) => lines.mask != 0,
             Op::Write { page, start, bytes, .. } => {
-                u16::try_from(bytes.len()).is_ok_and(|len| Extent { page, start, len }.is_valid())
+                Extent { page, start, len: bytes.len() as u16 }.is_valid()
             }
             Op::Add { page, start, .. } => start % 8 == 0 && Extent { page, start, len: 8 }.is_valid(),
-            Op::Zero { first, count } => {
-                count > 0
-                    && first.checked_add(count).is_some_and(|end| end <= OFFSET_LIMIT / PAGE_BYTES as u64)
-            }
+            Op::Zero { first, count } => (1..=OFFSET_LIMIT / PAGE_BYTES as u64 - first).contains(&count),
         }
     }
 }
 
 /// A packed list of [`Op`]s.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ops(Bytes);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ops(Arc<[u8]>);
+
+impl Serialize for Ops {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Ops {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Ops, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|bytes| Ops(bytes.into()))
+    }
+}
 
 impl Ops {
     /// Stops at the first op that does not decode; [`Ops::is_valid`] tells whether there is one.
     pub fn iter(&self) -> impl Iterator<Item = Op<'_>> + Clone {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || take(&mut rest))
+        std::iter::from_fn(move || take_op(&mut rest))
     }
 
     pub fn is_valid(&self) -> bool {
         let mut rest = &self.0[..];
         while !rest.is_empty() {
-            if !take(&mut rest).is_some_and(|op| op.is_valid()) {
+            if !take_op(&mut rest).is_some_and(|op| op.is_valid()) {
                 return false;
             }
         }
@@ -70,10 +86,26 @@ impl Ops {
     }
 }
 
-fn take<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
-    let (op, tail) = postcard::take_from_bytes(rest).ok()?;
+#[inline]
+fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+    let (taken, tail) = rest.split_first_chunk()?;
     *rest = tail;
-    Some(op)
+    Some(*taken)
+}
+
+#[inline]
+fn take_op<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
+    let ([kind], page) = (take(rest)?, PageNo::from(u32::from_le_bytes(take(rest)?)));
+    Some(match kind {
+        0 => Op::Read(Lines { page, mask: u64::from_le_bytes(take(rest)?) }),
+        1 | 2 => {
+            let (start, len) = (u16::from_le_bytes(take(rest)?), u16::from_le_bytes(take(rest)?));
+            Op::Write { page, start, read: kind == 2, bytes: rest.split_off(..usize::from(len))? }
+        }
+        3 => Op::Add { page, start: u16::from_le_bytes(take(rest)?), delta: i64::from_le_bytes(take(rest)?) },
+        4 => Op::Zero { first: page, count: u64::from_le_bytes(take(rest)?) },
+        _ => return None,
+    })
 }
 
 #[derive(Debug, Default)]
@@ -85,7 +117,23 @@ impl OpsBuilder {
     }
 
     pub fn push(&mut self, op: Op<'_>) {
-        crate::message::encode(&op, &mut self.0);
+        let mut pack = |kind: u8, page: PageNo, fields: &[&[u8]]| {
+            self.0.push(kind);
+            self.0.extend(u32::try_from(page).expect("the page exists").to_le_bytes());
+            fields.iter().for_each(|field| self.0.extend_from_slice(field));
+        };
+        match op {
+            Op::Read(Lines { page, mask }) => pack(0, page, &[&mask.to_le_bytes()]),
+            Op::Write { page, start, read, bytes } => {
+                pack(
+                    1 + u8::from(read),
+                    page,
+                    &[&start.to_le_bytes(), &(bytes.len() as u16).to_le_bytes(), bytes],
+                );
+            }
+            Op::Add { page, start, delta } => pack(3, page, &[&start.to_le_bytes(), &delta.to_le_bytes()]),
+            Op::Zero { first, count } => pack(4, first, &[&count.to_le_bytes()]),
+        }
     }
 
     pub fn finish(self) -> Ops {

@@ -18,6 +18,7 @@ mod endpoint;
 pub mod frames;
 pub mod greeting;
 mod outbox;
+mod pacer;
 mod records;
 mod resolver;
 mod socket;
@@ -30,3 +31,4 @@ pub use cluster_file::{
 };
 pub use endpoint::{Counters, Endpoint, EndpointError, Event, Waker};
 pub use greeting::Refusal;
+pub use pacer::Pacer;

@@ -32,6 +32,8 @@ pub(crate) struct Home {
     id: HomeId,
     pub state: State,
     role: Role,
+    /// The entry that is being applied; kept for its capacity.
+    commands: Vec<Command>,
 }
 
 enum Role {
@@ -43,11 +45,27 @@ enum Role {
 
 impl Home {
     pub fn new(id: HomeId, homes: u32) -> Home {
-        Home { id, state: State::new(id, homes), role: Role::Follower }
+        Home { id, state: State::new(id, homes), role: Role::Follower, commands: Vec::new() }
     }
 
     pub fn apply(&mut self, data: &[u8], cx: &mut Context) {
-        for command in Command::decode_all(data) {
+        self.commands.extend(Command::decode_all(data));
+        for command in &self.commands {
+            match (command, &self.role) {
+                // A leader enacts a try when its decision arrives, a round trip after this.
+                (Command::Prepare(yes), Role::Leader(leader)) => {
+                    self.state.warm(&yes.ops, |extent| leader.warm(extent))
+                }
+                (Command::Decide(key, _), Role::Follower) => {
+                    self.state
+                        .prepared
+                        .get(key)
+                        .inspect(|prepared| self.state.warm(&prepared.yes.ops, |_| {}));
+                }
+                _ => {}
+            }
+        }
+        for command in self.commands.drain(..) {
             match &mut self.role {
                 Role::Leader(leader) => leader.apply(command, &mut self.state, cx),
                 _ => self.state.apply(command),

@@ -4,13 +4,13 @@
 //! time, for the other participants, until none of them can need it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, HomeId, TryKey};
-use crate::message::{Outcome, Participant, Settled};
+use crate::message::{Outcome, Participant, Participants, Settled};
 use crate::planted::{Bug, planted};
 use crate::time::Time;
 
@@ -107,14 +107,14 @@ impl Ledgers {
 /// The commits that another participant may still ask about.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commits {
-    recent: Vec<(TryKey, Time, Arc<[Participant]>)>,
+    recent: Vec<(TryKey, Time, Participants)>,
     /// Indexed by home: it has durably decided every try that it proposed below this time.
     settled_below: Vec<Time>,
 }
 
 impl Commits {
-    pub fn record(&mut self, key: TryKey, time: Time, participants: Arc<[Participant]>) {
-        if participants.len() > 1 && !planted(Bug::CommitForgottenEarly) {
+    pub fn record(&mut self, key: TryKey, time: Time, participants: Participants) {
+        if !planted(Bug::CommitForgottenEarly) {
             self.recent.push((key, time, participants));
         }
     }
@@ -131,7 +131,10 @@ impl Commits {
         let mark = |home| {
             settled.laggards.iter().find(|(laggard, _)| *laggard == home).map_or(settled.below, |l| l.1)
         };
-        self.recent.iter().rev().any(|(_, time, homes)| homes.iter().all(|to| *time < mark(to.home)))
+        let is_past = |time: Time, homes: &Participants| {
+            time < settled.below && homes.iter().all(|to| time < mark(to.home))
+        };
+        self.recent.iter().any(|(_, time, homes)| is_past(*time, homes))
     }
 
     pub fn forget(&mut self, settled: &Settled, homes: u32) {
@@ -146,9 +149,11 @@ impl Commits {
         }
         let all_below = marks.iter().min().copied().unwrap_or_default();
         let may_ask =
-            |time: Time, to: &Participant| marks.get(to.home as usize).is_none_or(|mark| time >= *mark);
-        self.recent
-            .retain(|(_, time, homes)| *time >= all_below && homes.iter().any(|to| may_ask(*time, to)));
+            |time: Time, to: Participant| marks.get(to.home as usize).is_none_or(|mark| time >= *mark);
+        let is_needed = |time: Time, homes: &Participants| {
+            time >= settled.below || (time >= all_below && homes.iter().any(|to| may_ask(time, to)))
+        };
+        self.recent.retain(|(_, time, homes)| is_needed(*time, homes));
         self.settled_below = marks;
     }
 }
@@ -173,7 +178,8 @@ mod tests {
     #[test]
     fn a_lagging_home_holds_back_only_its_own_commits() {
         let mut commits = Commits::default();
-        let homes = |homes: [HomeId; 2]| Arc::from(homes.map(|home| Participant { home, term: 1 }));
+        let homes =
+            |homes: [HomeId; 2]| Participants::from_iter(homes.map(|home| Participant { home, term: 1 }));
         let (with, without) = (TryKey { epoch: 1, order: 1 }, TryKey { epoch: 1, order: 2 });
         commits.record(with, Time(50), homes([0, 2]));
         commits.record(without, Time(50), homes([0, 1]));

@@ -1,7 +1,5 @@
 //! A home's replicated state, and the commands of its log.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -11,7 +9,7 @@ use super::outcomes::{Commits, Ledgers};
 use super::pages::{Pages, Piece};
 use super::tenure::{Tenure, Tenures};
 use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
-use crate::message::{Decision, Malformed, Participant, Settled, Shipment, Witness, decode, encode};
+use crate::message::{Decision, Malformed, Participants, Settled, Shipment, Witness, decode, encode};
 use crate::ops::{Op, Ops};
 use crate::planted::{Bug, planted};
 use crate::replica::{StreamId, Streamed};
@@ -61,7 +59,7 @@ pub enum Command {
 pub struct Yes {
     pub key: TryKey,
     pub proposal: Time,
-    pub participants: Arc<[Participant]>,
+    pub participants: Participants,
     pub witness: Option<Witness>,
     pub report: Option<Box<Report>>,
     pub ops: Ops,
@@ -186,6 +184,17 @@ impl State {
         for page in self.pages.held_in(0..PageNo::MAX) {
             if self.books.tenures.slot_of(page) == slot {
                 self.pages.write(page, 0, &[], Time::ZERO);
+            }
+        }
+    }
+
+    /// Has the processor fetch what a try will write, so that the misses of a whole entry overlap.
+    pub fn warm(&self, ops: &Ops, mut also: impl FnMut(Extent)) {
+        for op in ops.iter() {
+            if let Op::Write { page, start, bytes, .. } = op {
+                let extent = Extent { page, start, len: bytes.len() as u16 };
+                self.pages.warm(extent);
+                also(extent);
             }
         }
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::pages::Pages;
+use super::pages::{Pages, prefetch};
 use super::state::add_to;
 use crate::message::Readers;
 use crate::space::{Extent, LINE_BYTES, Lines, PageNo, each_line};
@@ -31,7 +31,8 @@ struct Undo {
 }
 
 enum Change {
-    Overwrote(Box<[u8]>),
+    /// What was there lies at this place in the stream of all overwritten bytes.
+    Overwrote(u64),
     /// Adds are decided out of order, so only a difference can be undone alone.
     Added(i64),
 }
@@ -42,17 +43,53 @@ impl Undo {
     }
 
     /// Undoes this in `bytes`, which holds `extent` of the same page. An add must lie wholly inside.
-    fn undo(&self, extent: Extent, bytes: &mut [u8]) {
+    fn undo(&self, extent: Extent, bytes: &mut [u8], overwritten: &Overwritten) {
         let (ours, theirs) = (self.extent.bytes(), extent.bytes());
         let (from, to) = (ours.start.max(theirs.start), ours.end.min(theirs.end));
         if from < to {
             let target = &mut bytes[from - theirs.start..to - theirs.start];
             match &self.change {
-                Change::Overwrote(before) => {
-                    target.copy_from_slice(&before[from - ours.start..to - ours.start])
+                Change::Overwrote(place) => {
+                    target.copy_from_slice(overwritten.get(place + (from - ours.start) as u64, to - from))
                 }
                 Change::Added(delta) => add_to(target, delta.wrapping_neg()),
             }
+        }
+    }
+}
+
+/// The bytes that recent writes replaced, in blocks that are used again: a write then costs no allocation.
+#[derive(Default)]
+struct Overwritten {
+    blocks: VecDeque<Vec<u8>>,
+    first_block: u64,
+    spare: Option<Vec<u8>>,
+}
+
+impl Overwritten {
+    const BLOCK_BYTES: usize = 64 << 10;
+
+    fn push(&mut self, bytes: &[u8]) -> u64 {
+        if self.blocks.back().is_none_or(|block| block.len() + bytes.len() > Self::BLOCK_BYTES) {
+            self.blocks.push_back(self.spare.take().unwrap_or_else(|| Vec::with_capacity(Self::BLOCK_BYTES)));
+        }
+        let last = self.blocks.len() - 1;
+        let place =
+            (self.first_block + last as u64) * Self::BLOCK_BYTES as u64 + self.blocks[last].len() as u64;
+        self.blocks[last].extend_from_slice(bytes);
+        place
+    }
+
+    fn get(&self, place: u64, len: usize) -> &[u8] {
+        let block = &self.blocks[(place / Self::BLOCK_BYTES as u64 - self.first_block) as usize];
+        &block[place as usize % Self::BLOCK_BYTES..][..len]
+    }
+
+    fn drop_before(&mut self, place: u64) {
+        while self.first_block < place / Self::BLOCK_BYTES as u64 {
+            self.spare = self.blocks.pop_front();
+            self.spare.iter_mut().for_each(Vec::clear);
+            self.first_block += 1;
         }
     }
 }
@@ -69,6 +106,7 @@ pub struct Versions {
     /// In the order in which the changes were made; the front one has the number `first_undo`.
     undos: VecDeque<Undo>,
     first_undo: u64,
+    overwritten: Overwritten,
     undo_bytes: usize,
     /// The undo records reach back to any time from here on.
     complete_from: Time,
@@ -94,6 +132,7 @@ impl Versions {
             histories: FxHashMap::default(),
             undos: VecDeque::new(),
             first_undo: 1,
+            overwritten: Overwritten::default(),
             undo_bytes: 0,
             complete_from: start,
             horizon: Time::ZERO,
@@ -109,11 +148,25 @@ impl Versions {
         !self.pinned.is_empty()
     }
 
-    /// None of these lines has changed since.
-    pub fn changed_at(&self, lines: Lines, pages: &Pages) -> Time {
+    pub fn horizon(&self) -> Time {
+        self.horizon
+    }
+
+    pub fn warm(&self, extent: Extent) {
+        if let Some(times) = self.histories.get(&extent.page).and_then(|history| history.lines.as_ref()) {
+            prefetch(&times[extent.bytes().start / LINE_BYTES]);
+        }
+    }
+
+    /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves two cache misses.
+    pub fn changed_at(&self, lines: Lines, early_enough: Time, pages: &Pages) -> Time {
+        let written_at = pages.written_at(lines.page);
+        if written_at <= early_enough {
+            return written_at;
+        }
         match self.histories.get(&lines.page).and_then(|history| history.lines.as_ref()) {
             Some(times) => each_line(lines.mask).map(|line| times[line]).max().unwrap_or_default(),
-            None => pages.written_at(lines.page),
+            None => written_at,
         }
     }
 
@@ -129,7 +182,8 @@ impl Versions {
             each_line(extent.lines()).for_each(|line| times[line] = times[line].max(time));
         }
         let previous = std::mem::replace(&mut history.last_undo, self.first_undo + self.undos.len() as u64);
-        let change = added.map_or_else(|| Change::Overwrote(pages.read(extent).into()), Change::Added);
+        let change =
+            added.map_or_else(|| Change::Overwrote(self.overwritten.push(pages.read(extent))), Change::Added);
         let undo = Undo { extent, time, change, previous, previous_time };
         self.undo_bytes += undo.size_bytes();
         self.undos.push_back(undo);
@@ -169,7 +223,7 @@ impl Versions {
         while let Some(undo) = number.checked_sub(self.first_undo).and_then(|at| self.undos.get(at as usize))
         {
             if undo.time > stamp {
-                undo.undo(lines, &mut bytes);
+                undo.undo(lines, &mut bytes, &self.overwritten);
             }
             number = if undo.previous_time > stamp { undo.previous } else { 0 };
         }
@@ -200,7 +254,11 @@ impl Versions {
                 each_line(extent.lines())
                     .for_each(|line| self.keep_images(extent.page, line, time, is_add, pages));
             }
-            self.undo_bytes -= self.undos.pop_front().map_or(0, |undo| undo.size_bytes());
+            let Some(undo) = self.undos.pop_front() else { break };
+            if let Change::Overwrote(place) = undo.change {
+                self.overwritten.drop_before(place);
+            }
+            self.undo_bytes -= undo.size_bytes();
             self.first_undo += 1;
             self.complete_from = self.complete_from.max(time);
         }

@@ -1,9 +1,7 @@
 //! The messages of a section: read, prepare, decide, settle.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
@@ -135,6 +133,12 @@ pub enum When {
     Peek,
 }
 
+impl When {
+    pub fn claims(self) -> bool {
+        matches!(self, When::Latest { claim: Claim::Shared | Claim::Exclusive, .. })
+    }
+}
+
 /// What a read asks of the home's line. Claims are advisory: safety rests on validation alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
@@ -172,11 +176,46 @@ pub struct Participant {
     pub term: Term,
 }
 
+/// A try's participants. Every replica of every one stores the list and few ever look at it, so it stays encoded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Participants(SmallVec<[u8; 32]>);
+
+impl Participants {
+    pub fn iter(&self) -> impl Iterator<Item = Participant> + '_ {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let participant;
+            (participant, rest) = super::decode(rest).ok()?;
+            Some(participant)
+        })
+    }
+}
+
+impl FromIterator<Participant> for Participants {
+    fn from_iter<I: IntoIterator<Item = Participant>>(participants: I) -> Participants {
+        let encode =
+            |list, participant| postcard::to_extend(&participant, list).expect("a list has no limit");
+        Participants(participants.into_iter().fold(SmallVec::new(), encode))
+    }
+}
+
+impl Serialize for Participants {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Participants {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Participants, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|bytes| Participants(SmallVec::from_slice(bytes)))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepare {
     pub key: TryKey,
     /// The same list for every participant.
-    pub participants: Arc<[Participant]>,
+    pub participants: Participants,
     /// The proposal must exceed this: the greater of `read_at` and a stamp asked for after the try began.
     pub after: Time,
     /// A time within every span that the try read.

@@ -4,7 +4,6 @@
 //! get through fails cleanly and locks nothing. Once the prepares are out, only the homes can end the try: all say yes,
 //! or one says no, or the witness tells. A timeout decides nothing.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -15,7 +14,7 @@ use super::{Coordinator, Direct};
 use crate::compute::port::{Caller, Commit, Done, Failure};
 use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
 use crate::message::{
-    Decision, HomeRequest, Outcome, Participant, Prepare, Refusal, RequestId, Vote, Witness,
+    Decision, HomeRequest, Outcome, Participant, Participants, Prepare, Refusal, RequestId, Vote, Witness,
 };
 use crate::planted::{Bug, planted};
 use crate::time::{Now, Time};
@@ -171,7 +170,7 @@ impl<T> Coordinator<T> {
             order: if last.epoch == caller.epoch { last.order + 1 } else { 1 },
         };
         self.commits.last_key = key;
-        let participants: Arc<[Participant]> =
+        let participants: Participants =
             shares.iter().map(|&(home, _)| Participant { home, term: self.routes.get(home).term }).collect();
         let size_mib = (len_bytes >> 20) as u8;
         self.commits.large.extend((len_bytes >= LARGE_BYTES).then_some((key, len_bytes, self.now)));

@@ -110,9 +110,7 @@ impl Leader {
         if cx.view.is_fenced(epoch) && !planted(Bug::IgnoredFence) {
             return Err(Refusal::Fenced(epoch));
         }
-        if !prepare.ops.is_valid()
-            || prepare.participants.iter().any(|to| to.home as usize >= cx.view.homes.len())
-        {
+        if !prepare.ops.is_valid() {
             return Err(Refusal::Malformed);
         }
         let is_closed = prepare.witness.is_some_and(|witness| {
@@ -159,7 +157,7 @@ impl Leader {
         } else if mode != Mode::Read && self.seat.out_of_room {
             Err(Refusal::NoSpace)
         } else if self.locks.blocks(lines, mode)
-            || (validate && self.versions.changed_at(lines, &state.pages) > prepare.read_at)
+            || (validate && self.versions.changed_at(lines, prepare.read_at, &state.pages) > prepare.read_at)
             || self.claims.refuses(lines, mode, prepare.age, cx.now)
         {
             Err(Refusal::Conflict(lines.offset()))

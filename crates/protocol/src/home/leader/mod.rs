@@ -28,9 +28,10 @@ use super::tenure::Tenure;
 use super::versions::Versions;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
-use crate::message::{HomeReply, HomeRequest, Led, Message, Prepare, Pulse};
+use crate::message::{HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read};
 use crate::planted::{Bug, planted};
 use crate::replica::{Batch, Seat};
+use crate::space::Extent;
 use crate::status::ReplicaStatus;
 use crate::time::{Now, Time};
 
@@ -51,6 +52,8 @@ pub struct Leader {
     claims: Claims,
     feed: Feed,
     waiting: Waiting,
+    /// This round's reads. They are answered together at its end, after its decisions, with their misses overlapped.
+    fresh_reads: Vec<(Waiter, Read)>,
     /// The tries that hold locks: from their yes until their decision is enacted.
     open: FxHashMap<TryKey, Open>,
     /// Prepares that wait for a [`second_look`], in the order in which they came.
@@ -93,6 +96,7 @@ impl Leader {
             claims: Claims::default(),
             feed: Feed::new(term, cx.config.feed_changes),
             waiting: Waiting::default(),
+            fresh_reads: Vec::new(),
             open: FxHashMap::default(),
             set_aside: Vec::new(),
             orders: FxHashMap::default(),
@@ -124,6 +128,8 @@ impl Leader {
 
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
         match request {
+            // A claim is taken at once, since its release may be right behind it.
+            HomeRequest::Read(id, read) if !read.when.claims() => self.fresh_reads.push(((from, id), read)),
             HomeRequest::Read(id, _)
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
@@ -192,6 +198,10 @@ impl Leader {
         }
     }
 
+    pub fn warm(&self, extent: Extent) {
+        self.versions.warm(extent);
+    }
+
     pub fn has_long_readers(&self) -> bool {
         self.versions.has_pinned_readers()
     }
@@ -224,6 +234,7 @@ impl Leader {
         self.take_second_look(state, cx);
         self.advance_moves(tick, state, cx);
         self.serve_waiting(state, cx);
+        self.serve_fresh_reads(state, cx);
         let step = cx.config.ceiling_step;
         if self.clock.stamp_count() + step / 2 >= self.logged_ceiling.stamp_count() {
             self.logged_ceiling = Time::of_stamp(self.clock.stamp_count() + step);

@@ -85,6 +85,16 @@ impl Leader {
         self.attempt(waiter, Parked { request, since, pages: PageList::new(), dismissed }, state, cx);
     }
 
+    pub(super) fn serve_fresh_reads(&mut self, state: &State, cx: &mut Context) {
+        let mut reads = std::mem::take(&mut self.fresh_reads);
+        let extents = reads.iter().flat_map(|(_, read)| &read.extents);
+        extents.filter(|extent| extent.is_valid()).for_each(|&extent| state.pages.warm(extent));
+        for (waiter, read) in reads.drain(..) {
+            self.handle_read(waiter, HomeRequest::Read(waiter.1, read), state, cx);
+        }
+        self.fresh_reads = reads;
+    }
+
     fn attempt(&mut self, waiter: Waiter, mut parked: Parked, state: &State, cx: &mut Context) {
         let (peer, id) = waiter;
         let answer = match &parked.request {
@@ -194,7 +204,8 @@ impl Leader {
 
         let (mut bytes, mut is_current) = (Vec::with_capacity(len), true);
         for &extent in &read.extents {
-            let changed_at = self.versions.changed_at(extent.into(), &state.pages);
+            let changed_at =
+                self.versions.changed_at(extent.into(), time.min(self.versions.horizon()), &state.pages);
             if changed_at <= time || is_latest {
                 span.from = span.from.max(changed_at);
                 bytes.extend_from_slice(state.pages.read(extent));
@@ -275,7 +286,7 @@ impl Leader {
             if read_at < self.answers_for(lines.page, true, state, cx)?.from {
                 return Err(Blocked::Refused(Refusal::Stale));
             }
-            if self.versions.changed_at(lines, &state.pages) > read_at {
+            if self.versions.changed_at(lines, read_at, &state.pages) > read_at {
                 return Err(Blocked::Refused(Refusal::Conflict(lines.offset())));
             }
         }

@@ -51,7 +51,7 @@ impl Leader {
             return;
         };
         let settling = open.settling.get_or_insert_with(|| {
-            let unheard = yes.participants.iter().copied().filter(|other| other.home != self.home).collect();
+            let unheard = yes.participants.iter().filter(|other| other.home != self.home).collect();
             Box::new(Settling { unheard, largest_proposal: yes.proposal, retry: FIRST_RETRY })
         });
         open.settle_at = cx.now + settling.retry;
@@ -117,8 +117,9 @@ impl Leader {
                 Decision::Commit(settling.largest_proposal)
             }
         };
-        let participants = state.prepared.get(&key).map_or(&[][..], |prepared| &prepared.yes.participants);
-        for &Participant { home, .. } in participants.iter().filter(|other| other.home != self.home) {
+        let participants =
+            state.prepared.get(&key).into_iter().flat_map(|prepared| prepared.yes.participants.iter());
+        for Participant { home, .. } in participants.filter(|other| other.home != self.home) {
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, HomeRequest::Decide(key, decision)));
         }
         self.decide(key, decision, state);

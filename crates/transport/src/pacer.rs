@@ -1,0 +1,58 @@
+//! Spacing out a loop's rounds, so that its packets stay full.
+//!
+//! A loop that runs as fast as it can sends nearly empty packets until it is out of CPU, and a packet costs the kernel
+//! and the network far more than the messages in it. So a loop has an allowance of packets a second, and sleeps off what
+//! it overdraws while the next round's messages pile up. A light load never waits, and the more peers a busy loop has,
+//! the longer its rounds.
+
+use std::time::{Duration, Instant};
+
+/// How much unused allowance is kept.
+const BURST: Duration = Duration::from_millis(20);
+/// A round waits no longer, however many peers there are.
+const LONGEST_PAUSE: Duration = Duration::from_millis(8);
+/// A shorter sleep costs more than it saves.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
+const DEFAULT_PACKETS_PER_S: u32 = 12_000;
+
+#[derive(Debug)]
+pub struct Pacer {
+    per_packet: Duration,
+    /// A round of fixed length instead, to compare with.
+    fixed: Option<Duration>,
+    round_began: Instant,
+    packets_sent: u64,
+    /// When the packets sent so far are paid for.
+    paid_at: Instant,
+}
+
+impl Default for Pacer {
+    /// `HOLDFAST_PACKETS_PER_S` changes the allowance; 0 lifts it.
+    fn default() -> Pacer {
+        let setting = |name| std::env::var(name).ok().and_then(|value| value.parse().ok());
+        let allowance = setting("HOLDFAST_PACKETS_PER_S").unwrap_or(DEFAULT_PACKETS_PER_S);
+        Pacer {
+            per_packet: Duration::from_secs(1).checked_div(allowance).unwrap_or_default(),
+            fixed: setting("HOLDFAST_ROUND_US").map(|us| Duration::from_micros(us.into())),
+            round_began: Instant::now(),
+            packets_sent: 0,
+            paid_at: Instant::now(),
+        }
+    }
+}
+
+impl Pacer {
+    /// Call at the end of each round, with the endpoint's count of packets sent.
+    pub fn pause(&mut self, packets_sent: u64) {
+        let now = Instant::now();
+        let new = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
+        let owed = self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + self.per_packet * new as u32;
+        self.paid_at = owed.min(now + LONGEST_PAUSE);
+        let pause =
+            self.fixed.map_or(self.paid_at, |round| self.round_began + round).saturating_duration_since(now);
+        if pause >= SHORTEST_PAUSE {
+            std::thread::sleep(pause);
+        }
+        self.round_began = Instant::now();
+    }
+}
