@@ -82,6 +82,10 @@ impl Claims {
         self.queues.get(&lines.page).into_iter().flatten().filter(move |place| place.mask & lines.mask != 0)
     }
 
+    pub fn has_holder(&self, age: Age) -> bool {
+        self.holders.contains_key(&age)
+    }
+
     pub fn must_wait(&self, lines: Lines, age: Age, claim: Claim) -> bool {
         self.overlapping(lines).any(|place| place.holds_up(age, claim))
     }

@@ -78,3 +78,25 @@ fn trap_12_a_move_survives_the_loss_of_both_leaders() {
     assert!(world.run_until(5 * SECOND, has_moved));
     assert_eq!(read(&mut world, b, [X]), Ok([1]));
 }
+
+#[test]
+fn trap_12_a_reader_whose_stamp_is_ahead_of_the_map_waits_for_it() {
+    let (mut world, a, b) = stage();
+    write(&mut world, a, Y, 1);
+    // Home 1 gives its slot away as of a stamp, and the root issues that stamp before it hears so.
+    world.intercept(|letter| {
+        matches!(&letter.message, Message::ToRoot(RootRequest::Report(report)) if report.led.iter().any(|led| !led.given.is_empty()))
+    });
+    world.deliver(&Letter {
+        from: b,
+        to: Peer::Node(0),
+        message: Message::ToRoot(RootRequest::MoveSlot { slot: 1, to: 0 }),
+    });
+    assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
+    (0..100).for_each(|_| assert_eq!(read(&mut world, b, [Z]), Ok([0])));
+    let reader = world.spawn(a, async |program| get(&mut program.begin(Mode::ReadOnly), Y).await);
+    world.run_for(SECOND / 50);
+    assert!(!reader.is_done());
+    world.stop_intercepting();
+    assert_eq!(world.finish(reader), Ok(1));
+}

@@ -27,7 +27,7 @@ use super::Shared;
 use super::port::{self, Caller, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Task};
 use super::shared::Chart;
 use crate::ids::{Age, HomeId, TryId};
-use crate::message::HomeReply;
+use crate::message::{HomeReply, Refusal};
 use crate::space::{Extent, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use crate::time::{Now, Time};
 
@@ -82,6 +82,8 @@ struct Progress {
     extensions: u32,
     round_trips: u32,
     ran_through: bool,
+    /// The last refusal said that the try's map is out of date.
+    misrouted: bool,
     /// It failed because a change that it waited for came, which is no loss.
     woken: bool,
     /// The coordinator has a record of the try, and must be told when it ends.
@@ -123,6 +125,7 @@ impl Progress {
             extensions: 0,
             round_trips: 0,
             ran_through: false,
+            misrouted: false,
             woken: false,
             known: false,
             deadline: None,
@@ -343,6 +346,7 @@ impl<P: Port> Try<P> {
             };
             for question in answers.iter().filter(|question| !question.optional) {
                 if let Some(HomeReply::Failed(_, refusal)) = question.answer {
+                    self.this.misrouted = refusal == Refusal::WrongHome;
                     return Err(refusal.into());
                 }
             }

@@ -3,12 +3,14 @@
 //! A read-only try fetches as of its stamp, so its pieces always agree. A writing try fetches the newest bytes, and has
 //! [`confirming`](super::confirming) reconcile a piece whose span does not meet the try's.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::read_set::{ALWAYS, ReadSet};
 use super::{Mode, Progress, Try};
-use crate::compute::port::{Failure, Port, Query, Question};
+use crate::compute::port::{self, Failure, Port, Query, Question, Task};
 use crate::ids::HomeId;
 use crate::message::{Claim, FeedCursor, HomeReply, Read, When};
 use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
@@ -22,6 +24,8 @@ const MAX_EXTENTS_PER_READ: usize = 32;
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// A writing try that has fetched from a page this often is walking through it, and gets the rest.
 const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
+const MAP_POLL: Duration = Duration::from_millis(5);
+const MAP_PATIENCE: Duration = Duration::from_millis(300);
 /// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
 pub const GARBLED: Failure = Failure::Conflict(None);
 
@@ -167,6 +171,7 @@ impl<P: Port> Try<P> {
         while !missing.is_empty() {
             let later = missing.split_off(missing.len().min(MAX_FETCH_BYTES / PAGE_BYTES));
             let mut extents = std::mem::replace(&mut missing, later);
+            let wanted = (self.mode() == Mode::ReadOnly).then(|| extents.clone());
             let questions = match self.mode() {
                 Mode::ReadOnly => {
                     let stamp = self.stamp(false).await?;
@@ -180,7 +185,17 @@ impl<P: Port> Try<P> {
                 }
             };
             self.this.reads.reserve(extents.len());
-            for question in self.ask(questions).await? {
+            let answers = match (self.ask(questions).await, wanted) {
+                (Err(failure), Some(wanted)) if std::mem::take(&mut self.this.misrouted) => {
+                    if !self.await_new_map().await? {
+                        return Err(failure);
+                    }
+                    missing.extend(wanted);
+                    continue;
+                }
+                (answers, _) => answers?,
+            };
+            for question in answers {
                 let optional = question.optional;
                 match Data::of(question) {
                     Some(data) => self.keep(data, optional)?,
@@ -190,6 +205,22 @@ impl<P: Port> Try<P> {
             }
         }
         Ok(())
+    }
+
+    /// A slot can be given away as of a stamp that the root issues before it has changed the map. A read-only try
+    /// with such a stamp waits for the change. Returns false if none came.
+    async fn await_new_map(&mut self) -> Result<bool, Failure> {
+        let give_up_at = self.port.now() + MAP_PATIENCE;
+        while self.shared.chart().map_version == self.this.chart.map_version {
+            if self.port.now() >= give_up_at {
+                return Ok(false);
+            }
+            let until = self.port.now() + MAP_POLL;
+            port::call(&mut self.port, until, Task::Sleep).await?;
+        }
+        let stamp = self.stamp(false).await?;
+        self.this.chart = self.this.chart.as_of(stamp, &self.shared.chart());
+        Ok(true)
     }
 
     pub(super) fn latest(&self, claim: Claim) -> When {

@@ -109,11 +109,13 @@ impl<T> Coordinator<T> {
     }
 
     /// The try has been waiting for a group that is silent. Others may well reach that group, or not need it, and
-    /// must not be kept waiting too.
-    pub(super) fn note_stall(&mut self, caller: Caller, since: Now) {
-        if self.has_passed(since + STALLED_AFTER) {
+    /// must not be kept waiting too. Returns whether it has waited too long, and has stood aside.
+    pub(super) fn note_stall(&mut self, caller: Caller, since: Now) -> bool {
+        let is_stalled = self.has_passed(since + STALLED_AFTER);
+        if is_stalled {
             self.stand_aside(caller.number);
         }
+        is_stalled
     }
 
     pub(super) fn end_all_tries(&mut self) {

@@ -140,8 +140,13 @@ impl<T> Coordinator<T> {
             if late_by > SUSPECT_AFTER {
                 self.probe(question.home);
             }
-            if let Some(caller) = round.caller.filter(|_| !self.is_alive(question.home)) {
-                self.note_stall(caller, round.due_at);
+            if round
+                .caller
+                .is_some_and(|caller| !self.is_alive(question.home) && self.note_stall(caller, round.due_at))
+                && let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = &mut question.query
+            {
+                // The home may hear this compute node without being heard, and each copy would claim anew.
+                *claim = Claim::IfContended;
             }
         }
         None

@@ -265,6 +265,8 @@ impl Leader {
             }
             (Claim::IfContended, Some(_)) if dismissed => {}
             (Claim::IfContended, Some(lines)) => self.claims.place(lines, age, claim, Some(waiter), now),
+            // Its claims were released or have lapsed, and nobody would release new ones.
+            _ if dismissed && !self.claims.has_holder(age) => {}
             _ => {
                 all_lines()
                     .for_each(|lines| self.claims.place(lines, age, claim, blocker.and(Some(waiter)), now));
