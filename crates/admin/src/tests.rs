@@ -19,7 +19,14 @@ impl Scene {
         let info =
             |id| NodeInfo { address: format!("m{}:{}", id % machines, 7000 + id), domain: String::new() };
         let nodes = (0..nodes).map(info).collect();
-        let layout = Layout { nodes, homes, replicas: 3, space_bytes: 1 << 30, timing: Default::default() };
+        let layout = Layout {
+            nodes,
+            homes,
+            replicas: 3,
+            space_bytes: 1 << 30,
+            timing: Default::default(),
+            cells: Default::default(),
+        };
         let view = View::initial(&layout);
         let mut statuses: Vec<_> =
             (0..layout.nodes.len() as NodeId).map(|node| NodeStatus { node, ..Default::default() }).collect();

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use holdfast_admin::local::PORTS_PER_NODE;
 use holdfast_protocol::Layout;
-use holdfast_protocol::layout::{NodeInfo, Timing};
+use holdfast_protocol::layout::{Cells, NodeInfo, Timing};
 use holdfast_transport::{ClusterFile, split_address};
 
 use crate::options::parse_size;
@@ -39,6 +39,10 @@ pub struct Args {
     /// Each node's failure domain (a rack, a zone), in the order of --nodes. Replicas spread over them
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     domains: Vec<String>,
+    /// Group the machines into this many cells, which carry each other's messages in full packets; 0 links every pair
+    /// of processes directly [default: 0 below 100 nodes, else about the square root of the number of machines]
+    #[arg(long)]
+    cells: Option<u32>,
     /// Where to write the file. An existing one is kept under another name
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -61,10 +65,13 @@ struct TimingArgs {
     /// Rebuild elsewhere the replicas of a node that has been silent for this long
     #[arg(long, value_name = "MS", default_value_t = Timing::default().repair_ms)]
     repair_ms: u64,
+    /// With cells: let packets fill for this long at each hop [default: 120 for each machine in a row and a column]
+    #[arg(long, value_name = "US")]
+    gap_us: Option<u64>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { nodes, homes, space, replicas, domains, out, timing } = args;
+    let Args { nodes, homes, space, replicas, domains, cells, out, timing } = args;
     ensure!(
         domains.is_empty() || domains.len() == nodes.len(),
         "--domains names {} domains for {} nodes: give one for each node, in the same order",
@@ -73,10 +80,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let domains = domains.into_iter().chain(std::iter::repeat(String::new()));
     let nodes = nodes.iter().zip(domains).map(|(it, domain)| NodeInfo { address: it.trim().into(), domain });
-    let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms } = timing;
+    let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms, gap_us } = timing;
     let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms, ..Timing::default() };
-    let file =
-        ClusterFile::create(Layout { nodes: nodes.collect(), homes, replicas, space_bytes: space, timing })?;
+    let mut layout = Layout { timing, ..Layout::new(nodes.collect(), homes, replicas, space) };
+    layout.cells = Cells { count: cells.unwrap_or(layout.cells.count), gap_us: gap_us.unwrap_or(0) };
+    let file = ClusterFile::create(layout)?;
     for warning in warnings(&file.layout)? {
         eprintln!("warning: {warning}");
     }

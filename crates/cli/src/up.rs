@@ -144,6 +144,7 @@ fn load_or_create(args: &Args) -> anyhow::Result<ClusterFile> {
         replicas: args.replicas.unwrap_or(count.min(3).into()),
         space_bytes: args.space.unwrap_or(8 << 30),
         timing: Default::default(),
+        cells: Default::default(),
     })?;
     file.save(&path)?;
     Ok(file)

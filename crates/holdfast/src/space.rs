@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use holdfast_protocol::compute::{self, Cache, Config, Failure, Mode};
 use holdfast_protocol::message::Outcome;
 use holdfast_protocol::{GroupId, Layout};
-use holdfast_transport::{ClusterFile, Counters, Refusal};
+use holdfast_transport::{ClusterFile, Counters, Refusal, local_node};
 
 use crate::lane::{Lane, LanePort};
 use crate::{
@@ -211,7 +211,8 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
         std::process::id()
     );
     let defaults = Config::new(cluster.layout.clone(), name);
-    Config { tries_in_flight: options.tries_in_flight, direct: options.direct, ..defaults }
+    let local_node = (cluster.layout.cells.count > 0).then(|| local_node(&cluster.layout.nodes)).flatten();
+    Config { tries_in_flight: options.tries_in_flight, direct: options.direct, local_node, ..defaults }
 }
 
 impl Attachment {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cells::Grid;
 use crate::ids::NodeId;
 
 /// The root has this many replicas where there are enough nodes.
@@ -56,6 +57,10 @@ impl Timing {
     pub fn failover(&self) -> Duration {
         Duration::from_millis(self.failover_ms)
     }
+    /// A link between cells counts as down after this: a little less than it takes for a lost request to be sent again.
+    pub fn link_silence(&self) -> Duration {
+        self.failover() * 7 / 10
+    }
     pub fn settle(&self) -> Duration {
         Duration::from_millis(self.settle_ms)
     }
@@ -65,6 +70,38 @@ impl Timing {
     pub fn repair(&self) -> Duration {
         Duration::from_millis(self.repair_ms)
     }
+}
+
+/// How a large cluster's machines are grouped, to carry each other's messages; see [`crate::cells`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cells {
+    /// With none, every pair of processes talks directly.
+    pub count: u32,
+    /// How long a gateway lets its parcels fill; 0 leaves that to the number of its neighbours.
+    pub gap_us: u64,
+}
+
+impl Cells {
+    /// Below these sizes, direct links are quicker and cost no more.
+    const LEAST_NODES: usize = 100;
+    const LEAST_MACHINES: usize = 16;
+
+    /// A square grid, if the cluster is large.
+    pub fn suited_to(nodes: &[NodeInfo]) -> Cells {
+        let machines = count_machines(nodes);
+        if nodes.len() < Cells::LEAST_NODES || machines < Cells::LEAST_MACHINES {
+            return Cells::default();
+        }
+        // Where the ring closes, its last two machines must not be in the cell of its first.
+        let side = (machines - 1).isqrt() + 1;
+        let count = (side..machines).find(|count| !matches!(machines % count, 1 | 2)).unwrap_or(side);
+        Cells { count: count as u32, gap_us: 0 }
+    }
+}
+
+fn count_machines(nodes: &[NodeInfo]) -> usize {
+    nodes.iter().map(NodeInfo::machine).collect::<std::collections::BTreeSet<_>>().len()
 }
 
 /// The cluster as it was created. The root's [`View`](crate::View) starts from this and moves on.
@@ -77,9 +114,17 @@ pub struct Layout {
     pub space_bytes: u64,
     #[serde(default)]
     pub timing: Timing,
+    #[serde(default)]
+    pub cells: Cells,
 }
 
 impl Layout {
+    /// With the default timing, and the cells that suit its size.
+    pub fn new(nodes: Vec<NodeInfo>, homes: u32, replicas: u32, space_bytes: u64) -> Layout {
+        let cells = Cells::suited_to(&nodes);
+        Layout { nodes, homes, replicas, space_bytes, timing: Timing::default(), cells }
+    }
+
     /// Each home's first replicas, preferred leader first.
     ///
     /// The nodes stand in a ring and a home takes neighbours. So there are only as many distinct replica
@@ -87,8 +132,31 @@ impl Layout {
     pub fn place_homes(&self) -> Vec<Vec<NodeId>> {
         let ring = self.ring();
         let (homes, nodes) = (self.homes as usize, ring.len());
+        if let Some(placed) = Grid::of(self).and_then(|grid| self.place_by_machine(&grid)) {
+            return placed;
+        }
         let start = |home: usize| if homes < nodes { home * nodes / homes } else { home % nodes };
         (0..homes).map(|home| self.pick(&ring, start(home), self.replicas as usize)).collect()
+    }
+
+    /// For machines that have more nodes than homes to lead: the ring is one of machines, so that each leads as many
+    /// homes as the next. A machine's nodes take its replicas in turn, the leaders first and the gateway first.
+    fn place_by_machine(&self, grid: &Grid) -> Option<Vec<Vec<NodeId>>> {
+        let (homes, machines) = (self.homes as usize, grid.machines());
+        if homes >= self.nodes.len() || machines.len() < self.replicas as usize {
+            return None;
+        }
+        let ring: Vec<NodeId> = machines.iter().map(|nodes| nodes[0]).collect();
+        let start = |home| if homes < ring.len() { home * ring.len() / homes } else { home % ring.len() };
+        let mut placed: Vec<_> =
+            (0..homes).map(|home| self.pick(&ring, start(home), self.replicas as usize)).collect();
+        let mut turns: Vec<_> = machines.iter().map(|nodes| nodes.iter().cycle()).collect();
+        for rank in 0..self.replicas as usize {
+            for replicas in &mut placed {
+                replicas[rank] = *turns[grid.place_of(replicas[rank])?].next()?;
+            }
+        }
+        Some(placed)
     }
 
     /// The root's first replicas: an odd number, on different machines if there are three or more.
@@ -99,11 +167,11 @@ impl Layout {
     }
 
     pub fn machine_count(&self) -> usize {
-        self.nodes.iter().map(NodeInfo::machine).collect::<std::collections::BTreeSet<_>>().len()
+        count_machines(&self.nodes)
     }
 
     /// The nodes, ordered so that neighbours differ in machine, and in domain where they can.
-    fn ring(&self) -> Vec<NodeId> {
+    pub(crate) fn ring(&self) -> Vec<NodeId> {
         let mut nodes_seen = BTreeMap::<&str, usize>::new();
         let mut in_domain = BTreeMap::<(usize, &str), usize>::new();
         let mut keyed = Vec::new();
@@ -119,11 +187,15 @@ impl Layout {
     /// Walks the ring from `start`, each time taking the nearest node that shares least with those taken.
     fn pick(&self, ring: &[NodeId], start: usize, count: usize) -> Vec<NodeId> {
         let mut picked: Vec<NodeId> = Vec::new();
+        let has_domains = self.nodes.iter().any(|node| node.domain != self.nodes[0].domain);
         for _ in 0..count.min(ring.len()) {
             let free = ring.iter().cycle().skip(start).take(ring.len()).filter(|id| !picked.contains(id));
-            let next = free.min_by_key(|&&id| {
+            let shared = |&&id: &&NodeId| {
                 overlap(&self.nodes[id as usize], picked.iter().map(|&p| &self.nodes[p as usize]))
-            });
+            };
+            // Every process works this out as it starts, so the walk ends at the first node that cannot be bettered.
+            let least = (0, if has_domains { 0 } else { picked.len() });
+            let next = free.clone().find(|id| shared(id) == least).or_else(|| free.min_by_key(shared));
             picked.extend(next);
         }
         picked

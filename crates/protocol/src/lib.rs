@@ -9,9 +9,11 @@
 //! - [`compute`]: a compute node, which runs sections inside a program
 //! - `home` and `root`: what the two kinds of group keep, and what their leaders do
 //! - `replica`: Raft, restarts and copies, the same for both
+//! - [`cells`]: how messages travel, and are gathered for the root, in a large cluster
 //! - [`node`]: a node, which hosts the replicas
 
 pub mod activity;
+pub mod cells;
 pub mod compute;
 mod context;
 pub mod disk;

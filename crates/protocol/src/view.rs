@@ -3,7 +3,7 @@
 //! The root's log is a sequence of [`Change`]s. Every node and compute node keeps a copy of the [`View`],
 //! and brings it up to date by applying the same changes, so a copy may be old but is never wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,47 @@ pub enum ViewUpdate {
         changes: Vec<Change>,
     },
     Whole(Box<View>),
+}
+
+/// The changes that led up to a view's version, by which to bring other copies up to date.
+#[derive(Debug, Default)]
+pub(crate) struct RecentChanges(VecDeque<Change>);
+
+impl RecentChanges {
+    /// A copy that is further behind is replaced whole. Enough for a thousand homes and compute nodes to start.
+    const MAX: usize = 4096;
+
+    pub fn note(&mut self, change: &Change) {
+        if self.0.len() == Self::MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back(change.clone());
+    }
+
+    /// Notes what [`View::update`] is about to do to `view`.
+    pub fn note_update(&mut self, view: &View, update: &ViewUpdate) {
+        match update {
+            ViewUpdate::Changes { after, changes } if *after <= view.version => {
+                changes.iter().skip((view.version - after) as usize).for_each(|change| self.note(change));
+            }
+            ViewUpdate::Whole(whole) if whole.version > view.version => self.clear(),
+            _ => {}
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    pub fn update_after(&self, view: &View, version: u64) -> ViewUpdate {
+        let missing = view.version.saturating_sub(version);
+        match usize::try_from(missing).ok().and_then(|missing| self.0.len().checked_sub(missing)) {
+            Some(first) => {
+                ViewUpdate::Changes { after: version, changes: self.0.range(first..).cloned().collect() }
+            }
+            None => ViewUpdate::Whole(Box::new(view.clone())),
+        }
+    }
 }
 
 impl View {

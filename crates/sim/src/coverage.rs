@@ -48,6 +48,7 @@ pub enum Seen {
     Reconfiguration,
     ReplicaDropped,
     SlotShipped,
+    Detour,
     GroupLost,
     Forced,
     CacheNotice,

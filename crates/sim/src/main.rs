@@ -34,11 +34,14 @@ struct Args {
     /// Simulate this many nodes instead of a handful
     #[arg(long, value_parser = clap::value_parser!(u32).range(5..))]
     nodes: Option<u32>,
+    /// Group the machines into cells in every run, not only in one of five
+    #[arg(long)]
+    cells: bool,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let options = Options { trace: args.replay.is_some(), nodes: args.nodes };
+    let options = Options { trace: args.replay.is_some(), nodes: args.nodes, cells: args.cells };
     let passed = match args.replay {
         Some(seed) => replay(seed, options),
         None => search(&args, options),

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::layout::{NodeInfo, Timing};
+use holdfast_protocol::layout::{Cells, NodeInfo};
 use holdfast_protocol::node::Config;
 use holdfast_protocol::{Layout, NodeId};
-use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::seed::Regime;
 use crate::{MILLI, Micros, spread};
@@ -32,6 +32,8 @@ pub struct Setup {
     /// None: the real step, which no run is long enough to see.
     pub age_step: Option<Duration>,
     pub cache_bytes: usize,
+    /// With cells: compute node N takes node N's machine for its own.
+    pub shares_machines: bool,
 }
 
 impl Setup {
@@ -40,7 +42,7 @@ impl Setup {
         let node = |id| NodeInfo { address: format!("machine{id}:7000"), domain: String::new() };
         let nodes = (0..nodes).map(node).collect();
         Setup {
-            layout: Layout { nodes, homes, replicas, space_bytes: 1 << 40, timing: Timing::default() },
+            layout: Layout::new(nodes, homes, replicas, 1 << 40),
             latency: 200,
             disk_latency: 200,
             jitter: true,
@@ -53,6 +55,7 @@ impl Setup {
             feed_changes: 1 << 10,
             age_step: None,
             cache_bytes: 1 << 20,
+            shares_machines: false,
         }
     }
 
@@ -105,6 +108,17 @@ impl Setup {
             timing.fence_ms = spread(rng, 600, 3_000);
         }
         setup
+    }
+
+    /// Groups the machines into cells, however few they are, in one run of five or if it `must`. The chance is its own,
+    /// so that the other runs are not changed by there being such a thing.
+    pub fn draw_cells(&mut self, seed: u64, must: bool) {
+        let mut rng = SmallRng::seed_from_u64(seed ^ 0xCE11);
+        if rng.random_ratio(1, 5) || must {
+            let count = rng.random_range(1..=self.layout.machine_count().isqrt() as u32 + 1);
+            self.layout.cells = Cells { count, gap_us: spread(&mut rng, 100, 4 * MILLI) };
+            self.shares_machines = rng.random();
+        }
     }
 
     pub fn node_config(&self, id: NodeId, seed: u64) -> Config {

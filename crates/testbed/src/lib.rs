@@ -52,6 +52,7 @@ impl Cluster {
             replicas: nodes.min(3),
             space_bytes: 1 << 30,
             timing: Default::default(),
+            cells: Default::default(),
         };
         change(&mut layout);
         let folder = tempfile::Builder::new().prefix("holdfast-").tempdir().unwrap();

@@ -17,7 +17,14 @@ const SHAPES: [(usize, usize); 5] = [(1, 256), (16, 256), (256, 256), (64, 4096)
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let address = format!("127.0.0.1:{}", rand::random_range(10_000..30_000));
     let nodes = vec![NodeInfo { address, domain: String::new() }];
-    let layout = Layout { nodes, homes: 1, replicas: 1, space_bytes: 4096, timing: Default::default() };
+    let layout = Layout {
+        nodes,
+        homes: 1,
+        replicas: 1,
+        space_bytes: 4096,
+        timing: Default::default(),
+        cells: Default::default(),
+    };
     let cluster = ClusterFile::create(layout)?;
     let node = Endpoint::listen(&cluster, 0)?;
     thread::spawn(|| echo(node));

@@ -32,3 +32,4 @@ pub use cluster_file::{
 pub use endpoint::{Counters, Endpoint, EndpointError, Event, Waker};
 pub use greeting::Refusal;
 pub use pacer::Pacer;
+pub use resolver::local_node;

@@ -24,6 +24,8 @@ pub enum RootRequest {
     Report(Report),
     /// The operator's wish to move a slot. Not answered: the view shows how it goes.
     MoveSlot { slot: SlotId, to: HomeId },
+    /// From a cell's relay. Answered by `CellPulse`.
+    Gathered(Box<Gathered>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +47,7 @@ pub enum RootReply {
         view: ViewUpdate,
     },
     Pulse(Pulse),
+    CellPulse(Pulse),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,17 @@ pub struct Readers {
 pub struct Report {
     pub view_version: u64,
     pub led: Vec<Led>,
+}
+
+/// A cell's signs of life.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gathered {
+    /// The relay's.
+    pub view_version: u64,
+    pub beats: Vec<Beat>,
+    pub reports: Vec<(NodeId, Report)>,
+    /// Taken out of the beats, and added up.
+    pub activity: Activity,
 }
 
 /// A group that the reporting node leads.

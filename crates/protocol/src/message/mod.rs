@@ -4,10 +4,12 @@
 //! practice each pair of processes shares one ordered connection, and a round's messages travel together.
 
 mod control;
+mod parcel;
 mod replication;
 mod section;
 
 pub use control::*;
+pub use parcel::*;
 pub use replication::*;
 pub use section::*;
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,8 @@ pub enum Message {
     /// The operator's word that the group goes on from this replica's log alone, whatever is lost. Ignored
     /// unless the replica is still in this term and has no leader.
     Force(GroupId, Term),
+    /// Other messages, on their way through the cells of a large cluster.
+    Parcel(Parcel),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@
 //! sends and writes what that produced. All of a round's commands for one home become one log entry, all of its
 //! entries one flush, and all of its messages for one peer one packet: the busier the node, the larger the batches.
 
+mod post;
 mod restore;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 pub use restore::Restore;
 
+use self::post::Post;
 pub use crate::context::Config;
 use crate::context::Context;
 use crate::disk::{DiskEvent, DiskOp, Record};
@@ -53,12 +55,14 @@ pub struct Node {
     disk_slow_until: Now,
     /// Who looked for a group's leader here lately.
     inquirers: BTreeMap<(GroupId, Peer), Now>,
+    post: Option<Post>,
 }
 
 impl Node {
     fn new(mut cx: Context, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
         Node {
             first_stamp: StampAsk::new(Time::ZERO, &mut cx),
+            post: Post::new(&cx),
             cx,
             replicas,
             driver_now: now,
@@ -109,6 +113,7 @@ impl Node {
                 self.root_leader.take_if(|leader| *leader == node);
                 self.root_hint = hint.or(self.root_hint);
             }
+            (_, Message::Parcel(parcel)) => self.handle_parcel(from, &parcel),
             (_, Message::AskStatus { with_view }) => {
                 self.cx.send(from, Message::Status(Box::new(self.status(with_view))));
             }
@@ -169,15 +174,20 @@ impl Node {
                 for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
                     home.handle_stamp(from, ask, term, grant.clone());
                 }
+                if let Some(post) = &mut self.post {
+                    post.relay.handle_stamp(from, ask, term, grant.clone(), &self.cx);
+                }
                 self.first_stamp.handle_answer(from, ask, term, grant);
             }
             RootReply::Pulse(pulse) => self.handle_pulse(from, &pulse),
+            RootReply::CellPulse(pulse) => self.handle_cell_pulse(from, &pulse),
             _ => {}
         }
     }
 
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
         (self.root_leader, self.root_heard_at) = (Some(from), self.cx.now);
+        self.post.iter_mut().for_each(|post| post.relay.note_update(&pulse.view, &self.cx));
         self.cx.view.update(&pulse.view);
         for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
             home.handle_pulse(pulse, &self.cx);
@@ -187,6 +197,11 @@ impl Node {
     /// The connection closed, or was refused: a hint that the peer is dead.
     pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
         self.set_clock(now);
+        self.post.iter_mut().for_each(|post| post.router.handle_link_down(peer, self.cx.now));
+        self.suspect(peer);
+    }
+
+    fn suspect(&mut self, peer: Peer) {
         for replica in self.replicas.values_mut() {
             match (peer, &mut replica.machine) {
                 (Peer::Node(node), _) => replica.handle_link_down(node, &self.cx),
@@ -216,6 +231,7 @@ impl Node {
         if tick {
             self.tick_at = self.cx.now + TICK;
             self.check_health();
+            self.post.iter_mut().for_each(|post| post.router.tick(self.cx.now));
         }
         loop {
             self.cx.awaiting_view = false;
@@ -226,6 +242,7 @@ impl Node {
             }
             self.announce_leaders();
             self.report();
+            self.advance_relay();
             if self.cx.loopback.is_empty() {
                 break;
             }
@@ -235,6 +252,7 @@ impl Node {
             }
         }
         self.cut_batch();
+        self.send_parcels();
     }
 
     fn cut_batch(&mut self) {
@@ -324,7 +342,14 @@ impl Node {
             Some(led)
         });
         let report = Report { view_version: self.cx.view.version, led: led.collect() };
-        let report = Message::ToRoot(RootRequest::Report(report));
+        match &mut self.post {
+            Some(post) => post.report(report, &self.cx),
+            None => self.tell_root(RootRequest::Report(report)),
+        }
+    }
+
+    fn tell_root(&mut self, request: RootRequest) {
+        let report = Message::ToRoot(request);
         match self.root_leader.filter(|_| self.cx.now < self.root_heard_at + BEAT_INTERVAL * 2) {
             Some(leader) => self.cx.send(Peer::Node(leader), report),
             None => self.search_for_root(&report),
@@ -348,7 +373,9 @@ impl Node {
     pub fn next_wake(&self) -> Now {
         let replicas = self.replicas.values().filter_map(|replica| replica.next_wake(&self.cx));
         let hurried = self.cx.awaiting_view.then(|| self.report_at());
-        self.driver_now + replicas.chain(hurried).fold(self.tick_at, Now::min).saturating_sub(self.cx.now)
+        let post = self.post.as_ref().and_then(Post::next_wake);
+        self.driver_now
+            + replicas.chain(hurried).chain(post).fold(self.tick_at, Now::min).saturating_sub(self.cx.now)
     }
 
     /// Call only after [`Node::advance`].

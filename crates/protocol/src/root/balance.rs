@@ -123,6 +123,7 @@ mod tests {
             replicas: 1,
             space_bytes: 1,
             timing: Timing::default(),
+            cells: Default::default(),
         });
         let (mut balancer, mut moves) = (Balancer::default(), 0);
         for tick in 0..600 {

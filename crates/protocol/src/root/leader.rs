@@ -10,7 +10,9 @@ use super::{Command, State, repair};
 use crate::activity::Activity;
 use crate::context::Context;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
-use crate::message::{Beat, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled};
+use crate::message::{
+    Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
+};
 use crate::replica::{Batch, Seat};
 use crate::time::{Now, Time};
 use crate::view::{Change, ComputeView};
@@ -148,9 +150,22 @@ impl Leader {
                 self.propose(Change::MoveBegan { slot, to });
                 None
             }
-            (Peer::Compute(_), RootRequest::Beat(beat)) => Some(self.handle_beat(beat, state, cx)),
+            (Peer::Compute(_), RootRequest::Beat(beat)) => {
+                let view = state.update_after(beat.view_version);
+                self.handle_beat(beat, state, cx);
+                Some(RootReply::Beaten { latest: self.latest(), view })
+            }
             (Peer::Node(node), RootRequest::Report(report)) => {
-                Some(self.handle_report(node, report, state, cx))
+                let version = report.view_version;
+                self.handle_report(node, report, state, cx);
+                Some(RootReply::Pulse(self.pulse(version, state)))
+            }
+            (Peer::Node(_), RootRequest::Gathered(gathered)) => {
+                let Gathered { view_version, beats, reports, activity } = *gathered;
+                self.activity.add(&activity);
+                beats.into_iter().for_each(|beat| self.handle_beat(beat, state, cx));
+                reports.into_iter().for_each(|(node, report)| self.handle_report(node, report, state, cx));
+                Some(RootReply::CellPulse(self.pulse(view_version, state)))
             }
             _ => None,
         };
@@ -180,7 +195,7 @@ impl Leader {
         })
     }
 
-    fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Context) -> RootReply {
+    fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Context) {
         self.activity.add(&beat.activity);
         if state.view.computes.contains_key(&beat.epoch) {
             let member = self.member(beat.epoch, cx.now);
@@ -189,10 +204,9 @@ impl Leader {
                 member.readers = beat.readers;
             }
         }
-        RootReply::Beaten { latest: self.latest(), view: state.update_after(beat.view_version) }
     }
 
-    fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) -> RootReply {
+    fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) {
         self.nodes_heard_at.insert(node, cx.now);
         for Led { group, term, members, settled_below, load, given } in report.led {
             load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
@@ -220,13 +234,11 @@ impl Leader {
                 }
             }
         }
+    }
+
+    fn pulse(&self, view_version: u64, state: &State) -> Pulse {
         let (readers, settled) = (self.readers.clone(), self.settled.clone());
-        RootReply::Pulse(Pulse {
-            latest: self.latest(),
-            view: state.update_after(report.view_version),
-            readers,
-            settled,
-        })
+        Pulse { latest: self.latest(), view: state.update_after(view_version), readers, settled }
     }
 
     pub fn advance(&mut self, seat: &Seat, tick: bool, state: &State, cx: &Context) -> Vec<Bytes> {

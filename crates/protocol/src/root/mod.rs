@@ -7,8 +7,6 @@ mod balance;
 mod leader;
 mod repair;
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,10 +18,8 @@ use crate::message::{Grant, Malformed, RootRequest, decode, encode};
 use crate::replica::{Seat, generation};
 use crate::status::NodeStatus;
 use crate::time::Time;
-use crate::view::{Change, View, ViewUpdate};
+use crate::view::{Change, RecentChanges, View, ViewUpdate};
 
-/// A copy of the view that is further behind than this is replaced whole.
-const MAX_RECENT_CHANGES: usize = 512;
 /// Far more versions, epochs and stamps than a forced root can have lost.
 const FORCED_LEAP: u64 = 1 << 32;
 
@@ -43,9 +39,8 @@ struct State {
     /// No leader has issued more stamps than this.
     ceiling: u64,
     generation: u64,
-    /// The changes that led up to the view's version.
     #[serde(skip)]
-    recent: VecDeque<Change>,
+    recent: RecentChanges,
 }
 
 impl State {
@@ -53,10 +48,7 @@ impl State {
         match command {
             Command::Change(change) => {
                 self.view.apply(change);
-                if self.recent.len() == MAX_RECENT_CHANGES {
-                    self.recent.pop_front();
-                }
-                self.recent.push_back(change.clone());
+                self.recent.note(change);
             }
             Command::Ceiling(ceiling) => self.ceiling = self.ceiling.max(*ceiling),
             Command::Forced { generation } => {
@@ -71,13 +63,7 @@ impl State {
     }
 
     fn update_after(&self, version: u64) -> ViewUpdate {
-        let missing = self.view.version.saturating_sub(version);
-        match usize::try_from(missing).ok().and_then(|missing| self.recent.len().checked_sub(missing)) {
-            Some(first) => {
-                ViewUpdate::Changes { after: version, changes: self.recent.range(first..).cloned().collect() }
-            }
-            None => ViewUpdate::Whole(Box::new(self.view.clone())),
-        }
+        self.recent.update_after(&self.view, version)
     }
 }
 
@@ -88,7 +74,12 @@ pub(crate) struct Root {
 
 impl Root {
     pub fn new(layout: &Layout) -> Root {
-        let state = State { view: View::initial(layout), ceiling: 0, generation: 0, recent: VecDeque::new() };
+        let state = State {
+            view: View::initial(layout),
+            ceiling: 0,
+            generation: 0,
+            recent: RecentChanges::default(),
+        };
         Root { state, leader: None }
     }
 

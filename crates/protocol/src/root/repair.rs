@@ -80,6 +80,7 @@ mod tests {
             replicas: 3,
             space_bytes: 1,
             timing: Timing::default(),
+            cells: Default::default(),
         });
         view.apply(&Change::Led { group: GroupId::Home(0), leader: 0, term: 1, members: vec![0, 1, 2] });
         match next_move(&view, &view.root.wanted, |node| node != 2, |node| node == 2)? {

@@ -44,6 +44,8 @@ pub struct Options {
     pub trace: bool,
     /// Instead of a small cluster.
     pub nodes: Option<u32>,
+    /// In every run, not only in some.
+    pub cells: bool,
 }
 
 #[derive(Debug, Default)]
@@ -66,7 +68,8 @@ pub fn run(seed: u64, options: Options) -> Run {
         25..90 => Regime::Storm,
         _ => Regime::Reckless,
     };
-    let (setup, mut load) = (Setup::draw(&mut rng, regime, options.nodes), Load::draw(&mut rng));
+    let (mut setup, mut load) = (Setup::draw(&mut rng, regime, options.nodes), Load::draw(&mut rng));
+    setup.draw_cells(seed, options.cells);
     if regime == Regime::OneAtATime {
         load.dawdling = load.dawdling.min(200 * MILLI);
     }

@@ -93,7 +93,8 @@ impl World {
         self.say(format_args!("*** c{number} starts"));
         let process = Process::new(&self.setup, &mut self.rng);
         let cache = Arc::new(Cache::new(self.setup.layout.homes, self.setup.cache_bytes));
-        let config = Config::new(self.setup.layout.clone(), format!("c{number}"));
+        let local_node = self.setup.shares_machines.then(|| number as u32 % self.nodes().end);
+        let config = Config { local_node, ..Config::new(self.setup.layout.clone(), format!("c{number}")) };
         let coordinator = Coordinator::new(config, cache, process.clock.read(self.now));
         let (shared, books) = (coordinator.shared(), self.books.clone());
         let program = Program { desk: Rc::default(), shared, books, process: number as u16 };

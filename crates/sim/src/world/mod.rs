@@ -14,6 +14,7 @@ mod faults;
 mod health;
 mod mover;
 mod network;
+mod parcels;
 mod program;
 mod script;
 mod trace;
@@ -291,7 +292,11 @@ impl World {
         for input in inbox {
             match input {
                 Input::Packet(from, packet) => unpack(&packet, |message| {
-                    self.wiretap.see_arrive(&message, node.view());
+                    match &message {
+                        Message::Parcel(parcel) => parcels::arriving(parcel, id)
+                            .for_each(|message| self.wiretap.see_arrive(&message, node.view())),
+                        _ => self.wiretap.see_arrive(&message, node.view()),
+                    }
                     node.handle_message(now, from, message);
                 }),
                 Input::LinkDown(peer) => node.handle_link_down(now, peer),
@@ -309,16 +314,15 @@ impl World {
     /// Sends a round's messages: one packet to each receiver, unless the network reorders.
     fn send(&mut self, from: Peer, messages: Vec<(Peer, Message)>) {
         let mut packets: Vec<(Peer, Vec<u8>)> = Vec::new();
-        for (to, message) in messages {
+        for (to, mut message) in messages {
             assert_ne!(from, to, "a process sent itself {message:?}");
-            self.say(format_args!("{} > {} {}", Brief(from), Brief(to), Brief(&message)));
-            if let Err(contradiction) = self.wiretap.hear(from, to, &message, &mut self.coverage)
-                && !self.wiretap.tolerant
-            {
-                panic!("{contradiction}, from {}", Brief(from));
+            if let Message::Parcel(parcel) = &mut message {
+                self.search(from, to, parcel);
             }
             let letter = Letter { from, to, message };
-            if self.waylay(&letter) || matches!(to, Peer::Compute(_)) && !self.network.has_dialled(to, from) {
+            if !self.lets_pass(&letter)
+                || matches!(to, Peer::Compute(_)) && !self.network.has_dialled(to, from)
+            {
                 continue;
             }
             let shared = packets.iter().position(|(peer, _)| *peer == to && !self.network.weather.reorders);
@@ -329,6 +333,18 @@ impl World {
             message::encode(&letter.message, &mut packets[index].1);
         }
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
+    }
+
+    /// Shows a message to all who listen. Returns false if it is intercepted.
+    fn lets_pass(&mut self, letter: &Letter) -> bool {
+        let &Letter { from, to, ref message } = letter;
+        self.say(format_args!("{} > {} {}", Brief(from), Brief(to), Brief(message)));
+        if let Err(contradiction) = self.wiretap.hear(from, to, message, &mut self.coverage)
+            && !self.wiretap.tolerant
+        {
+            panic!("{contradiction}, from {}", Brief(from));
+        }
+        !self.waylay(letter)
     }
 
     fn post(&mut self, from: Peer, to: Peer, packet: Vec<u8>) {

@@ -106,6 +106,10 @@ impl fmt::Display for Brief<&Message> {
                     body => write!(f, "{body:?}"),
                 }
             }
+            Message::Parcel(parcel) => {
+                let (letters, ago) = (parcel.letters().count(), parcel.heard_ms_ago);
+                write!(f, "Parcel of {letters}, heard {ago:?} ms ago, {:?}", parcel.offer)
+            }
             other => write!(f, "{other:?}"),
         }
     }

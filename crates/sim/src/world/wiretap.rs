@@ -68,6 +68,12 @@ impl Wiretap {
                 }
                 Ok(())
             }
+            Message::Parcel(parcel) => {
+                if parcel.letters().any(|(label, _)| label.detoured) {
+                    coverage.note(Seen::Detour);
+                }
+                Ok(())
+            }
             Message::Replica(message) => {
                 match &message.body {
                     ReplicaBody::Copy { end: Some(_), .. } => coverage.note(Seen::CopyFinished),

@@ -31,6 +31,7 @@ fn cluster(nodes: usize) -> ClusterFile {
         replicas: 1,
         space_bytes: 1 << 20,
         timing: Default::default(),
+        cells: Default::default(),
     })
     .unwrap()
 }

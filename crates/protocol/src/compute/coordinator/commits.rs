@@ -175,7 +175,8 @@ impl<T> Coordinator<T> {
         let size_mib = (len_bytes >> 20) as u8;
         self.commits.large.extend((len_bytes >= LARGE_BYTES).then_some((key, len_bytes, self.now)));
         let direct = match self.config.direct {
-            Direct::WhenLight => self.commits.sent.len() < LIGHT_LOAD,
+            // Through cells, followers seldom know the way to a compute node.
+            Direct::WhenLight => self.uplink.is_none() && self.commits.sent.len() < LIGHT_LOAD,
             forced => forced == Direct::Always,
         };
         let read_at = read_at.unwrap_or(stamp);

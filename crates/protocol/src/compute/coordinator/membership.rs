@@ -96,6 +96,9 @@ impl<T> Coordinator<T> {
     }
 
     fn tell_root(&mut self, request: RootRequest) {
+        if let (Some(uplink), RootRequest::Beat(_)) = (&mut self.uplink, &request) {
+            return uplink.post(None, &Message::ToRoot(request));
+        }
         let silence = self.since(self.membership.heard_at);
         let mut nodes = Vec::from_iter(self.membership.root_leader);
         if nodes.is_empty() || silence > LEADER_SILENCE {
@@ -119,6 +122,7 @@ impl<T> Coordinator<T> {
                 let is_new = epoch > self.membership.last_epoch && !self.view.is_fenced(epoch);
                 if is_new && self.membership.epoch.is_none() && !self.membership.has_left {
                     (self.membership.epoch, self.membership.last_epoch) = (Some(epoch), epoch);
+                    self.uplink.iter_mut().for_each(|uplink| uplink.draw(epoch, self.now));
                     self.shared.begin_epoch(epoch, &self.view);
                     self.beat_now();
                     self.sweep_now();
@@ -132,7 +136,7 @@ impl<T> Coordinator<T> {
                 }
                 self.update_view(&view);
             }
-            RootReply::Pulse(_) => {}
+            RootReply::Pulse(_) | RootReply::CellPulse(_) => {}
         }
     }
 

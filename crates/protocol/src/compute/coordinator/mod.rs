@@ -16,8 +16,11 @@ mod stamper;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
 
 use self::admission::Admission;
 use self::commits::Commits;
@@ -29,9 +32,10 @@ use self::routes::Routes;
 use self::stamper::Stamper;
 use super::port::{Caller, Completion, Done, Failure, News, Note, Request, Task};
 use super::{Cache, Shared};
+use crate::cells::Uplink;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
 use crate::layout::Layout;
-use crate::message::{HomeReply, Message, RequestId};
+use crate::message::{Contents, HomeReply, Message, Parcel, RequestId};
 use crate::time::Now;
 use crate::view::View;
 
@@ -51,11 +55,20 @@ pub struct Config {
     /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
     pub stamp_asks_in_flight: usize,
     pub direct: Direct,
+    /// A node on this machine. Matters only in a cluster with cells.
+    pub local_node: Option<NodeId>,
 }
 
 impl Config {
     pub fn new(layout: Layout, name: String) -> Config {
-        Config { layout, name, tries_in_flight: 512, stamp_asks_in_flight: 2, direct: Direct::WhenLight }
+        Config {
+            layout,
+            name,
+            tries_in_flight: 512,
+            stamp_asks_in_flight: 2,
+            direct: Direct::WhenLight,
+            local_node: None,
+        }
     }
 }
 
@@ -78,6 +91,7 @@ pub struct Coordinator<T> {
     membership: Membership<T>,
     stamper: Stamper<T>,
     routes: Routes,
+    uplink: Option<Uplink>,
     tries: OpenTries,
     admission: Admission<T>,
     questions: Questions<T>,
@@ -94,7 +108,9 @@ impl<T> Coordinator<T> {
     /// Starts to join at the first [`Coordinator::advance`].
     pub fn new(config: Config, cache: Arc<Cache>, now: Now) -> Coordinator<T> {
         let view = View::initial(&config.layout);
+        let lot = FxBuildHasher.hash_one(&config.name);
         Coordinator {
+            uplink: Uplink::new(&config.layout, config.local_node, lot, now),
             shared: Arc::new(Shared::new(&view, cache)),
             now,
             grace_until: now,
@@ -171,7 +187,19 @@ impl<T> Coordinator<T> {
             }
             Message::Leads(GroupId::Root, _) => self.follow_root(Some(from)),
             Message::NotLeader(GroupId::Root, hint) => self.handle_not_root(from, hint),
+            Message::Parcel(parcel) => self.handle_parcel(from, &parcel),
             _ => {}
+        }
+    }
+
+    fn handle_parcel(&mut self, gateway: NodeId, parcel: &Parcel) {
+        self.uplink.iter_mut().for_each(|uplink| uplink.hear(Peer::Node(gateway), parcel, self.now));
+        for (label, body) in parcel.letters() {
+            match Contents::open(body) {
+                Some(Contents::Message(message)) => self.handle_message(self.now, label.from.peer(), message),
+                Some(Contents::LinkDown) => self.handle_link_down(self.now, label.from.peer()),
+                None => {}
+            }
         }
     }
 
@@ -194,6 +222,7 @@ impl<T> Coordinator<T> {
     /// The connection closed or was refused, so what was sent on it may be lost.
     pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
         self.set_clock(now);
+        self.uplink.iter_mut().for_each(|uplink| uplink.handle_link_down(peer));
         if let Peer::Node(node) = peer {
             self.lose_node(node);
             self.handle_not_root(node, None);
@@ -206,6 +235,7 @@ impl<T> Coordinator<T> {
         if self.membership.has_left {
             return;
         }
+        self.uplink.iter_mut().for_each(|uplink| uplink.review(self.view.nodes.len(), now));
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.sweep_joiners();
@@ -241,6 +271,7 @@ impl<T> Coordinator<T> {
     }
 
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (Peer, Message)> {
+        self.uplink.iter_mut().for_each(|uplink| uplink.pack(&mut self.messages, self.now));
         self.messages.drain(..)
     }
 

@@ -145,6 +145,9 @@ impl<T> Coordinator<T> {
         stamper.next_ask += 1;
         stamper.asks.push_back(Ask { number, sent_at: self.now, floor, tally: Tally::default() });
         let request = RootRequest::AskStamp { ask: number, epoch: Some(epoch), above: floor };
+        if let Some(uplink) = &mut self.uplink {
+            return uplink.post(None, &Message::ToRoot(request));
+        }
         self.messages
             .extend(self.view.root.hosts().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
     }

@@ -105,8 +105,14 @@ impl Port for Bench {
 impl Bench {
     fn new() -> Bench {
         let nodes = vec![NodeInfo { address: "node:1".into(), domain: String::new() }];
-        let layout =
-            Layout { nodes, homes: 2, replicas: 1, space_bytes: 1 << 30, timing: Default::default() };
+        let layout = Layout {
+            nodes,
+            homes: 2,
+            replicas: 1,
+            space_bytes: 1 << 30,
+            timing: Default::default(),
+            cells: Default::default(),
+        };
         let coordinator =
             Coordinator::new(Config::new(layout, String::new()), Arc::new(Cache::new(2, 0)), Now::ZERO);
         let (prepares, readers) = Default::default();

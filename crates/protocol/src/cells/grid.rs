@@ -1,0 +1,148 @@
+//! Where each machine stands.
+//!
+//! The machines are dealt out to the cells in turn, in the order in which replicas are placed. So a home's replicas are
+//! in different cells, and the root's are in the first column, next to every cell's relay. The last column may be short.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::NodeId;
+use crate::layout::Layout;
+
+/// A gateway sends at most one parcel in this long, on average, which bounds what it spends on packets.
+const GAP_PER_NEIGHBOUR: Duration = Duration::from_micros(120);
+
+/// A machine's place in the dealing.
+pub type Place = usize;
+
+/// Made from the cluster file alone, so every process has the same. Nodes that were added later stand outside it.
+#[derive(Debug)]
+pub struct Grid {
+    cells: usize,
+    /// Each machine's nodes, its gateway first.
+    machines: Vec<Vec<NodeId>>,
+    /// Indexed by [`NodeId`].
+    places: Vec<Place>,
+    gap: Duration,
+}
+
+impl Grid {
+    /// None if the cluster has no cells.
+    pub fn of(layout: &Layout) -> Option<Grid> {
+        if layout.cells.count == 0 {
+            return None;
+        }
+        let (mut known, mut machines) = (BTreeMap::new(), Vec::new());
+        let mut places = vec![0; layout.nodes.len()];
+        for node in layout.ring() {
+            let place = *known.entry(layout.nodes[node as usize].machine()).or_insert_with(|| {
+                machines.push(Vec::new());
+                machines.len() - 1
+            });
+            machines[place].push(node);
+            places[node as usize] = place;
+        }
+        let cells = machines.len().min(layout.cells.count as usize);
+        let gap = match layout.cells.gap_us {
+            0 => GAP_PER_NEIGHBOUR * (cells + machines.len().div_ceil(cells) - 2) as u32,
+            gap_us => Duration::from_micros(gap_us),
+        };
+        Some(Grid { cells, machines, places, gap })
+    }
+
+    /// The least time between two of a gateway's sendings.
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
+    pub fn machines(&self) -> &[Vec<NodeId>] {
+        &self.machines
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn place_of(&self, node: NodeId) -> Option<Place> {
+        self.places.get(node as usize).copied()
+    }
+
+    pub fn gateway(&self, place: Place) -> NodeId {
+        self.machines[place][0]
+    }
+
+    pub fn cell_of(&self, place: Place) -> usize {
+        place % self.cells
+    }
+
+    fn column_of(&self, place: Place) -> usize {
+        place / self.cells
+    }
+
+    /// A cell's machines, in the order in which they are its relay.
+    pub fn cell(&self, cell: usize) -> impl Iterator<Item = Place> + use<> {
+        (cell..self.machines.len()).step_by(self.cells)
+    }
+
+    pub fn are_in_line(&self, a: Place, b: Place) -> bool {
+        self.cell_of(a) == self.cell_of(b) || self.column_of(a) == self.column_of(b)
+    }
+
+    pub fn neighbours(&self, place: Place) -> impl Iterator<Item = Place> {
+        (0..self.machines.len()).filter(move |&other| other != place && self.are_in_line(place, other))
+    }
+
+    /// The one or two machines that are in line with both, the one in `from`'s cell first.
+    pub fn corners(&self, from: Place, to: Place) -> impl Iterator<Item = Place> {
+        let corner = |cell, column| self.column_of(column) * self.cells + self.cell_of(cell);
+        [corner(from, to), corner(to, from)].into_iter().filter(|&place| place < self.machines.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Cells, NodeInfo};
+
+    fn layout(machines: u32, nodes_each: u32, homes: u32) -> Layout {
+        let node = |id| NodeInfo { address: format!("m{}:{id}", id / nodes_each), domain: String::new() };
+        let nodes = (0..machines * nodes_each).map(node).collect();
+        let mut layout = Layout::new(nodes, homes, 3, 1 << 30);
+        layout.cells = Cells::suited_to(&layout.nodes);
+        layout
+    }
+
+    #[test]
+    fn two_hops_reach_every_machine_from_thirty_neighbours() {
+        let grid = Grid::of(&layout(250, 4, 250)).unwrap();
+        for from in 0..250 {
+            assert!(grid.neighbours(from).count() <= 30);
+            for to in (0..250).filter(|&to| !grid.are_in_line(from, to)) {
+                let corner = grid.corners(from, to).next().expect("a corner");
+                assert!(grid.are_in_line(from, corner) && grid.are_in_line(corner, to));
+            }
+        }
+    }
+
+    #[test]
+    fn leaders_are_even_over_machines_and_no_cell_holds_two_replicas_of_a_group() {
+        for (machines, nodes_each, homes) in [(250, 4, 250), (250, 4, 500), (250, 4, 1000), (1000, 1, 1000)] {
+            let layout = layout(machines, nodes_each, homes);
+            let grid = Grid::of(&layout).unwrap();
+            let place = |node: &NodeId| grid.place_of(*node).unwrap();
+            let mut led = vec![0; machines as usize];
+            layout.place_homes().iter().for_each(|replicas| led[place(&replicas[0])] += 1);
+            assert!(led.iter().all(|&led| led == homes / machines), "{led:?}");
+            for replicas in layout.place_homes().into_iter().chain([layout.place_root()]) {
+                let cells = replicas.iter().map(|node| grid.cell_of(place(node)));
+                assert_eq!(cells.collect::<std::collections::BTreeSet<_>>().len(), replicas.len());
+            }
+        }
+    }
+
+    #[test]
+    fn a_small_cluster_has_no_cells() {
+        assert!(Grid::of(&layout(64, 1, 128)).is_none());
+        assert!(Grid::of(&layout(1, 200, 200)).is_none());
+    }
+}

@@ -1,0 +1,24 @@
+//! Cells: how a large cluster keeps its packets full and its root quiet.
+//!
+//! With a thousand peers, each pair has too little to say to fill a packet. So the machines stand in a [`grid`], whose
+//! rows are the **cells**, and one node of each machine is its **gateway**. A gateway is linked only to its row and its
+//! column. Every few milliseconds it sends each of them one parcel, with the letters of all its machine's processes and
+//! those that are passing through; two such hops reach any machine. Raft's own messages keep their direct links.
+//!
+//! - [`links`]: the parcels' heartbeats, which say within a third of a second that a way is blocked
+//! - [`router`]: a node's part. It takes the other corner of the grid, a detour, or in the end a direct link
+//! - [`uplink`]: a compute node's part. It talks to one node only, and takes another when that fails it
+//! - [`relay`]: one gateway of each cell merges the cell's stamps, beats and reports for the root
+//!
+//! All of it may lose, delay and reorder messages, as any network may, and can do nothing worse.
+
+mod grid;
+mod links;
+mod relay;
+mod router;
+mod uplink;
+
+pub use self::grid::Grid;
+pub(crate) use self::relay::Relay;
+pub(crate) use self::router::Router;
+pub(crate) use self::uplink::Uplink;

@@ -1,0 +1,172 @@
+//! A cell's relay: it speaks to the root for the whole cell, so that the root hears from cells, not processes.
+//!
+//! **Stamps.** One ask serves all the asks that arrived before it was sent, so each stamp is still asked for after its
+//! try began. The relay counts the answers, and checks each epoch against a view as new as the grant's.
+//!
+//! **Beats and reports** go to the root in one message. When its pulse comes back each sender gets its own answer, with
+//! the view's changes from the relay's copy. Nobody is answered without a pulse, so nobody mistakes the relay for the root.
+//!
+//! It holds nothing that is not sent again within a beat, so any gateway can take over at any time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use smallvec::smallvec;
+
+use crate::context::Context;
+use crate::ids::{Epoch, GroupId, NodeId, Peer, Term};
+use crate::message::{Address, Gathered, Grant, Message, Pulse, RootReply, RootRequest};
+use crate::stamps::Tally;
+use crate::time::{Now, Time};
+use crate::view::{RecentChanges, ViewUpdate};
+
+const GATHER_FOR: Duration = Duration::from_millis(25);
+/// Unanswered asks that are remembered, in case the root is only slow.
+const MAX_OPEN_ASKS: usize = 64;
+/// Of each kind. More are dropped, and are sent again.
+const MAX_WAITING: usize = 16_384;
+
+#[derive(Debug)]
+struct Asker {
+    address: Address,
+    ask: u64,
+    epoch: Option<Epoch>,
+}
+
+#[derive(Debug)]
+struct Ask {
+    number: u64,
+    askers: Vec<Asker>,
+    tally: Tally,
+    granted: Option<(NodeId, Term, Grant)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Relay {
+    /// Waiting for the next ask.
+    askers: Vec<Asker>,
+    /// The highest that any asker has named, so that a later ask's stamp will do for the earlier ones too.
+    above: Time,
+    /// Oldest first.
+    asks: VecDeque<Ask>,
+    gathered: Gathered,
+    /// Who waits for a pulse, with their views' versions.
+    listeners: std::collections::BTreeMap<Peer, (Address, u64)>,
+    sent_at: Option<Now>,
+    /// A grant waits for a newer view.
+    is_hurried: bool,
+    answered_at: Option<Now>,
+    recent: RecentChanges,
+    /// Each with the root's leader, in whose name it is sent, and its address.
+    pub replies: Vec<(NodeId, Address, RootReply)>,
+}
+
+impl Relay {
+    /// Whether the root has answered lately.
+    pub fn is_answered(&self, cx: &Context) -> bool {
+        self.answered_at.is_some_and(|at| cx.now < at + cx.config.layout.timing.link_silence())
+    }
+
+    pub fn gather(&mut self, address: Address, request: RootRequest) {
+        let has_room = self.gathered.beats.len() + self.gathered.reports.len() < MAX_WAITING
+            && self.listeners.len() < MAX_WAITING;
+        match (address.peer(), request) {
+            (_, RootRequest::AskStamp { ask, epoch, above }) if self.askers.len() < MAX_WAITING => {
+                self.above = self.above.max(above);
+                self.askers.push(Asker { address, ask, epoch });
+            }
+            (peer @ Peer::Compute(_), RootRequest::Beat(mut beat)) if has_room => {
+                self.listeners.insert(peer, (address, beat.view_version));
+                self.gathered.activity.add(&std::mem::take(&mut beat.activity));
+                self.gathered.beats.push(beat);
+            }
+            (peer @ Peer::Node(node), RootRequest::Report(report)) if has_room => {
+                self.listeners.insert(peer, (address, report.view_version));
+                self.gathered.reports.push((node, report));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn has_askers(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
+    /// Asks for one stamp for all who wait.
+    pub fn ask(&mut self, cx: &mut Context) {
+        if self.asks.len() >= MAX_OPEN_ASKS {
+            self.asks.pop_front();
+        }
+        let (number, askers) = (cx.random(), std::mem::take(&mut self.askers));
+        self.asks.push_back(Ask { number, askers, tally: Tally::default(), granted: None });
+        let request = RootRequest::AskStamp { ask: number, epoch: None, above: self.above };
+        cx.send_to_hosts(GroupId::Root, &Message::ToRoot(request));
+    }
+
+    pub fn handle_stamp(
+        &mut self,
+        from: NodeId,
+        number: u64,
+        term: Term,
+        grant: Option<Grant>,
+        cx: &Context,
+    ) {
+        let Some(ask) = self.asks.iter_mut().find(|ask| ask.number == number && ask.granted.is_none()) else {
+            return;
+        };
+        let Some((leader, grant)) = ask.tally.count(from, term, grant) else { return };
+        self.is_hurried |= grant.view_version > cx.view.version;
+        ask.granted = Some((leader, term, grant));
+        self.hand_out_stamps(cx);
+    }
+
+    fn hand_out_stamps(&mut self, cx: &Context) {
+        let is_ready =
+            |ask: &Ask| ask.granted.as_ref().is_some_and(|it| it.2.view_version <= cx.view.version);
+        let Some(last) = self.asks.iter().rposition(is_ready) else { return };
+        let Some((leader, term, grant)) = self.asks[last].granted.take() else { return };
+        for Asker { address, ask, epoch } in self.asks.drain(..=last).flat_map(|ask| ask.askers) {
+            let fenced = epoch.is_some_and(|epoch| cx.view.is_fenced(epoch));
+            // The other voters have been counted here.
+            let grant = Grant { voters: smallvec![leader], fenced, ..grant.clone() };
+            self.replies.push((leader, address, RootReply::Stamp { ask, term, grant: Some(grant) }));
+        }
+    }
+
+    /// When [`Relay::take_gathered`] will have something.
+    pub fn gathers_until(&self) -> Option<Now> {
+        let is_empty = self.gathered.beats.is_empty() && self.gathered.reports.is_empty();
+        match self.sent_at {
+            Some(at) if !self.is_hurried => (!is_empty).then_some(at + GATHER_FOR),
+            _ => (self.is_hurried || !is_empty).then_some(Now::ZERO),
+        }
+    }
+
+    pub fn take_gathered(&mut self, cx: &Context) -> Option<Gathered> {
+        self.gathers_until().filter(|&until| until <= cx.now)?;
+        (self.sent_at, self.is_hurried) = (Some(cx.now), false);
+        Some(Gathered { view_version: cx.view.version, ..std::mem::take(&mut self.gathered) })
+    }
+
+    /// Every node notes the changes to its view, since it may be the relay next. Call before they are applied.
+    pub fn note_update(&mut self, update: &ViewUpdate, cx: &Context) {
+        self.recent.note_update(&cx.view, update);
+    }
+
+    /// The root's answer to what was gathered, after the node has taken it in.
+    pub fn handle_pulse(&mut self, leader: NodeId, pulse: &Pulse, cx: &Context) {
+        self.answered_at = Some(cx.now);
+        self.hand_out_stamps(cx);
+        for (peer, (address, version)) in std::mem::take(&mut self.listeners) {
+            let (latest, view) = (pulse.latest, self.recent.update_after(&cx.view, version));
+            let reply = match peer {
+                Peer::Compute(_) => RootReply::Beaten { latest, view },
+                Peer::Node(_) => {
+                    let (readers, settled) = (pulse.readers.clone(), pulse.settled.clone());
+                    RootReply::Pulse(Pulse { latest, view, readers, settled })
+                }
+            };
+            self.replies.push((leader, address, reply));
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! A node's part in carrying letters: its own, its compute nodes', and as a gateway everybody's.
+//!
+//! The usual way is the sender's gateway, the corner in its cell, the receiver's gateway, and the receiver. Each node on
+//! it looks only at its own links. If the first corner is down it takes the other. If the next node is down it hands the
+//! letter to any neighbour, which sends it straight to its address; with no neighbour left it does that itself. A node
+//! whose gateway is down acts as its own. Letters keep their order for as long as no link changes.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::grid::{Grid, Place};
+use super::links::Links;
+use crate::ids::{NodeId, Peer};
+use crate::layout::Layout;
+use crate::message::{Address, Body, HomeRequest, Label, Message, Offer, Parcel};
+use crate::time::Now;
+
+/// Longer than any request waits for its answer.
+const KEEP_ADDRESSES_FOR: Duration = Duration::from_secs(60);
+/// The nodes that a compute node has written to within this long are told when its connection closes.
+const KEEP_CONTACTS_FOR: Duration = Duration::from_secs(1);
+/// For this long after a node's connection closed or was refused, compute nodes that write to it are told so.
+const REPORT_DOWN_FOR: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub struct Router {
+    me: NodeId,
+    grid: Grid,
+    place: Option<Place>,
+    /// The gateways of this machine's cell and column.
+    neighbours: Vec<NodeId>,
+    links: Links,
+    /// This node's gateway, while that is another node and will do.
+    gateway: Option<NodeId>,
+    reaches_most: bool,
+    sent_at: Now,
+    /// Where each compute node's last letter was handed in, and when it came.
+    addresses: FxHashMap<u64, (NodeId, Now)>,
+    /// When each of the compute nodes that are attached here last wrote to each node.
+    contacts: FxHashMap<(u64, NodeId), Now>,
+    down_until: FxHashMap<NodeId, Now>,
+    tidy_at: Now,
+}
+
+/// Raft must not depend on a third node to elect a leader, and a slot's pages fill their own packets.
+fn goes_by_letter(message: &Message) -> bool {
+    !matches!(
+        message,
+        Message::Replica(_) | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. })
+    )
+}
+
+impl Router {
+    pub fn new(me: NodeId, layout: &Layout, now: Now) -> Option<Router> {
+        let grid = Grid::of(layout)?;
+        let place = grid.place_of(me);
+        let neighbours = place.into_iter().flat_map(|place| grid.neighbours(place));
+        let mut router = Router {
+            me,
+            place,
+            neighbours: neighbours.map(|place| grid.gateway(place)).collect(),
+            grid,
+            links: Links::new(&layout.timing),
+            gateway: None,
+            reaches_most: true,
+            sent_at: now,
+            addresses: FxHashMap::default(),
+            contacts: FxHashMap::default(),
+            down_until: FxHashMap::default(),
+            tidy_at: now,
+        };
+        router.tick(now);
+        Some(router)
+    }
+
+    fn is_up(&self, node: NodeId, now: Now) -> bool {
+        self.links.offer(Peer::Node(node), now).is_some()
+    }
+
+    /// Decides whether to act as a gateway, and so which links to watch.
+    pub fn tick(&mut self, now: Now) {
+        let own = self.place.map(|place| self.grid.gateway(place)).filter(|&own| own != self.me);
+        own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
+        self.gateway = own.filter(|&own| self.links.offer(Peer::Node(own), now).is_some_and(|it| it.gateway));
+        for &neighbour in &self.neighbours {
+            match self.gateway {
+                Some(_) => self.links.unwatch(Peer::Node(neighbour)),
+                None => self.links.watch(Peer::Node(neighbour), now),
+            }
+        }
+        let up = self.neighbours.iter().filter(|&&node| self.is_up(node, now)).count();
+        self.reaches_most = self.gateway.is_some() || 2 * up >= self.neighbours.len();
+        if now >= self.tidy_at {
+            self.tidy_at = now + KEEP_CONTACTS_FOR;
+            self.addresses.retain(|_, (_, at)| now < *at + KEEP_ADDRESSES_FOR);
+            self.contacts.retain(|_, at| now < *at + KEEP_CONTACTS_FOR);
+            self.down_until.retain(|_, until| now < *until);
+        }
+    }
+
+    pub fn reaches_most(&self) -> bool {
+        self.reaches_most
+    }
+
+    /// The next node on the way to the cell's relay, or none if this node is it. That is the cell's first gateway which
+    /// the root answers; each looks only at those before itself, so the cell agrees and nothing goes in circles.
+    pub fn towards_relay(&self, now: Now) -> Option<NodeId> {
+        let place = self.place?;
+        let is_own = self.grid.gateway(place) == self.me;
+        let before = self.grid.cell(self.grid.cell_of(place)).filter(|&other| other != place);
+        let mut before = before.take_while(|&other| !is_own || other < place).map(|it| self.grid.gateway(it));
+        self.gateway.or_else(|| {
+            before.find(|&node| self.links.offer(Peer::Node(node), now).is_some_and(|it| it.relay))
+        })
+    }
+
+    pub fn hear(&mut self, from: Peer, parcel: &Parcel, now: Now) {
+        self.links.hear(from, parcel, now);
+    }
+
+    /// Sends a letter on that came from `sender`, or returns its label if it is for this node.
+    pub fn sort(&mut self, sender: Peer, mut label: Label, body: &[u8], now: Now) -> Option<Label> {
+        if let Peer::Compute(compute) = sender {
+            label.from = Address { node: self.me, compute: Some(compute) };
+            self.contacts.extend(label.to.map(|to| ((compute, to.node), now)));
+        }
+        if self.forward(label, Body::Sealed(body), now) {
+            return None;
+        }
+        if let Some(compute) = label.from.compute {
+            self.addresses.insert(compute, (label.from.node, now));
+        }
+        Some(label)
+    }
+
+    /// Returns false if the letter is for this node.
+    pub fn forward(&mut self, mut label: Label, body: Body, now: Now) -> bool {
+        let next = match label.to {
+            None => self.towards_relay(now).map(Peer::Node),
+            Some(to) if to.node == self.me => to.compute.map(Peer::Compute),
+            Some(to) => {
+                if label.from.compute.is_some() && self.down_until.get(&to.node).is_some_and(|&it| now < it) {
+                    self.forward(Label::new(Address::of(to.node), Some(label.from)), Body::LINK_DOWN, now);
+                }
+                Some(Peer::Node(self.next_node(to.node, &mut label.detoured, now)))
+            }
+        };
+        next.map(|next| self.links.post(next, label, body)).is_some()
+    }
+
+    fn next_node(&self, to: NodeId, detoured: &mut bool, now: Now) -> NodeId {
+        if *detoured {
+            return to;
+        }
+        if let Some(gateway) = self.gateway {
+            return gateway;
+        }
+        let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else { return to };
+        let is_up = |node: &NodeId| self.is_up(*node, now);
+        let usual = if here == there {
+            Some(to).filter(is_up)
+        } else if self.grid.are_in_line(here, there) {
+            Some(self.grid.gateway(there)).filter(is_up)
+        } else {
+            self.grid.corners(here, there).map(|corner| self.grid.gateway(corner)).find(is_up)
+        };
+        usual.unwrap_or_else(|| {
+            *detoured = true;
+            // Always the same neighbour for one address, which keeps the order and makes few new connections.
+            let (first, second) = self.neighbours.split_at(to as usize % self.neighbours.len().max(1));
+            second.iter().chain(first).copied().find(is_up).unwrap_or(to)
+        })
+    }
+
+    pub fn handle_link_down(&mut self, peer: Peer, now: Now) {
+        self.links.lose(peer);
+        match peer {
+            Peer::Node(node) => {
+                self.down_until.insert(node, now + REPORT_DOWN_FOR);
+                self.tick(now);
+            }
+            Peer::Compute(compute) => {
+                let from = Address { node: self.me, compute: Some(compute) };
+                for ((_, node), _) in self.contacts.extract_if(|it, _| it.0 == compute).collect::<Vec<_>>() {
+                    self.forward(Label::new(from, Some(Address::of(node))), Body::LINK_DOWN, now);
+                }
+            }
+        }
+    }
+
+    /// Takes from a round's messages those that travel as letters. A compute node is answered the way that it asked.
+    pub fn collect(&mut self, messages: &mut Vec<(Peer, Message)>, now: Now) {
+        messages.retain(|(to, message)| {
+            let address = match *to {
+                Peer::Node(node) => Some(Address::of(node)),
+                Peer::Compute(it) => {
+                    self.addresses.get(&it).map(|&(node, _)| Address { node, compute: Some(it) })
+                }
+            };
+            let label = Label::new(Address::of(self.me), address);
+            !(address.is_some()
+                && goes_by_letter(message)
+                && self.forward(label, Body::Message(message), now))
+        });
+    }
+
+    /// From when parcels may leave. A gateway lets them fill; after a quiet spell the first leaves at once.
+    pub fn sends_from(&self) -> Now {
+        if self.gateway.is_some() || self.links.has_closed_parcels() {
+            self.sent_at
+        } else {
+            self.sent_at + self.grid.gap()
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.links.is_waiting()
+    }
+
+    pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
+        let before = out.len();
+        self.links.send(offer, now, out);
+        if out.len() > before {
+            self.sent_at = now;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! A node's dealings with the [cells](crate::cells), in a cluster that has them.
+
+use super::Node;
+use crate::cells::{Relay, Router};
+use crate::context::Context;
+use crate::ids::{NodeId, Peer};
+use crate::message::{Address, Body, Contents, Label, Message, Offer, Parcel, Pulse, Report, RootRequest};
+use crate::time::Now;
+
+pub(super) struct Post {
+    pub router: Router,
+    pub relay: Relay,
+}
+
+impl Post {
+    pub fn new(cx: &Context) -> Option<Post> {
+        Some(Post { router: Router::new(cx.me(), &cx.config.layout, cx.now)?, relay: Relay::default() })
+    }
+
+    pub fn report(&mut self, report: Report, cx: &Context) {
+        let (me, request) = (Address::of(cx.me()), RootRequest::Report(report));
+        let message = Message::ToRoot(request.clone());
+        if !self.router.forward(Label::new(me, None), Body::Message(&message), cx.now) {
+            self.relay.gather(me, request);
+        }
+    }
+
+    pub fn next_wake(&self) -> Option<Now> {
+        let sending = (self.router.is_waiting() || self.relay.has_askers()).then(|| self.router.sends_from());
+        sending.into_iter().chain(self.relay.gathers_until()).min()
+    }
+}
+
+impl Node {
+    pub(super) fn handle_parcel(&mut self, sender: Peer, parcel: &Parcel) {
+        let now = self.cx.now;
+        self.post.iter_mut().for_each(|post| post.router.hear(sender, parcel, now));
+        for (label, body) in parcel.letters() {
+            let Some(post) = &mut self.post else { return };
+            let Some(Label { from, to, .. }) = post.router.sort(sender, label, body, now) else { continue };
+            match (Contents::open(body), to) {
+                (Some(Contents::Message(Message::ToRoot(request))), None) => post.relay.gather(from, request),
+                (Some(Contents::Message(message)), Some(_)) => self.dispatch(from.peer(), message),
+                (Some(Contents::LinkDown), Some(_)) => self.suspect(from.peer()),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn handle_cell_pulse(&mut self, leader: NodeId, pulse: &Pulse) {
+        self.handle_pulse(leader, pulse);
+        if let Some(post) = &mut self.post {
+            post.relay.handle_pulse(leader, pulse, &self.cx);
+        }
+    }
+
+    /// Speaks to the root for the cell, if anybody has asked this node to.
+    pub(super) fn advance_relay(&mut self) {
+        let Some(Post { router, relay }) = &mut self.post else { return };
+        if relay.has_askers() && self.cx.now >= router.sends_from() {
+            relay.ask(&mut self.cx);
+        }
+        if let Some(gathered) = relay.take_gathered(&self.cx) {
+            self.tell_root(RootRequest::Gathered(Box::new(gathered)));
+        }
+    }
+
+    /// Turns the round's messages into letters, and sends the parcels if it is time.
+    pub(super) fn send_parcels(&mut self) {
+        let Some(Post { router, relay }) = &mut self.post else { return };
+        let cx = &mut self.cx;
+        for (leader, to, reply) in relay.replies.drain(..) {
+            router.forward(
+                Label::new(Address::of(leader), Some(to)),
+                Body::Message(&Message::FromRoot(reply)),
+                cx.now,
+            );
+        }
+        router.collect(&mut cx.messages, cx.now);
+        if cx.now >= router.sends_from() {
+            // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
+            let patience = if router.reaches_most() {
+                cx.failover() * 2
+            } else {
+                cx.config.layout.timing.link_silence()
+            };
+            let offer =
+                Offer { gateway: cx.now < self.root_heard_at + patience, relay: relay.is_answered(cx) };
+            router.send(offer, cx.now, &mut cx.messages);
+        }
+    }
+}
