@@ -8,16 +8,17 @@ from .processes import wait_for
 
 
 class Cluster:
-    def __init__(self, workshop, binary, network, homes, replicas):
+    def __init__(self, workshop, binary, network, homes, replicas, init_flags=(), node_flags=()):
         self.binary, self.network, self.file = binary, network, workshop.directory / "cluster.toml"
         init = subprocess.run(
             [binary, "init", "--nodes", ",".join(network.addresses), "--homes", str(homes),
-             "--replicas", str(replicas), "--space", "256GiB", "--out", self.file], capture_output=True, text=True)
+             "--replicas", str(replicas), "--space", "256GiB", "--out", self.file, *init_flags],
+            capture_output=True, text=True)
         if init.returncode:
             sys.exit(init.stderr)
         self.nodes = [
             workshop.start(f"node{node}", [*network.prefix(node), binary, "node", "--cluster", self.file,
-                                           "--id", node, "--dir", workshop.directory / f"node{node}"])
+                                           "--id", node, "--dir", workshop.directory / f"node{node}", *node_flags])
             for node in range(len(network.addresses))]
         self.await_health()
 
