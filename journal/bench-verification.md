@@ -66,3 +66,11 @@ In the last two cases the report says `unknowable` in place of `exact`, and the 
 The balance first left out the lanes of all runs, the audited one too, so that concurrent runs would not upset it. The
 test that takes a page back in time then failed the run rightly, but reported the balance as conserved: the old page's lane had gone
 back along with its balance. Now only other runs' lanes are left out.
+
+Loading and scanning first handed out their 4,096 pieces from one cursor in the space. On 16 machines, verifying 16 GiB took about
+30 s. One contended word gave only 650 read-and-write sections a second even on one (busy) machine, so the cursor was the suspect. Now each part
+starts on a fixed share, and only a dead part's pieces are redone by the others. `--verify-only` at first ignored `--part`, so
+that every machine scanned everything, twice; it now shares one scan too.
+
+With 16,000 threads the benchmark's process grew to 23.6 GiB. The stacks were innocent: the allocator's per-thread memory sat in
+transparent huge pages. With those switched off for `holdfast bench` it takes 2.4 GiB, and 173 MiB instead of 1,180 at 625 threads.

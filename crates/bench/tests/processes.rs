@@ -9,6 +9,7 @@ use holdfast::Space;
 use holdfast_bench::rewrite::data::Data;
 use holdfast_bench::rewrite::record::Sealed;
 use holdfast_bench::runner::update;
+use holdfast_bench::team::Part;
 use holdfast_bench::team::cells::{get, put};
 use holdfast_testbed::{Cluster, binary};
 use serde_json::{Value, json};
@@ -86,7 +87,10 @@ fn strangers_verify_side_by_side_and_account_for_one_that_is_killed() {
     drop(doomed.under_way());
     short.exact_report();
     long.exact_report();
-    let report = Bench::rewrite(&cluster, "--verify-only").report(true);
+    let verifiers =
+        [0, 1].map(|part| Bench::rewrite(&cluster, &format!("--verify-only --part {part}/2 --run v")));
+    let [report, same] = verifiers.map(|verifier| verifier.report(true));
+    assert_eq!(report, same);
     let unfinished = report["verification"]["unfinished_runs"].as_array().unwrap();
     assert!(unfinished.len() == 1 && unfinished[0]["updates"]["exact"].is_object(), "{report}");
 }
@@ -116,7 +120,7 @@ fn parts_merge_although_a_leader_dies_and_a_part_restarts() {
 fn records_that_go_back_in_time_fail_the_run() {
     let cluster = Cluster::start(3, 4);
     let space = Space::attach(cluster.cluster_file()).unwrap();
-    let hot_page = Data::open(&space, 8 << 20).unwrap().addr_of(0);
+    let hot_page = Data::open(&space, 8 << 20, Part::WHOLE).unwrap().addr_of(0);
     let old: [Sealed; 16] = update(&space, |section| get(section, hot_page)).unwrap();
     let bench = Bench::rewrite(&cluster, "--seconds 4").under_way();
     update(&space, |section| put(section, hot_page, &old)).unwrap();

@@ -18,13 +18,14 @@ use super::record::{LANES, Lane, RECORD_BYTES, RECORDS_PER_PAGE, Record, Sealed}
 use crate::runner::{Lap, commit_once, look, update};
 use crate::team::cells::{get, get_many};
 use crate::team::job::Job;
-use crate::team::{Directory, MAX_CHECK_TASKS};
+use crate::team::{Directory, MAX_CHECK_TASKS, Part};
 
 const STRIPE_RECORDS: u64 = PAGES_PER_STRIPE * RECORDS_PER_PAGE;
 const STRIPE_BYTES: u64 = STRIPE_RECORDS * RECORD_BYTES as u64;
 const MIN_BYTES: u64 = 1 << 20;
-/// The records that one section loads or scans.
-const BATCH_RECORDS: u64 = 4 * STRIPE_RECORDS;
+/// The records that one section loads, and that one scans.
+const LOAD_RECORDS: u64 = 4 * STRIPE_RECORDS;
+const SCAN_RECORDS: u64 = 16 * STRIPE_RECORDS;
 /// How long no piece may get done before the missing ones are taken to be a dead process's.
 pub const PIECE_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -38,7 +39,7 @@ pub struct Data<'a> {
 
 impl<'a> Data<'a> {
     /// Finds the data of this size, rounded up to whole stripes, and loads whatever is missing of it.
-    pub fn open(space: &'a Space, bytes: u64) -> Result<Data<'a>> {
+    pub fn open(space: &'a Space, bytes: u64, part: Part) -> Result<Data<'a>> {
         ensure!((MIN_BYTES..=1 << 50).contains(&bytes), "--data must be 1MiB or more, and fit in the space");
         let bytes = bytes.next_multiple_of(STRIPE_BYTES);
         let name = format!("bench/rewrite/{bytes}");
@@ -60,7 +61,7 @@ impl<'a> Data<'a> {
             records: Addr((base.0 + header_bytes).next_multiple_of(STRIPE_BYTES)),
         };
         let job = Job { space, addr: base + Directory::BYTES, tasks: data.pieces.count(), owner: None };
-        job.share("loading", PIECE_PATIENCE, |piece| data.load(piece).map(|()| Vec::new()))?;
+        job.share("loading", part, PIECE_PATIENCE, |piece| data.load(piece).map(|()| Vec::new()))?;
         Ok(data)
     }
 
@@ -74,15 +75,15 @@ impl<'a> Data<'a> {
         firsts.map(|record| self.space.home_of(self.addr_of(record)).context("a page has no home")).collect()
     }
 
-    fn batches(&self, piece: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+    fn batches(&self, piece: u64, size: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
         let records = self.pieces.records_of(piece);
         let end = records.end;
-        records.step_by(BATCH_RECORDS as usize).map(move |first| first..end.min(first + BATCH_RECORDS))
+        records.step_by(size as usize).map(move |first| first..end.min(first + size))
     }
 
     fn load(&self, piece: u64) -> Result<()> {
         let mut rng = SplitMix64::from_rng(&mut rand::rng());
-        for batch in self.batches(piece) {
+        for batch in self.batches(piece, LOAD_RECORDS) {
             let addr = self.addr_of(batch.start);
             let records: Vec<Sealed> =
                 batch.map(|number| Record::opening().seal(number, rng.next_u64())).collect();
@@ -97,7 +98,7 @@ impl<'a> Data<'a> {
 
     pub fn scan(&self, piece: u64, audited: Option<Lane>, owners: &[Lane]) -> Result<Sums> {
         let mut sums = Sums::for_piece(self.pieces);
-        for batch in self.batches(piece) {
+        for batch in self.batches(piece, SCAN_RECORDS) {
             let (addr, count) = (self.addr_of(batch.start), batch.end - batch.start);
             let records: Vec<Sealed> = look(self.space, |section| get_many(section, addr, count))?;
             batch.zip(&records).for_each(|(number, sealed)| sums.count(number, sealed, audited, owners));

@@ -47,18 +47,22 @@ pub struct Options {
 }
 
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
-    let data = &Data::open(space, options.data.as_u64())?;
-    let verifier = Verifier { data, ledgers: options.ledger.as_deref() };
-    if options.verify_only {
-        let mut report = Report::default();
-        verifier.judge(None, None, &mut report)?;
-        return Ok(report);
-    }
+    let data = &Data::open(space, options.data.as_u64(), options.teaming.part)?;
+    let verifier = Verifier { data, part: options.teaming.part, ledgers: options.ledger.as_deref() };
 
     let plan = Plan::new(options.seed.unwrap_or_else(rand::random), options.mix.clone(), &data.homes()?);
     let proposal = postcard::to_stdvec(&Charter { plan, token: rand::random() })?;
-    let workload = format!("{:?}", options.mix);
+    let workload = format!("{:?} {}", options.mix, options.verify_only);
     let member = Member::join(data.directory, &options.teaming, &options.pace, &workload, &proposal)?;
+    if options.verify_only {
+        let audited = verifier.unfinished_before(member.run)?;
+        verifier.prepare(member.run, audited)?;
+        return member.agree(|| {
+            let mut report = Report::default();
+            verifier.judge(member.run, audited, &mut report).map(|()| report)
+        });
+    }
+
     let (run, seat) = (member.run, member.seat);
     let Charter { plan, token } = Charter::of(run)?;
     let picker = &Picker::new(&plan, run.generation);
@@ -79,13 +83,9 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     // The space has this process's final counts now.
     file.map(std::fs::remove_file).transpose()?;
 
-    verifier.publish_ledgers(run)?;
-    let is_shared = options.teaming.part.count > 1;
-    if is_shared {
-        verifier.share_scan(run)?;
-    }
+    verifier.prepare(run, Some(run))?;
     member.report(|report| {
         report.set("seed", plan.seed);
-        verifier.judge(Some(run), is_shared.then(|| verifier.shared_sums(run)).transpose()?, report)
+        verifier.judge(run, Some(run), report)
     })
 }

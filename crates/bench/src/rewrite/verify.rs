@@ -18,8 +18,8 @@ use super::ledger::Files;
 use super::picks::{Picker, Plan};
 use super::record::{LANES, Lane};
 use crate::runner::Report;
-use crate::team::Run;
 use crate::team::job::{map_in_parallel, progress_bar};
+use crate::team::{Part, Run};
 
 const MAX_SCANS: usize = 4;
 /// Another run is audited once all its processes have been silent for this long, and closed after the second.
@@ -53,10 +53,11 @@ struct Books {
 
 pub struct Verifier<'a> {
     pub data: &'a Data<'a>,
+    pub part: Part,
     pub ledgers: Option<&'a Path>,
 }
 
-impl Verifier<'_> {
+impl<'a> Verifier<'a> {
     fn owners(&self) -> Result<Vec<Lane>> {
         Ok(self.data.directory.runs()?.into_iter().filter_map(|(run, _)| lane_of(run)).collect())
     }
@@ -65,20 +66,24 @@ impl Verifier<'_> {
         Ok(Books { owners: self.owners()?, progress: run.map_or(Ok(Vec::new()), |run| run.progress())? })
     }
 
-    pub fn publish_ledgers(&self, run: Run) -> Result<()> {
+    fn publish_ledgers(&self, run: Run) -> Result<()> {
         let Some(directory) = self.ledgers else { return Ok(()) };
         Files { directory, run, token: Charter::of(run)?.token }.publish()
     }
 
-    /// Scans for `run` together with its other parts.
-    pub fn share_scan(&self, run: Run) -> Result<()> {
+    /// What every part of `run` does before one judges: publish its ledgers of `audited`, and share in the scan.
+    pub fn prepare(&self, run: Run, audited: Option<Run>) -> Result<()> {
+        audited.map(|audited| self.publish_ledgers(audited)).transpose()?;
+        if self.part.count == 1 {
+            return Ok(());
+        }
         let owners = self.owners()?;
-        run.check_job(self.data.pieces.count()).share("verifying", PIECE_PATIENCE, |piece| {
-            Ok(postcard::to_stdvec(&self.data.scan(piece, lane_of(run), &owners)?)?)
+        run.check_job(self.data.pieces.count()).share("verifying", self.part, PIECE_PATIENCE, |piece| {
+            Ok(postcard::to_stdvec(&self.data.scan(piece, audited.and_then(lane_of), &owners)?)?)
         })
     }
 
-    pub fn shared_sums(&self, run: Run) -> Result<Sums> {
+    fn shared_sums(&self, run: Run) -> Result<Sums> {
         let results = run.check_job(self.data.pieces.count()).results()?;
         let pieces: postcard::Result<Vec<Sums>> =
             results.iter().map(|bytes| postcard::from_bytes(bytes)).collect();
@@ -93,31 +98,43 @@ impl Verifier<'_> {
         Ok(Sums::join(pieces))
     }
 
-    /// Checks the records, the balance and `own` run, and then the runs that were left unfinished.
-    /// `shared` is a scan that has been made already.
-    pub fn judge(&self, own: Option<Run>, shared: Option<Sums>, report: &mut Report) -> Result<()> {
-        let (updates, balance) = self.check(own, shared, &mut report.problems)?;
+    /// The latest run before `run` that is still open.
+    pub fn unfinished_before(&self, run: Run) -> Result<Option<Run<'a>>> {
+        let runs = self.data.directory.runs()?.into_iter();
+        let earlier = runs.filter(|(other, is_open)| *is_open && other.generation < run.generation);
+        Ok(earlier.map(|(other, _)| other).max_by_key(|other| other.generation))
+    }
+
+    /// Checks the records, the balance and the run `audited`, and then the other runs that were left unfinished.
+    /// `own` is the run that this process is in.
+    pub fn judge(&self, own: Run, audited: Option<Run>, report: &mut Report) -> Result<()> {
+        let shared = (self.part.count > 1).then(|| self.shared_sums(own)).transpose()?;
+        let (updates, balance) = self.check(audited, shared, &mut report.problems)?;
+        let is_audited = |run: Run| audited.is_some_and(|audited| audited.generation == run.generation);
         let mut unfinished = Vec::new();
         for (run, is_open) in self.data.directory.runs()? {
-            if !is_open || own.is_some_and(|own| own.generation == run.generation) {
+            if !is_open || run.generation == own.generation {
                 continue;
             }
             let silence = run.seats()?.iter().map(|seat| seat.silence()).min().unwrap_or_default();
-            if silence < AUDIT_AFTER && own.is_some() {
+            if silence < AUDIT_AFTER && is_audited(own) {
                 continue;
             }
-            self.publish_ledgers(run)?;
-            let mut problems = Vec::new();
-            let (updates, _) = self.check(Some(run), None, &mut problems)?;
+            let updates = if is_audited(run) {
+                updates.clone()
+            } else {
+                self.publish_ledgers(run)?;
+                self.check(Some(run), None, &mut report.problems)?.0
+            };
             unfinished.push(json!({"run": run.generation, "updates": updates}));
-            if problems.is_empty() && silence > CLOSE_AFTER {
+            if report.problems.is_empty() && silence > CLOSE_AFTER {
                 run.close()?;
             }
-            problems.retain(|problem| !report.problems.contains(problem));
-            report.problems.extend(problems);
         }
+        report.problems.sort();
+        report.problems.dedup();
         let mut verification = json!({"records": self.data.pieces.records, "balance": balance});
-        if own.is_some() {
+        if is_audited(own) {
             verification["updates"] = json!(updates);
         }
         verification["unfinished_runs"] = unfinished.into();

@@ -1,8 +1,8 @@
 //! A list of tasks in the space, shared out among whichever processes turn up.
 //!
-//! A cursor hands each task out once. Whoever finds the cursor at the end waits for the rest to be done, and if
-//! nothing gets done for a while, does the missing tasks itself. So tasks must bear being done twice, even at the
-//! same time. The first result is kept.
+//! Each part first does its own share, in random order so that strangers with the same share seldom meet. Then it
+//! waits for the rest, and if nothing gets done for a while, does the missing tasks itself. So tasks must bear being
+//! done twice, even at the same time. The first result is kept.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -15,8 +15,10 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rand::seq::SliceRandom;
 
 use super::cells::{Blob, LINE, get, get_many, line, put};
-use super::{POLL_PERIOD, Run};
+use super::{POLL_PERIOD, Part, Run};
 use crate::runner::{look, update};
+
+const MAX_THREADS: usize = 24;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -26,7 +28,7 @@ struct Task {
     padding: [u64; 5],
 }
 
-/// Line 0 is the cursor, line 1 counts the tasks done, and each further line is a task. It starts as zeros.
+/// Line 0 says whether anybody has volunteered, line 1 counts the tasks done, and each further line is a task. It starts as zeros.
 #[derive(Clone, Copy)]
 pub struct Job<'a> {
     pub space: &'a Space,
@@ -67,6 +69,7 @@ impl Job<'_> {
     pub fn share(
         &self,
         label: &'static str,
+        part: Part,
         patience: Duration,
         work: impl Fn(u64) -> Result<Vec<u8>> + Sync,
     ) -> Result<()> {
@@ -78,12 +81,7 @@ impl Job<'_> {
             self.finish(index, &work(index)?)?;
             self.done().map(|done| bar.set_position(done))
         };
-        in_parallel(self.tasks, || {
-            while let Some(index) = self.claim()? {
-                perform(index)?;
-            }
-            Ok(())
-        })?;
+        self.do_missing(part, perform)?;
         let (mut seen, mut since) = (0, Instant::now());
         while seen < self.tasks {
             let done = self.done()?;
@@ -93,18 +91,20 @@ impl Job<'_> {
             } else if since.elapsed() < patience {
                 thread::sleep(POLL_PERIOD);
             } else {
-                self.redo_missing(perform)?;
+                self.do_missing(Part::WHOLE, perform)?;
             }
         }
         bar.finish_and_clear();
         Ok(())
     }
 
-    fn claim(&self) -> Result<Option<u64>> {
-        self.update(|section| match get(section, self.addr)? {
-            next if next < self.tasks => put(section, self.addr, &(next + 1)).map(|()| Some(next)),
-            _ => Ok(None),
-        })
+    /// The whole job for the first process that asks, and nothing of it for the others.
+    pub(super) fn volunteer(&self) -> Result<Part> {
+        let is_first = self.update(|section| match get::<u64>(section, self.addr)? {
+            0 => put(section, self.addr, &1u64).map(|()| true),
+            _ => Ok(false),
+        })?;
+        Ok(if is_first { Part::WHOLE } else { Part { index: u32::MAX, count: 1 } })
     }
 
     fn finish(&self, index: u64, result: &[u8]) -> Result<()> {
@@ -118,10 +118,10 @@ impl Job<'_> {
         })
     }
 
-    fn redo_missing(&self, perform: impl Fn(u64) -> Result<()> + Sync) -> Result<()> {
+    fn do_missing(&self, part: Part, perform: impl Fn(u64) -> Result<()> + Sync) -> Result<()> {
         let tasks: Vec<Task> = self.look(|section| get_many(section, self.task(0), self.tasks))?;
-        let mut missing: Vec<u64> = (0..self.tasks).filter(|&i| tasks[i as usize].done == 0).collect();
-        // Other processes are doing the same, and should start elsewhere.
+        let share = (u64::from(part.index)..self.tasks).step_by(part.count as usize);
+        let mut missing: Vec<u64> = share.filter(|&index| tasks[index as usize].done == 0).collect();
         missing.shuffle(&mut rand::rng());
         map_in_parallel(missing.len(), |place| {
             let task: Task = self.look(|section| get(section, self.task(missing[place])))?;
@@ -149,23 +149,19 @@ pub fn progress_bar(label: &'static str, length: u64) -> ProgressBar {
     ProgressBar::new(length).with_style(style.expect("the template is valid")).with_message(label)
 }
 
-/// Runs `work` on as many threads as keep a machine busy while each waits for the network, but at most `limit`.
-pub fn in_parallel<T: Send>(limit: u64, work: impl Fn() -> Result<T> + Sync) -> Result<Vec<T>> {
-    let cores = thread::available_parallelism().map_or(1, usize::from) as u64;
-    thread::scope(|scope| {
-        let threads: Vec<_> = (0..(2 * cores).min(16).min(limit)).map(|_| scope.spawn(&work)).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a worker panicked")).collect()
-    })
-}
-
-/// The results of `work(0..count)`, in order.
+/// The results of `work(0..count)`, in order. Enough threads keep the machine busy while each waits for the network.
 pub fn map_in_parallel<T: Send>(count: usize, work: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let threads = (4 * thread::available_parallelism().map_or(1, usize::from)).min(MAX_THREADS).min(count);
     let next = AtomicUsize::new(0);
-    let batches = in_parallel(count as u64, || {
+    let take_turns = || {
         let indices = std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&i| i < count);
         indices.map(|index| Ok((index, work(index)?))).collect::<Result<Vec<_>>>()
-    })?;
-    let mut results: Vec<_> = batches.into_iter().flatten().collect();
+    };
+    let batches: Result<Vec<_>> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(take_turns)).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a worker panicked")).collect()
+    });
+    let mut results: Vec<_> = batches?.into_iter().flatten().collect();
     results.sort_by_key(|(index, _)| *index);
     Ok(results.into_iter().map(|(_, result)| result).collect())
 }

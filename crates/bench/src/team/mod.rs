@@ -44,6 +44,10 @@ pub struct Part {
     pub count: u32,
 }
 
+impl Part {
+    pub const WHOLE: Part = Part { index: 0, count: 1 };
+}
+
 impl FromStr for Part {
     type Err = &'static str;
 
@@ -209,14 +213,18 @@ impl<'a> Member<'a> {
     }
 
     /// Has one part merge the measurements and `judge` the result, and returns that report to all.
-    /// A run that is not verified stays open, so that later runs find the fault too.
     pub fn report(&self, judge: impl Fn(&mut Report) -> Result<()> + Sync) -> Result<Report> {
-        let job = self.run.report_job();
-        job.share("reporting", REPORT_PATIENCE, |_| {
+        self.agree(|| {
             let mut report = merge::report(self.run, self.teaming.part.count, self.pace.seconds)?;
-            judge(&mut report)?;
-            Ok(serde_json::to_vec(&report)?)
-        })?;
+            judge(&mut report).map(|()| report)
+        })
+    }
+
+    /// Has one part `write` a report, and returns it to all.
+    /// A run that is not verified stays open, so that later runs find the fault too.
+    pub fn agree(&self, write: impl Fn() -> Result<Report> + Sync) -> Result<Report> {
+        let job = self.run.report_job();
+        job.share("reporting", job.volunteer()?, REPORT_PATIENCE, |_| Ok(serde_json::to_vec(&write()?)?))?;
         let report: Report = serde_json::from_slice(&job.results()?[0])?;
         if report.problems.is_empty() {
             self.run.close()?;
