@@ -3,7 +3,7 @@
 //!
 //! Priorities are numbered from 0 as they are pushed. So a pop's *rank error*, the number of more urgent
 //! entries that it passed over, is its priority less the smaller ones popped before it. "Before" is the order in
-//! which the commits returned, which with many threads blurs the figure by about their number.
+//! which the commits returned, which can differ a little from their serial order.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -188,6 +188,7 @@ fn misuse_is_an_error_that_fails_the_try() {
         assert_eq!(section.commit(), Err(error));
     };
     refused("outside an array of 3", &|section| array.write(section, 2, &[0, 0]));
+    refused("outside an array of 3", &|section| array.get(section, 3).map(drop));
     refused("names no Map", &|section| disguised::<_, Map<u64, u64>>(queue).get(section, &1).map(drop));
     refused("use the types", &|section| disguised::<_, Queue<u32>>(queue).push(section, 1, &1));
     refused("at least one shard", &|section| ShardedQueue::<u8>::create(section, 0).map(drop));

@@ -1,6 +1,8 @@
 //! Typed pointers and roots on a real cluster.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
+use std::task::{Context, Waker};
 
 use holdfast::collections::Queue;
 use holdfast::{Error, Ptr, Result, Space, block_on};
@@ -61,6 +63,19 @@ fn a_panic_or_an_early_return_leaves_nothing_behind() -> Result<()> {
     meddle(&mut space.begin()?)?;
     assert_eq!(space.run(|section| section.load(truck))?, EMPTY);
     assert_eq!(space.run_read_only(|section| section.allocations())?.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn an_operation_that_is_dropped_halfway_cannot_be_committed() -> Result<()> {
+    let (cluster, space, _) = start();
+    let queue = space.run(Queue::<u64>::create)?;
+    let mut section = space.begin_async();
+    cluster.pause(0);
+    let polled = pin!(queue.push_async(&mut section, 1, &1)).poll(&mut Context::from_waker(Waker::noop()));
+    cluster.resume(0);
+    assert!(polled.is_pending());
+    assert!(block_on(section.commit()).unwrap_err().to_string().contains("left unfinished"));
     Ok(())
 }
 

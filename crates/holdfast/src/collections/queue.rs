@@ -1,9 +1,9 @@
 //! A priority queue of one or more shards, as bytes. Lower priorities leave first.
 //!
 //! With one shard it is exact, and its pops take turns. With more, a push goes to a random shard, and a pop
-//! looks at two random shards side by side and takes the more urgent entry (a MultiQueue). Only that
-//! shard can make it conflict, so sections rarely meet. On average about 5/6 as many entries as there are shards are more urgent than the one
-//! popped. A pop finds nothing only if every shard is empty.
+//! looks at two random shards side by side and takes the more urgent entry (a MultiQueue). Only that shard
+//! can make it conflict, so sections rarely meet. On average about 5/6 as many entries as there are shards
+//! are more urgent than the one popped. A pop finds nothing only if every shard is empty.
 
 use std::time::Duration;
 

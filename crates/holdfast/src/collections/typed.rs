@@ -86,23 +86,26 @@ impl<T: Plain> Array<T> {
     /// A copy of one element.
     #[inline]
     pub fn get(&self, section: &mut Section, index: usize) -> Result<T> {
-        section.load(self.at(index)?)
+        let ptr = self.at(index).map_err(|error| section.fail(error))?;
+        section.load(ptr)
     }
 
     /// Copies the elements from `start` on into `into`.
     #[inline]
     pub fn read(&self, section: &mut Section, start: usize, into: &mut [T]) -> Result<()> {
-        section.read(self.locate(start, into.len())?, bytemuck::cast_slice_mut(into))
+        let addr = self.locate(start, into.len()).map_err(|error| section.fail(error))?;
+        section.read(addr, bytemuck::cast_slice_mut(into))
     }
 
     /// [`get`](Self::get) for an async section.
     pub async fn get_async(&self, section: &mut AsyncSection, index: usize) -> Result<T> {
-        section.load(self.at(index)?).await
+        whole(section, async |section| section.load(self.at(index)?).await).await
     }
 
     /// [`read`](Self::read) for an async section.
     pub async fn read_async(&self, section: &mut AsyncSection, start: usize, into: &mut [T]) -> Result<()> {
-        section.read(self.locate(start, into.len())?, bytemuck::cast_slice_mut(into)).await
+        let addr = self.locate(start, into.len()).map_err(|error| section.fail(error))?;
+        section.read(addr, bytemuck::cast_slice_mut(into)).await
     }
 
     #[inline]

@@ -26,7 +26,8 @@ const WORKER_COLOURS: [&str; WORKERS] = ["#59c2ff", "#5ce1d0", "#b59cff"];
 
 pub fn draw(map: &Map, record: &Record) -> Result<String> {
     let mut svg = format!(
-        r##"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" font-family="Inter, Helvetica, Arial, sans-serif">
+        r##"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}"
+  font-family="Inter, Helvetica, Arial, sans-serif">
 <rect width="100%" height="100%" rx="12" fill="#0d1420"/>
 <g transform="translate({MARGIN} {MARGIN})">{}</g>
 "##,

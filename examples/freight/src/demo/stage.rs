@@ -68,8 +68,7 @@ impl Record {
     pub fn problems(&self, snapshot: &Snapshot) -> Vec<String> {
         let judge = |Life { worker, last, was_killed, .. }: &Life| {
             let committed = snapshot.crews.get(&last.crew).into_iter().flatten().sum::<i64>() as u64;
-            let right = last.dispatched > 0
-                && (committed == last.dispatched || *was_killed && committed > last.dispatched);
+            let right = committed == last.dispatched || (*was_killed && committed > last.dispatched);
             (!right).then(|| {
                 format!("worker {worker} reported {} dispatches, and has {committed}", last.dispatched)
             })
@@ -216,9 +215,11 @@ impl Stage {
         Ok(())
     }
 
-    /// Takes in the workers' reports until the run is `until` old.
+    /// Takes in the workers' reports until the run is `until` old and, on a slow machine, every worker is at work.
     pub fn watch_until(&mut self, until: Duration, interrupted: &AtomicBool) -> Result<()> {
-        while self.started.elapsed() < until {
+        while self.started.elapsed() < until || self.record.lives.iter().any(|life| life.last.dispatched == 0)
+        {
+            ensure!(self.started.elapsed() < until + PATIENCE, "a worker has dispatched nothing");
             ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
             if let Ok((life, report)) = self.reports.1.recv_timeout(Duration::from_millis(REPORT_MS)) {
                 let life_ended = self.take_in(life, report);
