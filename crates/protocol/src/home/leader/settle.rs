@@ -9,6 +9,7 @@ use crate::home::claims::Waiter;
 use crate::home::state::{Command, State};
 use crate::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
 use crate::message::{Decision, HomeReply, HomeRequest, Message, Outcome, Participant, Testimony};
+use crate::replica::generation;
 use crate::time::Time;
 
 /// Inquiries are repeated, less and less often, until the asked home has a leader again.
@@ -56,8 +57,13 @@ impl Leader {
         });
         open.settle_at = cx.now + settling.retry;
         settling.retry = LAST_RETRY.min(settling.retry * 2);
+        // A home that was forced on may have lost a decision that its mark once vouched for, and that the others have
+        // since forgotten. Their silence would keep the lines locked for ever; their "aborted" is part of the loss.
+        let was_forced =
+            |own: Participant| own.home == self.home && generation(own.term) < generation(self.term);
+        let proposal = if yes.participants.iter().any(was_forced) { Time::MAX } else { yes.proposal };
         for &Participant { home, term } in &settling.unheard {
-            let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal: yes.proposal };
+            let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal };
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, inquiry));
         }
         if settling.unheard.is_empty() {

@@ -1,0 +1,57 @@
+# Bugs that the simulator found
+
+Seeds are not given: any change to the protocol changes what a seed does. Where a bug is too rare for the seeds in
+`make test`, a scripted test stages it.
+
+## Wrong answers
+
+**An acknowledged commit was lost to a dead leader's last append.** One seed in 50,000, as a fractured read. A leader
+flushed a yes, told the coordinator so directly, and died with its append still on the wire. It came back empty and asked
+both followers how far they had got. *Then* the append arrived; that follower's report and the dead leader's made a quorum,
+and commit returned. The empty replica, going by the earlier answers, elected the other follower. The flaw was in the design:
+an account is only worth something if its giver can no longer join a quorum with the asker's past. Now, when no leader
+answers, the asker first moves every voter to a new term. We considered having followers ignore a peer's earlier lives, but
+lives are random and cannot be ordered, and on paper the hole is also there when a follower is wiped and the leader only restarts.
+Staged as `trap_09_a_dead_leaders_last_append_…`, and kept as a planted bug.
+
+**The root could be founded twice.** Suspected while reading the trace of a root that nobody could find (below), then
+staged: a program read 0 from saved data. Repair had moved the root off all its first nodes, which had dropped their
+replicas. After a restart they knew only the cluster file, saw that all their logs were empty, and began a new cluster. Now a
+majority of the founders always stay members, and one that returns gets its replica back. The price: a root of five is
+repaired for two absent founders, not for more. A tombstone on disk would not have helped a replaced machine.
+
+## Crashes and deadlocks
+
+| what happened | why | the fix |
+|---|---|---|
+| Every replica that took a copy panicked: half of the first seeds | Raft was told that the copy was applied before it was flushed | The replica keeps its own applied index |
+| After a restart a group stayed leaderless for ever: 4% of seeds | The elected replica sent copies only once its first entry had committed, which needed the copy | It sends them as soon as it is elected |
+| After a restart of all, nodes never found a root that had moved | They knew only its first hosts, and ignored hints | They follow hints, and try any node |
+| A restarted root waited for ever for a wiped member | That node could learn that it was a member only from the root | A node with no replica answers probes as an empty disk would |
+| A restarted home waited for ever for a member that had been removed | The commit index that covered the removal was never written | It is written when a reconfiguration is applied |
+| After `holdfast force`, reads of moved slots hung | The forced home had lost its record of their arrival | It catches up with the root's map; a stuck shipment starts over |
+| After `holdfast force`, some lines stayed locked for ever | The home had lost a decision that the others had forgotten, and they kept silent as if to a deposed leader | It asks so that they answer |
+
+## Broken time bounds and needless failures
+
+| what happened | why | the fix |
+|---|---|---|
+| Sections took 5.2 s when *another* compute node lost its link to one leader | Its retries kept renewing their claims at the homes that it could still reach | A try that has waited 300 ms for a silent group gives up its claims |
+| The same, 2.6 s, when that link failed one way | Each repeated read claimed anew | Those repeats claim nothing |
+| A read waited 2 s for nothing (brought on by the first of these fixes) | Releasing a claim dropped the waiting read from the line without answering it | It is answered |
+| Sections took 2.1 s with a leader whose flushes took about 0.3 s | Too quick to count as unfit, yet Raft offers only locally flushed entries | Committed entries are applied at once. Slowest under a slow disk since: 0.4 s |
+| A deaf leader cost 1.25 s before anyone stood | After it stepped down, its followers still waited out a whole timeout | It stands at once, and they take that as its word that it no longer leads |
+| A long read-only section failed with no fault at all | A new group elected its second choice, which handed over 2 s later, and the old versions were gone | A new group waits for its first choice; handing back waits up to a minute for long readers |
+| A read-only section failed while two slots moved | One move made the stamps leap past the other's cut before the map showed it | The reader waits for the map |
+
+## Where the test was wrong
+
+Each was corrected while the simulator was being written, to what the contract says and no further.
+
+- It held read-only conflicts against homes with a few KiB for old versions. They are now excused only in such runs.
+- It spoiled a disk before the cluster had ever been whole. At first every disk is empty, so that is a second bad disk. (Reading
+  this trace also showed that a replica reported "caught up" before that was flushed, which was fixed.)
+- It counted a fault as over before the preferred leader had its place back. It now demands that, and times it too.
+- It demanded that a write succeed while late packets were still saying "disk full". It now waits for them to land.
+- It compared replicas only at a moment when the log stood still, which with fast ageing never comes. It now demands equal
+  pages and no prepared try on every voter.
