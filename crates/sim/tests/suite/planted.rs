@@ -33,8 +33,12 @@ fn trap_for(bug: Bug) -> Option<fn()> {
 fn every_planted_bug_is_caught() {
     let is_caught = |bug| {
         plant(bug);
-        trap_for(bug).is_some_and(|trap| catch_unwind(trap).is_err())
-            || (0..SEEDS).any(|seed| run(seed, Options::default()).failure.is_some())
+        if trap_for(bug).is_some_and(|trap| catch_unwind(trap).is_err()) {
+            println!("{bug:?} is caught by its trap");
+            return true;
+        }
+        let seed = (0..SEEDS).find(|&seed| run(seed, Options::default()).failure.is_some());
+        seed.inspect(|seed| println!("{bug:?} is caught by seed {seed}")).is_some()
     };
     let missed = Bug::ALL.iter().filter(|&&bug| !std::thread::spawn(move || is_caught(bug)).join().unwrap());
     assert_eq!(missed.collect::<Vec<_>>(), [] as [&Bug; 0]);

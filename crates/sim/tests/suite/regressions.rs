@@ -1,7 +1,9 @@
 //! Bugs that random runs reach too seldom, staged on purpose. `journal/bugs-simulator.md` tells their stories.
 
-use holdfast_protocol::{GroupId, Peer};
-use holdfast_sim::world::Death;
+use holdfast_protocol::message::ReplicaBody;
+use holdfast_protocol::status::Standing;
+use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{SECOND, Setup};
 
 use crate::stage::*;
@@ -28,4 +30,42 @@ fn the_first_hosts_of_the_root_never_found_a_second_one() {
     await_whole(&mut world);
     assert!(world.leader(GroupId::Root).is_some());
     assert_eq!(read(&mut world, newcomer, [X]), Ok([1]));
+}
+
+#[test]
+fn a_leader_that_its_predecessors_entry_removes_steps_down() {
+    let mut setup = Setup::new(5, 2, 3);
+    setup.layout.timing.repair_ms = 1_000;
+    let (mut world, a, _) = stage_with(setup);
+    // Node 1 is silent only to the root, which has its replica of home 0 rebuilt elsewhere.
+    let is_report =
+        |letter: &Letter| letter.from == Peer::Node(1) && matches!(letter.message, Message::ToRoot(_));
+    world.intercept(is_report);
+    for _ in 0..3 {
+        let reconfigures = |letter: &Letter| match &letter.message {
+            Message::Replica(it) if it.group == GroupId::Home(0) && letter.to == Peer::Node(1) => {
+                matches!(&it.body, ReplicaBody::Raft(raft) if raft.entries.iter().any(|entry| entry.reconfigures))
+            }
+            _ => false,
+        };
+        assert!(world.run_until_sent(5 * SECOND, reconfigures).is_some());
+    }
+    // The third step removes node 1. The leader dies with it uncommitted, and only node 1 gets to stand.
+    world.kill(Peer::Node(0), Death::Killed);
+    world.intercept(move |letter| {
+        is_report(letter) || letter.from != Peer::Node(1) && is_raft(letter, "ask-pre-vote")
+    });
+    assert!(
+        world
+            .run_until_sent(2 * SECOND, |letter| letter.from == Peer::Node(1) && is_raft(letter, "append"))
+            .is_some()
+    );
+    world.run_for(SECOND);
+    assert!(
+        world.replicas()[&GroupId::Home(0)]
+            .iter()
+            .all(|(node, it)| *node != 1 || it.standing == Standing::Following)
+    );
+    world.stop_intercepting();
+    write(&mut world, a, X, 1);
 }
