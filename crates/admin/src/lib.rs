@@ -1,14 +1,17 @@
 //! Looking at a cluster from outside, and running one on this machine.
 //!
 //! A [`Surveyor`] asks every node about itself, and [`Status`] is the verdict drawn from the answers; it
-//! prints as the text of `holdfast status` and serializes as its JSON. [`local`] runs nodes as child processes.
+//! prints as the text of `holdfast status` and serializes as its JSON. An [`Operator`] gives orders.
+//! [`local`] runs nodes as child processes.
 
 pub mod local;
+mod operator;
 mod status;
 mod survey;
 #[cfg(test)]
 mod tests;
 mod text;
 
+pub use operator::{Operator, OrderError};
 pub use status::{Behind, Compute, Group, GroupState, Home, Node, NodeState, Status};
 pub use survey::{Answer, Survey, SurveyError, Surveyor};

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::orders::Duty;
 use holdfast_protocol::space::PAGE_BYTES;
 use holdfast_protocol::status::{NodeStatus, ReplicaStatus, Standing};
 use holdfast_protocol::view::GroupView;
@@ -25,6 +26,9 @@ pub struct Status {
     pub space_bytes: u64,
     /// In pages that have been written, counting one replica of each.
     pub used_bytes: u64,
+    /// A restore has begun and not ended, so programs cannot attach.
+    pub restoring: bool,
+    /// Those that were removed are left out.
     pub nodes: Vec<Node>,
     pub root: Group,
     pub homes: Vec<Home>,
@@ -38,6 +42,8 @@ pub struct Node {
     pub state: NodeState,
     /// Why it is down, or what ails it.
     pub problem: Option<String>,
+    /// What the operator has ordered for it.
+    pub duty: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -125,15 +131,16 @@ impl Status {
             .map(|(id, view)| Home { id, group: judge(GroupId::Home(id), view) });
         let homes: Vec<Home> = homes.collect();
         let groups = || homes.iter().map(|home| &home.group).chain(Some(&root));
-        let nodes = (0..).zip(survey.view.nodes.iter().zip(&survey.answers));
+        let infos = survey.view.node_ids().map(|id| &survey.view.nodes[id as usize]);
         Status {
             healthy: groups().all(|group| group.state == GroupState::Healthy),
             machines_may_fail: groups().map(|group| group.machines_may_fail).min().unwrap_or(0),
             nodes_may_fail: groups().map(|group| group.nodes_may_fail).min().unwrap_or(0),
-            machines: tally(survey.view.nodes.iter().map(NodeInfo::machine)).len(),
+            machines: tally(infos.map(NodeInfo::machine)).len(),
             space_bytes: layout.space_bytes,
             used_bytes: homes.iter().map(|home| home.pages * PAGE_BYTES as u64).sum(),
-            nodes: nodes.map(|(id, (info, answer))| Node::new(id, info, answer)).collect(),
+            nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
+            restoring: survey.view.restoring.is_some(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
             root,
             homes,
@@ -148,8 +155,8 @@ impl Status {
 }
 
 impl Node {
-    fn new(id: NodeId, info: &NodeInfo, answer: &Answer) -> Node {
-        let (state, problem) = match answer {
+    fn new(id: NodeId, survey: &Survey) -> Node {
+        let (state, problem) = match &survey.answers[id as usize] {
             Answer::Status(status) => {
                 (NodeState::Up, status.disk_low.then(|| "its disk is nearly full".into()))
             }
@@ -157,7 +164,13 @@ impl Node {
             Answer::Silent => (NodeState::Down, Some("no answer: paused, cut off or powered off".into())),
             Answer::Denied(why) => (NodeState::Down, Some(why.to_string())),
         };
-        Node { id, address: info.address.clone(), state, problem }
+        let duty = match survey.view.duty(id) {
+            Duty::Draining => Some("draining"),
+            Duty::Resting | Duty::Restarting { .. } => Some("restarting"),
+            Duty::DueToRestart => Some("due to restart"),
+            Duty::Serving | Duty::Removed => None,
+        };
+        Node { id, address: survey.view.nodes[id as usize].address.clone(), state, problem, duty }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use holdfast_protocol::orders::Duty;
 use holdfast_protocol::status::NodeStatus;
 use holdfast_protocol::{Layout, Message, NodeId, Peer, View};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
@@ -43,7 +44,7 @@ impl Survey {
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
-        (0..self.answers.len()).filter_map(|node| self.status_of(node as NodeId))
+        self.view.node_ids().filter_map(|node| self.status_of(node))
     }
 }
 
@@ -70,7 +71,11 @@ pub struct Surveyor {
 impl Surveyor {
     pub fn new(cluster: &ClusterFile) -> Result<Surveyor, EndpointError> {
         let layout = cluster.layout.clone();
-        Ok(Surveyor { endpoint: Endpoint::dial_only(cluster)?, view: View::initial(&layout), layout })
+        Ok(Surveyor {
+            endpoint: Endpoint::dial_only(cluster)?,
+            view: View::knowing(&layout, &cluster.added),
+            layout,
+        })
     }
 
     pub fn survey(&mut self) -> Survey {
@@ -86,7 +91,10 @@ impl Surveyor {
         loop {
             answers.resize(self.view.nodes.len(), Answer::Silent);
             let silent = (0..).zip(&answers).filter(|(_, answer)| matches!(answer, Answer::Silent));
-            let silent: Vec<NodeId> = silent.map(|(node, _)| node).filter(|&node| wanted(node)).collect();
+            let silent: Vec<NodeId> = silent
+                .map(|(node, _)| node)
+                .filter(|&node| wanted(node) && self.view.duty(node) != Duty::Removed)
+                .collect();
             let now = Instant::now();
             if silent.is_empty() || now >= deadline {
                 return Survey { view: self.view.clone(), answers };

@@ -35,6 +35,8 @@ impl Status {
             "UNAVAILABLE: the root has no leader, so no section can begin.".into()
         } else if leaderless > 0 {
             format!("UNAVAILABLE: no leader for {leaderless} of {all} homes. Sections on the others go on.")
+        } else if self.restoring {
+            "RESTORING: programs cannot attach until it ends. If it was cut short, run `holdfast restore` again.".into()
         } else if self.healthy {
             format!("HEALTHY: {margin}")
         } else if self.groups().any(|(_, group)| no_majority(group)) {
@@ -66,12 +68,9 @@ impl Status {
 
     fn node_rows(&self) -> Vec<String> {
         let rows = self.nodes.iter().filter_map(|node| {
-            Some(format!(
-                "{:<10} {:<22} {}",
-                format!("node {}", node.id),
-                node.address,
-                node.problem.as_ref()?
-            ))
+            let notes: Vec<&str> = [node.duty, node.problem.as_deref()].into_iter().flatten().collect();
+            let name = format!("node {}", node.id);
+            (!notes.is_empty()).then(|| format!("{name:<10} {:<22} {}", node.address, notes.join("; ")))
         });
         rows.collect()
     }

@@ -7,10 +7,10 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use holdfast_admin::local::PORTS_PER_NODE;
 use holdfast_protocol::Layout;
-use holdfast_protocol::layout::{Cells, NodeInfo, Timing};
+use holdfast_protocol::layout::{Cells, Timing};
 use holdfast_transport::{ClusterFile, split_address};
 
-use crate::options::parse_size;
+use crate::options::{describe_nodes, parse_size};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -72,17 +72,10 @@ struct TimingArgs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { nodes, homes, space, replicas, domains, cells, out, timing } = args;
-    ensure!(
-        domains.is_empty() || domains.len() == nodes.len(),
-        "--domains names {} domains for {} nodes: give one for each node, in the same order",
-        domains.len(),
-        nodes.len()
-    );
-    let domains = domains.into_iter().chain(std::iter::repeat(String::new()));
-    let nodes = nodes.iter().zip(domains).map(|(it, domain)| NodeInfo { address: it.trim().into(), domain });
+    let nodes = describe_nodes(&nodes, domains)?;
     let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms, gap_us } = timing;
     let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms, ..Timing::default() };
-    let mut layout = Layout { timing, ..Layout::new(nodes.collect(), homes, replicas, space) };
+    let mut layout = Layout { timing, ..Layout::new(nodes, homes, replicas, space) };
     layout.cells = Cells { count: cells.unwrap_or(layout.cells.count), gap_us: gap_us.unwrap_or(0) };
     let file = ClusterFile::create(layout)?;
     for warning in warnings(&file.layout)? {

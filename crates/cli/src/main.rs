@@ -12,6 +12,9 @@ mod inspect;
 mod logging;
 mod node;
 mod options;
+mod progress;
+mod resize;
+mod restart;
 mod status;
 mod up;
 mod watch;
@@ -51,6 +54,10 @@ enum Command {
     Status(status::Args),
     Watch(watch::Args),
     Conflicts(conflicts::Args),
+    Add(resize::AddArgs),
+    Remove(resize::RemoveArgs),
+    Replace(resize::ReplaceArgs),
+    Restart(restart::Args),
     Force(force::Args),
     Bench(bench::Args),
     /// Put a throwaway cluster under load and faults, and check every promise
@@ -78,6 +85,10 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Watch(args) => watch::run(args),
         Command::Conflicts(args) => conflicts::run(args),
+        Command::Add(args) => resize::add(args),
+        Command::Remove(args) => resize::remove(args),
+        Command::Replace(args) => resize::replace(args),
+        Command::Restart(args) => restart::run(args),
         Command::Force(args) => force::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Chaos(args) => holdfast_chaos::run(args),

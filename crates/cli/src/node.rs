@@ -1,8 +1,12 @@
 //! `holdfast node`: runs one node.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
+use anyhow::Context;
+use holdfast_node::Ending;
 use holdfast_protocol::NodeId;
 
 use crate::options::{ClusterOption, parse_size};
@@ -35,6 +39,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // Asked now, since later the file may have been replaced, and it is the new one that a restart must run.
+    let program = std::env::current_exe()?;
     let server = holdfast_node::Server::start(holdfast_node::Options {
         cluster_file: args.cluster.path.clone(),
         id: args.id,
@@ -47,5 +53,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             holdfast_watch::serve_node_metrics(&args.cluster.load()?, args.id, server.metrics(), address)?;
         tracing::info!("metrics at http://{address}/metrics");
     }
-    Ok(holdfast_node::run(server)?)
+    if holdfast_node::run(server)? == Ending::Restart {
+        tracing::info!(program = %program.display(), "restarting");
+        let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
+        return Err(error).with_context(|| format!("cannot restart as {}", program.display()));
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::space::PAGE_BYTES;
 use holdfast_transport::ClusterFile;
 
@@ -21,6 +22,22 @@ impl ClusterOption {
     pub fn load(&self) -> anyhow::Result<ClusterFile> {
         Ok(ClusterFile::load(&self.path)?)
     }
+}
+
+/// Pairs addresses with what `--domains` said.
+pub fn describe_nodes(addresses: &[String], domains: Vec<String>) -> anyhow::Result<Vec<NodeInfo>> {
+    anyhow::ensure!(
+        domains.is_empty() || domains.len() == addresses.len(),
+        "--domains names {} domains for {} nodes: give one for each node, in the same order",
+        domains.len(),
+        addresses.len()
+    );
+    let domains = domains.into_iter().chain(std::iter::repeat(String::new()));
+    Ok(addresses
+        .iter()
+        .zip(domains)
+        .map(|(it, domain)| NodeInfo { address: it.trim().into(), domain })
+        .collect())
 }
 
 /// Reads a size such as `8GiB`, rounded up to whole pages.

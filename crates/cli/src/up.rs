@@ -83,7 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _lock = lock(&args.dir)?;
     let file = load_or_create(&args)?;
     let mut nodes = LocalNodes::new(&env::current_exe()?, &args.dir);
-    for node in 0..file.layout.nodes.len() as NodeId {
+    for node in 0..file.nodes().len() as NodeId {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
     }
     let verdict = wait_healthy(&file, &mut nodes, &stop)?;

@@ -212,7 +212,13 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
     );
     let defaults = Config::new(cluster.layout.clone(), name);
     let local_node = (cluster.layout.cells.count > 0).then(|| local_node(&cluster.layout.nodes)).flatten();
-    Config { tries_in_flight: options.tries_in_flight, direct: options.direct, local_node, ..defaults }
+    Config {
+        added: cluster.added.clone(),
+        tries_in_flight: options.tries_in_flight,
+        direct: options.direct,
+        local_node,
+        ..defaults
+    }
 }
 
 impl Attachment {

@@ -7,6 +7,7 @@
 
 mod disk_threads;
 mod metrics;
+mod roster;
 mod server;
 
 use std::path::PathBuf;
@@ -44,8 +45,15 @@ pub enum Error {
     System(&'static str, std::io::Error),
 }
 
-/// Runs a node until SIGTERM or SIGINT, or until its disk fails.
-pub fn run(server: Server) -> Result<(), Error> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Stopped,
+    /// The operator asked for a restart, and the caller should start the node again.
+    Restart,
+}
+
+/// Runs a node until SIGTERM or SIGINT, until its disk fails, or until it is told to restart.
+pub fn run(server: Server) -> Result<Ending, Error> {
     // Until now, during the replay, those signals ended the process at once, which is always safe.
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT] {

@@ -11,7 +11,8 @@ use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
 use crate::disk_threads::DiskThreads;
 use crate::metrics::Metrics;
-use crate::{Error, Options};
+use crate::roster::Roster;
+use crate::{Ending, Error, Options};
 
 /// The longest that a request to stop goes unnoticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
@@ -26,6 +27,7 @@ pub struct Server {
     endpoint: Endpoint,
     disk: DiskThreads,
     dir: PathBuf,
+    roster: Roster,
     metrics: Metrics,
     origin: Instant,
     /// The version of the view whose addresses the endpoint has.
@@ -38,13 +40,16 @@ impl Server {
     pub fn start(options: Options) -> Result<Server, Error> {
         let Options { cluster_file, id, dir, memory_budget_bytes, log_limit_bytes } = options;
         let origin = Instant::now();
-        let cluster = ClusterFile::load(cluster_file)?;
+        let mut cluster = ClusterFile::load(cluster_file)?;
+        let roster = Roster::recall(&dir, &mut cluster);
+        let nodes = cluster.nodes();
         // Checked before the directory is claimed for that node.
-        let Some(me) = cluster.layout.nodes.get(id as usize) else {
-            return Err(EndpointError::NoSuchNode(id, cluster.layout.nodes.len()).into());
+        let Some(me) = nodes.get(id as usize) else {
+            return Err(EndpointError::NoSuchNode(id, nodes.len()).into());
         };
 
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
+        (config.added, config.founded) = (cluster.added.clone(), roster.is_founded());
         if let Some(bytes) = memory_budget_bytes {
             config.memory_budget_bytes = bytes as usize;
         }
@@ -66,6 +71,7 @@ impl Server {
             endpoint,
             disk,
             dir,
+            roster,
             metrics,
             origin,
             addressed: None,
@@ -77,12 +83,12 @@ impl Server {
         self.metrics.clone()
     }
 
-    /// Runs rounds until `stop` is set or the disk fails.
-    pub fn serve(mut self, stop: &AtomicBool) -> Result<(), Error> {
+    /// Runs rounds until `stop` is set, the disk fails, or it is this node's turn to restart.
+    pub fn serve(mut self, stop: &AtomicBool) -> Result<Ending, Error> {
         let dir = self.dir.clone();
         let failed = |cause| Error::Storage { dir: dir.clone(), cause };
         let (mut counters_logged, mut pacer) = (Instant::now(), Pacer::default());
-        while !stop.load(Ordering::Relaxed) {
+        while !stop.load(Ordering::Relaxed) && !self.node.wants_restart() {
             self.round().map_err(failed)?;
             pacer.pause(self.endpoint.counters().packets_sent);
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
@@ -95,7 +101,7 @@ impl Server {
         self.disk.stop().map_err(failed)?;
         self.metrics.log();
         tracing::info!("stopped");
-        Ok(())
+        Ok(if stop.load(Ordering::Relaxed) { Ending::Stopped } else { Ending::Restart })
     }
 
     fn round(&mut self) -> holdfast_storage::Result<()> {
@@ -105,6 +111,7 @@ impl Server {
         }
         self.node.advance(self.origin.elapsed());
 
+        self.roster.follow(self.node.view());
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
         let view = self.node.view();

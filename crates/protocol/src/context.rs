@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::disk::{DiskOp, Record};
 use crate::ids::{GroupId, NodeId, Peer};
-use crate::layout::Layout;
+use crate::layout::{Layout, NodeInfo};
 use crate::message::Message;
 use crate::time::Now;
 use crate::view::View;
@@ -15,6 +15,11 @@ use crate::view::View;
 pub struct Config {
     pub id: NodeId,
     pub layout: Layout,
+    /// The nodes that were added since, as far as the cluster file and the node's directory tell.
+    pub added: Vec<NodeInfo>,
+    /// The root is known to exist, so it is never started afresh. The driver must remember this durably from when
+    /// [`View::ordered_at`] is set, before it does that round's writes: the root may then leave all its founders.
+    pub founded: bool,
     /// Must be fresh at each start: it is what tells this life from the earlier ones.
     pub seed: u64,
     /// For old versions and for the log that lagging followers need, beyond the data itself.
@@ -38,6 +43,8 @@ impl Config {
         Config {
             id,
             layout,
+            added: Vec::new(),
+            founded: false,
             seed,
             memory_budget_bytes: 256 << 20,
             chunk_bytes: 256 << 10,
@@ -84,7 +91,7 @@ impl Context {
     pub fn new(config: Config) -> Context {
         Context {
             now: Now::ZERO,
-            view: View::initial(&config.layout),
+            view: View::knowing(&config.layout, &config.added),
             view_is_fresh: false,
             awaiting_view: false,
             fit: true,
@@ -105,6 +112,10 @@ impl Context {
 
     pub fn me(&self) -> NodeId {
         self.config.id
+    }
+
+    pub fn is_founded(&self) -> bool {
+        self.config.founded || self.view.ordered_at > 0
     }
 
     pub fn failover(&self) -> Now {

@@ -159,11 +159,9 @@ impl Layout {
         Some(placed)
     }
 
-    /// The root's first replicas: an odd number, on different machines if there are three or more.
+    /// The root's first replicas.
     pub fn place_root(&self) -> Vec<NodeId> {
-        let machines = self.machine_count();
-        let room = if machines >= 3 { machines } else { self.nodes.len() };
-        self.pick(&self.ring(), 0, (room.min(ROOT_REPLICAS) - 1) | 1)
+        self.pick(&self.ring(), 0, root_size(self.nodes.len(), self.machine_count()))
     }
 
     pub fn machine_count(&self) -> usize {
@@ -200,6 +198,12 @@ impl Layout {
         }
         picked
     }
+}
+
+/// How many replicas the root has: an odd number, on different machines if there are three or more.
+pub fn root_size(nodes: usize, machines: usize) -> usize {
+    let room = if machines >= 3 { machines } else { nodes };
+    (room.min(ROOT_REPLICAS) - 1) | 1
 }
 
 /// How many of `others` share `node`'s machine, and how many its domain. Less is better, in that order.

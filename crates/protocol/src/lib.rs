@@ -23,6 +23,8 @@ pub mod layout;
 pub mod message;
 pub mod node;
 pub mod ops;
+pub mod orders;
+pub mod placement;
 pub mod planted;
 mod replica;
 mod root;

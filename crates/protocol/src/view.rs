@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
+use crate::orders::{Duty, Order};
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
 
@@ -28,6 +29,11 @@ pub struct GroupView {
 impl GroupView {
     fn new(replicas: Vec<NodeId>) -> GroupView {
         GroupView { wanted: replicas.clone(), members: replicas, leader: None }
+    }
+
+    /// Whether the replicas are not where they are wanted.
+    pub fn is_moving(&self) -> bool {
+        self.members.len() != self.wanted.len() || self.hosts().count() > self.wanted.len()
     }
 
     /// Every node that holds a replica or is about to.
@@ -67,6 +73,12 @@ pub struct View {
     pub version: u64,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeInfo>,
+    /// Of the nodes that are not simply serving.
+    pub duties: BTreeMap<NodeId, Duty>,
+    /// The version that the last order made, or 0.
+    pub ordered_at: u64,
+    /// The checksum of a backup whose restore has begun and not ended. Programs may not attach meanwhile.
+    pub restoring: Option<u64>,
     pub root: GroupView,
     /// Indexed by [`HomeId`].
     pub homes: Vec<GroupView>,
@@ -97,6 +109,7 @@ pub enum Change {
         group: GroupId,
         replicas: Vec<NodeId>,
     },
+    Ordered(Order),
     MoveBegan {
         slot: SlotId,
         to: HomeId,
@@ -166,6 +179,9 @@ impl View {
         View {
             version: 0,
             nodes: layout.nodes.clone(),
+            duties: BTreeMap::new(),
+            ordered_at: 0,
+            restoring: None,
             root: GroupView::new(layout.place_root()),
             homes: layout.place_homes().into_iter().map(GroupView::new).collect(),
             slots: (0..layout.homes * SLOTS_PER_HOME).map(|slot| slot % layout.homes).collect(),
@@ -175,6 +191,11 @@ impl View {
             computes: BTreeMap::new(),
             next_epoch: 1,
         }
+    }
+
+    /// A first copy for a process that knows of nodes that were added since, and may need them to find the root.
+    pub fn knowing(layout: &Layout, added: &[NodeInfo]) -> View {
+        View { nodes: [&layout.nodes, added].concat(), ..View::initial(layout) }
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {
@@ -234,6 +255,7 @@ impl View {
                     group.wanted.clone_from(replicas);
                 }
             }
+            Change::Ordered(order) => self.obey(order),
             &Change::MoveBegan { slot, to } => {
                 if self.slots.get(slot as usize).is_some_and(|&home| home != to)
                     && (to as usize) < self.homes.len()

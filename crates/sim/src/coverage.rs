@@ -49,6 +49,8 @@ pub enum Seen {
     ReplicaDropped,
     SlotShipped,
     Detour,
+    NodeRemoved,
+    RestartedInTurn,
     GroupLost,
     Forced,
     CacheNotice,

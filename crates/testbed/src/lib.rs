@@ -61,6 +61,11 @@ impl Cluster {
         Cluster { nodes: LocalNodes::new(binary(), folder.path()), folder, path, file }
     }
 
+    /// Takes in the nodes that `holdfast add` has written into the cluster file.
+    pub fn reload(&mut self) {
+        self.file = ClusterFile::load(&self.path).unwrap();
+    }
+
     /// Adds to the command line of each node that starts from now on.
     pub fn set_node_args(&mut self, args: &[&str]) {
         self.nodes.extra_args = args.iter().map(|&arg| arg.into()).collect();
@@ -165,7 +170,7 @@ impl Cluster {
     }
 
     fn node_ids(&self) -> std::ops::Range<NodeId> {
-        0..self.file.layout.nodes.len() as NodeId
+        0..self.file.nodes().len() as NodeId
     }
 }
 

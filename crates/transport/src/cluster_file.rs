@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, process};
 
 use holdfast_protocol::Layout;
+use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::space::{MAX_SPACE_BYTES, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,9 @@ pub struct ClusterFile {
     pub id: ClusterId,
     pub(crate) secret: Secret,
     pub layout: Layout,
+    /// The nodes that `holdfast add` has numbered on from the layout's. A copy of the file may lack the latest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added: Vec<NodeInfo>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,7 +83,12 @@ impl ClusterFile {
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
         let (id, secret) = (ClusterId(rand::random()), Secret(rand::random()));
-        Ok(ClusterFile { version: FILE_VERSION, id, secret, layout })
+        Ok(ClusterFile { version: FILE_VERSION, id, secret, layout, added: Vec::new() })
+    }
+
+    /// Indexed by node number.
+    pub fn nodes(&self) -> Vec<NodeInfo> {
+        [&self.layout.nodes[..], &self.added].concat()
     }
 
     pub fn load(path: impl AsRef<Path>) -> Result<ClusterFile, ClusterFileError> {
@@ -107,6 +116,9 @@ impl ClusterFile {
         }
         let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
         check_layout(&file.layout).map_err(|why| broken(why.0))?;
+        for node in &file.added {
+            split_address(&node.address).map_err(|why| broken(why.0))?;
+        }
         Ok(file)
     }
 

@@ -47,7 +47,9 @@ impl Timeline {
             let changed = now
                 .nodes
                 .iter()
-                .zip(&before.nodes)
+                .filter_map(|it| {
+                    Some((it, &before.nodes[before.nodes.binary_search_by_key(&it.id, |was| was.id).ok()?]))
+                })
                 .filter(|(it, was)| it.state == state && was.state != state);
             changed.map(|(node, _)| format!("node {}", node.id)).collect()
         };

@@ -3,6 +3,8 @@
 mod bad_input;
 mod force;
 mod init;
+mod load;
+mod resize;
 mod status;
 mod up;
 mod watch;
@@ -104,7 +106,9 @@ fn attach(folder: &Path) -> Space {
 fn every_command_has_help_and_completes() {
     let here = Path::new(".");
     let script = succeeds(here, "completions bash");
-    for name in ["init", "node", "up", "down", "status", "watch", "force"] {
+    for name in
+        ["init", "node", "up", "down", "status", "watch", "force", "add", "remove", "replace", "restart"]
+    {
         assert_contains(&succeeds(here, &format!("{name} --help")), "Example");
         assert_contains(&script, &format!("holdfast,{name})"));
     }

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
+use crate::orders::Order;
 use crate::time::Time;
-use crate::view::ViewUpdate;
+use crate::view::{View, ViewUpdate};
 
 /// How often compute nodes send a [`Beat`], and nodes a [`Report`].
 pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
@@ -26,6 +27,8 @@ pub enum RootRequest {
     MoveSlot { slot: SlotId, to: HomeId },
     /// From a cell's relay. Answered by `CellPulse`.
     Gathered(Box<Gathered>),
+    /// Not answered either.
+    Order(Order),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub enum RootReply {
     },
     Pulse(Pulse),
     CellPulse(Pulse),
+    /// From a node that does not lead the root: its own copy of the view, which names nodes that the asker's may not.
+    Hearsay(Box<View>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +110,8 @@ pub struct Led {
     pub group: GroupId,
     pub term: Term,
     pub members: Vec<NodeId>,
+    /// The members that are not fit voters in step with the log.
+    pub behind: Vec<NodeId>,
     /// Every try that this home has prepared, or will, with a lower proposal is durably decided here.
     pub settled_below: Time,
     /// The accesses prepared on each slot since the last report.

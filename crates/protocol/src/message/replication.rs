@@ -90,4 +90,6 @@ pub struct Account {
     pub confirmed: bool,
     /// Its disk was empty or damaged, and it has not caught up since.
     pub blank: bool,
+    /// Its node knows that the root has served, whatever the disks now hold.
+    pub founded: bool,
 }

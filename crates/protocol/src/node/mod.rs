@@ -4,6 +4,7 @@
 //! sends and writes what that produced. All of a round's commands for one home become one log entry, all of its
 //! entries one flush, and all of its messages for one peer one packet: the busier the node, the larger the batches.
 
+mod duty;
 mod post;
 mod restore;
 
@@ -22,7 +23,7 @@ use crate::replica::{Machine, Replica, Stored, answer_as_absent};
 use crate::stamps::StampAsk;
 use crate::status::NodeStatus;
 use crate::time::{Now, Time};
-use crate::view::View;
+use crate::view::{View, ViewUpdate};
 
 const TICK: Duration = Duration::from_millis(25);
 /// A longer gap between two rounds means that this node was paused, and does not count against its peers.
@@ -43,6 +44,8 @@ pub struct Node {
     tick_at: Now,
     /// Proves the view fresh, once, after the start.
     first_stamp: StampAsk,
+    /// The view's version then.
+    first_version: Option<u64>,
     /// The view version, and whether it was fresh, when the replicas were last matched to it.
     hosted_for: Option<(u64, bool)>,
     root_leader: Option<NodeId>,
@@ -63,6 +66,7 @@ impl Node {
         Node {
             first_stamp: StampAsk::new(Time::ZERO, &mut cx),
             post: Post::new(&cx),
+            first_version: None,
             cx,
             replicas,
             driver_now: now,
@@ -94,6 +98,10 @@ impl Node {
         match (from, message) {
             (_, Message::ToHome(home, request)) => self.handle_home_request(from, home, request),
             (Peer::Node(node), Message::Replica(message)) => {
+                // Every node that this one knows of may have been removed, and then a stranger is its only way in.
+                if node as usize >= self.cx.view.nodes.len() {
+                    self.root_hint = Some(node);
+                }
                 if let Some(replica) = self.replicas.get_mut(&message.group) {
                     replica.handle_message(node, *message, &mut self.cx);
                 } else {
@@ -139,6 +147,7 @@ impl Node {
 
     fn handle_root_request(&mut self, from: Peer, request: RootRequest) {
         let Some(replica) = self.replicas.get_mut(&GroupId::Root) else {
+            self.share_view(from, &request);
             return self.turn_away(GroupId::Root, from);
         };
         match request {
@@ -150,7 +159,10 @@ impl Node {
             RootRequest::AskStamp { .. } => {}
             _ => match replica.machine.as_root().filter(|root| root.is_serving()) {
                 Some(root) => root.handle_request(from, request, &mut self.cx),
-                None => self.turn_away(GroupId::Root, from),
+                None => {
+                    self.share_view(from, &request);
+                    self.turn_away(GroupId::Root, from);
+                }
             },
         }
     }
@@ -179,16 +191,21 @@ impl Node {
                 }
                 self.first_stamp.handle_answer(from, ask, term, grant);
             }
+            RootReply::Hearsay(view) => self.update_view(&ViewUpdate::Whole(view)),
             RootReply::Pulse(pulse) => self.handle_pulse(from, &pulse),
             RootReply::CellPulse(pulse) => self.handle_cell_pulse(from, &pulse),
             _ => {}
         }
     }
 
+    fn update_view(&mut self, update: &ViewUpdate) {
+        self.post.iter_mut().for_each(|post| post.relay.note_update(update, &self.cx));
+        self.cx.view.update(update);
+    }
+
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
         (self.root_leader, self.root_heard_at) = (Some(from), self.cx.now);
-        self.post.iter_mut().for_each(|post| post.relay.note_update(&pulse.view, &self.cx));
-        self.cx.view.update(&pulse.view);
+        self.update_view(&pulse.view);
         for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
             home.handle_pulse(pulse, &self.cx);
         }
@@ -236,6 +253,7 @@ impl Node {
         loop {
             self.cx.awaiting_view = false;
             self.cx.view_is_fresh = self.cx.view_is_fresh || self.first_stamp.poll(&mut self.cx).is_some();
+            self.first_version = self.first_version.or(self.cx.view_is_fresh.then_some(self.cx.view.version));
             self.host_replicas();
             for replica in self.replicas.values_mut() {
                 replica.advance(tick, &mut self.cx);
@@ -267,13 +285,16 @@ impl Node {
     }
 
     fn check_health(&mut self) {
+        let is_resting = self.is_resting();
         let cx = &mut self.cx;
         if self.unflushed.front().is_some_and(|&(_, issued_at, _)| cx.now > issued_at + cx.failover()) {
             self.disk_slow_until = cx.now + SLOW_DISK_PENALTY;
         }
         cx.disk_behind = self.unflushed.iter().map(|&(.., bytes)| bytes).sum::<usize>() > MAX_UNFLUSHED_BYTES;
-        cx.fit =
-            cx.now >= self.disk_slow_until && !cx.disk_low && cx.now < self.root_heard_at + cx.failover() * 2;
+        cx.fit = !is_resting
+            && cx.now >= self.disk_slow_until
+            && !cx.disk_low
+            && cx.now < self.root_heard_at + cx.failover() * 2;
 
         let led = self
             .replicas
@@ -332,10 +353,18 @@ impl Node {
             return;
         }
         self.reported_at = Some(self.cx.now);
+        self.report_restart();
         let led = self.replicas.iter_mut().filter_map(|(&group, replica)| {
             let (term, members) = (replica.leading()?, replica.members().all().collect());
-            let mut led =
-                Led { group, term, members, settled_below: Time::ZERO, load: Vec::new(), given: Vec::new() };
+            let mut led = Led {
+                group,
+                term,
+                members,
+                behind: replica.behind(&self.cx),
+                settled_below: Time::ZERO,
+                load: Vec::new(),
+                given: Vec::new(),
+            };
             if let Some(home) = replica.machine.as_home() {
                 home.report(&mut led, &self.cx);
             }
@@ -360,10 +389,9 @@ impl Node {
     fn search_for_root(&mut self, report: &Message) {
         let mut nodes = self.cx.hosts(GroupId::Root);
         let is_lost = self.cx.now > self.root_heard_at + self.cx.failover();
-        let anyone = is_lost.then(|| (self.cx.random() % self.cx.view.nodes.len() as u64) as NodeId);
+        let anyone = is_lost.then(|| self.cx.random()).and_then(|number| self.cx.view.any_node(number));
         let local_hint = self.replicas.get(&GroupId::Root).and_then(Replica::leader_hint);
         nodes.extend([self.root_hint.take(), local_hint, anyone].into_iter().flatten());
-        nodes.retain(|node| (*node as usize) < self.cx.view.nodes.len());
         nodes.sort_unstable();
         nodes.dedup();
         nodes.into_iter().for_each(|node| self.cx.send(Peer::Node(node), report.clone()));

@@ -38,19 +38,26 @@ impl Replica {
         }
     }
 
+    fn is_ready(&self, node: NodeId, cx: &Context) -> bool {
+        self.is_in_step(node, cx) && self.peers.get(&node).is_some_and(|peer| peer.fit_since.is_some())
+    }
+
+    /// From a leader: the members that could not take over from it.
+    pub fn behind(&self, cx: &Context) -> Vec<NodeId> {
+        let voters = self.members.voters.iter().filter(|&&node| node != cx.me() && !self.is_ready(node, cx));
+        voters.chain(&self.members.learners).copied().collect()
+    }
+
     fn next_members(&self, cx: &Context) -> Option<Members> {
         let wanted = cx.wanted(self.group);
         let Members { mut voters, mut learners } = self.members.clone();
-        let is_ready = |node: &NodeId| {
-            self.is_in_step(*node, cx) && self.peers.get(node).is_some_and(|peer| peer.fit_since.is_some())
-        };
         if let Some(unwanted) = learners.iter().position(|node| !wanted.contains(node)) {
             learners.remove(unwanted);
         } else if let Some(&new) =
             wanted.iter().find(|node| !voters.contains(node) && !learners.contains(node))
         {
             learners.push(new);
-        } else if let Some(ready) = learners.iter().position(is_ready) {
+        } else if let Some(ready) = learners.iter().position(|&node| self.is_ready(node, cx)) {
             voters.push(learners.remove(ready));
         } else if learners.is_empty() {
             // A leader that is not wanted hands over first, and its successor removes it.
@@ -62,6 +69,12 @@ impl Replica {
     }
 
     pub(super) fn reconfigure(&mut self, members: Members) {
+        // A replica can be elected with its own removal in its log, and Raft cannot go on leading without it.
+        if self.is_leader() && members.voters.iter().all(|&voter| raft_id(voter) != self.raft.raft.id) {
+            let term = self.term();
+            self.raft.ping();
+            self.raft.raft.become_follower(term, 0);
+        }
         let old = std::mem::replace(&mut self.members, members.clone());
         let added = members.voters.iter().filter(|node| !old.voters.contains(node));
         let learning = members.learners.iter().filter(|node| !old.learners.contains(node));

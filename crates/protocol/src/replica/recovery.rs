@@ -114,7 +114,7 @@ pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Co
             condition: Condition { fit: false, disk_low: false },
             body: ReplicaBody::Account {
                 round,
-                account: Account { term, blank: true, ..Account::default() },
+                account: Account { term, blank: true, founded: cx.is_founded(), ..Account::default() },
             },
         };
         cx.send(Peer::Node(from), Message::Replica(Box::new(answer)));
@@ -150,7 +150,7 @@ impl Replica {
         }
     }
 
-    fn account(&self) -> Account {
+    fn account(&self, cx: &Context) -> Account {
         Account {
             term: self.term(),
             last: self.last(),
@@ -159,6 +159,7 @@ impl Replica {
             leads: self.leading.is_some(),
             confirmed: self.is_confirmed(),
             blank: self.blank,
+            founded: cx.is_founded(),
         }
     }
 
@@ -167,7 +168,7 @@ impl Replica {
             self.raft.raft.become_follower(term, 0);
             self.sync_role(cx);
         }
-        self.send(from, ReplicaBody::Account { round, account: self.account() }, cx);
+        self.send(from, ReplicaBody::Account { round, account: self.account(cx) }, cx);
     }
 
     pub(super) fn handle_account(&mut self, from: NodeId, round: u64, account: Account, cx: &mut Context) {
@@ -181,13 +182,15 @@ impl Replica {
     }
 
     fn find_floor(&mut self, cx: &mut Context) {
-        let own = self.account();
+        let own = self.account(cx);
         let Some(recovery) = &mut self.recovery else { return };
         let others = recovery.accounts.iter().map(|(&node, (_, account))| (node, account));
         let accounts: BTreeMap<_, _> = others.chain([(cx.me(), &own)]).collect();
         let has_led = cx.view.group(self.group).is_some_and(|group| group.leader.is_some());
         let never_served = match self.group {
-            GroupId::Root => !has_led && accounts.values().all(|account| account.last.index == 0),
+            GroupId::Root => {
+                !has_led && accounts.values().all(|account| account.last.index == 0 && !account.founded)
+            }
             GroupId::Home(_) => !has_led && cx.view_is_fresh,
         };
         let term = accounts.values().map(|account| account.term).max().unwrap_or(0);
@@ -287,7 +290,15 @@ mod tests {
 
     fn account(index: u64, confirmed: bool, leads: bool, blank: bool) -> Account {
         let members = Members { voters: vec![0, 1, 2], learners: Vec::new() };
-        Account { term: 3, last: Position { term: 3, index }, applied: 0, members, leads, confirmed, blank }
+        Account {
+            term: 3,
+            last: Position { term: 3, index },
+            members,
+            leads,
+            confirmed,
+            blank,
+            ..Account::default()
+        }
     }
 
     fn finding(accounts: &[Account], never_served: bool) -> Finding {

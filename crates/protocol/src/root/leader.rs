@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::balance::Balancer;
-use super::{Command, State, repair};
+use super::steward::Steward;
+use super::{Command, State};
 use crate::activity::Activity;
 use crate::context::Context;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
@@ -44,9 +45,7 @@ pub(super) struct Leader {
     /// The view version of each compute node that waits for an epoch.
     joining: BTreeMap<u64, u64>,
     elected_at: Now,
-    /// See [`repair`].
-    founders: Vec<NodeId>,
-    nodes_heard_at: BTreeMap<NodeId, Now>,
+    steward: Steward,
     /// Each home's last mark, and when it last moved or was fully up to date.
     settled_below: BTreeMap<HomeId, (Time, Now)>,
     /// Worked out at each tick, for the pulses.
@@ -68,8 +67,7 @@ impl Leader {
             members: BTreeMap::new(),
             joining: BTreeMap::new(),
             elected_at: cx.now,
-            founders: cx.config.layout.place_root(),
-            nodes_heard_at: BTreeMap::new(),
+            steward: Steward::new(cx),
             settled_below: BTreeMap::new(),
             readers: Readers::default(),
             settled: Settled::default(),
@@ -150,6 +148,10 @@ impl Leader {
                 self.propose(Change::MoveBegan { slot, to });
                 None
             }
+            (_, RootRequest::Order(order)) if state.view.accepts(&order) => {
+                self.propose(Change::Ordered(order));
+                None
+            }
             (Peer::Compute(_), RootRequest::Beat(beat)) => {
                 let view = state.update_after(beat.view_version);
                 self.handle_beat(beat, state, cx);
@@ -207,8 +209,8 @@ impl Leader {
     }
 
     fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) {
-        self.nodes_heard_at.insert(node, cx.now);
-        for Led { group, term, members, settled_below, load, given } in report.led {
+        self.steward.hear_node(node, cx);
+        for Led { group, term, members, behind, settled_below, load, given } in report.led {
             load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
             for (slot, number, since) in given {
                 // The stamps will leap to `since`, and the ceiling has to be there first.
@@ -223,6 +225,7 @@ impl Leader {
             if known.leader.is_some_and(|(_, known)| known > term) {
                 continue;
             }
+            self.steward.hear_group(group, behind, cx);
             if known.leader != Some((node, term)) || known.members != members {
                 self.propose(Change::Led { group, leader: node, term, members });
             }
@@ -253,14 +256,10 @@ impl Leader {
             self.fence_the_silent(state, cx);
             self.sum_up_readers();
             self.sum_up_settled(state, cx);
-            let heard_at = |node| self.nodes_heard_at.get(&node).copied();
-            let is_up = |node| heard_at(node).is_some_and(|at| cx.now < at + cx.failover() * 2);
-            let is_gone =
-                |node| cx.now > heard_at(node).unwrap_or(self.elected_at) + cx.config.layout.timing.repair();
             if self.pending.is_empty()
-                && let Some(change) = repair::next_move(&state.view, &self.founders, is_up, is_gone)
+                && let Some(change) = self.steward.next_change(&state.view, cx)
             {
-                tracing::warn!(?change, "rebuilding a replica elsewhere");
+                tracing::info!(?change, "tending the nodes");
                 self.propose(change);
             }
             self.balance(state, cx);

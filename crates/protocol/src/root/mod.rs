@@ -5,7 +5,7 @@
 
 mod balance;
 mod leader;
-mod repair;
+mod steward;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

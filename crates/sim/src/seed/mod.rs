@@ -21,7 +21,7 @@ use strum::IntoEnumIterator;
 pub use self::batch::{Summary, run_all};
 use self::nemesis::{Fault, Nemesis, draw_weather};
 use crate::load::Load;
-use crate::world::{Death, Mover, Weather};
+use crate::world::{Death, Mover, Operator, Weather};
 use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
 
 /// With no fault left, the cluster must be whole within this, and then every thread must finish within this.
@@ -75,6 +75,8 @@ pub fn run(seed: u64, options: Options) -> Run {
     }
     let mut world = World::new(setup.clone(), rng.random());
     world.mover = Mover::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime));
+    // With two replicas, shrinking could leave the root no spare copy for the disks that are spoiled.
+    world.operator = Operator::draw(seed).filter(|_| regime == Regime::Storm && setup.layout.replicas != 2);
     world.trace.text = options.trace.then(|| format!("seed {seed}: {regime:?}\n{setup:?}\n{load:?}\n"));
     let result = catch_unwind(AssertUnwindSafe(|| Runner::new(&mut world, regime, load).run()));
     let (slowest, failure) = match result {
@@ -231,6 +233,7 @@ impl<'a> Runner<'a> {
         let longest_gap = spread(&mut self.world.rng, SECOND / 2, 4 * SECOND);
         while self.world.now() < end {
             let gap = spread(&mut self.world.rng, longest_gap / 64, longest_gap);
+            self.world.consider_an_order();
             self.nemesis.wait(self.world, gap);
             self.strike();
             // A respite lets a spoiled disk catch up, so that another can be spoiled.
@@ -266,6 +269,7 @@ impl<'a> Runner<'a> {
                 .run_for(self.world.network.last_straggler.saturating_sub(self.world.now()) + SECOND / 2);
         }
         self.demand_whole();
+        self.world.demand_obedience(2 * RECOVERY_LIMIT);
         self.world.books.borrow_mut().closing = true;
         self.world.rouse();
         let finished = self.world.run_until(RECOVERY_LIMIT, World::is_idle);

@@ -26,9 +26,10 @@ impl World {
     pub fn start(&mut self, id: NodeId) {
         assert!(!self.is_up(Peer::Node(id)), "node {id} is up already");
         self.say(format_args!("*** n{id} starts"));
-        let machine = &mut self.machines[id as usize];
-        machine.process = Process::new(&self.setup, &mut self.rng);
-        let mut restore = Restore::new(self.setup.node_config(id, self.rng.random()));
+        self.machines[id as usize].process = Process::new(&self.setup, &mut self.rng);
+        let mut config = self.setup.node_config(id, self.rng.random());
+        self.recall_roster(&mut config);
+        let (machine, mut restore) = (&mut self.machines[id as usize], Restore::new(config));
         let identity = Identity { cluster: 1, node: id };
         let storage = Storage::open(machine.drive.disk.clone(), identity, self.setup.storage, &mut restore);
         machine.drive.storage = Some(storage.unwrap_or_else(|error| panic!("n{id} cannot start: {error}")));

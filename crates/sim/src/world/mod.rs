@@ -14,6 +14,7 @@ mod faults;
 mod health;
 mod mover;
 mod network;
+mod operator;
 mod parcels;
 mod program;
 mod script;
@@ -36,6 +37,7 @@ pub use self::drive::Drive;
 pub use self::faults::Death;
 pub use self::mover::Mover;
 pub use self::network::{Network, Weather};
+pub use self::operator::Operator;
 pub use self::program::{Books, Program};
 pub use self::script::Letter;
 pub use self::trace::{Brief, Trace, raft_kind};
@@ -53,6 +55,7 @@ type Filter = Box<dyn FnMut(&Letter) -> bool>;
 
 pub struct World {
     pub mover: Option<Mover>,
+    pub operator: Option<Operator>,
     pub setup: Setup,
     pub rng: SmallRng,
     pub network: Network,
@@ -83,6 +86,15 @@ struct Machine {
     drive: Drive,
     /// While it is down: whether its kernel is up to refuse connections.
     refuses: bool,
+    /// How many nodes its directory's roster tells of, if it has one.
+    roster: Option<usize>,
+}
+
+impl Machine {
+    fn new(setup: &Setup, rng: &mut SmallRng) -> Machine {
+        let (process, drive) = (Process::new(setup, rng), Drive::new(rng.random(), setup.disk_latency));
+        Machine { process, node: None, drive, refuses: true, roster: None }
+    }
 }
 
 /// What nodes and compute nodes have in common.
@@ -128,14 +140,8 @@ impl World {
     /// Starts every node on an empty disk.
     pub fn new(setup: Setup, seed: u64) -> World {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let machine = |_| Machine {
-            process: Process::new(&setup, &mut rng),
-            node: None,
-            drive: Drive::new(rng.random(), setup.disk_latency),
-            refuses: true,
-        };
         let mut world = World {
-            machines: setup.layout.nodes.iter().map(machine).collect(),
+            machines: setup.layout.nodes.iter().map(|_| Machine::new(&setup, &mut rng)).collect(),
             network: Network::new(setup.latency, setup.jitter),
             setup,
             rng,
@@ -153,6 +159,7 @@ impl World {
             ambush: None,
             ambushed: None,
             mover: None,
+            operator: None,
         };
         world.nodes().for_each(|node| world.start(node));
         world
@@ -284,11 +291,15 @@ impl World {
         assert!(process.idle_rounds < MAX_IDLE_ROUNDS, "{} spins", Brief(peer));
         self.send(peer, messages);
         self.wake(peer, wake_at);
+        if let Peer::Node(node) = peer {
+            self.restart_if_wanted(node);
+        }
     }
 
     fn node_round(&mut self, id: NodeId, clock: Clock, inbox: Vec<Input>) -> (Vec<(Peer, Message)>, Micros) {
         let now = clock.read(self.now);
-        let node = self.machines[id as usize].node.as_mut().expect("it is up");
+        let Machine { node, roster, .. } = &mut self.machines[id as usize];
+        let node = node.as_mut().expect("it is up");
         for input in inbox {
             match input {
                 Input::Packet(from, packet) => unpack(&packet, |message| {
@@ -304,10 +315,13 @@ impl World {
             }
         }
         node.advance(now);
+        *roster = (node.view().ordered_at > 0).then(|| node.view().nodes.len()).max(*roster);
         let (messages, wake_at) = (node.drain_messages().collect(), clock.reaches(node.next_wake()));
+        let nodes = node.view().nodes.len();
         for op in node.drain_disk().collect::<Vec<_>>() {
             self.submit(id, op);
         }
+        self.start_added(nodes);
         (messages, wake_at)
     }
 
@@ -320,9 +334,11 @@ impl World {
                 self.search(from, to, parcel);
             }
             let letter = Letter { from, to, message };
-            if !self.lets_pass(&letter)
-                || matches!(to, Peer::Compute(_)) && !self.network.has_dialled(to, from)
-            {
+            if let Peer::Node(node) = to {
+                self.start_added(node as usize + 1);
+            }
+            let may_dial = matches!(to, Peer::Node(_)) && self.knows_address(from, to);
+            if !self.lets_pass(&letter) || !may_dial && !self.network.has_dialled(to, from) {
                 continue;
             }
             let shared = packets.iter().position(|(peer, _)| *peer == to && !self.network.weather.reorders);

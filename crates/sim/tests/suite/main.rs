@@ -2,6 +2,7 @@
 
 mod golden;
 mod moves;
+mod orders;
 #[cfg(debug_assertions)]
 mod planted;
 mod regressions;

@@ -52,7 +52,9 @@ pub enum Event {
 
 #[derive(Debug, thiserror::Error)]
 pub enum EndpointError {
-    #[error("there is no node {0}: the cluster file lists {1}, numbered from 0")]
+    #[error(
+        "there is no node {0}: the cluster file lists {1}, numbered from 0. After `holdfast add`, copy the file again"
+    )]
     NoSuchNode(NodeId, usize),
     #[error(
         "cannot listen on {0}: the port is in use. Stop the program that has it \
@@ -128,7 +130,7 @@ pub struct Endpoint {
 impl Endpoint {
     /// The endpoint of a node: it listens on the node's address, and dials other nodes.
     pub fn listen(cluster: &ClusterFile, node: NodeId) -> Result<Endpoint, EndpointError> {
-        let nodes = &cluster.layout.nodes;
+        let nodes = cluster.nodes();
         let info = nodes.get(node as usize).ok_or(EndpointError::NoSuchNode(node, nodes.len()))?;
         let mut endpoint = Endpoint::new(cluster, Peer::Node(node))?;
         endpoint.door = Some(Door::open(&info.address, endpoint.poll.registry())?);
@@ -145,7 +147,7 @@ impl Endpoint {
         let poll = Poll::new()?;
         let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?));
         let mut resolver = Resolver::new(waker.clone());
-        resolver.set_nodes(&cluster.layout.nodes);
+        resolver.set_nodes(&cluster.nodes());
         let mark = Mark { life: unique_number(), dials: 0 };
         Ok(Endpoint {
             hello: Hello { wire_version: WIRE_VERSION, cluster: cluster.id, from: me, mark },

@@ -11,7 +11,7 @@ use crate::view::ViewUpdate;
 
 /// After this long without a word from the root's leader, its other replicas are tried too.
 const LEADER_SILENCE: Duration = Duration::from_millis(250);
-/// After this long the root may have moved to nodes that the view does not name.
+/// After this long the root may have moved to nodes that the view does not name. A cluster file may be far older.
 const ROOT_SILENCE: Duration = Duration::from_secs(2);
 
 pub struct Membership<T> {
@@ -104,8 +104,8 @@ impl<T> Coordinator<T> {
         if nodes.is_empty() || silence > LEADER_SILENCE {
             nodes.extend(self.view.root.hosts());
         }
-        if silence > ROOT_SILENCE {
-            nodes.push((self.membership.beats % self.view.nodes.len()) as NodeId);
+        if silence > if self.membership.last_epoch == 0 { LEADER_SILENCE } else { ROOT_SILENCE } {
+            nodes.extend(self.view.any_node(self.membership.beats as u64));
         }
         nodes.sort_unstable();
         nodes.dedup();
@@ -136,6 +136,7 @@ impl<T> Coordinator<T> {
                 }
                 self.update_view(&view);
             }
+            RootReply::Hearsay(view) => self.update_view(&ViewUpdate::Whole(view)),
             RootReply::Pulse(_) | RootReply::CellPulse(_) => {}
         }
     }

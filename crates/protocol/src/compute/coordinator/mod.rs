@@ -34,7 +34,7 @@ use super::port::{Caller, Completion, Done, Failure, News, Note, Request, Task};
 use super::{Cache, Shared};
 use crate::cells::Uplink;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
-use crate::layout::Layout;
+use crate::layout::{Layout, NodeInfo};
 use crate::message::{Contents, HomeReply, Message, Parcel, RequestId};
 use crate::time::Now;
 use crate::view::View;
@@ -48,6 +48,8 @@ const GRACE_AFTER_PAUSE: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub struct Config {
     pub layout: Layout,
+    /// The nodes that were added since, as far as the cluster file tells.
+    pub added: Vec<NodeInfo>,
     /// For the operator: host, program and process id.
     pub name: String,
     /// Writing tries beyond this many wait their turn: more would only add conflicts.
@@ -63,6 +65,7 @@ impl Config {
     pub fn new(layout: Layout, name: String) -> Config {
         Config {
             layout,
+            added: Vec::new(),
             name,
             tries_in_flight: 512,
             stamp_asks_in_flight: 2,
@@ -107,7 +110,7 @@ pub struct Coordinator<T> {
 impl<T> Coordinator<T> {
     /// Starts to join at the first [`Coordinator::advance`].
     pub fn new(config: Config, cache: Arc<Cache>, now: Now) -> Coordinator<T> {
-        let view = View::initial(&config.layout);
+        let view = View::knowing(&config.layout, &config.added);
         let lot = FxBuildHasher.hash_one(&config.name);
         Coordinator {
             uplink: Uplink::new(&config.layout, config.local_node, lot, now),

@@ -323,6 +323,7 @@ impl Nemesis {
         }
         world.kill(Peer::Node(node), death);
         world.say(format_args!("*** n{node}: {fault:?}"));
+        world.lose_roster(node);
         match fault {
             Fault::OldDisk => {
                 let (_, disk) = old_disk?;

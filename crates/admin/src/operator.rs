@@ -1,0 +1,88 @@
+//! Giving the root an order, and telling how far it has been carried out.
+
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::message::RootRequest;
+use holdfast_protocol::orders::Step;
+use holdfast_protocol::placement::{Planner, Presence};
+use holdfast_protocol::{Layout, Message, NodeId, View};
+use holdfast_transport::{ClusterFile, EndpointError};
+
+use crate::{Status, Survey, SurveyError, Surveyor};
+
+/// How long the root may be without a leader, or deaf to an order.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(20);
+const ORDER_INTERVAL: Duration = Duration::from_millis(50);
+/// Well over the time that a change takes to reach the copies of the view that a survey sees.
+const VIEW_LAG: Duration = Duration::from_millis(300);
+const MAX_FORESEEN_STEPS: usize = 200;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OrderError {
+    #[error(transparent)]
+    Survey(#[from] SurveyError),
+    #[error("{0}")]
+    Refused(String),
+    #[error("the root has not confirmed the order. Run this again once it has a leader:\n{0}")]
+    Unconfirmed(Box<Status>),
+}
+
+pub struct Operator {
+    surveyor: Surveyor,
+    layout: Layout,
+}
+
+impl Operator {
+    pub fn new(cluster: &ClusterFile) -> Result<Operator, EndpointError> {
+        Ok(Operator { surveyor: Surveyor::new(cluster)?, layout: cluster.layout.clone() })
+    }
+
+    pub fn look(&mut self) -> Result<(Survey, Status), SurveyError> {
+        let survey = self.surveyor.reach()?;
+        let status = Status::new(&self.layout, &survey);
+        Ok((survey, status))
+    }
+
+    /// Orders the steps that `wish` finds lacking, until it finds none in a view that is current.
+    pub fn order(
+        &mut self,
+        mut wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
+    ) -> Result<View, OrderError> {
+        let (began, mut led_since) = (Instant::now(), None);
+        loop {
+            let (Survey { view, .. }, status) = self.look()?;
+            led_since = status.root.leader.map(|_| led_since.unwrap_or_else(Instant::now));
+            if let Some(leader) = status.root.leader
+                && led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG)
+            {
+                let steps = wish(&view, &status).map_err(OrderError::Refused)?;
+                if steps.is_empty() {
+                    return Ok(view);
+                }
+                self.surveyor.tell(leader, &Message::ToRoot(RootRequest::Order(view.order(steps))));
+            }
+            if began.elapsed() > ORDER_TIMEOUT {
+                return Err(OrderError::Unconfirmed(status.into()));
+            }
+            std::thread::sleep(ORDER_INTERVAL);
+        }
+    }
+
+    /// How many groups are on the move, plus the steps that the root will take if every node stays up. It counts
+    /// no further than a few hundred.
+    pub fn steps_left(&self, survey: &Survey) -> usize {
+        let (planner, mut view) = (Planner::new(&self.layout), survey.view.clone());
+        let presence = |node| survey.status_of(node).map_or(Presence::Silent, |_| Presence::Steady);
+        let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(presence).collect();
+        let mut steps = view.groups().filter(|(_, group)| group.is_moving()).count();
+        while steps < MAX_FORESEEN_STEPS {
+            for group in view.homes.iter_mut().chain([&mut view.root]) {
+                group.members.clone_from(&group.wanted);
+            }
+            let Some(step) = planner.next_step(&view, &presence, &|_| true) else { break };
+            view.apply(&step);
+            steps += 1;
+        }
+        steps
+    }
+}

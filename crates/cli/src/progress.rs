@@ -1,0 +1,61 @@
+//! Watching the cluster carry out an order.
+
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use holdfast_admin::{Operator, Status, Survey};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const PRINT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Watching {
+    /// Give the order, and return without waiting for it to be carried out
+    #[arg(long)]
+    pub no_wait: bool,
+    /// Stop watching after this long, and exit 1. The order stands
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u64>,
+}
+
+impl Watching {
+    /// Prints what `left` says is left to do, whenever that changes, and `done` when nothing is.
+    pub fn watch(
+        &self,
+        operator: &mut Operator,
+        done: &str,
+        mut left: impl FnMut(&Operator, &Survey, &Status) -> anyhow::Result<Option<String>>,
+    ) -> anyhow::Result<()> {
+        if self.no_wait {
+            return crate::print("The cluster has the order. Run this again without --no-wait to watch.\n");
+        }
+        eprintln!("The cluster has the order, and carries on if this command is interrupted.");
+        let (began, mut printed) = (Instant::now(), None::<(String, Instant)>);
+        loop {
+            let line = match operator.look() {
+                Ok((survey, status)) => match left(operator, &survey, &status)? {
+                    Some(line) => line,
+                    None => return crate::print(&format!("{done}\n{}\n", status.verdict())),
+                },
+                Err(error) => error.to_string(),
+            };
+            if self.timeout.is_some_and(|seconds| began.elapsed().as_secs() >= seconds) {
+                bail!("not done yet, and the order stands: {line}");
+            }
+            if printed.as_ref().is_none_or(|(last, at)| *last != line && at.elapsed() >= PRINT_INTERVAL) {
+                eprintln!("{:>5}s  {line}", began.elapsed().as_secs());
+                printed = Some((line, Instant::now()));
+            }
+            std::thread::sleep(LOOK_INTERVAL);
+        }
+    }
+}
+
+/// The first thing that keeps the cluster from being healthy, to append to a line.
+pub fn hindrance(status: &Status) -> String {
+    let words = status.groups().find_map(|(id, group)| match (group.leader, group.behind.first()) {
+        (None, _) => Some(format!("; {id} has no leader")),
+        (_, behind) => behind.map(|it| format!("; in {id}, node {} {}", it.node, it.progress)),
+    });
+    words.unwrap_or_default()
+}

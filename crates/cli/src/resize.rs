@@ -1,0 +1,147 @@
+//! `holdfast add`, `remove` and `replace`: one order, that some nodes join and some leave.
+
+use anyhow::ensure;
+use holdfast_admin::{Operator, Status, Survey};
+use holdfast_protocol::NodeId;
+use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::orders::Duty;
+
+use crate::options::{ClusterOption, describe_nodes};
+use crate::progress::{Watching, hindrance};
+
+/// Add nodes to a running cluster, and spread replicas and leaders over them
+///
+/// Writes the new nodes into the cluster file. Copy that to their machines and start them, while this waits.
+/// Adding a node that is draining or was removed puts it back in service, under its old number.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  holdfast add --cluster cluster.toml --nodes db6:7000,db7:7000")]
+pub struct AddArgs {
+    /// The new nodes. They are numbered on from the last
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    nodes: Vec<String>,
+    /// Each one's failure domain
+    #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
+    domains: Vec<String>,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Move every replica off some nodes, running or dead, and remove them from the cluster
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  holdfast remove --cluster cluster.toml --id 3")]
+pub struct RemoveArgs {
+    /// The nodes' numbers
+    #[arg(long = "id", required = true, value_delimiter = ',', value_name = "N,...")]
+    ids: Vec<NodeId>,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Replace nodes, running or dead, by new ones at other addresses: `add` and `remove` in one
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  holdfast replace --cluster cluster.toml --id 2 --with db9:7000")]
+pub struct ReplaceArgs {
+    /// The numbers of the nodes that go
+    #[arg(long = "id", required = true, value_delimiter = ',', value_name = "N,...")]
+    ids: Vec<NodeId>,
+    /// The nodes that come. They get new numbers
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    with: Vec<String>,
+    /// Each new node's failure domain
+    #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
+    domains: Vec<String>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    watching: Watching,
+}
+
+pub fn add(args: AddArgs) -> anyhow::Result<()> {
+    resize(&args.common, &describe_nodes(&args.nodes, args.domains)?, &[])
+}
+
+pub fn remove(args: RemoveArgs) -> anyhow::Result<()> {
+    resize(&args.common, &[], &args.ids)
+}
+
+pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
+    resize(&args.common, &describe_nodes(&args.with, args.domains)?, &args.ids)
+}
+
+fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::Result<()> {
+    let (mut file, path) = (common.cluster.load()?, &common.cluster.path);
+    ensure!(
+        joining.iter().all(|node| !node.domain.is_empty())
+            || file.nodes().iter().any(|it| it.domain.is_empty()),
+        "this cluster's nodes have failure domains: name the new ones' with --domains"
+    );
+    for node in joining {
+        holdfast_transport::split_address(&node.address)?;
+    }
+    let mut operator = Operator::new(&file)?;
+    let view = operator.order(|view, _| view.resize(file.layout.replicas, joining, leaving))?;
+    let is_joining =
+        |&node: &NodeId| joining.iter().any(|it| it.address == view.nodes[node as usize].address);
+    let newcomers: Vec<NodeId> = view.node_ids().filter(is_joining).collect();
+    if !newcomers.is_empty() {
+        file.added = view.nodes[file.layout.nodes.len()..].to_vec();
+        file.save(path)?;
+    }
+    for &node in &newcomers {
+        let (address, path) = (&view.nodes[node as usize].address, path.display());
+        crate::print(&format!(
+            "Node {node} is {address}. Copy {path} there, and run: holdfast node --cluster {path} --id {node} --dir DIR\n"
+        ))?;
+    }
+    let done = match leaving {
+        [] => "Done: replicas and leaders are spread.".into(),
+        _ => format!("Done: {leaving:?} removed. Stop what still runs there, and delete its directory."),
+    };
+    common.watching.watch(&mut operator, &done, |operator, survey, status| {
+        left_to_do(operator, survey, status, &newcomers, leaving)
+    })
+}
+
+fn left_to_do(
+    operator: &Operator,
+    survey: &Survey,
+    status: &Status,
+    newcomers: &[NodeId],
+    leaving: &[NodeId],
+) -> anyhow::Result<Option<String>> {
+    let view = &survey.view;
+    let stays = |node: &NodeId| view.duty(*node).stays();
+    ensure!(
+        newcomers.iter().all(stays) && !leaving.iter().any(stays),
+        "a later order has overruled this one"
+    );
+    let absent: Vec<_> = newcomers.iter().filter(|&&node| survey.status_of(node).is_none()).collect();
+    if !absent.is_empty() {
+        return Ok(Some(format!("waiting for {absent:?} to be started")));
+    }
+    let steps = operator.steps_left(survey);
+    let is_in_place = |id| {
+        let preferred = view.group(id).map(|group| group.wanted[0]);
+        preferred.filter(|&node| survey.status_of(node).is_some())
+    };
+    let handing_over =
+        status.groups().filter(|(id, it)| is_in_place(*id).is_some_and(|at| it.leader != Some(at)));
+    let handing_over = handing_over.count();
+    let held =
+        view.groups().flat_map(|(_, group)| group.hosts()).filter(|node| leaving.contains(node)).count();
+    Ok(if leaving.iter().any(|&node| view.duty(node) != Duty::Removed) {
+        Some(format!("{held} replicas left to drain{}", hindrance(status)))
+    } else if steps > 0 {
+        Some(format!("{steps} moves left{}", hindrance(status)))
+    } else if handing_over > 0 {
+        Some(format!("{handing_over} leaders left to hand over{}", hindrance(status)))
+    } else {
+        (!status.healthy).then(|| format!("waiting for the cluster to be healthy{}", hindrance(status)))
+    })
+}

@@ -1,0 +1,71 @@
+//! `holdfast restart`: has the root restart the nodes in turn.
+
+use holdfast_admin::{NodeState, Operator, Status};
+use holdfast_protocol::orders::{Duty, Step};
+use holdfast_protocol::{NodeId, View};
+
+use crate::options::ClusterOption;
+use crate::progress::{Watching, hindrance};
+
+const EXAMPLES: &str = "\
+Examples:
+  holdfast restart --cluster cluster.toml             every node; or watch the restart that is under way
+  holdfast restart --cluster cluster.toml --id 2,5
+  holdfast restart --cluster cluster.toml --cancel";
+
+/// Restart the nodes one at a time, while programs go on
+///
+/// Each hands over what it leads, and then runs its program file anew, with the same command line and process id:
+/// so replace the file first to upgrade. The next goes only when every replica has caught up.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// Only these nodes
+    #[arg(long = "id", value_delimiter = ',', value_name = "N,...")]
+    ids: Vec<NodeId>,
+    /// Spare the nodes that have not restarted yet
+    #[arg(long, conflicts_with = "ids")]
+    cancel: bool,
+    #[command(flatten)]
+    watching: Watching,
+}
+
+fn restarting(view: &View) -> impl Iterator<Item = NodeId> {
+    view.node_ids().filter(|&node| view.duty(node).restarts())
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut operator = Operator::new(&args.cluster.load()?)?;
+    if args.cancel {
+        operator
+            .order(|view, _| Ok(restarting(view).map(|node| Step::Assign(node, Duty::Serving)).collect()))?;
+        return crate::print("No more nodes will restart.\n");
+    }
+    operator.order(|view, status| wish(&args.ids, view, status))?;
+    args.watching.watch(&mut operator, "Done: no node is left to restart.", |_, survey, status| {
+        let view = &survey.view;
+        let now = restarting(view).find_map(|node| match view.duty(node) {
+            Duty::Resting => Some(format!("node {node} hands over")),
+            Duty::Restarting { .. } => Some(format!("node {node} restarts")),
+            _ => None,
+        });
+        let (left, now) = (restarting(view).count(), now.unwrap_or("waiting until all are caught up".into()));
+        Ok((left > 0 || !status.healthy).then(|| format!("{left} left: {now}{}", hindrance(status))))
+    })
+}
+
+fn wish(ids: &[NodeId], view: &View, status: &Status) -> Result<Vec<Step>, String> {
+    let nodes: Vec<NodeId> = if ids.is_empty() { view.staying().collect() } else { ids.to_vec() };
+    let is_up = |node: NodeId| status.nodes.iter().any(|it| it.id == node && it.state == NodeState::Up);
+    if nodes.iter().any(|&node| view.duty(node).restarts()) {
+        Ok(Vec::new())
+    } else if let Some(node) = nodes.iter().find(|&&node| !is_up(node) || !view.duty(node).stays()) {
+        Err(format!("node {node} is not up and serving, so nothing was restarted:\n{status}"))
+    } else if !status.healthy {
+        Err(format!("the cluster is not healthy, so nothing was restarted:\n{status}"))
+    } else {
+        Ok(nodes.into_iter().map(|node| Step::Assign(node, Duty::DueToRestart)).collect())
+    }
+}

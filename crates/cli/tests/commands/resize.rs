@@ -1,0 +1,110 @@
+//! Growing, shrinking and restarting, under load.
+
+use std::fs;
+use std::path::PathBuf;
+
+use holdfast::Space;
+use holdfast_admin::local::{LocalNodes, free_addresses};
+use holdfast_testbed::{Cluster, Status};
+
+use crate::load::{audit, under_load};
+use crate::*;
+
+/// For each node, how many homes it holds and how many it leads.
+fn shares(status: &Status) -> Vec<(u32, usize, usize)> {
+    let share = |node| {
+        let holds = status.homes.iter().filter(|home| home.replicas.contains(&node)).count();
+        (node, holds, status.homes.iter().filter(|home| home.leader == Some(node)).count())
+    };
+    status.nodes.iter().map(|node| share(node.id)).collect()
+}
+
+fn addresses(count: usize) -> String {
+    free_addresses(count).unwrap().into_iter().map(|node| node.address).collect::<Vec<_>>().join(",")
+}
+
+/// Runs the command, and interrupts it once the cluster has the order.
+fn order(cluster: &mut Cluster, words: &str) {
+    drop(Background::start(cluster.folder(), words, "holdfast node"));
+    cluster.reload();
+}
+
+fn setting(nodes: u32, homes: u32) -> (Cluster, PathBuf, Space) {
+    let cluster = Cluster::start(nodes, homes);
+    let folder = cluster.folder().to_owned();
+    let space = attach(&folder);
+    (cluster, folder, space)
+}
+
+#[test]
+fn a_cluster_grows_and_then_loses_every_first_node_but_one() {
+    let (mut cluster, folder, space) = setting(3, 6);
+    fs::copy(folder.join("cluster.toml"), folder.join("old.toml")).unwrap();
+    fails(&folder, "remove --cluster cluster.toml --id 1", "Add another first");
+    fails(&folder, "remove --cluster cluster.toml --id 9", "no node 9");
+
+    let ((), made) = under_load(&space, || {
+        let add = format!("add --cluster cluster.toml --nodes {}", addresses(3));
+        order(&mut cluster, &add);
+        (3..6).for_each(|node| cluster.start_node(node));
+        succeeds(&folder, &format!("{add} --timeout 120"));
+        assert_eq!(shares(&cluster.status()), (0..6).map(|node| (node, 3, 1)).collect::<Vec<_>>());
+
+        for _ in 0..2 {
+            succeeds(&folder, "remove --cluster cluster.toml --id 0,1,2 --timeout 120");
+        }
+        (0..2).for_each(|node| cluster.kill(node));
+        assert_eq!(shares(&cluster.wait_healthy()), [(3, 6, 2), (4, 6, 2), (5, 6, 2)]);
+    });
+    drop(space);
+
+    cluster.kill_all();
+    (2..6).for_each(|node| cluster.start_node(node));
+    assert_contains(&succeeds(&folder, "status --cluster old.toml --wait 60"), "3 of 3 up");
+    assert_eq!(audit(&Space::attach(folder.join("old.toml")).unwrap()), made);
+    cluster.kill(2);
+    assert_eq!(audit(&attach(&folder)), made);
+}
+
+#[test]
+fn a_dead_node_is_replaced() {
+    let (mut cluster, folder, space) = setting(3, 3);
+    under_load(&space, || {
+        cluster.kill(0);
+        fails(&folder, "restart --cluster cluster.toml --id 1", "not healthy");
+        let replace = format!("replace --cluster cluster.toml --id 0 --with {}", addresses(1));
+        order(&mut cluster, &replace);
+        cluster.start_node(3);
+        assert_contains(&succeeds(&folder, &format!("{replace} --timeout 120")), "HEALTHY");
+        assert_eq!(shares(&cluster.status()), [(1, 3, 1), (2, 3, 1), (3, 3, 1)]);
+        // The newcomer has all the data, or nothing could go on now.
+        cluster.kill(1);
+    });
+}
+
+#[test]
+fn every_node_restarts_in_turn_into_the_replaced_program() {
+    let mut cluster = Cluster::create(3, 3, |_| {});
+    let (folder, program) = (cluster.folder().to_owned(), cluster.folder().join("holdfast"));
+    // Made by other processes, since a file that this one had open for writing might not be run yet.
+    let shell = |line: String| {
+        assert!(Command::new("sh").args(["-c", &line]).current_dir(&folder).status().unwrap().success());
+    };
+    let real = holdfast_testbed::binary().display();
+    shell(format!("ln '{real}' holdfast 2>/dev/null || cp '{real}' holdfast"));
+    let mut nodes = LocalNodes::new(&program, &folder);
+    (0..3).for_each(|node| nodes.start(node).unwrap());
+    cluster.wait_healthy();
+    shell(format!(
+        r#"printf '#!/bin/sh\necho upgraded\nexec "{real}" "$@"\n' >new; chmod +x new; mv new holdfast"#
+    ));
+
+    under_load(&attach(&folder), || {
+        succeeds(&folder, "restart --cluster cluster.toml --no-wait");
+        assert_contains(&succeeds(&folder, "restart --cluster cluster.toml --timeout 120"), "HEALTHY");
+    });
+    for node in 0..3 {
+        assert_eq!(cluster.log(node).matches("upgraded").count(), 1, "node {node}");
+    }
+    assert_eq!(nodes.reap(), []);
+}

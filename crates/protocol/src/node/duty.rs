@@ -1,0 +1,46 @@
+//! A node's part in the operator's orders: restarting in its turn, and telling others of added nodes.
+
+use super::Node;
+use crate::ids::Peer;
+use crate::message::{Message, RootReply, RootRequest};
+use crate::orders::{Duty, Step};
+
+impl Node {
+    /// Whether the driver should now stop this node and start it again.
+    pub fn wants_restart(&self) -> bool {
+        self.has_restarted() == Some(false)
+    }
+
+    /// None unless it is this node's turn.
+    fn has_restarted(&self) -> Option<bool> {
+        let Duty::Restarting { since } = self.cx.view.duty(self.cx.me()) else { return None };
+        Some(self.first_version? >= since)
+    }
+
+    /// Has its replicas hand over, as an unfit node's do.
+    pub(super) fn is_resting(&self) -> bool {
+        self.wants_restart() || self.cx.view.duty(self.cx.me()) == Duty::Resting
+    }
+
+    pub(super) fn report_restart(&mut self) {
+        if let (Some(true), Some(leader)) = (self.has_restarted(), self.root_leader) {
+            let order = self.cx.view.order(vec![Step::Assign(self.cx.me(), Duty::Serving)]);
+            self.cx.send(Peer::Node(leader), Message::ToRoot(RootRequest::Order(order)));
+        }
+    }
+
+    /// The root may have moved to nodes whose addresses the asker does not know, so a hint would be of no use.
+    pub(super) fn share_view(&mut self, with: Peer, request: &RootRequest) {
+        let version = match request {
+            RootRequest::Join { view_version, .. } => *view_version,
+            RootRequest::Beat(beat) => beat.view_version,
+            RootRequest::Report(report) => report.view_version,
+            RootRequest::Gathered(gathered) => gathered.view_version,
+            _ => return,
+        };
+        let view = &self.cx.view;
+        if version < view.ordered_at && view.nodes.len() > self.cx.config.layout.nodes.len() {
+            self.cx.send(with, Message::FromRoot(RootReply::Hearsay(Box::new(view.clone()))));
+        }
+    }
+}

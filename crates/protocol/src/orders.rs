@@ -1,0 +1,166 @@
+//! What the operator wants of the cluster.
+//!
+//! A command only states its wish, as an [`Order`] to the root, and then watches. The wish is part of the
+//! [`View`] from then on, so it is carried out whatever becomes of the command or of the root's leader.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
+use crate::layout::NodeInfo;
+use crate::view::{Change, View};
+
+/// What a node is there for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    #[default]
+    Serving,
+    /// Serving, until its turn to restart comes.
+    DueToRestart,
+    /// Its turn has come, and it hands over whatever it leads.
+    Resting,
+    /// It restarts, unless it has started since this version of the view.
+    Restarting { since: u64 },
+    /// Its replicas are being moved elsewhere.
+    Draining,
+    /// It holds nothing and counts for nothing. Its number is never given to another address.
+    Removed,
+}
+
+impl Duty {
+    /// Whether replicas may be placed on the node.
+    pub fn stays(self) -> bool {
+        !matches!(self, Duty::Draining | Duty::Removed)
+    }
+
+    /// Whether it is part of a restart that is not over.
+    pub fn restarts(self) -> bool {
+        self.stays() && self != Duty::Serving
+    }
+}
+
+/// Takes effect whole, and only if no other order has since the sender looked. So one that comes late or twice
+/// does nothing, and what the sender checked still holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// [`View::ordered_at`], as the sender saw it.
+    pub after: u64,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    Add(NodeId, NodeInfo),
+    Assign(NodeId, Duty),
+    /// Sets [`View::restoring`].
+    Restore(Option<u64>),
+}
+
+impl View {
+    pub fn duty(&self, node: NodeId) -> Duty {
+        self.duties.get(&node).copied().unwrap_or_default()
+    }
+
+    /// The nodes that have not been removed.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + '_ {
+        (0..self.nodes.len() as NodeId).filter(|&node| self.duty(node) != Duty::Removed)
+    }
+
+    /// One of them. Successive numbers go round them all.
+    pub fn any_node(&self, number: u64) -> Option<NodeId> {
+        self.node_ids().nth(number.checked_rem(self.node_ids().count() as u64)? as usize)
+    }
+
+    /// The nodes that are neither removed nor on their way out.
+    pub fn staying(&self) -> impl Iterator<Item = NodeId> + Clone + '_ {
+        self.node_ids().filter(|&node| self.duty(node).stays())
+    }
+
+    pub fn order(&self, steps: Vec<Step>) -> Order {
+        Order { after: self.ordered_at, steps }
+    }
+
+    /// The steps that have `joining` serve and `leaving` drain. An address that is known keeps its number.
+    pub fn resize(
+        &self,
+        replicas: u32,
+        joining: &[NodeInfo],
+        leaving: &[NodeId],
+    ) -> Result<Vec<Step>, String> {
+        let (mut steps, mut then) = (Vec::new(), self.clone());
+        let mut take = |then: &mut View, step: Step| {
+            then.apply(&Change::Ordered(then.order(vec![step.clone()])));
+            steps.push(step);
+        };
+        for info in joining {
+            match then.nodes.iter().position(|known| known.address == info.address).map(|it| it as NodeId) {
+                Some(node) if leaving.contains(&node) => {
+                    return Err(format!(
+                        "{} is node {node}'s own address. To replace a machine under the same address, just start \
+                         node {node} on the new one, with an empty directory",
+                        info.address
+                    ));
+                }
+                Some(node) if then.duty(node).stays() => {}
+                Some(node) => take(&mut then, Step::Assign(node, Duty::Serving)),
+                None => {
+                    let node = then.nodes.len() as NodeId;
+                    take(&mut then, Step::Add(node, info.clone()));
+                }
+            }
+        }
+        for &node in leaving {
+            if node as usize >= self.nodes.len() {
+                return Err(format!("there is no node {node}. `holdfast status --json` lists the nodes"));
+            } else if then.duty(node).stays() {
+                take(&mut then, Step::Assign(node, Duty::Draining));
+            }
+        }
+        let machines = |view: &View| {
+            view.staying().map(|node| view.nodes[node as usize].machine()).collect::<BTreeSet<_>>().len()
+        };
+        let (replicas, nodes) = (replicas as usize, then.staying().count());
+        if nodes < replicas || machines(&then) < replicas.min(machines(self)) {
+            return Err(format!(
+                "each home has {replicas} replicas to keep apart, and this would leave {nodes} nodes on {} machines. \
+                 Add another first, or use `holdfast replace`",
+                machines(&then)
+            ));
+        }
+        Ok(steps)
+    }
+
+    /// The root logs no other order. A sender's copy may list nodes that the root never added.
+    pub(crate) fn accepts(&self, order: &Order) -> bool {
+        let mut nodes = self.nodes.len() as NodeId;
+        order.after == self.ordered_at
+            && order.steps.iter().all(|step| match *step {
+                Step::Add(node, _) => {
+                    nodes += 1;
+                    node == nodes - 1
+                }
+                Step::Assign(node, _) => node < nodes,
+                Step::Restore(_) => true,
+            })
+    }
+
+    pub(crate) fn obey(&mut self, order: &Order) {
+        if order.after != self.ordered_at {
+            return;
+        }
+        self.ordered_at = self.version;
+        for step in &order.steps {
+            match *step {
+                // A copy may know of the node already, from its cluster file.
+                Step::Add(node, ref info) => match self.nodes.get_mut(node as usize) {
+                    Some(known) => known.clone_from(info),
+                    None => self.nodes.push(info.clone()),
+                },
+                Step::Assign(node, Duty::Serving) => drop(self.duties.remove(&node)),
+                Step::Assign(node, duty) => drop(self.duties.insert(node, duty)),
+                Step::Restore(backup) => self.restoring = backup,
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+use std::time::Instant;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::layout::NodeInfo;
+
+/// A cluster whose groups do at once what the planner wants.
+struct Cluster {
+    planner: Planner,
+    view: View,
+    gone: Vec<NodeId>,
+}
+
+/// `name` is a machine's, and its first letter is the domain.
+fn info(id: usize, name: &str) -> NodeInfo {
+    NodeInfo { address: format!("{name}:{}", 7000 + id), domain: name[..1].into() }
+}
+
+fn names(prefix: &str, ids: std::ops::Range<usize>) -> String {
+    ids.map(|id| format!("{prefix}{id} ")).collect()
+}
+
+impl Cluster {
+    fn new(machines: &str, homes: u32) -> Cluster {
+        let nodes = machines.split_whitespace().enumerate().map(|(id, name)| info(id, name)).collect();
+        let layout = Layout::new(nodes, homes, 3, 1);
+        Cluster { planner: Planner::new(&layout), view: View::initial(&layout), gone: Vec::new() }
+    }
+
+    fn order(&mut self, step: Step) {
+        self.view.apply(&Change::Ordered(self.view.order(vec![step])));
+    }
+
+    fn add(&mut self, machines: &str) {
+        for name in machines.split_whitespace() {
+            let id = self.view.nodes.len();
+            self.order(Step::Add(id as NodeId, info(id, name)));
+        }
+    }
+
+    fn next_step(&self) -> Option<Change> {
+        let presence = |node| if self.gone.contains(&node) { Presence::Gone } else { Presence::Steady };
+        let presence: Vec<_> = (0..self.view.nodes.len() as NodeId).map(presence).collect();
+        self.planner.next_step(&self.view, &presence, &|_| true)
+    }
+
+    fn catch_up(&mut self) {
+        for group in self.view.homes.iter_mut().chain([&mut self.view.root]) {
+            group.members.clone_from(&group.wanted);
+            group.leader = group.wanted.iter().find(|node| !self.gone.contains(node)).map(|&node| (node, 1));
+        }
+    }
+
+    /// Returns how many replicas of homes were copied.
+    fn settle(&mut self) -> usize {
+        let mut copies = 0;
+        for _ in 0..10_000 {
+            self.catch_up();
+            let Some(step) = self.next_step() else { return copies };
+            self.view.apply(&step);
+            copies += self.view.homes.iter().filter(|home| home.is_moving()).count();
+        }
+        panic!("the planner never rests");
+    }
+
+    /// The gap between the nodes with most and fewest of the first `places` places.
+    fn gap(&self, places: usize) -> usize {
+        let count = |node| self.view.homes.iter().filter(|it| it.wanted[..places].contains(&node)).count();
+        let counts = || self.view.staying().filter(|node| !self.gone.contains(node)).map(count);
+        counts().max().unwrap() - counts().min().unwrap()
+    }
+
+    fn sets(&self) -> usize {
+        self.view.homes.iter().map(|home| sorted(home.wanted.iter().copied())).collect::<BTreeSet<_>>().len()
+    }
+
+    fn all_differ_in(&self, groups: &[GroupView], part: impl Fn(&NodeInfo) -> &str) -> bool {
+        let parts = |group: &GroupView| {
+            group.wanted.iter().map(|&it| part(&self.view.nodes[it as usize])).collect::<BTreeSet<_>>().len()
+        };
+        groups.iter().all(|group| parts(group) == group.wanted.len())
+    }
+}
+
+#[test]
+fn a_cluster_stays_as_it_was_founded() {
+    assert_eq!(Cluster::new("m1 m2 m3 m4 m5", 12).settle(), 0);
+}
+
+#[test]
+fn a_replica_is_never_rebuilt_beside_another() {
+    for (machines, heir) in [("m1 m2 m3 m1 m4", 4), ("m1 m2 m3 m1 m2", 2)] {
+        let mut cluster = Cluster::new(machines, 1);
+        cluster.gone.push(2);
+        cluster.settle();
+        assert!(cluster.view.homes[0].wanted.contains(&heir));
+        assert!(cluster.all_differ_in(&cluster.view.homes, NodeInfo::machine));
+    }
+}
+
+#[test]
+fn growing_copies_only_what_the_newcomers_get_and_makes_few_sets() {
+    for (before, after) in [(3, 4), (3, 6), (8, 12), (64, 65), (64, 96)] {
+        let mut cluster = Cluster::new(&names("m", 0..before), 2 * after as u32);
+        cluster.add(&names("m", before..after));
+        let (began, copies) = (Instant::now(), cluster.settle());
+        println!("{before} to {after}: {copies} copies, {} sets, {:?}", cluster.sets(), began.elapsed());
+        assert!(copies <= 6 * (after - before) + after / 8, "{copies} copies");
+        assert!(cluster.gap(3) <= 1 && cluster.gap(1) <= 1 && cluster.sets() <= after * 3 / 2 + 1);
+    }
+}
+
+#[test]
+fn a_node_that_returns_gets_its_share_back() {
+    let mut cluster = Cluster::new("m1 m2 m3 m4 m5", 10);
+    cluster.gone.push(1);
+    assert_eq!(cluster.settle(), 6);
+    cluster.gone.clear();
+    assert_eq!((cluster.settle(), cluster.gap(3), cluster.gap(1)), (6, 0, 0));
+}
+
+#[test]
+fn new_machines_and_domains_are_spanned() {
+    let mut cluster = Cluster::new("a1 a1 a1", 6);
+    cluster.add("a2 a3");
+    cluster.settle();
+    assert!(cluster.all_differ_in(&cluster.view.homes, NodeInfo::machine));
+    cluster.add("b1 c1");
+    cluster.settle();
+    assert!(cluster.all_differ_in(&cluster.view.homes, |node| &node.domain));
+}
+
+#[test]
+fn only_a_few_groups_move_at_a_time() {
+    let mut cluster = Cluster::new("m1 m2 m3", 12);
+    cluster.catch_up();
+    cluster.add("m4");
+    while let Some(step) = cluster.next_step() {
+        cluster.view.apply(&step);
+    }
+    assert_eq!(cluster.view.groups().filter(|(_, group)| group.is_moving()).count(), 2);
+}
+
+#[test]
+fn any_history_of_adding_and_draining_ends_with_machines_apart() {
+    for seed in 0..100 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut cluster = Cluster::new("a0 b1 c2", rng.random_range(1..12));
+        for _ in 0..12 {
+            let machine = rng.random_range(0..7);
+            let node = rng.random_range(0..cluster.view.nodes.len()) as NodeId;
+            let others = cluster.view.staying().filter(|&other| other != node);
+            let others: BTreeSet<_> = others.map(|it| cluster.view.nodes[it as usize].machine()).collect();
+            match rng.random() && others.len() >= 3 {
+                true => cluster.order(Step::Assign(node, Duty::Draining)),
+                false => cluster.add(&format!("{}{machine}", ["a", "b", "c"][machine % 3])),
+            }
+            cluster.settle();
+            let groups: Vec<_> = cluster.view.groups().map(|(_, group)| group.clone()).collect();
+            assert!(cluster.all_differ_in(&groups, NodeInfo::machine), "seed {seed}: {groups:?}");
+            assert!(cluster.view.duties.values().all(|&duty| duty == Duty::Removed), "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! An operator who adds, drains, replaces and restarts nodes in the middle of a storm.
+//!
+//! No cluster file is ever updated, save that a new node's lists the nodes up to itself.
+
+use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::message::RootRequest;
+use holdfast_protocol::node::{Config, Node};
+use holdfast_protocol::orders::{Duty, Step};
+use holdfast_protocol::{Message, NodeId, Peer, View};
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{Death, Letter, Machine, World};
+use crate::{Micros, Seen};
+
+const MAX_ADDED: usize = 6;
+
+/// With chance of its own, so that a run without one is not changed by there being such a thing.
+pub struct Operator(SmallRng);
+
+impl Operator {
+    /// One run in three has one.
+    pub fn draw(seed: u64) -> Option<Operator> {
+        let mut rng = SmallRng::seed_from_u64(seed.rotate_left(32) ^ 0x0b5);
+        rng.random_ratio(1, 3).then_some(Operator(rng))
+    }
+}
+
+fn added_node(id: usize) -> NodeInfo {
+    NodeInfo { address: format!("added{id}:7000"), domain: String::new() }
+}
+
+impl World {
+    pub fn consider_an_order(&mut self) {
+        let Some(view) = self.operator.as_ref().and(self.view()).cloned() else { return };
+        let Some(Operator(rng)) = &mut self.operator else { return };
+        let room = MAX_ADDED + self.setup.layout.nodes.len() - view.nodes.len();
+        let (joining, leaving) = match rng.random_range(0..8) {
+            0 => (1, 0),
+            1 => (0, 1),
+            2 => (1, 1),
+            3 => (view.staying().count(), view.staying().count()),
+            4 => return self.order_restart(&view),
+            _ => return,
+        };
+        let leaving = view.staying().choose_multiple(rng, leaving);
+        self.order_resize(&view, joining.min(room), &leaving);
+    }
+
+    pub fn order_restart(&mut self, view: &View) {
+        let serving = view.node_ids().filter(|&node| view.duty(node) == Duty::Serving);
+        self.order(view, serving.map(|node| Step::Assign(node, Duty::DueToRestart)).collect());
+    }
+
+    pub fn order_resize(&mut self, view: &View, joining: usize, leaving: &[NodeId]) {
+        let joining: Vec<_> = (view.nodes.len()..).take(joining).map(added_node).collect();
+        if let Ok(steps) = view.resize(self.setup.layout.replicas, &joining, leaving) {
+            self.order(view, steps);
+        }
+    }
+
+    /// A new node starts as soon as any view lists it.
+    pub(super) fn start_added(&mut self, nodes: usize) {
+        while self.machines.len() < nodes {
+            self.machines.push(Machine::new(&self.setup, &mut self.rng));
+            self.start(self.nodes().end - 1);
+        }
+    }
+
+    fn order(&mut self, view: &View, steps: Vec<Step>) {
+        let Some(&from) = self.computes().first().filter(|_| !steps.is_empty()) else { return };
+        self.say(format_args!("*** the operator orders {steps:?}"));
+        let message = Message::ToRoot(RootRequest::Order(view.order(steps)));
+        for node in self.nodes().filter(|&node| self.is_up(Peer::Node(node))).collect::<Vec<_>>() {
+            self.deliver(&Letter { from, to: Peer::Node(node), message: message.clone() });
+        }
+    }
+
+    /// What a node learns from its cluster file and its roster.
+    pub(super) fn recall_roster(&self, config: &mut Config) {
+        let (first, roster) = (self.setup.layout.nodes.len(), self.machines[config.id as usize].roster);
+        config.added = (first..roster.unwrap_or(0).max(config.id as usize + 1)).map(added_node).collect();
+        config.founded = roster.is_some() || !config.added.is_empty();
+    }
+
+    pub fn lose_roster(&mut self, node: NodeId) {
+        self.machines[node as usize].roster = None;
+    }
+
+    /// A node cannot dial one whose address it has not learnt.
+    pub(super) fn knows_address(&self, from: Peer, to: Peer) -> bool {
+        let (Peer::Node(from), Peer::Node(to)) = (from, to) else { return true };
+        let in_view = self.node(from).map_or(0, |node| node.view().nodes.len());
+        to <= from || (to as usize) < in_view.max(self.machines[from as usize].roster.unwrap_or(0))
+    }
+
+    pub(super) fn restart_if_wanted(&mut self, id: NodeId) {
+        if self.node(id).is_some_and(Node::wants_restart) {
+            self.coverage.note(Seen::RestartedInTurn);
+            self.kill(Peer::Node(id), Death::Killed);
+            self.start(id);
+        }
+    }
+
+    /// Every order must be carried out in the end. Then the removed nodes go, save one that the cluster file lists.
+    pub fn demand_obedience(&mut self, limit: Micros) {
+        let has_obeyed = |world: &World| {
+            let (Some(view), Some(first)) = (world.view(), world.node(0)) else { return false };
+            view.duties.values().all(|&duty| duty == Duty::Removed)
+                && first.view().ordered_at == view.ordered_at
+                && world.is_whole()
+        };
+        let obeyed = self.run_until(limit, has_obeyed);
+        let duties = self.view().map(|view| view.duties.clone()).unwrap_or_default();
+        assert!(obeyed, "no progress: orders stand: {duties:?}\n{}", self.describe());
+        for &node in duties.keys().filter(|&&node| node != 0) {
+            self.coverage.note(Seen::NodeRemoved);
+            self.kill(Peer::Node(node), Death::PowerLoss);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The operator's orders, at the moments that chance seldom finds.
+
+use holdfast_protocol::orders::Duty;
+use holdfast_protocol::{GroupId, Peer};
+use holdfast_sim::world::Death;
+use holdfast_sim::{SECOND, Seen, Setup, World};
+
+use crate::stage::*;
+
+fn count(world: &World, duty: Duty) -> usize {
+    world.view().unwrap().duties.values().filter(|&&it| it == duty).count()
+}
+
+#[test]
+fn founders_that_have_all_left_do_not_start_a_second_root() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+    write(&mut world, a, X, 7);
+    write(&mut world, a, Y, 8);
+    let view = world.view().unwrap().clone();
+    world.order_resize(&view, 3, &[0, 1, 2]);
+    assert!(world.run_until(60 * SECOND, |world| count(world, Duty::Removed) == 3), "{}", world.describe());
+    world.run_for(2 * SECOND);
+
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    world.run_for(5 * SECOND);
+    let replicas = world.replicas();
+    assert!(
+        replicas[&GroupId::Root].iter().all(|(_, it)| !it.standing.is_confirmed()),
+        "{}",
+        world.describe()
+    );
+
+    // The compute node's cluster file lists only the founders.
+    start_all(&mut world, 3..6);
+    await_whole(&mut world);
+    let late = world.attach();
+    world.perform(late, async |program| holdfast_sim::load::join(&program).await);
+    assert_eq!(read(&mut world, late, [X, Y]), Ok([7, 8]));
+}
+
+#[test]
+fn a_restart_waits_while_any_replica_is_away() {
+    let (mut world, ..) = stage();
+    world.kill(Peer::Node(4), Death::PowerLoss);
+    let view = world.view().unwrap().clone();
+    world.order_restart(&view);
+    world.run_for(20 * SECOND);
+    assert_eq!((count(&world, Duty::DueToRestart), world.coverage[Seen::RestartedInTurn]), (5, 0));
+
+    world.start(4);
+    let is_done = world.run_until(60 * SECOND, |world| {
+        for (group, replicas) in world.replicas() {
+            let members = replicas[0].1.members.voters.len();
+            let confirmed = replicas.iter().filter(|(_, it)| it.standing.is_confirmed()).count();
+            assert!(confirmed + 1 >= members, "two replicas of {group} are away\n{}", world.describe());
+        }
+        world.view().unwrap().duties.is_empty()
+    });
+    assert!(is_done && world.coverage[Seen::RestartedInTurn] == 5, "{}", world.describe());
+}
