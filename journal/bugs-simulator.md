@@ -29,6 +29,7 @@ repaired for two absent founders, not for more. A tombstone on disk would not ha
 | After a restart of all, nodes never found a root that had moved | They knew only its first hosts, and ignored hints | They follow hints, and try any node |
 | A restarted root waited for ever for a wiped member | That node could learn that it was a member only from the root | A node with no replica answers probes as an empty disk would |
 | A restarted home waited for ever for a member that had been removed | The commit index that covered the removal was never written | It is written when a reconfiguration is applied |
+| A leader panicked inside Raft: one seed in 60,000 | Its predecessor's entry, which it had just committed, removed it from the group | It steps down |
 | After `holdfast force`, reads of moved slots hung | The forced home had lost its record of their arrival | It catches up with the root's map; a stuck shipment starts over |
 | After `holdfast force`, some lines stayed locked for ever | The home had lost a decision that the others had forgotten, and they kept silent as if to a deposed leader | It asks so that they answer |
 
@@ -43,6 +44,13 @@ repaired for two absent founders, not for more. A tombstone on disk would not ha
 | A deaf leader cost 1.25 s before anyone stood | After it stepped down, its followers still waited out a whole timeout | It stands at once, and they take that as its word that it no longer leads |
 | A long read-only section failed with no fault at all | A new group elected its second choice, which handed over 2 s later, and the old versions were gone | A new group waits for its first choice; handing back waits up to a minute for long readers |
 | A read-only section failed while two slots moved | One move made the stamps leap past the other's cut before the map showed it | The reader waits for the map |
+
+## Open
+
+**Forcing the root from a copy that missed a slot's move leaves that slot blocked.** The map names the old home, which knows that it gave
+the slot away, so reads wait and nothing wrong is answered; the data is intact at the new home. It needs a lost root, a lagging last copy
+and `holdfast force`. The remedy is for a home to report the slots that it holds by a move which the map lacks. Until then the rare seed that
+gets there fails.
 
 ## Where the test was wrong
 

@@ -1,10 +1,11 @@
 //! Bugs that random runs reach too seldom, staged on purpose. `journal/bugs-simulator.md` tells their stories.
 
-use holdfast_protocol::message::ReplicaBody;
+use holdfast_protocol::disk::Members;
+use holdfast_protocol::message::{ReplicaBody, decode};
 use holdfast_protocol::status::Standing;
 use holdfast_protocol::{GroupId, Message, Peer};
 use holdfast_sim::world::{Death, Letter};
-use holdfast_sim::{SECOND, Setup};
+use holdfast_sim::{MILLI, SECOND, Setup};
 
 use crate::stage::*;
 
@@ -41,25 +42,29 @@ fn a_leader_that_its_predecessors_entry_removes_steps_down() {
     let is_report =
         |letter: &Letter| letter.from == Peer::Node(1) && matches!(letter.message, Message::ToRoot(_));
     world.intercept(is_report);
-    for _ in 0..3 {
-        let reconfigures = |letter: &Letter| match &letter.message {
-            Message::Replica(it) if it.group == GroupId::Home(0) && letter.to == Peer::Node(1) => {
-                matches!(&it.body, ReplicaBody::Raft(raft) if raft.entries.iter().any(|entry| entry.reconfigures))
-            }
-            _ => false,
-        };
-        assert!(world.run_until_sent(5 * SECOND, reconfigures).is_some());
-    }
-    // The third step removes node 1. The leader dies with it uncommitted, and only node 1 gets to stand.
+    let removes_node_1 = |letter: &Letter| {
+        let Message::Replica(it) = &letter.message else { return false };
+        let ReplicaBody::Raft(raft) = &it.body else { return false };
+        let mut changes =
+            raft.entries.iter().filter(|entry| entry.reconfigures && it.group == GroupId::Home(0));
+        changes.any(|entry| !decode::<Members>(&entry.data).unwrap().0.voters.contains(&1))
+    };
+    assert!(world.run_until_sent(10 * SECOND, removes_node_1).is_some());
+    // The leader dies with the removal uncommitted, and only node 1 gets to stand.
     world.kill(Peer::Node(0), Death::Killed);
+    // Its first entry commits, and the removal with it, before its own flush is done.
+    world.drive(1).latency = 5 * MILLI;
     world.intercept(move |letter| {
-        is_report(letter) || letter.from != Peer::Node(1) && is_raft(letter, "ask-pre-vote")
+        is_report(letter)
+            || is_raft(letter, "take-over")
+            || letter.from != Peer::Node(1) && is_raft(letter, "ask-pre-vote")
     });
     assert!(
         world
             .run_until_sent(2 * SECOND, |letter| letter.from == Peer::Node(1) && is_raft(letter, "append"))
             .is_some()
     );
+
     world.run_for(SECOND);
     assert!(
         world.replicas()[&GroupId::Home(0)]
