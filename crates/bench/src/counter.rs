@@ -2,17 +2,14 @@
 //! whether anybody starves; by add, nothing should conflict.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use holdfast::{Addr, Space};
 use serde_json::json;
 
-use crate::runner::{Lap, Pace, Report, Runner, commit_once, look, update};
+use crate::runner::{LEAD, Lap, Pace, Report, Runner, commit_once, look, update};
 use crate::team::cells::{get, put};
-
-/// Lets the threads start before the clock does.
-const LEAD: Duration = Duration::from_millis(300);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {

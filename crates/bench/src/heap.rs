@@ -2,15 +2,12 @@
 //! shared, so each conflict is the heap's.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use holdfast::{Addr, Foresight, Space};
 
-use crate::runner::{Lap, Pace, Report, Runner, commit_once, look, update};
-
-/// Lets the threads start before the clock does.
-const LEAD: Duration = Duration::from_millis(300);
+use crate::runner::{LEAD, Lap, Pace, Report, Runner, commit_once, look, update};
 
 #[derive(Debug, clap::Args)]
 pub struct Options {

@@ -10,4 +10,5 @@ pub mod heap;
 pub mod queue;
 pub mod rewrite;
 pub mod runner;
+pub mod slow;
 pub mod team;

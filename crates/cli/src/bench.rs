@@ -1,7 +1,7 @@
 //! `holdfast bench`: runs a workload, checks its result, and fails unless that is right.
 
 use holdfast::Space;
-use holdfast_bench::{counter, heap, queue, rewrite};
+use holdfast_bench::{counter, heap, queue, rewrite, slow};
 
 use crate::options::ClusterOption;
 
@@ -26,6 +26,8 @@ enum Workload {
     Rewrite(Invocation<rewrite::Options>),
     /// Every thread increments one counter: rate, tries and fairness
     Counter(Invocation<counter::Options>),
+    /// A slow section over many hot pages, among quick ones: whether it commits
+    Slow(Invocation<slow::Options>),
     /// Threads allocate blocks and free each other's: rate and tries
     Heap(Invocation<heap::Options>),
     /// Every thread pops from one priority queue and pushes to it: rate and rank error
@@ -56,6 +58,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Workload::Heap(Invocation { cluster, options, json }) => {
             heap::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
+        }
+        Workload::Slow(Invocation { cluster, options, json }) => {
+            slow::run(&Space::attach(cluster.path)?, &options)?.conclude(json)
         }
         Workload::Counter(Invocation { cluster, options, json }) => {
             counter::run(&Space::attach(cluster.path)?, &options)?.conclude(json)

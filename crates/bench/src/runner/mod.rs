@@ -37,6 +37,8 @@ pub use measurement::Measurement;
 pub use report::Report;
 pub use section::{commit_once, look, update};
 
+/// Lets the threads start before the clock does.
+pub const LEAD: Duration = Duration::from_millis(300);
 /// Enough for a section's calls into the library. Only the pages that a thread touches cost memory.
 const STACK_BYTES: usize = 256 << 10;
 /// Threads record into this many measurements, so that neither memory nor one lock grows with their number.

@@ -12,6 +12,7 @@ mod cache;
 mod coordinator;
 mod port;
 mod shared;
+mod trial;
 
 pub use attempt::{Footprint, Mode, Try};
 pub use cache::Cache;

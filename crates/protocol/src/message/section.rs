@@ -149,6 +149,8 @@ pub enum Claim {
     Shared,
     /// Until released, no younger section may read or write these lines in a commit.
     Exclusive,
+    /// Waits for prepared writes alone.
+    Never,
 }
 
 /// A place in one leader's feed of changed pages.

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::read_set::ReadSet;
 use super::write_buffer::WriteBuffer;
+use crate::compute::trial::TRIAL;
 use crate::message::Claim;
 use crate::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
 
@@ -67,7 +68,11 @@ impl History {
     }
 
     /// How long to wait before the next try.
-    pub fn back_off(&self) -> Duration {
+    pub fn back_off(&self, lot: u64) -> Duration {
+        if TRIAL.back_off && self.failed_tries > 0 {
+            let window_us = 1000 << self.failed_tries.min(9);
+            return Duration::from_micros((lot.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % window_us);
+        }
         match self.idle_losses {
             0 | 1 => Duration::ZERO,
             losses => Duration::from_micros(125 << losses.min(16)).min(LONGEST_BACK_OFF),
@@ -75,6 +80,9 @@ impl History {
     }
 
     pub fn claim(&self, Lines { page, mask }: Lines) -> Claim {
+        if TRIAL.back_off {
+            return Claim::Never;
+        }
         if self.failed_tries == 0 {
             return Claim::IfContended;
         }
@@ -86,6 +94,9 @@ impl History {
 
     /// The lines to claim just before the commit, because the try changes them without having read them.
     pub fn blind_claims(&self, reads: &ReadSet, writes: &WriteBuffer) -> Vec<Lines> {
+        if TRIAL.back_off {
+            return Vec::new();
+        }
         let mut lines: Vec<Lines> =
             self.lost.iter().copied().filter(|lost| writes.is_zeroed(lost.page)).collect();
         let claims_adds = self.losses_on_adds >= LOSSES_BEFORE_ADDS_ARE_CLAIMED;

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::read_set::{ALWAYS, ReadSet};
 use super::{Mode, Progress, Try};
 use crate::compute::port::{self, Failure, Port, Query, Question, Task};
+use crate::compute::trial::TRIAL;
 use crate::ids::HomeId;
 use crate::message::{Claim, FeedCursor, HomeReply, Read, When};
 use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
@@ -159,7 +160,9 @@ impl<P: Port> Try<P> {
             let mask = self.this.writes.unsettled(extent) & !fetched;
             if mask != 0 && !self.this.pinned.contains_key(&extent.page) {
                 // A retry would claim the whole page.
-                let whole = fetches == FETCHES_BEFORE_WHOLE_PAGE && self.history.failed_tries == 0;
+                let whole = (TRIAL.pages || fetches == FETCHES_BEFORE_WHOLE_PAGE)
+                    && !TRIAL.ranges
+                    && self.history.failed_tries == 0;
                 missing
                     .push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
             }
@@ -175,7 +178,8 @@ impl<P: Port> Try<P> {
             let questions = match self.mode() {
                 Mode::ReadOnly => {
                     let stamp = self.stamp(false).await?;
-                    let mut questions = self.plan_from_cache(&mut extents, stamp, cacheable).await?;
+                    let mut questions =
+                        self.plan_from_cache(&mut extents, stamp, cacheable && !TRIAL.ranges).await?;
                     questions.extend(self.reads_of(&extents, |_| When::Snapshot(stamp)));
                     questions
                 }

@@ -68,7 +68,7 @@ impl<T> Coordinator<T> {
     fn note_claims(&mut self, caller: Caller, questions: &[Question]) {
         for question in questions {
             if let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = question.query
-                && claim != Claim::IfContended
+                && matches!(claim, Claim::Shared | Claim::Exclusive)
                 && let Some(open) = self.tries.get_mut(caller.number)
                 && !open.claims.contains(&question.home)
             {

@@ -194,7 +194,9 @@ impl Leader {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
         let mut span = Span { until: self.reach(time, state)?.min(held.until), ..held };
-        if let When::Latest { age, claim, .. } = read.when {
+        if let When::Latest { age, claim: Claim::Never, .. } = read.when {
+            self.take_turn(waiter, read, age, Claim::IfContended, true, cx.now)?;
+        } else if let When::Latest { age, claim, .. } = read.when {
             self.take_turn(waiter, read, age, claim, dismissed, cx.now)?;
         } else {
             for &extent in &read.extents {
