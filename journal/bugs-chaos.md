@@ -1,0 +1,47 @@
+# What the fault runs found
+
+All runs were on one shared machine of 32 cores, at load averages of 50 to 170 from other work. No run has shown a wrong
+answer or a lost write. The figures are in [promises.md](../docs/promises.md).
+
+## In the system
+
+### A leader with lossy links keeps leading (P6, open)
+**What.** With 20% of one node's packets lost each way, 89 sections took over 2 s, the slowest 3.7 s.
+
+**How found.** `holdfast chaos --seed 8 --seconds 400 --threads 8 --think-ms 10 --registers 16 --nodes 3 --homes 3 --computes 3`,
+in its first `packet-loss`. With the default 2,048 registers and 6 nodes, nine rounds of 1% to 20% peaked at 1.84 s.
+
+**Likely cause.** A node counts as unfit for a slow or full disk, or for not hearing the root, but not for loss. So it keeps its homes,
+locks are held across TCP's retransmissions, and each section in a hot line's queue waits for those of all before it.
+
+### When all disks are slow, every leader hands over (P6, open)
+**What.** Other work made the one disk erratic for about 3 s. Sections took 5.4 s in one run and 2.4 s in another, at the same moment.
+
+**How found.** The short run in `make test`, and a run of `move-slots`. The nodes' logs show leader after leader calling itself unfit and
+handing over to a follower that was as slow. Votes need flushes, so hand-overs left groups without a leader for 0.5 s to over 1 s, and afterwards
+all handed back. In the short run the root went from term 2 to term 9 in three seconds.
+
+**Our wrong guess.** We added `disk-hiccup`, which stops every disk for 0.8 s, expecting it to show the same. It does not: the slowest
+section took 0.94 s. The storm needs disks that differ from moment to moment, and there is no reproduction on demand yet.
+
+## In the test itself
+The very first runs passed every fault, which proved little. So we put bugs into the real nodes, one at a time, to see which
+a short run would notice.
+
+| bug | fault | first version | now |
+|---|---|---|---|
+| a majority of restarted replicas may go on | `newest-away` | caught: a commit without a majority, lost updates | |
+| settling aborts what all had prepared | `kill-compute` | caught: contradictory outcomes, parts of sections | |
+| homes never settle by themselves | `pause-compute` | caught: unreadable for 10 s | |
+| one write in 64 is left out of the caches' feed | `calm` | caught: parts of sections | |
+| lines that are only read are not validated | 3 s of load | **missed** | caught: a cycle of three |
+| the root never fences | `pause-compute` | **missed** | caught: a fenced write |
+| a proposal need not exceed the try's stamp | `calm` | **missed** | **missed** |
+
+- Write skew needs two sections to meet twice, which among 2,048 registers they seldom did. A sixth of the sections now keep to
+  cliques of four.
+- The check of fences could not fail. A try that slept through a 10 s pause lost anyway: what it had read was overwritten, or another
+  process had asked for its outcome and so closed it. One thread now reads only what nobody writes, and keeps its id to itself until it wakes.
+- The last bug is missed, we think, because constant reads keep every home's clock near the newest stamp. That kind is left to the
+  simulator and its `trap_06`.
+- Every register was at first on a page that changed constantly, so caches held next to nothing. The quiet registers were added for that.
