@@ -9,7 +9,11 @@ answer or a lost write. The figures are in [promises.md](../docs/promises.md).
 **What.** With 20% of one node's packets lost each way, 89 sections took over 2 s, the slowest 3.7 s.
 
 **How found.** `holdfast chaos --seed 8 --seconds 400 --threads 8 --think-ms 10 --registers 16 --nodes 3 --homes 3 --computes 3`,
-in its first `packet-loss`. With the default 2,048 registers and 6 nodes, nine rounds of 1% to 20% peaked at 1.84 s.
+in its first `packet-loss`. With the default 2,048 registers and 6 nodes, 20% gave 1.84 s in one run and 2.89 s in another.
+This shows it in 25 s (3.56 s):
+
+    holdfast chaos --threads 8 --think-ms 10 --registers 16 --nodes 3 --homes 3 --computes 3 --ballast-mib 0 \
+        --faults packet-loss,packet-loss --seed 9
 
 **Likely cause.** A node counts as unfit for a slow or full disk, or for not hearing the root, but not for loss. So it keeps its homes,
 locks are held across TCP's retransmissions, and each section in a hot line's queue waits for those of all before it.
@@ -23,6 +27,20 @@ all handed back. In the short run the root went from term 2 to term 9 in three s
 
 **Our wrong guess.** We added `disk-hiccup`, which stops every disk for 0.8 s, expecting it to show the same. It does not: the slowest
 section took 0.94 s. The storm needs disks that differ from moment to moment, and there is no reproduction on demand yet.
+
+### Convoys on a few hot lines (P6, open)
+**What.** With 624 threads, 4,855 sections took over 2 s, the slowest 3.4 s, most with no fault at all. Nobody was replaced or fenced.
+
+**How found.** `holdfast chaos --threads 156 --registers 65536 --faults calm,kill-leader,calm --seed 13`. A sixth of the sections keep to
+eight cliques of four registers, and some of those also rewrite one of 15 registers that many others read. Of the committed rewrites,
+over a second was taken by 16% of those on cliques, 23% of those on the widely read registers, and under 1% of the rest. So the queue for a
+clique seems to spread, through the claims of those who wait in it, to readers of other lines. Four threads of this load sleep 30 ms in
+mid-try, which the promise excuses; we did not measure how much of the wait is theirs, or the busy machine's.
+
+### Two nodes stalled as a paused one woke (P6, open, unexplained)
+**What.** In run B's second `pause-leader`, sections took up to 2.2 s. At the moment when the paused node woke, two others each spent
+one round of their loop, 1.68 s and 1.27 s, and lost their homes. Their flushes took at most 41 ms, and the lab's probe saw no stall of the
+machine, which was however at a load of about 150. It did not recur in the other pauses.
 
 ## In the test itself
 The very first runs passed every fault, which proved little. So we put bugs into the real nodes, one at a time, to see which

@@ -71,6 +71,9 @@ impl Trial<'_, '_> {
         for host in self.lab.hosts() {
             self.lab.shim(host).set(Knob::WallShiftS, self.rng.random_range(-12..=12) * HOUR_S)?;
         }
+        self.hold(A_WHILE)?;
+        // A second jump, after which the hosts' logs can be read side by side again.
+        self.lab.hosts().into_iter().try_for_each(|host| self.lab.shim(host).set(Knob::WallShiftS, 0))?;
         self.hold(A_WHILE)
     }
 
