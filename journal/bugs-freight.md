@@ -19,7 +19,7 @@ the next one up. `When::Peek` answers at once. Run in turn on BOX, the slowest s
 
 **Killing a worker stalled all the others for 460 ms.** The demo's chart showed a gap at the worker's death that was wider
 than the one at the leader's. The dead worker's prepared tries were settled when its connections closed, but its claims
-stood until they lapsed. Now they go too. The demo's longest stall was then 80 ms.
+stood until they lapsed. Now they go too. The demo's longest stall was then 146 ms, and no longer at the kill.
 
 **A read-only try overflowed at its 32nd round trip.** The cache's read-ahead limit was 4 to the power of the round trips,
 plus the pages held. A cold search under the feed panicked in a debug build; a release build would have wrapped to a small
