@@ -3,6 +3,7 @@
 //! Results go to standard output; warnings, errors and logs to standard error. The exit code is 0 for
 //! success, 1 for failure and 2 for a command line that cannot be parsed.
 
+mod backup;
 mod bench;
 mod conflicts;
 mod down;
@@ -58,6 +59,8 @@ enum Command {
     Remove(resize::RemoveArgs),
     Replace(resize::ReplaceArgs),
     Restart(restart::Args),
+    Backup(backup::BackupArgs),
+    Restore(backup::RestoreArgs),
     Force(force::Args),
     Bench(bench::Args),
     /// Put a throwaway cluster under load and faults, and check every promise
@@ -89,6 +92,8 @@ fn main() -> ExitCode {
         Command::Remove(args) => resize::remove(args),
         Command::Replace(args) => resize::replace(args),
         Command::Restart(args) => restart::run(args),
+        Command::Backup(args) => backup::backup(args),
+        Command::Restore(args) => backup::restore(args),
         Command::Force(args) => force::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Chaos(args) => holdfast_chaos::run(args),

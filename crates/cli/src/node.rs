@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use holdfast_admin::local::tie_to_starter;
 use holdfast_node::Ending;
 use holdfast_protocol::NodeId;
 
@@ -16,15 +17,18 @@ use crate::options::{ClusterOption, parse_size};
 /// The same line starts it the first time and after a crash, whether its directory is intact, out of date,
 /// damaged or empty. It catches up from its peers before it votes or answers.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  holdfast node --cluster cluster.toml --id 0 --dir /var/lib/holdfast")]
+#[command(after_help = "Examples:
+  holdfast node --cluster cluster.toml --id 0 --dir /var/lib/holdfast
+  holdfast node --cluster cluster.toml --dir /var/lib/holdfast          the same line on every machine")]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterOption,
-    /// The node's number: its place in the cluster file, from 0
+    /// The node's number: its place in the cluster file, from 0. Without it, every node that has this machine's
+    /// address runs, each as a process of its own, in DIR/nodeN
     #[arg(long)]
-    id: NodeId,
+    id: Option<NodeId>,
     /// Where the node keeps all its state. Made if it is missing
-    #[arg(long)]
+    #[arg(long, overrides_with = "dir")]
     dir: PathBuf,
     /// How much memory the node may use beyond the data that it holds
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -34,23 +38,24 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_limit: Option<u64>,
     /// Serve this node's Prometheus metrics at http://ADDRESS/metrics, to anyone who can reach it
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", requires = "id")]
     metrics: Option<SocketAddr>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     // Asked now, since later the file may have been replaced, and it is the new one that a restart must run.
     let program = std::env::current_exe()?;
+    let Some(id) = args.id else { return run_all(&program, &args) };
     let server = holdfast_node::Server::start(holdfast_node::Options {
         cluster_file: args.cluster.path.clone(),
-        id: args.id,
+        id,
         dir: args.dir,
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,
     })?;
     if let Some(address) = args.metrics {
         let address =
-            holdfast_watch::serve_node_metrics(&args.cluster.load()?, args.id, server.metrics(), address)?;
+            holdfast_watch::serve_node_metrics(&args.cluster.load()?, id, server.metrics(), address)?;
         tracing::info!("metrics at http://{address}/metrics");
     }
     if holdfast_node::run(server)? == Ending::Restart {
@@ -58,5 +63,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
         return Err(error).with_context(|| format!("cannot restart as {}", program.display()));
     }
+    Ok(())
+}
+
+/// The nodes end with this process. One that fails leaves the others running.
+fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
+    let nodes = args.cluster.load()?.nodes();
+    let first = holdfast_transport::local_node(&nodes).context(
+        "cannot tell which host of the cluster file this machine is. Give --id, or name the host in HOLDFAST_MACHINE",
+    )?;
+    let ours = (0..).zip(&nodes).filter(|(_, node)| node.machine() == nodes[first as usize].machine());
+    let start = |(id, _): (NodeId, _)| {
+        let mut command = Command::new(program);
+        command.args(std::env::args_os().skip(1)).args(["--id", &id.to_string(), "--dir"]);
+        let child = tie_to_starter(command.arg(args.dir.join(format!("node{id}")))).spawn();
+        child.with_context(|| format!("cannot start node {id}"))
+    };
+    let mut failed = 0;
+    for mut child in ours.map(start).collect::<anyhow::Result<Vec<_>>>()? {
+        failed += usize::from(!child.wait()?.success());
+    }
+    ensure!(failed == 0, "{failed} of this machine's nodes failed");
     Ok(())
 }

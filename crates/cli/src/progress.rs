@@ -1,8 +1,10 @@
-//! Watching the cluster carry out an order.
+//! Showing how far a long command has got.
 
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use bytesize::ByteSize;
 use holdfast_admin::{Operator, Status, Survey};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
@@ -58,4 +60,17 @@ pub fn hindrance(status: &Status) -> String {
         (_, behind) => behind.map(|it| format!("; in {id}, node {} {}", it.node, it.progress)),
     });
     words.unwrap_or_default()
+}
+
+/// Prints how many bytes are `done`, now and then.
+pub fn meter(done: &'static str) -> impl Fn(u64, u64) + Sync {
+    let printed_at = Mutex::new(Instant::now());
+    move |bytes, all| {
+        if let Ok(mut printed_at) = printed_at.try_lock()
+            && printed_at.elapsed() >= PRINT_INTERVAL
+        {
+            *printed_at = Instant::now();
+            eprintln!("{:>4}%  {} of {} {done}", bytes * 100 / all.max(1), ByteSize(bytes), ByteSize(all));
+        }
+    }
 }

@@ -6,6 +6,7 @@
 
 mod addr;
 mod async_section;
+pub mod backup;
 pub mod collections;
 mod error;
 mod heap;

@@ -23,6 +23,7 @@ pub struct Options {
     pub cache_mib: usize,
     /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
     pub direct: Direct,
+    pub(crate) restores: bool,
 }
 
 impl Default for Options {
@@ -34,6 +35,7 @@ impl Default for Options {
             tries_in_flight: 256,
             cache_mib: 256,
             direct: Direct::WhenLight,
+            restores: false,
         }
     }
 }
@@ -59,6 +61,7 @@ impl Options {
             tries_in_flight: setting("HOLDFAST_TRIES_IN_FLIGHT")?.unwrap_or(defaults.tries_in_flight),
             cache_mib: setting("HOLDFAST_CACHE_MIB")?.unwrap_or(defaults.cache_mib),
             direct,
+            restores: false,
         })
     }
 }

@@ -214,6 +214,7 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
     let local_node = (cluster.layout.cells.count > 0).then(|| local_node(&cluster.layout.nodes)).flatten();
     Config {
         added: cluster.added.clone(),
+        restores: options.restores,
         tries_in_flight: options.tries_in_flight,
         direct: options.direct,
         local_node,
@@ -231,6 +232,13 @@ impl Attachment {
             // One refusal may come from a stranger that has taken a dead node's port.
             match refusals.first_key_value().filter(|_| is_late || refusals.len() > root.len() / 2) {
                 Some((node, why)) => return Err(self.denied(*node, why)),
+                None if self.first_lane.shared.is_shut_out() => {
+                    return Err(Error::Unavailable(
+                        "a backup is being restored into this cluster; wait for `holdfast restore` to end, or run it \
+                         again if it was cut short"
+                            .into(),
+                    ));
+                }
                 None if is_late => return Err(Error::Unavailable(unavailable(GroupId::Root))),
                 None => {}
             }

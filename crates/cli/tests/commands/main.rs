@@ -1,6 +1,8 @@
 //! The `holdfast` command as an operator meets it: real processes, exit codes and messages.
 
+mod backup;
 mod bad_input;
+mod fleet;
 mod force;
 mod init;
 mod load;
@@ -106,9 +108,10 @@ fn attach(folder: &Path) -> Space {
 fn every_command_has_help_and_completes() {
     let here = Path::new(".");
     let script = succeeds(here, "completions bash");
-    for name in
-        ["init", "node", "up", "down", "status", "watch", "force", "add", "remove", "replace", "restart"]
-    {
+    for name in [
+        "init", "node", "up", "down", "status", "watch", "force", "add", "remove", "replace", "restart",
+        "backup", "restore",
+    ] {
         assert_contains(&succeeds(here, &format!("{name} --help")), "Example");
         assert_contains(&script, &format!("holdfast,{name})"));
     }

@@ -2,8 +2,6 @@
 
 use std::sync::{Arc, OnceLock};
 
-use holdfast_protocol::View;
-
 use super::allocator::{Allocator, Heap};
 use super::books::Books;
 use super::memory::{Bytes, len_of};
@@ -70,7 +68,7 @@ impl AsyncSection {
         })
     }
 
-    /// Allocates at a given address, as restoring a backup must. It has to be free, and aligned as by `alloc`.
+    /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
     pub async fn alloc_at(&mut self, addr: Addr, len: usize) -> Result<()> {
         let mut allocator = self.take_allocator()?;
         let taken = allocator.alloc_at(self, offset_of(addr), len as u64).await;
@@ -158,11 +156,7 @@ impl AsyncSection {
 
     fn shared_heap(&self) -> &Arc<Heap> {
         let attachment = &self.space().0;
-        attachment.heap.0.get_or_init(|| {
-            let layout = &attachment.layout;
-            let slots = View::initial(layout).slots.len() as u64;
-            Heap::new(Books::new(layout.space_bytes, layout.homes.into(), slots))
-        })
+        attachment.heap.0.get_or_init(|| Heap::new(Books::of(&attachment.layout)))
     }
 
     fn books(&self) -> Books {

@@ -11,7 +11,9 @@
 //! index in all the lanes make a *band*, which is one stretch of addresses. Above the runs, only whole bands
 //! are marked.
 
+use holdfast_protocol::Layout;
 use holdfast_protocol::space::{LINE_BYTES, MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::view::SLOTS_PER_HOME;
 
 use super::memory::{Bytes, word};
 
@@ -73,6 +75,10 @@ impl Books {
         let rows = (space_bytes / RUN_BYTES).div_ceil(homes);
         let levels = 1 + rows.saturating_sub(1).checked_ilog(FAN_OUT).unwrap_or(0);
         Books { bytes: space_bytes / RUN_BYTES * RUN_BYTES, lanes: homes, slots, levels }
+    }
+
+    pub fn of(layout: &Layout) -> Books {
+        Books::new(layout.space_bytes, layout.homes.into(), (layout.homes * SLOTS_PER_HOME).into())
     }
 
     /// Byte `at` of what `slot` keeps on a shelf. What is stored there must not cross a run.

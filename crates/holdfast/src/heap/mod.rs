@@ -9,6 +9,7 @@
 //! - [`allocator`], [`lane`], [`patch`]: choosing where, from hints that keep tries apart
 //! - [`survey`]: searching and walking the whole space
 //! - [`roots`]: names for the ways into the data
+//! - [`transcript`]: reading and writing the books for a backup
 //! - [`api`]: all of that as methods of sections
 
 mod allocator;
@@ -22,6 +23,9 @@ mod roots;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod transcript;
 
 pub use api::{Allocation, Foresight};
 pub(crate) use api::{SpaceState, TryState};
+pub(crate) use roots::RootValue;
+pub(crate) use transcript::{Contents, Transcript};

@@ -126,6 +126,7 @@ pub(super) enum Query {
     Confirm { read_at: Time, at: Time, lines: Vec<Lines> },
     Watch { read_at: Time, lines: Vec<Lines> },
     Outcome(TryId),
+    List(Time),
 }
 
 impl Query {
@@ -134,6 +135,7 @@ impl Query {
             Query::Read(read) => HomeRequest::Read(request, read),
             Query::Confirm { read_at, at, lines } => HomeRequest::Confirm { request, read_at, at, lines },
             Query::Watch { read_at, lines } => HomeRequest::Watch { request, read_at, lines },
+            Query::List(at) => HomeRequest::List(request, at),
             Query::Outcome(id) => HomeRequest::AskOutcome(request, id),
         }
     }

@@ -22,6 +22,7 @@ pub struct Shared {
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
     latest: AtomicU64,
     tries: AtomicU64,
+    shut_out: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
     pub(super) cache: Arc<Cache>,
@@ -83,6 +84,7 @@ impl Shared {
             epoch: AtomicU64::new(0),
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
+            shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             cache,
             tally: Tally::default(),
@@ -92,6 +94,15 @@ impl Shared {
     /// None before the compute node has joined, and from a fence until it has joined again.
     pub fn epoch(&self) -> Option<Epoch> {
         Some(self.epoch.load(Acquire)).filter(|&epoch| epoch != 0)
+    }
+
+    /// Whether the root gives it no epoch because a backup is being restored.
+    pub fn is_shut_out(&self) -> bool {
+        self.shut_out.load(Relaxed)
+    }
+
+    pub(super) fn set_shut_out(&self, shut_out: bool) {
+        self.shut_out.store(shut_out, Relaxed);
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {

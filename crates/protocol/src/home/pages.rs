@@ -118,6 +118,11 @@ impl Pages {
         self.map.contains_key(&page)
     }
 
+    /// Those that hold bytes, and those that were zeroed since `absent_since`.
+    pub fn known(&self) -> impl Iterator<Item = PageNo> + '_ {
+        self.map.keys().copied()
+    }
+
     /// The pages in `range` that hold bytes, in order. Costs no more than the home's size, however long the range.
     pub fn held_in(&self, range: Range<PageNo>) -> Vec<PageNo> {
         let mut held = keys_in(&self.map, range);

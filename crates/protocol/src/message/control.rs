@@ -15,8 +15,9 @@ pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(
 pub enum RootRequest {
     /// To every replica of the root; see [`crate::stamps`]. The stamp must exceed `above`.
     AskStamp { ask: u64, epoch: Option<Epoch>, above: Time },
-    /// Begins an epoch, unless the sender has a live one. Answered by `Joined`.
-    Join { name: String, view_version: u64 },
+    /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` while a backup is
+    /// being restored and the sender is not who `restores` it.
+    Join { name: String, view_version: u64, restores: bool },
     /// Ends the sender's epoch. Not answered.
     Leave(Epoch),
     /// Answered by `Beaten`.

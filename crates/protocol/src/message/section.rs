@@ -73,6 +73,8 @@ pub enum HomeRequest {
         shipment: Shipment,
         parts: u64,
     },
+    /// Which pages may hold anything as of this stamp? Answered by `Listing` or `Failed`.
+    List(RequestId, Time),
 }
 
 /// One attempt to send a slot's pages to its new home. A later one is greater.
@@ -110,6 +112,12 @@ pub enum HomeReply {
         quorum: u8,
     },
     Outcome(RequestId, Outcome),
+    /// The slots that the home answers for at that stamp, and their runs, each with a bit for each page.
+    Listing {
+        request: RequestId,
+        slots: Vec<SlotId>,
+        runs: Vec<(u64, u16)>,
+    },
 }
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.

@@ -137,7 +137,12 @@ impl Leader {
 
     pub fn handle_request(&mut self, from: Peer, request: RootRequest, state: &State, cx: &mut Context) {
         let reply = match (from, request) {
-            (Peer::Compute(peer), RootRequest::Join { name, view_version }) => {
+            (_, RootRequest::Join { view_version, restores: false, .. })
+                if state.view.restoring.is_some() =>
+            {
+                Some(RootReply::Beaten { latest: self.latest(), view: state.update_after(view_version) })
+            }
+            (Peer::Compute(peer), RootRequest::Join { name, view_version, .. }) => {
                 self.join(peer, &name, view_version, state)
             }
             (Peer::Compute(_), RootRequest::Leave(epoch)) if state.view.computes.contains_key(&epoch) => {

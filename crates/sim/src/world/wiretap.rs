@@ -178,7 +178,7 @@ impl Wiretap {
                 let changed = notice.changed.as_ref().is_some_and(|pages| !pages.is_empty());
                 coverage.note(if changed { Seen::CachedPageChanged } else { Seen::CacheNotice });
             }
-            HomeReply::Data { .. } | HomeReply::Failed(..) => {}
+            HomeReply::Data { .. } | HomeReply::Listing { .. } | HomeReply::Failed(..) => {}
         }
         Ok(())
     }

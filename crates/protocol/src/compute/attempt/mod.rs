@@ -10,6 +10,7 @@ mod confirming;
 mod history;
 mod read_set;
 mod reading;
+mod scanning;
 mod scouting;
 mod write_buffer;
 

@@ -88,7 +88,11 @@ impl<T> Coordinator<T> {
                 let activity = self.shared.tally.take();
                 RootRequest::Beat(Beat { epoch, view_version, readers, open_sections, activity })
             }
-            None => RootRequest::Join { name: self.config.name.clone(), view_version },
+            None => RootRequest::Join {
+                name: self.config.name.clone(),
+                view_version,
+                restores: self.config.restores,
+            },
         };
         self.tell_root(request);
         self.mark_ended_tries();
@@ -135,6 +139,7 @@ impl<T> Coordinator<T> {
                     self.sweep_now();
                 }
                 self.update_view(&view);
+                self.shared.set_shut_out(self.view.restoring.is_some() && !self.config.restores);
             }
             RootReply::Hearsay(view) => self.update_view(&ViewUpdate::Whole(view)),
             RootReply::Pulse(_) | RootReply::CellPulse(_) => {}

@@ -57,6 +57,8 @@ pub struct Config {
     /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
     pub stamp_asks_in_flight: usize,
     pub direct: Direct,
+    /// It is restoring a backup, and so may join while nobody else may.
+    pub restores: bool,
     /// A node on this machine. Matters only in a cluster with cells.
     pub local_node: Option<NodeId>,
 }
@@ -66,6 +68,7 @@ impl Config {
         Config {
             layout,
             added: Vec::new(),
+            restores: false,
             name,
             tries_in_flight: 512,
             stamp_asks_in_flight: 2,
@@ -217,6 +220,7 @@ impl<T> Coordinator<T> {
             }
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }
+            | HomeReply::Listing { request, .. }
             | HomeReply::Failed(request, _)
             | HomeReply::Outcome(request, _) => self.handle_answer(home, request, reply),
         }

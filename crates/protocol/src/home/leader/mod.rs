@@ -131,6 +131,7 @@ impl Leader {
             // A claim is taken at once, since its release may be right behind it.
             HomeRequest::Read(id, read) if !read.when.claims() => self.fresh_reads.push(((from, id), read)),
             HomeRequest::Read(id, _)
+            | HomeRequest::List(id, _)
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
             | HomeRequest::AskChanges { request: id, .. } => self.handle_read((from, id), request, state, cx),

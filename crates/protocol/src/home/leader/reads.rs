@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
 use super::Leader;
@@ -14,10 +15,10 @@ use crate::home::claims::Waiter;
 use crate::home::locks::{Access, Mode};
 use crate::home::state::State;
 use crate::home::tenure::Tenure;
-use crate::ids::{Age, Peer};
+use crate::ids::{Age, Peer, SlotId};
 use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Read, Refusal, RequestId, When};
 use crate::planted::{Bug, planted};
-use crate::space::{Lines, PageNo};
+use crate::space::{Lines, PAGES_PER_RUN, PageNo};
 use crate::time::{Now, Span, Time};
 
 /// After this a read stops waiting for older sections, and any other request is dropped, to be sent again.
@@ -114,6 +115,7 @@ impl Leader {
             HomeRequest::AskChanges { cursor, at, .. } => {
                 self.reach(*at, state).map(|until| HomeReply::Notice(id, self.feed.notice(*cursor, until)))
             }
+            HomeRequest::List(_, at) => self.list(id, *at, state, cx),
             _ => unreachable!("only reads are attempted"),
         };
         match answer {
@@ -310,6 +312,32 @@ impl Leader {
         let until = self.reach(at, state)?;
         let until = lines.iter().try_fold(until, |until, &lines| self.holds_until(lines, at, until))?;
         Ok(HomeReply::Confirmed { request, until })
+    }
+
+    /// Prepared writes may yet fall before `at`, so their pages are listed too. Later ones cannot.
+    fn list(
+        &mut self,
+        request: RequestId,
+        at: Time,
+        state: &State,
+        cx: &Context,
+    ) -> Result<HomeReply, Blocked> {
+        self.reach(at, state)?;
+        if state.pages.absent_since > at {
+            return Err(Blocked::Refused(Refusal::Stale));
+        }
+        let answers = |slot: &SlotId| {
+            let span = self.answers_for(u64::from(*slot) * PAGES_PER_RUN, false, state, cx);
+            span.is_ok_and(|span| (span.from..=span.until).contains(&at))
+        };
+        let tenures = &state.books.tenures;
+        let slots: Vec<SlotId> = (0..tenures.slot_count() as SlotId).filter(answers).collect();
+        let mut runs = FxHashMap::<u64, u16>::default();
+        for page in state.pages.known().chain(self.locks.pages()) {
+            *runs.entry(page / PAGES_PER_RUN).or_default() |= 1 << (page % PAGES_PER_RUN);
+        }
+        runs.retain(|run, _| slots.binary_search(&tenures.slot_of(run * PAGES_PER_RUN)).is_ok());
+        Ok(HomeReply::Listing { request, slots, runs: runs.into_iter().collect() })
     }
 
     /// A try has freed these lines.

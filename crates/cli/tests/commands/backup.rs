@@ -1,0 +1,130 @@
+//! Backups taken under load, and restored onto clusters of other shapes.
+
+use std::fs;
+
+use holdfast::{Addr, Allocation, Error, SPACE_BASE, Space};
+use holdfast_admin::Operator;
+use holdfast_protocol::orders::Step;
+use holdfast_testbed::Cluster;
+use holdfast_transport::ClusterFile;
+
+use crate::load::{audit, under_load};
+use crate::*;
+
+const LINKS: u64 = 300;
+/// Written without being allocated.
+const STRAY: Addr = Addr(SPACE_BASE + (900 << 20));
+
+/// A linked list of blocks of many sizes, with holes between them, and one huge block that is nearly all zero.
+fn build(space: &Space) {
+    let built = space.run(|section| {
+        let mut next = Addr(0);
+        for number in 0..LINKS {
+            let len = [16, 48, 700, 5000, 200_000][number as usize % 5];
+            let (hole, link) = (section.alloc(len, Addr(0))?, section.alloc(len, Addr(0))?);
+            section.free(hole)?;
+            section.write(link, [next.0, number].map(u64::to_le_bytes).as_flattened())?;
+            next = link;
+        }
+        let huge = section.alloc(500 << 20, Addr(0))?;
+        section.write(Addr(huge.0 + (400 << 20)), b"far")?;
+        section.write(STRAY, b"stray")?;
+        section.root_set("huge", huge)?;
+        holdfast::block_on(section.as_async().root_set_tagged("list", next, 77))
+    });
+    built.unwrap();
+}
+
+/// Checks what `build` made, and returns the heap's blocks.
+fn walk(space: &Space) -> Vec<Allocation> {
+    let walked = space.run_read_only(|section| {
+        let (mut link, tag) = holdfast::block_on(section.as_async().root_get_tagged("list"))?;
+        for number in (0..LINKS).rev() {
+            let mut words = [[0; 8]; 2];
+            section.read(link, words.as_flattened_mut())?;
+            assert_eq!(u64::from_le_bytes(words[1]), number);
+            link = Addr(u64::from_le_bytes(words[0]));
+        }
+        let (huge, mut far, mut stray) = (section.root_get("huge")?, [0; 3], [0; 5]);
+        section.read(Addr(huge.0 + (400 << 20)), &mut far)?;
+        section.read(STRAY, &mut stray)?;
+        assert_eq!((link, tag, &far, &stray), (Addr(0), 77, b"far", b"stray"));
+        section.allocations()
+    });
+    walked.unwrap()
+}
+
+fn restore_words(file: &Path) -> String {
+    format!("restore --cluster cluster.toml --from {}", file.display())
+}
+
+#[test]
+fn a_backup_under_load_comes_up_whole_on_clusters_of_other_shapes() {
+    let source = Cluster::start(3, 4);
+    let (folder, space) = (source.folder(), attach(source.folder()));
+    build(&space);
+    let ((before, after), _) = under_load(&space, || {
+        eventually("there are transfers", || audit(&space) > 20);
+        let before = audit(&space);
+        succeeds(folder, "backup --cluster cluster.toml --out a.backup");
+        (before, audit(&space))
+    });
+    let (blocks, file) = (walk(&space), folder.join("a.backup"));
+    assert!(fs::metadata(&file).unwrap().len() < 4 << 20, "the backup is not sparse");
+    fails(folder, &restore_words(&file), "not empty");
+
+    for (nodes, homes, space_bytes) in [(4, 7, 1 << 40), (1, 1, 1 << 30)] {
+        let target = Cluster::start_with(nodes, homes, |layout| layout.space_bytes = space_bytes);
+        succeeds(target.folder(), &restore_words(&file));
+        let space = attach(target.folder());
+        assert!((before..=after).contains(&audit(&space)));
+        assert_eq!(walk(&space), blocks);
+
+        // New blocks must not land on old ones, and freeing all must leave the whole space in one piece.
+        let lens = [16, 700, 5000, 200_000].repeat(20);
+        space.run(|section| lens.iter().try_for_each(|&len| section.alloc(len, Addr(0)).map(drop))).unwrap();
+        let all = walk(&space);
+        assert_eq!(all.len(), blocks.len() + lens.len());
+        space.run(|section| all.iter().try_for_each(|block| section.free(block.addr))).unwrap();
+        space.run(|section| section.alloc(space_bytes as usize, Addr(0))).unwrap();
+    }
+}
+
+#[test]
+fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out() {
+    let source = Cluster::start(1, 2);
+    build(&attach(source.folder()));
+    let printed = succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    let (file, bad) = (source.folder().join("a.backup"), source.folder().join("bad.backup"));
+    let small = Cluster::create(1, 1, |layout| layout.space_bytes = 512 << 20);
+    fails(small.folder(), &restore_words(&file), "--space");
+
+    let mut target = Cluster::start(3, 3);
+    let (folder, mut bytes) = (target.folder().to_owned(), fs::read(&file).unwrap());
+    fs::write(&bad, &bytes[..bytes.len() - 13]).unwrap();
+    fails(&folder, &restore_words(&bad), "cut short");
+    *bytes.iter_mut().nth_back(40).unwrap() ^= 1;
+    fs::write(&bad, &bytes).unwrap();
+    fails(&folder, &restore_words(&bad), "not a whole backup");
+    assert!(target.status().used_bytes == 0 && !target.status().restoring);
+
+    // What a restore leaves if it dies before its last step: a closed cluster, with data in it.
+    succeeds(&folder, &restore_words(&file));
+    let checksum = u64::from_str_radix(&printed.split_once("checksum ").unwrap().1[..16], 16).unwrap();
+    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
+    let mut close = |checksum| {
+        let step =
+            |view: &holdfast_protocol::View| (view.restoring != checksum).then_some(Step::Restore(checksum));
+        operator.order(|view, _| Ok(step(view).into_iter().collect())).unwrap();
+    };
+    close(Some(!checksum));
+    fails(&folder, &restore_words(&file), "another backup");
+    close(Some(checksum));
+    target.start_all();
+    assert_contains(&succeeds(&folder, "status --cluster cluster.toml --wait 60"), "RESTORING");
+    assert!(
+        matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(why)) if why.contains("restore"))
+    );
+    succeeds(&folder, &restore_words(&file));
+    walk(&attach(&folder));
+}

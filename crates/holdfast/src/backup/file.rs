@@ -1,0 +1,181 @@
+//! The backup file. All numbers are little-endian, and all places are offsets from the start of the space.
+//!
+//! It starts with [`MAGIC`] and the [`FORMAT`]. Records follow: a kind (1 byte), a length (4), a body, and the XXH3
+//! of those three (8), seeded with the one before. So none can be changed, dropped or moved. The last is [`END`].
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use holdfast_protocol::space::{MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{BackupError, Summary};
+use crate::heap::{Contents, RootValue};
+
+const MAGIC: &[u8; 16] = b"holdfast backup\n";
+pub const FORMAT: u32 = 1;
+
+/// Some pages, each its number (8) and its bytes. Those that are all zero are left out.
+const PAGES: u8 = 1;
+/// Some of the heap's blocks, each its start (8) and end (8).
+const BLOCKS: u8 = 2;
+/// A root's address (8), its type's tag (8), and its name.
+const ROOT: u8 = 3;
+const END: u8 = 4;
+
+const HEAD_BYTES: usize = 5;
+const PAGE_ITEM_BYTES: usize = 8 + PAGE_BYTES;
+const PAGES_PER_RECORD: usize = 256;
+const MAX_BODY_BYTES: usize = PAGES_PER_RECORD * PAGE_ITEM_BYTES;
+
+pub struct Writer<W> {
+    out: W,
+    record: Vec<u8>,
+    checksum: u64,
+    data_bytes: u64,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn begin(mut out: W) -> io::Result<Writer<W>> {
+        out.write_all(&[&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
+        Ok(Writer { out, record: Vec::new(), checksum: 0, data_bytes: 0 })
+    }
+
+    fn record(&mut self, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        let record = &mut self.record;
+        record.clear();
+        record.resize(HEAD_BYTES, kind);
+        fill(record);
+        let len = (record.len() - HEAD_BYTES) as u32;
+        record[1..HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
+        self.checksum = xxh3_64_with_seed(record, self.checksum);
+        record.extend(self.checksum.to_le_bytes());
+        self.out.write_all(record)
+    }
+
+    pub fn pages(&mut self, pages: &[(PageNo, impl AsRef<[u8]>)]) -> io::Result<()> {
+        let written: Vec<_> = pages.iter().filter(|(_, bytes)| bytes.as_ref() != [0; PAGE_BYTES]).collect();
+        self.data_bytes += (written.len() * PAGE_BYTES) as u64;
+        written.chunks(PAGES_PER_RECORD).try_for_each(|pages| {
+            self.record(PAGES, |body| {
+                for (page, bytes) in pages {
+                    body.extend(page.to_le_bytes());
+                    body.extend_from_slice(bytes.as_ref());
+                }
+            })
+        })
+    }
+
+    pub fn end(mut self, contents: &Contents) -> io::Result<Summary> {
+        for blocks in contents.blocks.chunks(MAX_BODY_BYTES / 16) {
+            let words = blocks.iter().flat_map(|block| [block.start, block.end]);
+            self.record(BLOCKS, |body| body.extend(words.flat_map(u64::to_le_bytes)))?;
+        }
+        for (name, value) in &contents.roots {
+            let words = [value.addr, value.tag].map(u64::to_le_bytes);
+            self.record(ROOT, |body| body.extend(words.as_flattened().iter().chain(name)))?;
+        }
+        self.record(END, |_| {})?;
+        self.out.flush()?;
+        Ok(summary(contents, self.data_bytes, self.checksum))
+    }
+}
+
+fn summary(contents: &Contents, data_bytes: u64, checksum: u64) -> Summary {
+    Summary { data_bytes, blocks: contents.blocks.len(), roots: contents.roots.len(), checksum }
+}
+
+fn word(bytes: &[u8], nth: usize) -> u64 {
+    u64::from_le_bytes(bytes.as_chunks().0[nth])
+}
+
+/// The pages of one record.
+pub struct Pages(Vec<u8>);
+
+impl Pages {
+    pub fn iter(&self) -> impl Iterator<Item = (PageNo, &[u8])> {
+        self.0[HEAD_BYTES..].chunks(PAGE_ITEM_BYTES).map(|item| (word(item, 0), &item[8..]))
+    }
+}
+
+/// Hands over each record of pages once it is checked. The file is known to be whole only when this returns.
+pub fn read(
+    mut file: impl Read,
+    mut take: impl FnMut(Pages) -> Result<(), BackupError>,
+) -> Result<(Contents, Summary), BackupError> {
+    let mut fill = |into: &mut [u8]| match file.read_exact(into) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            Err(BackupError::Damaged("it is cut short"))
+        }
+        result => Ok(result?),
+    };
+    let require = |holds: bool, why| if holds { Ok(()) } else { Err(BackupError::Damaged(why)) };
+    let (mut magic, mut format) = ([0; MAGIC.len()], [0; 4]);
+    fill(&mut magic)?;
+    require(magic == *MAGIC, "it does not start as one")?;
+    fill(&mut format)?;
+    if u32::from_le_bytes(format) != FORMAT {
+        return Err(BackupError::OtherFormat(u32::from_le_bytes(format)));
+    }
+    let (mut contents, mut data_bytes, mut checksum) = (Contents::default(), 0, 0);
+    loop {
+        let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
+        fill(&mut head)?;
+        let [kind, len @ ..] = head;
+        let len = u32::from_le_bytes(len) as usize;
+        require(len <= MAX_BODY_BYTES, "a record is too long")?;
+        let mut record = vec![0; HEAD_BYTES + len];
+        record[..HEAD_BYTES].copy_from_slice(&head);
+        fill(&mut record[HEAD_BYTES..])?;
+        fill(&mut stored)?;
+        checksum = xxh3_64_with_seed(&record, checksum);
+        require(checksum.to_le_bytes() == stored, "a checksum is wrong")?;
+        let body = &record[HEAD_BYTES..];
+        match kind {
+            PAGES if len.is_multiple_of(PAGE_ITEM_BYTES) => {
+                data_bytes += (len / PAGE_ITEM_BYTES * PAGE_BYTES) as u64;
+                let pages = Pages(record);
+                let is_inside = pages.iter().all(|(page, _)| page < MAX_SPACE_BYTES / PAGE_BYTES as u64);
+                require(is_inside, "a page lies outside any space")?;
+                take(pages)?;
+            }
+            BLOCKS if len.is_multiple_of(16) && body.chunks(16).all(|it| word(it, 0) < word(it, 1)) => {
+                contents.blocks.extend(body.chunks(16).map(|block| word(block, 0)..word(block, 1)));
+            }
+            ROOT if len.checked_sub(16).is_some_and(|name| (1..=255).contains(&name)) => {
+                contents
+                    .roots
+                    .push((body[16..].into(), RootValue { addr: word(body, 0), tag: word(body, 1) }));
+            }
+            END => {
+                require(fill(&mut [0]).is_err(), "it goes on after its end")?;
+                let summary = summary(&contents, data_bytes, checksum);
+                return Ok((contents, summary));
+            }
+            _ => return Err(BackupError::Damaged("a record makes no sense")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_cut_any_changed_byte_and_any_tail_is_refused() {
+        let mut file = Vec::new();
+        let mut writer = Writer::begin(&mut file).unwrap();
+        writer.pages(&[(3, [7; PAGE_BYTES]), (4, [0; PAGE_BYTES])]).unwrap();
+        let roots = vec![(b"name".to_vec(), RootValue { addr: 1, tag: 2 })];
+        writer.end(&Contents { blocks: vec![0..16, 32..64], roots: roots.clone() }).unwrap();
+
+        let check = |bytes: &[u8]| read(bytes, |_| Ok(()));
+        let (contents, summary) = check(&file).unwrap();
+        assert_eq!((contents.blocks, contents.roots, summary.data_bytes), (vec![0..16, 32..64], roots, 4096));
+        assert!(check(&[&file[..], &[0]].concat()).is_err());
+        for at in 0..file.len() {
+            let mut changed = file.clone();
+            changed[at] ^= 0x10;
+            assert!(check(&file[..at]).is_err() && check(&changed).is_err(), "byte {at}");
+        }
+    }
+}

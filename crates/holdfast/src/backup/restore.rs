@@ -1,0 +1,118 @@
+//! Checking a backup, and writing it into an empty cluster.
+//!
+//! Everything that can be refused is, before the first write. The writes are whole pages, the same ones each time,
+//! so a restore that was cut short is simply run again.
+
+use std::fs::File;
+use std::io::{BufReader, Seek};
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::sync_channel;
+use std::thread;
+
+use holdfast_protocol::Layout;
+use holdfast_protocol::space::{PAGE_BYTES, PageNo, RUN_BYTES};
+
+use super::file::{self, Pages};
+use super::{BackupError, Progress, Summary};
+use crate::heap::{Contents, Transcript};
+use crate::lane::lock;
+use crate::{Error, Options, Space};
+
+const PAGE: u64 = PAGE_BYTES as u64;
+/// Sections under way at once, each of about a MiB.
+const WRITERS: usize = 16;
+const BOOK_PAGES_PER_SECTION: usize = 256;
+
+/// A file that has been read to its end, and found whole.
+pub struct Backup {
+    file: File,
+    contents: Contents,
+    summary: Summary,
+    /// The end of the last page.
+    data_end: u64,
+}
+
+/// A backup, with the heap's books written out for one cluster.
+pub struct Restore {
+    backup: Backup,
+    books: Transcript,
+}
+
+impl Backup {
+    pub fn check(path: &Path, progress: Progress<'_>) -> Result<Backup, BackupError> {
+        let file = File::open(path)?;
+        let (file_bytes, mut done, mut data_end) = (file.metadata()?.len(), 0, 0);
+        let (contents, summary) = file::read(BufReader::new(&file), |pages| {
+            for (page, _) in pages.iter() {
+                (done, data_end) = (done + PAGE, data_end.max((page + 1) * PAGE));
+            }
+            progress(done, file_bytes);
+            Ok(())
+        })?;
+        Ok(Backup { file, contents, summary, data_end })
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+
+    /// The smallest space that it fits. The heap uses only whole runs.
+    pub fn space_bytes(&self) -> u64 {
+        let blocks_end = self.contents.blocks.iter().map(|block| block.end).max().unwrap_or(0);
+        self.data_end.max(blocks_end.checked_next_multiple_of(RUN_BYTES).unwrap_or(u64::MAX))
+    }
+
+    pub fn fit(self, layout: &Layout) -> Result<Restore, BackupError> {
+        if self.space_bytes() > layout.space_bytes {
+            return Err(BackupError::TooLarge(self.space_bytes()));
+        }
+        Ok(Restore { books: Transcript::of(&self.contents, layout)?, backup: self })
+    }
+}
+
+impl Restore {
+    /// The caller sees to it that the cluster is empty, and closed to programs, as `holdfast restore` does.
+    pub fn write(mut self, cluster_file: &Path, progress: Progress<'_>) -> Result<(), BackupError> {
+        let space = Space::attach_with(cluster_file, Options { restores: true, ..Options::from_env()? })?;
+        let (done, all) =
+            (AtomicU64::new(0), self.backup.summary.data_bytes + self.books.0.len() as u64 * PAGE);
+        let put = |pages: Vec<(PageNo, &[u8])>| {
+            space.run(|section| {
+                pages.iter().try_for_each(|(page, bytes)| section.as_async().write_at(page * PAGE, bytes))
+            })?;
+            let bytes = pages.len() as u64 * PAGE;
+            progress(done.fetch_add(bytes, Relaxed) + bytes, all);
+            Ok::<_, Error>(())
+        };
+
+        self.backup.file.rewind()?;
+        let (read, unwritten) = sync_channel::<Pages>(WRITERS);
+        let (unwritten, failure) = (Mutex::new(unwritten), Mutex::new(Ok(())));
+        let (_, summary) = thread::scope(|scope| {
+            for _ in 0..WRITERS {
+                scope.spawn(|| {
+                    for pages in std::iter::from_fn(|| lock(&unwritten).recv().ok()) {
+                        let has_failed = lock(&failure).is_err();
+                        if !has_failed && let Err(error) = put(pages.iter().collect()) {
+                            *lock(&failure) = Err(error);
+                        }
+                    }
+                });
+            }
+            let failure = &failure;
+            file::read(BufReader::new(&self.backup.file), move |pages| {
+                read.send(pages).expect("the writers stay to the end");
+                Ok(lock(failure).clone()?)
+            })
+        })?;
+        lock(&failure).clone()?;
+        if summary.checksum != self.backup.summary.checksum {
+            return Err(BackupError::Damaged("it changed while it was read"));
+        }
+        let books: Vec<_> = self.books.0.iter().map(|(&page, bytes)| (page, &bytes[..])).collect();
+        Ok(books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(pages.to_vec()))?)
+    }
+}
