@@ -30,6 +30,7 @@ repaired for two absent founders, not for more. A tombstone on disk would not ha
 | A restarted root waited for ever for a wiped member | That node could learn that it was a member only from the root | A node with no replica answers probes as an empty disk would |
 | A restarted home waited for ever for a member that had been removed | The commit index that covered the removal was never written | It is written when a reconfiguration is applied |
 | A leader panicked inside Raft: one seed in 60,000 | Its predecessor's entry, which it had just committed, removed it from the group | It steps down |
+| With cells, a compute node was fenced over and over: 3 seeds in 8,000 | Each new epoch sent it back through the same dead gateways, which took longer than a (shortened) fence | It keeps a gateway that works |
 | After `holdfast force`, reads of moved slots hung | The forced home had lost its record of their arrival | It catches up with the root's map; a stuck shipment starts over |
 | After `holdfast force`, some lines stayed locked for ever | The home had lost a decision that the others had forgotten, and they kept silent as if to a deposed leader | It asks so that they answer |
 

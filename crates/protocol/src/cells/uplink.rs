@@ -52,8 +52,10 @@ impl Uplink {
         Some(uplink)
     }
 
-    /// Starts over from the first choice for this lot.
+    /// Takes the choices for this lot. A node that works is kept until the first has proved good: going through dead
+    /// ones again could take long enough to be fenced, which would start it all over.
     pub fn draw(&mut self, lot: u64, now: Now) {
+        let works = !self.choices.is_empty() && self.will_do(self.node, now);
         self.choices.iter().take(1).for_each(|&first| self.links.unwatch(Peer::Node(first)));
         let machines = self.grid.machines();
         let start = self.local.unwrap_or(lot as usize % machines.len());
@@ -62,7 +64,10 @@ impl Uplink {
         if let Some(&standby) = self.local.and_then(|local| machines[local].get(1)) {
             self.choices.insert(1, standby);
         }
-        self.choose(0, now);
+        let present = self.choices.iter().position(|&node| node == self.node).unwrap_or(self.choice);
+        self.links.watch(Peer::Node(self.choices[0]), now);
+        self.first_failed_at = now;
+        self.choose(if works { present } else { 0 }, now);
     }
 
     fn choose(&mut self, choice: usize, now: Now) {
