@@ -63,6 +63,7 @@ pub enum Seen {
     Unavailable,
     Unknown,
     LongRead,
+    BackedUp,
     Zeroed,
     WokenByChange,
     ReplicasCompared,

@@ -73,6 +73,9 @@ impl Load {
             world.spawn(peer, async move |program| slabs::own(program, self, owning).await);
             world.spawn(peer, async move |program| slabs::visit(program, self, visiting).await);
         }
+        if self.slab_pages > 0 && world.operator.is_some() {
+            world.spawn(peer, async move |program| slabs::back_up(program, self).await);
+        }
         peer
     }
 

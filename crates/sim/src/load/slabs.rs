@@ -135,3 +135,24 @@ pub async fn visit(program: Program, load: Load, mut rng: SmallRng) {
         }
     }
 }
+
+/// Copies the whole space as a backup does. Every slab must be in the copy as ordinary reads find it.
+pub async fn back_up(program: Program, load: Load) {
+    join(&program).await;
+    while !is_closing(&program) {
+        program.nap(8 * load.think).await;
+        let mut attempt = program.begin(Mode::ReadOnly);
+        let Ok(listed) = attempt.list_pages().await else { continue };
+        program.nap(load.think).await;
+        let Ok(copy) = attempt.scan(&listed).await else { continue };
+        for slab in (0..=program.process).map(|process| Slab::of(process, &load)) {
+            for offset in slab.offsets() {
+                let copied = copy.iter().find(|(page, _)| *page == offset / PAGE_BYTES as u64);
+                let copied =
+                    copied.map_or([0; PAGE_BYTES], |(_, bytes)| bytes[..].try_into().expect("a page"));
+                _ = slab.check(&mut attempt, Some(copied)).await;
+            }
+        }
+        program.note(Seen::BackedUp);
+    }
+}
