@@ -19,6 +19,7 @@ mod parcels;
 mod program;
 mod script;
 mod trace;
+mod traffic;
 mod wiretap;
 
 use std::cell::RefCell;
@@ -41,6 +42,7 @@ pub use self::operator::Operator;
 pub use self::program::{Books, Program};
 pub use self::script::Letter;
 pub use self::trace::{Brief, Trace, raft_kind};
+pub use self::traffic::Traffic;
 use self::{clock::Clock, compute::Compute, drive::Chore, wiretap::Wiretap};
 use crate::{Coverage, Micros, Setup};
 
@@ -61,6 +63,8 @@ pub struct World {
     pub network: Network,
     pub coverage: Coverage,
     pub trace: Trace,
+    /// Counted only while this is set.
+    pub traffic: Option<Traffic>,
     /// What the programs have recorded.
     pub books: Rc<RefCell<Books>>,
     now: Micros,
@@ -147,6 +151,7 @@ impl World {
             rng,
             coverage: Coverage::default(),
             trace: Trace::default(),
+            traffic: None,
             books: Rc::default(),
             now: 0,
             queue: BinaryHeap::new(),
@@ -360,6 +365,7 @@ impl World {
         {
             panic!("{contradiction}, from {}", Brief(from));
         }
+        self.traffic.iter_mut().for_each(|traffic| traffic.count_message(letter));
         !self.waylay(letter)
     }
 
@@ -367,6 +373,7 @@ impl World {
         if self.network.cuts_delay && self.network.is_cut(from, to) {
             return self.network.held.push((from, to, packet));
         }
+        self.traffic.iter_mut().for_each(|traffic| traffic.count_packet(from, to, packet.len()));
         self.trace.absorb((self.now, from, to, &packet));
         let [first, second] = self.network.arrivals((from, to), self.now, &mut self.rng, &mut self.coverage);
         let input = Input::Packet(from, packet);

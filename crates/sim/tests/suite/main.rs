@@ -6,6 +6,7 @@ mod orders;
 #[cfg(debug_assertions)]
 mod planted;
 mod regressions;
+mod scale;
 mod seeds;
 mod stage;
 mod traps;

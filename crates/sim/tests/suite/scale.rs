@@ -1,0 +1,193 @@
+//! Large clusters: what their traffic does as they grow, and what losing a whole cell costs.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use holdfast_checker::{self as checker, Rules, Shape};
+use holdfast_protocol::cells::Grid;
+use holdfast_protocol::compute::Mode;
+use holdfast_protocol::layout::Cells;
+use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::{GroupId, NodeId, Peer};
+use holdfast_sim::load::{self, Load};
+use holdfast_sim::world::{Death, Program, Traffic};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::stage::{await_whole, run};
+
+const RECORD_BYTES: usize = 256;
+
+/// With the settings of a real node, and the delays measured between real machines.
+fn large(machines: u32, nodes_each: u32, homes: u32) -> Setup {
+    let mut setup = Setup::new(machines * nodes_each, homes, 3).on_machines(machines as usize);
+    setup.layout.cells = Cells::suited_to(&setup.layout.nodes);
+    setup.storage.log_limit_bytes = Some(16 << 20);
+    Setup { latency: 500, disk_latency: 500, ceiling_step: 1 << 20, cache_bytes: 0, shares_machines: true, ..setup }
+}
+
+/// One section of the main job: a record on each of 3 to 20 pages, on 4 to 12 homes.
+async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) {
+    let count = rng.random_range(3..=20);
+    let spread = count.min(rng.random_range(4..=12)).min(homes as usize);
+    let picked = rand::seq::index::sample(rng, homes as usize, spread);
+    let place = |index: usize| {
+        let run = picked.index(index % spread) as u64 + homes * rng.random_range(0..4096);
+        (run * RUN_BYTES + rng.random_range(0..RUN_BYTES) / PAGE_BYTES as u64 * PAGE_BYTES as u64, RECORD_BYTES)
+    };
+    let records: Vec<_> = (0..count).map(place).collect();
+    let outcome = run(program, Mode::Writing, async |attempt| {
+        attempt.prefetch(&records).await?;
+        records.iter().try_for_each(|&(at, _)| attempt.write(at, &[1; RECORD_BYTES]))
+    });
+    outcome.await.expect("nothing fails");
+}
+
+struct Measured {
+    traffic: Traffic,
+    /// Ascending.
+    latencies: Vec<Micros>,
+    root_replies_per_s: u64,
+}
+
+/// Runs the main job at about this rate in all, and counts for `duration`.
+fn measure(setup: Setup, computes: u64, threads: u64, per_s: u64, duration: Micros) -> Measured {
+    let homes = u64::from(setup.layout.homes);
+    let mut world = World::new(setup, 1);
+    await_whole(&mut world);
+    let peers: Vec<_> = (0..computes).map(|_| world.attach()).collect();
+    world.run_for(SECOND / 2);
+    let (latencies, period) = (Rc::new(RefCell::new(Vec::new())), SECOND * computes * threads / per_s);
+    for peer in peers.into_iter().flat_map(|peer| vec![peer; threads as usize]) {
+        let (latencies, mut rng) = (latencies.clone(), SmallRng::from_rng(&mut world.rng));
+        world.spawn(peer, async move |program| {
+            load::join(&program).await;
+            program.sleep(rng.random_range(0..period)).await;
+            loop {
+                let began = program.true_time();
+                rewrite(&program, homes, &mut rng).await;
+                latencies.borrow_mut().push(program.true_time() - began);
+                program.sleep((began + period).saturating_sub(program.true_time())).await;
+            }
+        });
+    }
+    world.run_for(100 * MILLI);
+    latencies.take();
+    world.traffic = Some(Traffic::default());
+    world.run_for(duration);
+    let (traffic, mut latencies) = (world.traffic.take().unwrap(), latencies.take());
+    latencies.sort_unstable();
+    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
+    Measured { root_replies_per_s: traffic.root_replies[&root] * SECOND / duration, traffic, latencies }
+}
+
+#[test]
+fn a_hot_home_has_no_more_traffic_a_section_from_200_compute_nodes_than_from_4() {
+    let [few, many] = [4, 200].map(|computes| {
+        // The only home is on three nodes, and nothing else is counted: beats are the root's business.
+        let it = measure(large(5, 1, 1), computes, 200 / computes, 4_000, SECOND / 2);
+        let among_nodes = it.traffic.total(|from, to| matches!((from, to), (Peer::Node(_), Peer::Node(_))));
+        let sections = it.latencies.len() as f64;
+        (it.traffic.section_messages as f64 / sections, among_nodes.bytes as f64 / sections)
+    });
+    println!("messages, and replicated bytes, a section: {few:.1?} from 4, {many:.1?} from 200");
+    // A light compute node asks the two followers for direct reports; that is all that may differ.
+    assert!(many.0 <= few.0 + 3.1 && many.1 <= few.1 * 1.1);
+}
+
+#[test]
+fn the_roots_traffic_grows_with_the_cells_not_with_the_processes() {
+    let replies = |machines: u32| {
+        let computes = u64::from(machines) * 4;
+        measure(large(machines, 4, machines), computes, 4, computes * 50, SECOND / 4).root_replies_per_s
+    };
+    let (small, four_times) = (replies(25), replies(100));
+    println!("the root's leader answers {small} times a second at 100 nodes, and {four_times} at 400");
+    assert!(four_times < small * 3, "without cells it is four times as many, at least");
+    assert!(four_times < 400 * 50, "fewer than one for each section");
+}
+
+#[test]
+fn a_thousand_machines_lose_a_whole_cell_at_once() {
+    const MACHINES: u32 = 1_000;
+    let mut setup = large(MACHINES, 1, MACHINES);
+    let cells = setup.layout.cells.count;
+    (0..).zip(&mut setup.layout.nodes).for_each(|(id, node)| node.domain = format!("rack{:02}", id % cells));
+    let grid = Grid::of(&setup.layout).unwrap();
+    // The first cell has the root's leader. Each machine has a compute node, and two in five are at work.
+    let doomed: Vec<NodeId> = grid.cell(0).map(|place| grid.gateway(place)).collect();
+    assert!(doomed.iter().all(|&node| setup.layout.nodes[node as usize].domain == "rack00"));
+    let load = Load {
+        shape: Shape::new(8 * MACHINES, 64, MACHINES),
+        computes: MACHINES as u16,
+        threads: 1,
+        think: 200 * MILLI,
+        burst: 1,
+        readers: 0.0,
+        prefetches: 1.0,
+        questions: 0.0,
+        dawdling: 0,
+        slab_pages: 0,
+    };
+    let mut world = World::new(setup, 1);
+    await_whole(&mut world);
+    for number in 0..MACHINES {
+        Load { threads: u16::from(number % 5 < 2), ..load }.attach(&mut world);
+    }
+    world.run_for(SECOND);
+    assert!(doomed.contains(&world.leader(GroupId::Root).unwrap()));
+
+    world.rouse();
+    world.run_for(15 * MILLI);
+    let from = world.now();
+    for &node in &doomed {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+        world.kill(Peer::Compute(node.into()), Death::PowerLoss);
+    }
+    // For longer than any section may take.
+    world.run_for(2 * SECOND + SECOND / 4);
+    let healed = world.now();
+    doomed.iter().for_each(|&node| world.start(node));
+    await_whole(&mut world);
+    world.books.borrow_mut().closing = true;
+    world.rouse();
+    assert!(world.run_until(5 * SECOND, World::is_idle));
+    let sweep = load.sweep(&mut world, Peer::Compute(1));
+    assert!(world.finish(sweep));
+
+    let (kind, victims) = ("a cell is lost".to_string(), doomed.iter().map(|&node| node as u16).collect());
+    let fault =
+        checker::Fault { kind: kind.clone(), detail: String::new(), from, healed, to: world.now(), victims, silenced: None };
+    let mut history = std::mem::take(&mut world.books.borrow_mut().history);
+    history.push(checker::Event::Fault(fault));
+    let report = checker::check(history, &Rules { faults_recorded: true, ..Rules::new(load.shape) });
+    println!("{report}\nslowest section: {} ms", report.by_fault[&kind].slowest / MILLI);
+    assert!(report.passed());
+}
+
+#[test]
+#[ignore = "a measurement, for journal/cells.md; takes minutes"]
+fn traffic_by_size_and_design() {
+    let rows = [(16, 16), (64, 64), (250, 250), (250, 1000)].into_iter().flat_map(|row| [(row, false), (row, true)]);
+    let row = |((machines, homes), has_cells): ((u32, u32), bool)| {
+        let mut setup = large(machines, 4, homes);
+        setup.layout.cells.count = if has_cells { setup.layout.cells.count.max(4) } else { 0 };
+        let it = measure(setup, u64::from(machines) * 4, 40, u64::from(machines) * 500, 300 * MILLI);
+        let machine = |peer| match peer {
+            Peer::Node(node) => node % machines,
+            Peer::Compute(number) => number as u32 % machines,
+        };
+        let between = it.traffic.total(|from, to| machine(from) != machine(to));
+        let within = it.traffic.total(|from, to| machine(from) == machine(to));
+        let each = |count: u64| count as f64 / it.latencies.len() as f64;
+        let ms = |percent: usize| it.latencies[it.latencies.len() * percent / 100] as f64 / 1e3;
+        println!(
+            "{machines} machines, {homes} homes, cells {has_cells}: a section {:.1} packets and {:.0} bytes between \
+             machines, {:.1} packets within; {} links used; root {} replies/s; p50 {:.1} ms, p99 {:.1} ms",
+            each(between.packets), each(between.bytes), each(within.packets), it.traffic.links.len() / 2,
+            it.root_replies_per_s, ms(50), ms(99),
+        );
+    };
+    std::thread::scope(|scope| rows.for_each(|it| _ = scope.spawn(move || row(it))));
+}
