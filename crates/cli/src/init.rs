@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use holdfast_admin::local::PORTS_PER_NODE;
 use holdfast_protocol::Layout;
-use holdfast_protocol::layout::{Cells, Timing};
+use holdfast_protocol::layout::Timing;
 use holdfast_transport::{ClusterFile, split_address};
 
 use crate::options::{describe_nodes, parse_size};
@@ -65,19 +65,15 @@ struct TimingArgs {
     /// Rebuild elsewhere the replicas of a node that has been silent for this long
     #[arg(long, value_name = "MS", default_value_t = Timing::default().repair_ms)]
     repair_ms: u64,
-    /// With cells: let packets fill for this long at each hop [default: 120 for each machine in a row and a column]
-    #[arg(long, value_name = "US")]
-    gap_us: Option<u64>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { nodes, homes, space, replicas, domains, cells, out, timing } = args;
     let nodes = describe_nodes(&nodes, domains)?;
-    let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms, gap_us } = timing;
+    let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms } = timing;
     let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms, ..Timing::default() };
-    let mut layout = Layout { timing, ..Layout::new(nodes, homes, replicas, space) };
-    layout.cells = Cells { count: cells.unwrap_or(layout.cells.count), gap_us: gap_us.unwrap_or(0) };
-    let file = ClusterFile::create(layout)?;
+    let layout = Layout::new(nodes.collect(), homes, replicas, space);
+    let file = ClusterFile::create(Layout { timing, cells: cells.unwrap_or(layout.cells), ..layout })?;
     for warning in warnings(&file.layout)? {
         eprintln!("warning: {warning}");
     }

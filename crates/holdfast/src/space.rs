@@ -211,7 +211,7 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
         std::process::id()
     );
     let defaults = Config::new(cluster.layout.clone(), name);
-    let local_node = (cluster.layout.cells.count > 0).then(|| local_node(&cluster.layout.nodes)).flatten();
+    let local_node = (cluster.layout.cells > 0).then(|| local_node(&cluster.layout.nodes)).flatten();
     Config {
         added: cluster.added.clone(),
         restores: options.restores,

@@ -72,38 +72,6 @@ impl Timing {
     }
 }
 
-/// How a large cluster's machines are grouped, to carry each other's messages; see [`crate::cells`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Cells {
-    /// With none, every pair of processes talks directly.
-    pub count: u32,
-    /// How long a gateway lets its parcels fill; 0 leaves that to the number of its neighbours.
-    pub gap_us: u64,
-}
-
-impl Cells {
-    /// Below these sizes, direct links are quicker and cost no more.
-    const LEAST_NODES: usize = 100;
-    const LEAST_MACHINES: usize = 16;
-
-    /// A square grid, if the cluster is large.
-    pub fn suited_to(nodes: &[NodeInfo]) -> Cells {
-        let machines = count_machines(nodes);
-        if nodes.len() < Cells::LEAST_NODES || machines < Cells::LEAST_MACHINES {
-            return Cells::default();
-        }
-        // Where the ring closes, its last two machines must not be in the cell of its first.
-        let side = (machines - 1).isqrt() + 1;
-        let count = (side..machines).find(|count| !matches!(machines % count, 1 | 2)).unwrap_or(side);
-        Cells { count: count as u32, gap_us: 0 }
-    }
-}
-
-fn count_machines(nodes: &[NodeInfo]) -> usize {
-    nodes.iter().map(NodeInfo::machine).collect::<std::collections::BTreeSet<_>>().len()
-}
-
 /// The cluster as it was created. The root's [`View`](crate::View) starts from this and moves on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -114,15 +82,16 @@ pub struct Layout {
     pub space_bytes: u64,
     #[serde(default)]
     pub timing: Timing,
+    /// How many [cells](crate::cells) the machines are grouped into. With none, every pair of processes talks directly.
     #[serde(default)]
-    pub cells: Cells,
+    pub cells: u32,
 }
 
 impl Layout {
     /// With the default timing, and the cells that suit its size.
     pub fn new(nodes: Vec<NodeInfo>, homes: u32, replicas: u32, space_bytes: u64) -> Layout {
-        let cells = Cells::suited_to(&nodes);
-        Layout { nodes, homes, replicas, space_bytes, timing: Timing::default(), cells }
+        let layout = Layout { nodes, homes, replicas, space_bytes, timing: Timing::default(), cells: 0 };
+        Layout { cells: Grid::cells_for(&layout), ..layout }
     }
 
     /// Each home's first replicas, preferred leader first.
@@ -165,7 +134,7 @@ impl Layout {
     }
 
     pub fn machine_count(&self) -> usize {
-        count_machines(&self.nodes)
+        self.nodes.iter().map(NodeInfo::machine).collect::<std::collections::BTreeSet<_>>().len()
     }
 
     /// The nodes, ordered so that neighbours differ in machine, and in domain where they can.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::layout::{Cells, NodeInfo};
+use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::node::Config;
 use holdfast_protocol::{Layout, NodeId};
 use rand::rngs::SmallRng;
@@ -34,6 +34,8 @@ pub struct Setup {
     pub cache_bytes: usize,
     /// With cells: compute node N takes node N's machine for its own.
     pub shares_machines: bool,
+    /// How long a process rests after a round, for each packet that it sent, as the real ones do under load.
+    pub pause_per_packet: Micros,
 }
 
 impl Setup {
@@ -56,6 +58,7 @@ impl Setup {
             age_step: None,
             cache_bytes: 1 << 20,
             shares_machines: false,
+            pause_per_packet: 0,
         }
     }
 
@@ -116,7 +119,7 @@ impl Setup {
         let mut rng = SmallRng::seed_from_u64(seed ^ 0xCE11);
         if rng.random_ratio(1, 5) || must {
             let count = rng.random_range(1..=self.layout.machine_count().isqrt() as u32 + 1);
-            self.layout.cells = Cells { count, gap_us: spread(&mut rng, 100, 4 * MILLI) };
+            (self.layout.cells, self.pause_per_packet) = (count, spread(&mut rng, 1, 300));
             self.shares_machines = rng.random();
         }
     }

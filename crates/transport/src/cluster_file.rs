@@ -161,7 +161,7 @@ pub fn split_address(address: &str) -> Result<(&str, u16), InvalidLayout> {
 
 pub fn check_layout(layout: &Layout) -> Result<(), InvalidLayout> {
     let require = |holds: bool, why: String| if holds { Ok(()) } else { Err(InvalidLayout(why)) };
-    let Layout { nodes, homes, replicas, space_bytes, timing, cells } = layout;
+    let Layout { nodes, homes, replicas, space_bytes, timing, cells: _ } = layout;
     require(!nodes.is_empty(), "a cluster needs at least one node".into())?;
     let mut seen = BTreeSet::new();
     for node in nodes {
@@ -183,10 +183,6 @@ pub fn check_layout(layout: &Layout) -> Result<(), InvalidLayout> {
     require(
         (1..=MAX_SPACE_BYTES).contains(space_bytes) && space_bytes.is_multiple_of(PAGE_BYTES as u64),
         format!("the space must be a whole number of 4 KiB pages and at most 2 TiB, not {space_bytes} bytes"),
-    )?;
-    require(
-        cells.gap_us <= timing.failover_ms.saturating_mul(100),
-        "the cells' gap must be at most a tenth of the failover time".into(),
     )?;
     let timeouts = [timing.failover_ms, timing.settle_ms, timing.fence_ms, timing.repair_ms];
     require(

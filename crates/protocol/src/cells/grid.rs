@@ -4,13 +4,13 @@
 //! in different cells, and the root's are in the first column, next to every cell's relay. The last column may be short.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::ids::NodeId;
 use crate::layout::Layout;
 
-/// A gateway sends at most one parcel in this long, on average, which bounds what it spends on packets.
-const GAP_PER_NEIGHBOUR: Duration = Duration::from_micros(120);
+/// Below these sizes, direct links are quicker and cost no more.
+const LEAST_NODES: usize = 100;
+const LEAST_MACHINES: usize = 16;
 
 /// A machine's place in the dealing.
 pub type Place = usize;
@@ -23,13 +23,12 @@ pub struct Grid {
     machines: Vec<Vec<NodeId>>,
     /// Indexed by [`NodeId`].
     places: Vec<Place>,
-    gap: Duration,
 }
 
 impl Grid {
     /// None if the cluster has no cells.
     pub fn of(layout: &Layout) -> Option<Grid> {
-        if layout.cells.count == 0 {
+        if layout.cells == 0 {
             return None;
         }
         let (mut known, mut machines) = (BTreeMap::new(), Vec::new());
@@ -42,17 +41,19 @@ impl Grid {
             machines[place].push(node);
             places[node as usize] = place;
         }
-        let cells = machines.len().min(layout.cells.count as usize);
-        let gap = match layout.cells.gap_us {
-            0 => GAP_PER_NEIGHBOUR * (cells + machines.len().div_ceil(cells) - 2) as u32,
-            gap_us => Duration::from_micros(gap_us),
-        };
-        Some(Grid { cells, machines, places, gap })
+        let cells = machines.len().min(layout.cells as usize);
+        Some(Grid { cells, machines, places })
     }
 
-    /// The least time between two of a gateway's sendings.
-    pub fn gap(&self) -> Duration {
-        self.gap
+    /// How many cells suit the cluster: none if it is small, and otherwise enough for a square.
+    pub fn cells_for(layout: &Layout) -> u32 {
+        let machines = layout.machine_count();
+        if layout.nodes.len() < LEAST_NODES || machines < LEAST_MACHINES {
+            return 0;
+        }
+        // Where the ring closes, its last two machines must not be in the cell of its first.
+        let side = (machines - 1).isqrt() + 1;
+        (side..machines).find(|cells| !matches!(machines % cells, 1 | 2)).unwrap_or(side) as u32
     }
 
     pub fn machines(&self) -> &[Vec<NodeId>] {
@@ -102,14 +103,12 @@ impl Grid {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::layout::{Cells, NodeInfo};
+    use crate::layout::NodeInfo;
 
     fn layout(machines: u32, nodes_each: u32, homes: u32) -> Layout {
         let node = |id| NodeInfo { address: format!("m{}:{id}", id / nodes_each), domain: String::new() };
         let nodes = (0..machines * nodes_each).map(node).collect();
-        let mut layout = Layout::new(nodes, homes, 3, 1 << 30);
-        layout.cells = Cells::suited_to(&layout.nodes);
-        layout
+        Layout::new(nodes, homes, 3, 1 << 30)
     }
 
     #[test]

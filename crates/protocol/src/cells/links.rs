@@ -12,7 +12,7 @@ use crate::layout::Timing;
 use crate::message::{Body, Label, Message, Offer, Parcel};
 use crate::time::Now;
 
-/// A parcel is closed once it holds this much. Closed parcels leave with the round, so no more than this waits here.
+/// A parcel is closed once it holds this much. All leave with the round, so nothing piles up here.
 const PARCEL_BYTES: usize = 128 << 10;
 
 #[derive(Debug, Default)]
@@ -31,8 +31,6 @@ struct Link {
 pub struct Links {
     links: FxHashMap<Peer, Link>,
     closed: Vec<(Peer, Vec<u8>)>,
-    /// Some link has letters, or owes a first answer.
-    is_waiting: bool,
     heartbeat: Duration,
     silence: Duration,
 }
@@ -42,7 +40,6 @@ impl Links {
         Links {
             links: FxHashMap::default(),
             closed: Vec::new(),
-            is_waiting: false,
             heartbeat: timing.failover() * 3 / 20,
             silence: timing.link_silence(),
         }
@@ -53,7 +50,6 @@ impl Links {
         let link = self.links.entry(peer).or_default();
         if !std::mem::replace(&mut link.watched, true) && link.up_until <= now {
             (link.up_until, link.offer.gateway) = (now + self.silence, true);
-            self.is_waiting = true;
         }
     }
 
@@ -69,7 +65,7 @@ impl Links {
     pub fn hear(&mut self, from: Peer, parcel: &Parcel, now: Now) {
         let link = self.links.entry(from).or_default();
         if link.heard_at.replace(now).is_none_or(|at| now > at + self.silence) {
-            (link.heartbeat_at, self.is_waiting) = (now, true);
+            link.heartbeat_at = now;
         }
         if parcel.watches {
             link.watched_until = now + self.silence;
@@ -93,15 +89,6 @@ impl Links {
         if link.letters.len() >= PARCEL_BYTES {
             self.closed.push((to, std::mem::take(&mut link.letters)));
         }
-        self.is_waiting = true;
-    }
-
-    pub fn is_waiting(&self) -> bool {
-        self.is_waiting
-    }
-
-    pub fn has_closed_parcels(&self) -> bool {
-        !self.closed.is_empty()
     }
 
     /// Makes parcels of all that waits, and of the heartbeats that are due.
@@ -125,6 +112,5 @@ impl Links {
             }
             is_watched || link.heard_at.is_some_and(|at| now < at + self.silence)
         });
-        self.is_waiting = false;
     }
 }

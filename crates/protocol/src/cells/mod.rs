@@ -2,8 +2,9 @@
 //!
 //! With a thousand peers, each pair has too little to say to fill a packet. So the machines stand in a [`grid`], whose
 //! rows are the **cells**, and one node of each machine is its **gateway**. A gateway is linked only to its row and its
-//! column. Every few milliseconds it sends each of them one parcel, with the letters of all its machine's processes and
-//! those that are passing through; two such hops reach any machine. Raft's own messages keep their direct links.
+//! column. Each round it sends each of them one parcel, with the letters of all its machine's processes and
+//! those that are passing through; two such hops reach any machine. The driver paces the rounds by the packets that they
+//! send, so parcels leave at once under a light load, and fill under a heavy one. Raft's own messages keep their direct links.
 //!
 //! - [`links`]: the parcels' heartbeats, which say within a third of a second that a way is blocked
 //! - [`router`]: a node's part. It takes the other corner of the grid, a detour, or in the end a direct link

@@ -88,12 +88,11 @@ impl Relay {
         }
     }
 
-    pub fn has_askers(&self) -> bool {
-        !self.askers.is_empty()
-    }
-
     /// Asks for one stamp for all who wait.
     pub fn ask(&mut self, cx: &mut Context) {
+        if self.askers.is_empty() {
+            return;
+        }
         if self.asks.len() >= MAX_OPEN_ASKS {
             self.asks.pop_front();
         }

@@ -34,7 +34,6 @@ pub struct Router {
     /// This node's gateway, while that is another node and will do.
     gateway: Option<NodeId>,
     reaches_most: bool,
-    sent_at: Now,
     /// Where each compute node's last letter was handed in, and when it came.
     addresses: FxHashMap<u64, (NodeId, Now)>,
     /// When each of the compute nodes that are attached here last wrote to each node.
@@ -64,7 +63,6 @@ impl Router {
             links: Links::new(&layout.timing),
             gateway: None,
             reaches_most: true,
-            sent_at: now,
             addresses: FxHashMap::default(),
             contacts: FxHashMap::default(),
             down_until: FxHashMap::default(),
@@ -205,24 +203,8 @@ impl Router {
         });
     }
 
-    /// From when parcels may leave. A gateway lets them fill; after a quiet spell the first leaves at once.
-    pub fn sends_from(&self) -> Now {
-        if self.gateway.is_some() || self.links.has_closed_parcels() {
-            self.sent_at
-        } else {
-            self.sent_at + self.grid.gap()
-        }
-    }
-
-    pub fn is_waiting(&self) -> bool {
-        self.links.is_waiting()
-    }
-
+    /// Ends a round.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
-        let before = out.len();
         self.links.send(offer, now, out);
-        if out.len() > before {
-            self.sent_at = now;
-        }
     }
 }

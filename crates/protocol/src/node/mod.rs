@@ -401,7 +401,7 @@ impl Node {
     pub fn next_wake(&self) -> Now {
         let replicas = self.replicas.values().filter_map(|replica| replica.next_wake(&self.cx));
         let hurried = self.cx.awaiting_view.then(|| self.report_at());
-        let post = self.post.as_ref().and_then(Post::next_wake);
+        let post = self.post.as_ref().and_then(|post| post.relay.gathers_until());
         self.driver_now
             + replicas.chain(hurried).chain(post).fold(self.tick_at, Now::min).saturating_sub(self.cx.now)
     }

@@ -5,7 +5,6 @@ use crate::cells::{Relay, Router};
 use crate::context::Context;
 use crate::ids::{NodeId, Peer};
 use crate::message::{Address, Body, Contents, Label, Message, Offer, Parcel, Pulse, Report, RootRequest};
-use crate::time::Now;
 
 pub(super) struct Post {
     pub router: Router,
@@ -23,11 +22,6 @@ impl Post {
         if !self.router.forward(Label::new(me, None), Body::Message(&message), cx.now) {
             self.relay.gather(me, request);
         }
-    }
-
-    pub fn next_wake(&self) -> Option<Now> {
-        let sending = (self.router.is_waiting() || self.relay.has_askers()).then(|| self.router.sends_from());
-        sending.into_iter().chain(self.relay.gathers_until()).min()
     }
 }
 
@@ -56,16 +50,14 @@ impl Node {
 
     /// Speaks to the root for the cell, if anybody has asked this node to.
     pub(super) fn advance_relay(&mut self) {
-        let Some(Post { router, relay }) = &mut self.post else { return };
-        if relay.has_askers() && self.cx.now >= router.sends_from() {
-            relay.ask(&mut self.cx);
-        }
+        let Some(Post { relay, .. }) = &mut self.post else { return };
+        relay.ask(&mut self.cx);
         if let Some(gathered) = relay.take_gathered(&self.cx) {
             self.tell_root(RootRequest::Gathered(Box::new(gathered)));
         }
     }
 
-    /// Turns the round's messages into letters, and sends the parcels if it is time.
+    /// Turns the round's messages into letters, and those into parcels.
     pub(super) fn send_parcels(&mut self) {
         let Some(Post { router, relay }) = &mut self.post else { return };
         let cx = &mut self.cx;
@@ -77,16 +69,10 @@ impl Node {
             );
         }
         router.collect(&mut cx.messages, cx.now);
-        if cx.now >= router.sends_from() {
-            // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
-            let patience = if router.reaches_most() {
-                cx.failover() * 2
-            } else {
-                cx.config.layout.timing.link_silence()
-            };
-            let offer =
-                Offer { gateway: cx.now < self.root_heard_at + patience, relay: relay.is_answered(cx) };
-            router.send(offer, cx.now, &mut cx.messages);
-        }
+        // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
+        let patience =
+            if router.reaches_most() { cx.failover() * 2 } else { cx.config.layout.timing.link_silence() };
+        let offer = Offer { gateway: cx.now < self.root_heard_at + patience, relay: relay.is_answered(cx) };
+        router.send(offer, cx.now, &mut cx.messages);
     }
 }

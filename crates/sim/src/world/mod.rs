@@ -50,6 +50,8 @@ use crate::{Coverage, Micros, Setup};
 const ROUND_DELAY: Micros = 40;
 /// A process that asks for this many rounds in a row, with no input, is spinning.
 const MAX_IDLE_ROUNDS: u32 = 2_000;
+/// Between two rounds, as in the transport's pacer.
+const LONGEST_PAUSE: Micros = 8_000;
 /// How often [`World::run_until`] looks at its condition.
 const POLL_PERIOD: Micros = 50_000;
 
@@ -109,6 +111,8 @@ struct Process {
     /// A queued round at any other time has been superseded.
     round_at: Micros,
     idle_rounds: u32,
+    /// No round begins before this.
+    rests_until: Micros,
 }
 
 #[derive(Clone)]
@@ -128,7 +132,7 @@ impl Process {
     fn new(setup: &Setup, rng: &mut SmallRng) -> Process {
         let rate = rng.random_range(1000 - setup.skew..=1000 + setup.skew);
         let clock = Clock::new(rng.random_range(0..=setup.skew) * 1000 * crate::SECOND, rate);
-        Process { clock, pauses: 0, inbox: Vec::new(), round_at: Micros::MAX, idle_rounds: 0 }
+        Process { clock, pauses: 0, inbox: Vec::new(), round_at: Micros::MAX, idle_rounds: 0, rests_until: 0 }
     }
 }
 
@@ -240,7 +244,7 @@ impl World {
 
     /// Makes sure that `peer` has a round by about `at`.
     fn wake(&mut self, peer: Peer, at: Micros) {
-        let at = at.max(self.now);
+        let at = at.max(self.now).max(self.process(peer).rests_until);
         if at.saturating_add(ROUND_DELAY) < self.process(peer).round_at {
             let at = at + self.rng.random_range(1..=ROUND_DELAY);
             self.process(peer).round_at = at;
@@ -353,6 +357,8 @@ impl World {
             });
             message::encode(&letter.message, &mut packets[index].1);
         }
+        let pause = LONGEST_PAUSE.min(self.setup.pause_per_packet * packets.len() as Micros);
+        self.process(from).rests_until = self.now + pause;
         packets.into_iter().for_each(|(to, packet)| self.post(from, to, packet));
     }
 

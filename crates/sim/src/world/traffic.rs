@@ -38,6 +38,9 @@ impl Traffic {
     /// The sum over the links that are `wanted`.
     pub fn total(&self, wanted: impl Fn(Peer, Peer) -> bool) -> Flow {
         let flows = self.links.iter().filter(|((from, to), _)| wanted(*from, *to));
-        flows.fold(Flow::default(), |sum, (_, it)| Flow { packets: sum.packets + it.packets, bytes: sum.bytes + it.bytes })
+        flows.fold(Flow::default(), |sum, (_, it)| Flow {
+            packets: sum.packets + it.packets,
+            bytes: sum.bytes + it.bytes,
+        })
     }
 }

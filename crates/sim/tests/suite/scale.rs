@@ -6,7 +6,6 @@ use std::rc::Rc;
 use holdfast_checker::{self as checker, Rules, Shape};
 use holdfast_protocol::cells::Grid;
 use holdfast_protocol::compute::Mode;
-use holdfast_protocol::layout::Cells;
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_protocol::{GroupId, NodeId, Peer};
 use holdfast_sim::load::{self, Load};
@@ -22,9 +21,17 @@ const RECORD_BYTES: usize = 256;
 /// With the settings of a real node, and the delays measured between real machines.
 fn large(machines: u32, nodes_each: u32, homes: u32) -> Setup {
     let mut setup = Setup::new(machines * nodes_each, homes, 3).on_machines(machines as usize);
-    setup.layout.cells = Cells::suited_to(&setup.layout.nodes);
+    setup.layout.cells = Grid::cells_for(&setup.layout);
+    setup.pause_per_packet = SECOND / 12_000;
     setup.storage.log_limit_bytes = Some(16 << 20);
-    Setup { latency: 500, disk_latency: 500, ceiling_step: 1 << 20, cache_bytes: 0, shares_machines: true, ..setup }
+    Setup {
+        latency: 500,
+        disk_latency: 500,
+        ceiling_step: 1 << 20,
+        cache_bytes: 0,
+        shares_machines: true,
+        ..setup
+    }
 }
 
 /// One section of the main job: a record on each of 3 to 20 pages, on 4 to 12 homes.
@@ -34,7 +41,10 @@ async fn rewrite(program: &Program, homes: u64, rng: &mut SmallRng) {
     let picked = rand::seq::index::sample(rng, homes as usize, spread);
     let place = |index: usize| {
         let run = picked.index(index % spread) as u64 + homes * rng.random_range(0..4096);
-        (run * RUN_BYTES + rng.random_range(0..RUN_BYTES) / PAGE_BYTES as u64 * PAGE_BYTES as u64, RECORD_BYTES)
+        (
+            run * RUN_BYTES + rng.random_range(0..RUN_BYTES) / PAGE_BYTES as u64 * PAGE_BYTES as u64,
+            RECORD_BYTES,
+        )
     };
     let records: Vec<_> = (0..count).map(place).collect();
     let outcome = run(program, Mode::Writing, async |attempt| {
@@ -112,7 +122,7 @@ fn the_roots_traffic_grows_with_the_cells_not_with_the_processes() {
 fn a_thousand_machines_lose_a_whole_cell_at_once() {
     const MACHINES: u32 = 1_000;
     let mut setup = large(MACHINES, 1, MACHINES);
-    let cells = setup.layout.cells.count;
+    let cells = setup.layout.cells;
     (0..).zip(&mut setup.layout.nodes).for_each(|(id, node)| node.domain = format!("rack{:02}", id % cells));
     let grid = Grid::of(&setup.layout).unwrap();
     // The first cell has the root's leader. Each machine has a compute node, and two in five are at work.
@@ -157,8 +167,15 @@ fn a_thousand_machines_lose_a_whole_cell_at_once() {
     assert!(world.finish(sweep));
 
     let (kind, victims) = ("a cell is lost".to_string(), doomed.iter().map(|&node| node as u16).collect());
-    let fault =
-        checker::Fault { kind: kind.clone(), detail: String::new(), from, healed, to: world.now(), victims, silenced: None };
+    let fault = checker::Fault {
+        kind: kind.clone(),
+        detail: String::new(),
+        from,
+        healed,
+        to: world.now(),
+        victims,
+        silenced: None,
+    };
     let mut history = std::mem::take(&mut world.books.borrow_mut().history);
     history.push(checker::Event::Fault(fault));
     let report = checker::check(history, &Rules { faults_recorded: true, ..Rules::new(load.shape) });
@@ -169,10 +186,11 @@ fn a_thousand_machines_lose_a_whole_cell_at_once() {
 #[test]
 #[ignore = "a measurement, for journal/cells.md; takes minutes"]
 fn traffic_by_size_and_design() {
-    let rows = [(16, 16), (64, 64), (250, 250), (250, 1000)].into_iter().flat_map(|row| [(row, false), (row, true)]);
+    let rows =
+        [(16, 16), (64, 64), (250, 250), (250, 1000)].into_iter().flat_map(|row| [(row, false), (row, true)]);
     let row = |((machines, homes), has_cells): ((u32, u32), bool)| {
         let mut setup = large(machines, 4, homes);
-        setup.layout.cells.count = if has_cells { setup.layout.cells.count.max(4) } else { 0 };
+        setup.layout.cells = if has_cells { setup.layout.cells.max(4) } else { 0 };
         let it = measure(setup, u64::from(machines) * 4, 40, u64::from(machines) * 500, 300 * MILLI);
         let machine = |peer| match peer {
             Peer::Node(node) => node % machines,
@@ -185,8 +203,13 @@ fn traffic_by_size_and_design() {
         println!(
             "{machines} machines, {homes} homes, cells {has_cells}: a section {:.1} packets and {:.0} bytes between \
              machines, {:.1} packets within; {} links used; root {} replies/s; p50 {:.1} ms, p99 {:.1} ms",
-            each(between.packets), each(between.bytes), each(within.packets), it.traffic.links.len() / 2,
-            it.root_replies_per_s, ms(50), ms(99),
+            each(between.packets),
+            each(between.bytes),
+            each(within.packets),
+            it.traffic.links.len() / 2,
+            it.root_replies_per_s,
+            ms(50),
+            ms(99),
         );
     };
     std::thread::scope(|scope| rows.for_each(|it| _ = scope.spawn(move || row(it))));
