@@ -72,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let nodes = describe_nodes(&nodes, domains)?;
     let TimingArgs { failover_ms, settle_ms, fence_ms, repair_ms } = timing;
     let timing = Timing { failover_ms, settle_ms, fence_ms, repair_ms, ..Timing::default() };
-    let layout = Layout::new(nodes.collect(), homes, replicas, space);
+    let layout = Layout::new(nodes, homes, replicas, space);
     let file = ClusterFile::create(Layout { timing, cells: cells.unwrap_or(layout.cells), ..layout })?;
     for warning in warnings(&file.layout)? {
         eprintln!("warning: {warning}");

@@ -60,10 +60,6 @@ impl Grid {
         &self.machines
     }
 
-    pub fn node_count(&self) -> usize {
-        self.places.len()
-    }
-
     pub fn place_of(&self, node: NodeId) -> Option<Place> {
         self.places.get(node as usize).copied()
     }

@@ -14,7 +14,9 @@ use super::links::Links;
 use crate::ids::{NodeId, Peer};
 use crate::layout::Layout;
 use crate::message::{Address, Body, HomeRequest, Label, Message, Offer, Parcel};
+use crate::orders::Duty;
 use crate::time::Now;
+use crate::view::View;
 
 /// Longer than any request waits for its answer.
 const KEEP_ADDRESSES_FOR: Duration = Duration::from_secs(60);
@@ -28,10 +30,12 @@ pub struct Router {
     me: NodeId,
     grid: Grid,
     place: Option<Place>,
+    /// This machine's gateway, if that is another node.
+    own_gateway: Option<NodeId>,
     /// The gateways of this machine's cell and column.
     neighbours: Vec<NodeId>,
     links: Links,
-    /// This node's gateway, while that is another node and will do.
+    /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
     gateway: Option<NodeId>,
     reaches_most: bool,
     /// Where each compute node's last letter was handed in, and when it came.
@@ -51,14 +55,13 @@ fn goes_by_letter(message: &Message) -> bool {
 }
 
 impl Router {
-    pub fn new(me: NodeId, layout: &Layout, now: Now) -> Option<Router> {
+    pub fn new(me: NodeId, layout: &Layout, view: &View, now: Now) -> Option<Router> {
         let grid = Grid::of(layout)?;
-        let place = grid.place_of(me);
-        let neighbours = place.into_iter().flat_map(|place| grid.neighbours(place));
         let mut router = Router {
             me,
-            place,
-            neighbours: neighbours.map(|place| grid.gateway(place)).collect(),
+            place: grid.place_of(me),
+            own_gateway: None,
+            neighbours: Vec::new(),
             grid,
             links: Links::new(&layout.timing),
             gateway: None,
@@ -68,8 +71,20 @@ impl Router {
             down_until: FxHashMap::default(),
             tidy_at: now,
         };
-        router.tick(now);
+        router.follow_view(view, now);
         Some(router)
+    }
+
+    /// Stops calling the gateways that the operator has removed. Letters find their way round them as if they were down.
+    pub fn follow_view(&mut self, view: &View, now: Now) {
+        let Some(place) = self.place else { return };
+        let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
+        let removed = self.neighbours.iter().chain(&self.own_gateway).filter(|node| !is_member(node));
+        removed.for_each(|&node| self.links.unwatch(Peer::Node(node)));
+        self.own_gateway = Some(self.grid.gateway(place)).filter(|&own| own != self.me).filter(is_member);
+        self.neighbours =
+            self.grid.neighbours(place).map(|it| self.grid.gateway(it)).filter(is_member).collect();
+        self.tick(now);
     }
 
     fn is_up(&self, node: NodeId, now: Now) -> bool {
@@ -78,7 +93,7 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
-        let own = self.place.map(|place| self.grid.gateway(place)).filter(|&own| own != self.me);
+        let own = self.own_gateway;
         own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
         self.gateway = own.filter(|&own| self.links.offer(Peer::Node(own), now).is_some_and(|it| it.gateway));
         for &neighbour in &self.neighbours {

@@ -10,7 +10,9 @@ use super::links::Links;
 use crate::ids::{NodeId, Peer};
 use crate::layout::Layout;
 use crate::message::{Address, Body, Label, Message, Offer, Parcel};
+use crate::orders::Duty;
 use crate::time::Now;
+use crate::view::View;
 
 /// Each node is tried for at least this long, so that a cluster which is down is not dialled without pause.
 const SHORTEST_TRY: Duration = Duration::from_millis(20);
@@ -25,10 +27,10 @@ pub struct Uplink {
     /// This machine, if a node runs on it.
     local: Option<Place>,
     links: Links,
-    /// The nodes of the grid to try, best first.
+    /// Where the choices start, if no node runs on this machine.
+    lot: u64,
+    /// The nodes to try, best first. Never empty.
     choices: Vec<NodeId>,
-    /// Counts on past `choices`, into the nodes that were added later.
-    choice: usize,
     node: NodeId,
     chosen_at: Now,
     first_failed_at: Now,
@@ -36,66 +38,76 @@ pub struct Uplink {
 
 impl Uplink {
     /// `local` is a node on this machine, and `lot` any number.
-    pub fn new(layout: &Layout, local: Option<NodeId>, lot: u64, now: Now) -> Option<Uplink> {
+    pub fn new(layout: &Layout, view: &View, local: Option<NodeId>, lot: u64, now: Now) -> Option<Uplink> {
         let grid = Grid::of(layout)?;
         let mut uplink = Uplink {
             local: local.and_then(|node| grid.place_of(node)),
             grid,
             links: Links::new(&layout.timing),
+            lot,
             choices: Vec::new(),
-            choice: 0,
             node: 0,
             chosen_at: now,
             first_failed_at: now,
         };
-        uplink.draw(lot, now);
+        uplink.follow_view(view, now);
+        uplink.choose(uplink.choices[0], now);
         Some(uplink)
     }
 
-    /// Takes the choices for this lot. A node that works is kept until the first has proved good: going through dead
-    /// ones again could take long enough to be fenced, which would start it all over.
-    pub fn draw(&mut self, lot: u64, now: Now) {
-        let works = !self.choices.is_empty() && self.will_do(self.node, now);
-        self.choices.iter().take(1).for_each(|&first| self.links.unwatch(Peer::Node(first)));
-        let machines = self.grid.machines();
-        let start = self.local.unwrap_or(lot as usize % machines.len());
-        // The next machines are in other cells, and a machine that is not ours may well be lost whole.
-        self.choices = (start..machines.len()).chain(0..start).map(|it| self.grid.gateway(it)).collect();
-        if let Some(&standby) = self.local.and_then(|local| machines[local].get(1)) {
-            self.choices.insert(1, standby);
-        }
-        let present = self.choices.iter().position(|&node| node == self.node).unwrap_or(self.choice);
-        self.links.watch(Peer::Node(self.choices[0]), now);
-        self.first_failed_at = now;
-        self.choose(if works { present } else { 0 }, now);
+    pub fn draw(&mut self, lot: u64, view: &View, now: Now) {
+        self.lot = lot;
+        self.follow_view(view, now);
     }
 
-    fn choose(&mut self, choice: usize, now: Now) {
+    /// Ranks the nodes anew. The present one is kept until a better has passed its probation.
+    pub fn follow_view(&mut self, view: &View, now: Now) {
+        let machines = self.grid.machines();
+        let start = self.local.unwrap_or(self.lot as usize % machines.len());
+        // The next machines are in other cells. One standby is enough, since each costs a silence if they fail together.
+        let own = machines[start].iter().copied().take(if self.local.is_some() { 2 } else { 1 });
+        let others = (start + 1..machines.len()).chain(0..start).map(|place| self.grid.gateway(place));
+        let added = view.node_ids().filter(|&node| self.grid.place_of(node).is_none());
+        let mut choices: Vec<_> =
+            own.chain(others).filter(|&node| view.duty(node) != Duty::Removed).chain(added).collect();
+        if choices.is_empty() {
+            choices.extend(view.node_ids());
+        }
+        let old_first = std::mem::replace(&mut self.choices, choices).first().copied();
+        if old_first != Some(self.choices[0]) {
+            old_first
+                .filter(|&old| old != self.node)
+                .into_iter()
+                .for_each(|old| self.links.unwatch(Peer::Node(old)));
+            self.links.watch(Peer::Node(self.choices[0]), now);
+            self.first_failed_at = now;
+        }
+    }
+
+    fn choose(&mut self, node: NodeId, now: Now) {
         if self.node != self.choices[0] {
             self.links.unwatch(Peer::Node(self.node));
         }
-        let added = || (self.grid.node_count() + choice - self.choices.len()) as NodeId;
-        (self.node, self.choice) = (self.choices.get(choice).copied().unwrap_or_else(added), choice);
-        self.chosen_at = now;
-        self.links.watch(Peer::Node(self.node), now);
+        (self.node, self.chosen_at) = (node, now);
+        self.links.watch(Peer::Node(node), now);
     }
 
     fn will_do(&self, node: NodeId, now: Now) -> bool {
         self.links.offer(Peer::Node(node), now).is_some_and(|offer| offer.gateway)
     }
 
-    /// Goes on to another node if it is time to. `nodes` counts those of the view.
-    pub fn review(&mut self, nodes: usize, now: Now) {
+    /// Goes on to another node if it is time to.
+    pub fn review(&mut self, now: Now) {
         if !self.will_do(self.choices[0], now) {
             self.first_failed_at = now;
         }
         let answers = self.links.offer(Peer::Node(self.node), now).is_some();
         let stay = if answers { SHORTEST_STAY } else { SHORTEST_TRY };
-        if self.choice > 0 && now >= self.first_failed_at + PROBATION {
-            self.choose(0, now);
+        if self.node != self.choices[0] && now >= self.first_failed_at + PROBATION {
+            self.choose(self.choices[0], now);
         } else if !self.will_do(self.node, now) && now >= self.chosen_at + stay {
-            let added = nodes.saturating_sub(self.grid.node_count());
-            self.choose((self.choice + 1) % (self.choices.len() + added), now);
+            let next = self.choices.iter().skip_while(|&&node| node != self.node).nth(1);
+            self.choose(*next.unwrap_or(&self.choices[0]), now);
         }
     }
 

@@ -13,7 +13,10 @@ pub(super) struct Post {
 
 impl Post {
     pub fn new(cx: &Context) -> Option<Post> {
-        Some(Post { router: Router::new(cx.me(), &cx.config.layout, cx.now)?, relay: Relay::default() })
+        Some(Post {
+            router: Router::new(cx.me(), &cx.config.layout, &cx.view, cx.now)?,
+            relay: Relay::default(),
+        })
     }
 
     pub fn report(&mut self, report: Report, cx: &Context) {

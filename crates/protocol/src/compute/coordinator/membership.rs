@@ -126,7 +126,7 @@ impl<T> Coordinator<T> {
                 let is_new = epoch > self.membership.last_epoch && !self.view.is_fenced(epoch);
                 if is_new && self.membership.epoch.is_none() && !self.membership.has_left {
                     (self.membership.epoch, self.membership.last_epoch) = (Some(epoch), epoch);
-                    self.uplink.iter_mut().for_each(|uplink| uplink.draw(epoch, self.now));
+                    self.uplink.iter_mut().for_each(|uplink| uplink.draw(epoch, &self.view, self.now));
                     self.shared.begin_epoch(epoch, &self.view);
                     self.beat_now();
                     self.sweep_now();
@@ -166,6 +166,7 @@ impl<T> Coordinator<T> {
         if self.view.update(update) {
             self.shared.follow_map(&self.view);
             self.follow_view();
+            self.uplink.iter_mut().for_each(|uplink| uplink.follow_view(&self.view, self.now));
             self.sweep_stamp_waiters();
             if self.membership.epoch.is_some_and(|epoch| self.view.is_fenced(epoch)) {
                 self.fence();

@@ -116,7 +116,7 @@ impl<T> Coordinator<T> {
         let view = View::knowing(&config.layout, &config.added);
         let lot = FxBuildHasher.hash_one(&config.name);
         Coordinator {
-            uplink: Uplink::new(&config.layout, config.local_node, lot, now),
+            uplink: Uplink::new(&config.layout, &view, config.local_node, lot, now),
             shared: Arc::new(Shared::new(&view, cache)),
             now,
             grace_until: now,
@@ -242,7 +242,7 @@ impl<T> Coordinator<T> {
         if self.membership.has_left {
             return;
         }
-        self.uplink.iter_mut().for_each(|uplink| uplink.review(self.view.nodes.len(), now));
+        self.uplink.iter_mut().for_each(|uplink| uplink.review(now));
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.sweep_joiners();
