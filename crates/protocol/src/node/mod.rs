@@ -200,7 +200,9 @@ impl Node {
 
     fn update_view(&mut self, update: &ViewUpdate) {
         self.post.iter_mut().for_each(|post| post.relay.note_update(update, &self.cx));
-        self.cx.view.update(update);
+        if self.cx.view.update(update) {
+            self.post.iter_mut().for_each(|post| post.router.follow_view(&self.cx.view, self.cx.now));
+        }
     }
 
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
