@@ -5,6 +5,7 @@ use crate::cells::{Relay, Router};
 use crate::context::Context;
 use crate::ids::{NodeId, Peer};
 use crate::message::{Address, Body, Contents, Label, Message, Offer, Parcel, Pulse, Report, RootRequest};
+use crate::time::Now;
 
 pub(super) struct Post {
     pub router: Router,
@@ -73,8 +74,12 @@ impl Node {
         }
         router.collect(&mut cx.messages, cx.now);
         // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
-        let patience =
-            if router.reaches_most() { cx.failover() * 2 } else { cx.config.layout.timing.link_silence() };
+        // One that is not must show that it hears the root from elsewhere: a leader that is cut off still hears itself.
+        let patience = match router.reaches_most() {
+            true => cx.failover() * 2,
+            false if self.root_leader == Some(cx.me()) => Now::ZERO,
+            false => cx.config.layout.timing.link_silence(),
+        };
         let offer = Offer { gateway: cx.now < self.root_heard_at + patience, relay: relay.is_answered(cx) };
         router.send(offer, cx.now, &mut cx.messages);
     }
