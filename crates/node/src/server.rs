@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::Now;
-use holdfast_protocol::node::{Config, Node, Restore};
+use holdfast_protocol::node::{Config, LinkSample, Node, Restore};
 use holdfast_storage::{Identity, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
@@ -33,6 +33,7 @@ pub struct Server {
     /// The version of the view whose addresses the endpoint has.
     addressed: Option<u64>,
     denials_muted_until: Now,
+    links_sampled_at: Now,
 }
 
 impl Server {
@@ -76,6 +77,7 @@ impl Server {
             origin,
             addressed: None,
             denials_muted_until: Now::ZERO,
+            links_sampled_at: Now::ZERO,
         })
     }
 
@@ -108,6 +110,10 @@ impl Server {
         let woke = self.take_in();
         while let Some(event) = self.disk.next_event()? {
             self.node.handle_disk(self.origin.elapsed(), event);
+        }
+        if woke >= self.links_sampled_at + LinkSample::INTERVAL {
+            self.links_sampled_at = woke;
+            self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
         }
         self.node.advance(self.origin.elapsed());
 

@@ -58,6 +58,17 @@ impl Config {
     }
 }
 
+/// Why a node should hand over what it leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ailment {
+    /// The operator is about to stop it.
+    Resting,
+    FullDisk,
+    NoRoot,
+    LostPackets,
+    StuckDisk,
+}
+
 pub(crate) struct Context {
     pub config: Config,
     /// Time spent awake. It stands still while this node is paused, so that it never blames a peer for that.
@@ -69,6 +80,9 @@ pub(crate) struct Context {
     pub awaiting_view: bool,
     /// The disk is quick and has room, and the root is heard from.
     pub fit: bool,
+    /// It is losing packets, or is still catching up after an absence.
+    pub strained: bool,
+    pub ailment: Option<Ailment>,
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,
@@ -95,6 +109,8 @@ impl Context {
             view_is_fresh: false,
             awaiting_view: false,
             fit: true,
+            strained: false,
+            ailment: None,
             disk_low: false,
             disk_behind: false,
             receiving: None,

@@ -89,6 +89,8 @@ pub struct Connection {
     pub in_flight: bool,
     /// While the other machine does not answer: since when, and how much it had acknowledged then.
     silence: Option<(Instant, u64)>,
+    /// The totals at the last [`Connection::take_segments`].
+    segments: (u32, u32),
 }
 
 impl Connection {
@@ -105,6 +107,7 @@ impl Connection {
             writable: true,
             in_flight: false,
             silence: None,
+            segments: (0, 0),
         }
     }
 
@@ -196,6 +199,13 @@ impl Connection {
         self.in_flight = true;
         self.writable = written == sealed.len();
         self.unsent = sealed[written..].to_vec();
+    }
+
+    /// How many segments were sent since the last call, and how many of those were repeats.
+    pub fn take_segments(&mut self) -> (u32, u32) {
+        let now = socket::delivery(&self.stream).segments;
+        let before = std::mem::replace(&mut self.segments, now);
+        (now.0.wrapping_sub(before.0), now.1.wrapping_sub(before.1))
     }
 
     /// For how long the other machine has been seen not to answer. Asks the kernel, so call it sparingly.

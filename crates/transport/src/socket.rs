@@ -78,6 +78,8 @@ pub struct Delivery {
     pub all_acked: bool,
     /// The other machine is not answering. That of a paused or busy process does, with a closed window.
     pub unanswered: bool,
+    /// Running totals of the segments with data, and of the repeats among them. They wrap.
+    pub segments: (u32, u32),
 }
 
 /// The start of Linux's `struct tcp_info`, which the C libraries declare only in part.
@@ -89,10 +91,14 @@ struct TcpInfo {
     probes: u8,
     _sizes: [u32; 5],
     unacked: u32,
-    _timing: [u32; 23],
+    _timing: [u32; 18],
+    total_retrans: u32,
+    _pacing: [u32; 4],
     bytes_acked: u64,
     _received: [u32; 4],
     notsent_bytes: u32,
+    _least_rtt_and_data_in: [u32; 2],
+    data_segs_out: u32,
 }
 
 pub fn delivery(stream: &TcpStream) -> Delivery {
@@ -113,6 +119,7 @@ pub fn delivery(stream: &TcpStream) -> Delivery {
         acked_bytes: info.bytes_acked,
         all_acked: info.unacked == 0 && info.notsent_bytes == 0,
         unanswered: info.retransmits > 0 || info.probes > 1,
+        segments: (info.data_segs_out, info.total_retrans),
     }
 }
 

@@ -5,14 +5,17 @@
 //! entries one flush, and all of its messages for one peer one packet: the busier the node, the larger the batches.
 
 mod duty;
+mod health;
 mod post;
 mod restore;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use health::LinkSample;
 pub use restore::Restore;
 
+use self::health::Health;
 use self::post::Post;
 pub use crate::context::Config;
 use crate::context::Context;
@@ -30,9 +33,6 @@ const TICK: Duration = Duration::from_millis(25);
 const MAX_STEP: Duration = Duration::from_millis(100);
 /// How often the root is asked while somebody waits for a newer view.
 const HURRIED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
-/// After a flush that took longer than a failover, the node avoids leading for this long.
-const SLOW_DISK_PENALTY: Duration = Duration::from_secs(5);
-const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
 /// How many compute nodes a new leader announces itself to.
 const MAX_INQUIRERS: usize = 4096;
 
@@ -53,9 +53,7 @@ pub struct Node {
     root_hint: Option<NodeId>,
     root_heard_at: Now,
     reported_at: Option<Now>,
-    /// Each unflushed batch's number, when it was issued, and its size.
-    unflushed: VecDeque<(u64, Now, usize)>,
-    disk_slow_until: Now,
+    health: Health,
     /// Who looked for a group's leader here lately.
     inquirers: BTreeMap<(GroupId, Peer), Now>,
     post: Option<Post>,
@@ -76,15 +74,18 @@ impl Node {
             root_hint: None,
             root_heard_at: Now::ZERO,
             reported_at: None,
-            unflushed: VecDeque::new(),
-            disk_slow_until: Now::ZERO,
+            health: Health::default(),
             inquirers: BTreeMap::new(),
         }
     }
 
     fn set_clock(&mut self, now: Now) {
         if now != self.driver_now {
-            self.cx.now += now.saturating_sub(self.driver_now).min(MAX_STEP);
+            let step = now.saturating_sub(self.driver_now);
+            self.cx.now += step.min(MAX_STEP);
+            if step > self.cx.failover() {
+                self.health.note_strain(&mut self.cx);
+            }
             self.driver_now = now;
         }
     }
@@ -231,10 +232,16 @@ impl Node {
         self.root_leader.take_if(|leader| Peer::Node(*leader) == peer);
     }
 
+    /// To be called once every [`LinkSample::INTERVAL`], if the driver can tell.
+    pub fn handle_link_samples(&mut self, now: Now, samples: impl Iterator<Item = LinkSample>) {
+        self.set_clock(now);
+        self.health.note_links(samples, self.cx.now);
+    }
+
     pub fn handle_disk(&mut self, now: Now, event: DiskEvent) {
         self.set_clock(now);
         match event {
-            DiskEvent::Flushed { batch } => self.unflushed.retain(|&(unflushed, ..)| unflushed > batch),
+            DiskEvent::Flushed { batch } => self.health.note_flushed(batch),
             DiskEvent::Room { low } => self.cx.disk_low = low,
             _ => {}
         }
@@ -280,7 +287,7 @@ impl Node {
         if !cx.records.is_empty() {
             let size =
                 |record: &Record| if let Record::Entry { entry, .. } = record { entry.data.len() } else { 0 };
-            self.unflushed.push_back((cx.batch, cx.now, cx.records.iter().map(size).sum()));
+            self.health.note_batch(cx.batch, cx.records.iter().map(size).sum(), cx.now);
             cx.disk_ops.push(DiskOp::Append { batch: cx.batch, records: std::mem::take(&mut cx.records) });
             cx.batch += 1;
         }
@@ -289,14 +296,7 @@ impl Node {
     fn check_health(&mut self) {
         let is_resting = self.is_resting();
         let cx = &mut self.cx;
-        if self.unflushed.front().is_some_and(|&(_, issued_at, _)| cx.now > issued_at + cx.failover()) {
-            self.disk_slow_until = cx.now + SLOW_DISK_PENALTY;
-        }
-        cx.disk_behind = self.unflushed.iter().map(|&(.., bytes)| bytes).sum::<usize>() > MAX_UNFLUSHED_BYTES;
-        cx.fit = !is_resting
-            && cx.now >= self.disk_slow_until
-            && !cx.disk_low
-            && cx.now < self.root_heard_at + cx.failover() * 2;
+        self.health.judge(is_resting, cx.now - self.root_heard_at, cx);
 
         let led = self
             .replicas

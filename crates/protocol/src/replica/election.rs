@@ -1,14 +1,14 @@
 //! When to stand, when to step down, and whom to hand over to.
 //!
 //! Followers stand in the order in which the root lists them, a short stagger apart, so that votes are seldom
-//! split. A leader that is unfit, or is not the preferred one, hands over to a follower that has been fit
-//! for a while.
+//! split. A leader that has an ailment, or is not the preferred one, hands over to a follower that has been
+//! better off for a while.
 
 use std::time::Duration;
 
 use super::codec::raft_id;
 use super::{Replica, Seat};
-use crate::context::Context;
+use crate::context::{Ailment, Context};
 use crate::ids::NodeId;
 use crate::time::Now;
 
@@ -19,7 +19,7 @@ const GREETING_INTERVAL: Duration = Duration::from_secs(1);
 /// A failed hand-over refuses prepares while it lasts, so it is kept short and not soon repeated.
 const HAND_OVER_LIMIT: Duration = Duration::from_millis(200);
 const HAND_OVER_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the preferred leader must have been fit before it gets its place back.
+/// How long the preferred leader must have been well before it gets its place back.
 const PROBATION: Duration = Duration::from_secs(2);
 const READERS_PROBATION: Duration = Duration::from_secs(60);
 /// A follower is in step if it has what was committed this many ticks ago.
@@ -46,7 +46,7 @@ impl Replica {
     fn stagger(&self, cx: &Context) -> Duration {
         let mut order = cx.wanted(self.group).iter().filter(|&&node| Some(node) != self.election.leader);
         let place = order.position(|&node| node == cx.me()).unwrap_or(self.members.voters.len());
-        STAGGER * (place as u32 + if cx.fit { 0 } else { 3 })
+        STAGGER * (place as u32 + if cx.fit && cx.ailment.is_none() { 0 } else { 3 })
     }
 
     pub(super) fn heard_leader(&mut self, leader: NodeId, cx: &Context) {
@@ -71,7 +71,7 @@ impl Replica {
 
     pub fn handle_link_down(&mut self, node: NodeId, cx: &Context) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.fit_since = None;
+            (peer.fit_since, peer.well_since) = (None, None);
         }
         self.doubt_leader(node, cx);
     }
@@ -153,7 +153,7 @@ impl Replica {
         if since_hand_over >= HAND_OVER_INTERVAL
             && let Some(successor) = self.successor(cx)
         {
-            tracing::info!(group = %self.group, successor, fit = cx.fit, "handing over");
+            tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, "handing over");
             self.election.handed_over_at = Some(cx.now);
             self.raft.transfer_leader(raft_id(successor));
         }
@@ -161,17 +161,24 @@ impl Replica {
 
     /// A follower that should lead instead of this replica.
     fn successor(&self, cx: &Context) -> Option<NodeId> {
-        let probation = if cx.fit { PROBATION } else { cx.failover() };
-        let better = cx.wanted(self.group).iter().filter(|&&node| cx.fit || node != cx.me());
-        // Only the first choice is worth a hand-over from a leader that is fit and wanted.
-        let stays = cx.fit && cx.wanted(self.group).contains(&cx.me());
-        // A hand-over loses the old versions, and with them the read-only tries that need them.
-        let probation = if stays && self.machine.has_long_readers() { READERS_PROBATION } else { probation };
-        better.take(if stays { 1 } else { usize::MAX }).copied().find(|node| {
-            let fit_since = self.peers.get(node).and_then(|peer| peer.fit_since);
-            self.members.voters.contains(node)
-                && self.is_in_step(*node, cx)
-                && fit_since.is_some_and(|since| cx.now >= since + probation)
+        let (wanted, log) = (cx.wanted(self.group), &self.raft.raft.raft_log);
+        // Unless a majority is ahead of this disk right now, the election would wait for disks that are as slow.
+        let ailment = cx.ailment.filter(|&it| it != Ailment::StuckDisk || log.committed > log.persisted);
+        // Only the first choice is worth a hand-over from a leader that is sound and wanted.
+        let stays = ailment.is_none() && wanted.contains(&cx.me());
+        let probation = match ailment {
+            Some(_) => cx.failover(),
+            // A hand-over loses the old versions, and with them the read-only tries that need them.
+            None if stays && self.machine.has_long_readers() => READERS_PROBATION,
+            None => PROBATION,
+        };
+        let is_choosy = stays || ailment == Some(Ailment::LostPackets);
+        wanted.iter().take(if stays { 1 } else { usize::MAX }).copied().find(|&node| {
+            let peer = self.peers.get(&node).filter(|_| node != cx.me());
+            let since = peer.and_then(|peer| if is_choosy { peer.well_since } else { peer.fit_since });
+            self.members.voters.contains(&node)
+                && self.is_in_step(node, cx)
+                && since.is_some_and(|since| cx.now >= since + probation)
         })
     }
 

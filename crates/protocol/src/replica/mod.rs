@@ -92,6 +92,8 @@ struct PeerState {
     follower_heard: Option<Now>,
     disk_low: bool,
     fit_since: Option<Now>,
+    /// Fit, and not strained either.
+    well_since: Option<Now>,
     /// It refused a copy, and is not offered another before this.
     copy_after: Now,
 }
@@ -211,6 +213,8 @@ impl Replica {
         let peer = self.peers.entry(from).or_default();
         peer.disk_low = message.condition.disk_low;
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        let is_well = message.condition.fit && !message.condition.strained;
+        peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.now));
         if !matches!(message.body, ReplicaBody::Raft(_)) {
             peer.ballot = peer.ballot.max(message.ballot);
         }
@@ -278,7 +282,11 @@ impl Replica {
             from_life: self.life,
             to_life: self.peers.get(&to).map_or(0, |peer| peer.life),
             ballot,
-            condition: Condition { fit: cx.fit && self.is_confirmed(), disk_low: cx.disk_low },
+            condition: Condition {
+                fit: cx.fit && self.is_confirmed(),
+                strained: cx.strained,
+                disk_low: cx.disk_low,
+            },
             body,
         };
         (Peer::Node(to), Message::Replica(Box::new(message)))

@@ -111,7 +111,7 @@ pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Co
             from_life: NO_LIFE,
             to_life: probe.from_life,
             ballot: 0,
-            condition: Condition { fit: false, disk_low: false },
+            condition: Condition::default(),
             body: ReplicaBody::Account {
                 round,
                 account: Account { term, blank: true, founded: cx.is_founded(), ..Account::default() },

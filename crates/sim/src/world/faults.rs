@@ -1,6 +1,6 @@
 //! What can be done to a process: starting, killing, pausing, cutting off, and setting its clock.
 
-use holdfast_protocol::node::Restore;
+use holdfast_protocol::node::{LinkSample, Restore};
 use holdfast_protocol::status::Standing;
 use holdfast_protocol::{Message, NodeId, Peer};
 use holdfast_storage::{Identity, Storage};
@@ -84,6 +84,13 @@ impl World {
         let process = self.process(peer);
         process.pauses = process.pauses.saturating_sub(1);
         self.wake(peer, self.now);
+    }
+
+    /// Tells a node what its kernel has had to send again. The simulated network has no kernel.
+    pub fn report_links(&mut self, node: NodeId, samples: impl Iterator<Item = LinkSample>) {
+        let machine = &mut self.machines[node as usize];
+        let now = machine.process.clock.read(self.now);
+        machine.node.as_mut().expect("it is up").handle_link_samples(now, samples);
     }
 
     pub fn jump_clock(&mut self, peer: Peer, ahead: Micros) {

@@ -1,6 +1,7 @@
 //! The simulator's tests, in one program so that the planted bugs can be run past all the others.
 
 mod golden;
+mod grey;
 mod moves;
 mod orders;
 #[cfg(debug_assertions)]

@@ -12,6 +12,7 @@ use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::Peer;
+use holdfast_protocol::node::LinkSample;
 
 use super::{Endpoint, Event, Key};
 use crate::connection::{Failure, Stage};
@@ -127,6 +128,15 @@ impl Endpoint {
                 }
             }
         }
+    }
+
+    /// What the kernel has sent to each linked node since the last call.
+    pub fn sample_links(&mut self) -> impl Iterator<Item = LinkSample> {
+        self.connections.iter_mut().filter_map(|(_, connection)| {
+            let Stage::Link(Peer::Node(node), _) = connection.stage else { return None };
+            let (sent, sent_again) = connection.take_segments();
+            Some(LinkSample { node, sent, sent_again })
+        })
     }
 
     pub(super) fn check_soon(&mut self) {

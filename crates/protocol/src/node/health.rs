@@ -1,0 +1,165 @@
+//! Grey failures: whether this node should take on leading, and whether it should give it up.
+//!
+//! A hand-over costs an election, so the two questions have different thresholds. A first sign of trouble keeps a node
+//! from taking over, and only an [`Ailment`] makes it hand over. When all nodes suffer alike, each has therefore heard
+//! that the others are no better before it wants to leave. `journal/grey-failures.md` has the measurements.
+//!
+//! The network is judged by what the kernel had to send again, which a busy processor does not change, as it does delays.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::context::{Ailment, Context};
+use crate::ids::NodeId;
+use crate::time::Now;
+
+/// After a flush that took longer than a failover, or a spell of lost packets, the node avoids leading for this long.
+const PENALTY: Duration = Duration::from_secs(5);
+/// Bridges the gaps between the copies and the backlogs that a returning node works through.
+const BREATHER: Duration = Duration::from_secs(1);
+const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
+
+/// A link is judged by this many samples.
+const SAMPLES: u32 = 10;
+/// A sample is bad if one segment in this many was sent again.
+const BAD_ONE_IN: u32 = 25;
+/// How many bad samples make a link suspect, and lossy. A link with fewer busy ones than the latter is not judged.
+const SUSPECT_SAMPLES: u32 = 2;
+const LOSSY_SAMPLES: u32 = 4;
+
+/// The packets that carried data to another node during one [`LinkSample::INTERVAL`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkSample {
+    pub node: NodeId,
+    pub sent: u32,
+    pub sent_again: u32,
+}
+
+impl LinkSample {
+    pub const INTERVAL: Duration = Duration::from_millis(100);
+}
+
+/// One bit for each sample, the latest lowest.
+#[derive(Default)]
+struct Link {
+    busy: u32,
+    bad: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Health {
+    /// Each unflushed batch's number, when it was issued, and its size.
+    unflushed: VecDeque<(u64, Now, usize)>,
+    unflushed_bytes: usize,
+    links: BTreeMap<NodeId, Link>,
+    disk_slow_until: Now,
+    lossy_until: Now,
+    strained_until: Now,
+}
+
+impl Health {
+    pub fn note_batch(&mut self, batch: u64, bytes: usize, now: Now) {
+        self.unflushed.push_back((batch, now, bytes));
+        self.unflushed_bytes += bytes;
+    }
+
+    pub fn note_flushed(&mut self, batch: u64) {
+        while let Some(&(_, _, bytes)) = self.unflushed.front().filter(|first| first.0 <= batch) {
+            self.unflushed_bytes -= bytes;
+            self.unflushed.pop_front();
+        }
+    }
+
+    /// Takes effect at once: the peers still remember this node as it was before it fell silent.
+    pub fn note_strain(&mut self, cx: &mut Context) {
+        self.strained_until = self.strained_until.max(cx.now + BREATHER);
+        cx.strained = true;
+    }
+
+    /// Both ends of a link see its losses. The one to blame is the one that has them on most of its links.
+    pub fn note_links(&mut self, samples: impl Iterator<Item = LinkSample>, now: Now) {
+        let older = |bits: u32| (bits << 1) & ((1 << SAMPLES) - 1);
+        self.links
+            .values_mut()
+            .for_each(|link| *link = Link { busy: older(link.busy), bad: older(link.bad) });
+        for LinkSample { node, sent, sent_again } in samples.filter(|sample| sample.sent > 0) {
+            let link = self.links.entry(node).or_default();
+            link.busy |= 1;
+            link.bad |= u32::from(sent_again.saturating_mul(BAD_ONE_IN) >= sent);
+        }
+        self.links.retain(|_, link| link.busy != 0);
+
+        let judged = || self.links.values().filter(|link| link.busy.count_ones() >= LOSSY_SAMPLES);
+        let most_have =
+            |bad: u32| judged().filter(|it| it.bad.count_ones() >= bad).count() * 2 > judged().count();
+        // One link cannot tell whose fault it is. But a node that has handed everything over may have only one in use.
+        let can_tell = judged().count() >= 2;
+        if (can_tell && most_have(LOSSY_SAMPLES)) || (now < self.lossy_until && most_have(SUSPECT_SAMPLES)) {
+            self.lossy_until = now + PENALTY;
+        }
+        if can_tell && most_have(SUSPECT_SAMPLES) {
+            self.strained_until = now + PENALTY;
+        }
+    }
+
+    pub fn judge(&mut self, is_resting: bool, root_silence: Duration, cx: &mut Context) {
+        let failover = cx.failover();
+        let flush_wait = self.unflushed.front().map_or(Duration::ZERO, |first| cx.now - first.1);
+        if flush_wait > failover {
+            self.disk_slow_until = cx.now + PENALTY;
+        }
+        let misses_root = root_silence >= failover * 3 / 2;
+        if misses_root || cx.receiving.is_some() {
+            self.note_strain(cx);
+        }
+        cx.disk_behind = self.unflushed_bytes > MAX_UNFLUSHED_BYTES;
+        cx.fit = !is_resting && !cx.disk_low && !misses_root && cx.now >= self.disk_slow_until;
+        cx.strained = cx.now < self.strained_until.max(self.lossy_until);
+
+        // Commits need not wait for a leader's own disk, until what it has yet to write is too much to hold.
+        let is_backed_up = flush_wait > failover && self.unflushed_bytes > MAX_UNFLUSHED_BYTES / 4;
+        // Only while it lasts: when a loss that all suffered ends, their penalties do not run out together.
+        let is_losing = cx.now + PENALTY < self.lossy_until + BREATHER;
+        let ailments = [
+            (is_resting, Ailment::Resting),
+            (cx.disk_low, Ailment::FullDisk),
+            (root_silence >= failover * 2, Ailment::NoRoot),
+            (is_losing, Ailment::LostPackets),
+            (is_backed_up || flush_wait > failover * 4, Ailment::StuckDisk),
+        ];
+        cx.ailment = ailments.into_iter().find_map(|(has, ailment)| has.then_some(ailment));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Feeds a second of samples, in which each link sends 50 segments and repeats this many.
+    fn second(health: &mut Health, repeats: &[u32], from: Now) {
+        for tick in 0..SAMPLES {
+            let samples =
+                (0..).zip(repeats).map(|(node, &sent_again)| LinkSample { node, sent: 50, sent_again });
+            health.note_links(samples, from + LinkSample::INTERVAL * tick);
+        }
+    }
+
+    #[test]
+    fn a_node_is_not_blamed_for_one_lossy_peer_or_for_rare_losses() {
+        for repeats in [&[10, 0][..], &[10], &[10, 10, 0, 0, 0], &[1, 1]] {
+            let mut health = Health::default();
+            second(&mut health, repeats, Now::ZERO);
+            assert_eq!((health.lossy_until, health.strained_until), (Now::ZERO, Now::ZERO), "{repeats:?}");
+        }
+    }
+
+    #[test]
+    fn a_lossy_node_stays_so_while_its_last_link_in_use_loses_packets() {
+        let mut health = Health::default();
+        second(&mut health, &[10, 10], Now::ZERO);
+        (1..20).for_each(|nth| second(&mut health, &[10], Now::from_secs(nth)));
+        assert!(health.lossy_until > Now::from_secs(20));
+        (20..30).for_each(|nth| second(&mut health, &[0], Now::from_secs(nth)));
+        assert!(health.lossy_until < Now::from_secs(30));
+    }
+}

@@ -1,0 +1,112 @@
+//! Machines that are slow, lossy or just back: who hands over, and who does not.
+
+use holdfast_protocol::node::LinkSample;
+use holdfast_protocol::{GroupId, NodeId, Peer};
+use holdfast_sim::{MILLI, Micros, SECOND, World};
+use rand::Rng;
+
+use crate::stage::*;
+
+const HOME: GroupId = GroupId::Home(0);
+
+fn terms(world: &World) -> Vec<u64> {
+    world.replicas().values().flatten().map(|(_, replica)| replica.term).collect()
+}
+
+/// Has the compute node write to both homes without a break.
+fn keep_busy(world: &mut World, peer: Peer) {
+    for at in [X, Y] {
+        world.spawn(peer, async move |program| {
+            loop {
+                let mut attempt = program.begin(holdfast_protocol::compute::Mode::Writing);
+                put(&mut attempt, at, 1);
+                _ = attempt.commit().await;
+                program.sleep(10 * MILLI).await;
+            }
+        });
+    }
+}
+
+/// Tells every node that its links to and from the `lossy` ones repeat a fifth of their packets.
+fn lose_packets(world: &mut World, lossy: &[NodeId], duration: Micros) {
+    for _ in 0..duration / (100 * MILLI) {
+        for me in world.nodes() {
+            let sample = |node| {
+                let is_lossy = lossy.contains(&me) || lossy.contains(&node);
+                LinkSample { node, sent: 50, sent_again: if is_lossy { 10 } else { 0 } }
+            };
+            world.report_links(me, world.nodes().filter(|&node| node != me).map(sample));
+        }
+        world.run_for(100 * MILLI);
+    }
+}
+
+#[test]
+fn a_lossy_leader_hands_over_and_gets_its_place_back_when_it_is_well() {
+    let (mut world, ..) = stage();
+    world.run_for(SECOND);
+    lose_packets(&mut world, &[0], 700 * MILLI);
+    assert!(world.replicas().into_keys().all(|group| world.leader(group).is_some_and(|leader| leader != 0)));
+    let before = terms(&world);
+    lose_packets(&mut world, &[0], 20 * SECOND);
+    assert_eq!(terms(&world), before);
+    lose_packets(&mut world, &[], 10 * SECOND);
+    assert!(world.has_preferred_leaders());
+}
+
+#[test]
+fn nobody_hands_over_for_a_lossy_follower_or_when_all_are_lossy() {
+    for lossy in [&[1][..], &[0, 1, 2, 3, 4]] {
+        let (mut world, ..) = stage();
+        world.run_for(SECOND);
+        let before = terms(&world);
+        lose_packets(&mut world, lossy, 5 * SECOND);
+        lose_packets(&mut world, &[], 10 * SECOND);
+        assert_eq!(terms(&world), before, "{lossy:?}");
+    }
+}
+
+#[test]
+fn disks_that_are_all_erratic_cause_no_hand_over() {
+    let (mut world, a, _) = stage();
+    keep_busy(&mut world, a);
+    world.run_for(SECOND);
+    let before = terms(&world);
+    for _ in 0..40 {
+        for node in world.nodes() {
+            world.drive(node).latency = [MILLI, 100 * MILLI, 1500 * MILLI][world.rng.random_range(0..3)];
+        }
+        world.run_for(100 * MILLI);
+    }
+    world.nodes().for_each(|node| world.drive(node).latency = MILLI);
+    world.run_for(15 * SECOND);
+    assert_eq!(terms(&world), before);
+}
+
+#[test]
+fn a_leader_sits_out_a_slow_flush_and_leaves_a_stuck_disk() {
+    let (mut world, a, _) = stage();
+    keep_busy(&mut world, a);
+    world.run_for(SECOND);
+    let before = terms(&world);
+    world.drive(0).latency = 700 * MILLI;
+    world.run_for(100 * MILLI);
+    world.drive(0).latency = MILLI;
+    world.run_for(10 * SECOND);
+    assert_eq!(terms(&world), before);
+    world.drive(0).latency = 60 * SECOND;
+    world.run_for(3 * SECOND);
+    assert_eq!(world.leader(HOME), Some(1));
+}
+
+#[test]
+fn a_node_that_was_paused_is_on_probation_like_one_that_restarted() {
+    let (mut world, ..) = stage();
+    world.run_for(3 * SECOND);
+    world.pause(Peer::Node(0));
+    world.run_for(10 * SECOND);
+    world.resume(Peer::Node(0));
+    world.run_for(2 * SECOND);
+    assert_eq!(world.leader(HOME), Some(1));
+    assert!(world.run_until(5 * SECOND, World::has_preferred_leaders));
+}
