@@ -41,7 +41,8 @@ repaired for two absent founders, not for more. A tombstone on disk would not ha
 | Sections took 5.2 s when *another* compute node lost its link to one leader | Its retries kept renewing their claims at the homes that it could still reach | A try that has waited 300 ms for a silent group gives up its claims |
 | The same, 2.6 s, when that link failed one way | Each repeated read claimed anew | Those repeats claim nothing |
 | A read waited 2 s for nothing (brought on by the first of these fixes) | Releasing a claim dropped the waiting read from the line without answering it | It is answered |
-| Sections took 2.1 s with a leader whose flushes took about 0.3 s | Too quick to count as unfit, yet Raft offers only locally flushed entries | Committed entries are applied at once. Slowest under a slow disk since: 0.4 s |
+| Sections took 5.1 s when another compute node fell silent: 3 seeds in 100,000 | As far as the traces show, its place in a line was never moved on; a live node's repeated reads hide that | Lines are looked at on every tick, and a place whose read no longer waits lapses. The three seeds pass with this alone |
+| Sections took 2.1 s with a leader whose flushes took about 0.3 s | Too quick to count as unfit, yet Raft offers only locally flushed entries | Committed entries are applied at once. Slowest under a slow disk since: 0.94 s |
 | A deaf leader cost 1.25 s before anyone stood | After it stepped down, its followers still waited out a whole timeout | It stands at once, and they take that as its word that it no longer leads |
 | A long read-only section failed with no fault at all | A new group elected its second choice, which handed over 2 s later, and the old versions were gone | A new group waits for its first choice; handing back waits up to a minute for long readers |
 | A read-only section failed while two slots moved | One move made the stamps leap past the other's cut before the map showed it | The reader waits for the map |
@@ -52,6 +53,10 @@ repaired for two absent founders, not for more. A tombstone on disk would not ha
 the slot away, so reads wait and nothing wrong is answered; the data is intact at the new home. It needs a lost root, a lagging last copy
 and `holdfast force`. The remedy is for a home to report the slots that it holds by a move which the map lacks. Until then the rare seed that
 gets there fails.
+
+**A group of two replicas can stay leaderless when one returns with an old disk just after a repair** (1 seed in 100,000). The only
+up-to-date log was on the member that the repair had just removed, which does not stand for election. It blocks, and answers nothing wrong.
+It has not been seen with three replicas or more.
 
 ## Where the test was wrong
 

@@ -58,6 +58,14 @@ Plots for stale writers and for a dead node's last words came after these figure
 again. The lesson stands: some bugs are caught only by a scripted trap, so both are kept, and `make test` demands that all twenty are caught.
 Each bug is one `planted(Bug::…)` in the real code, and constant `false` in a release build (`crates/protocol/src/planted.rs`).
 
+## The long run
+
+Seeds 0 to 99,999, at about commit a866598: 362 simulated hours, 1.6 billion messages and 15 million committed sections, in 517 s on 20 threads of
+a busy machine (44 ms of CPU a seed). No wrong answer. Four seeds failed: three stalls of 5 s, since fixed, and one group of two replicas that
+stays blocked ([still open](bugs-simulator.md#open)). In the seeds that passed, the slowest section under a single fault took 1.98 s, which is no
+margin at all; for 13 of the 19 kinds of fault it was under 1.1 s. Two earlier runs, of 50,000 and 60,000 seeds, each found new bugs, so this
+one should be repeated after every change to the protocol. One seed with `--nodes 1000` took 20 s and 580 MB, and passed.
+
 ## The traps
 
 `tests/suite/traps.rs` and `moves.rs` stage the twelve traps of the starting design by holding messages back: (1) aborting on a timeout, (2) a

@@ -207,7 +207,7 @@ impl Claims {
     }
 
     /// Drops the turns that have run out, and the claims of sections that have fallen silent.
-    pub fn lapse(&mut self, now: Now) {
+    pub fn lapse(&mut self, now: Now, is_waiting: impl Fn(Waiter) -> bool) {
         self.disconnected.retain(|_, &mut at| now <= at + CLAIM_LAPSE);
         let is_silent = |holder: &Holder| {
             holder.renewed_at.is_some_and(|at| now > at + CLAIM_LAPSE)
@@ -219,12 +219,16 @@ impl Claims {
 
         let is_over = |place: &Place| {
             place.is_turn()
-                && now > place.since + if place.waiter.is_some() { WAIT_LAPSE } else { TURN_LAPSE }
+                && now
+                    > place.since
+                        + if place.waiter.is_some_and(&is_waiting) { WAIT_LAPSE } else { TURN_LAPSE }
         };
         let over = self.queues.iter().filter(|(_, queue)| queue.iter().any(is_over));
         for page in over.map(|(&page, _)| page).collect::<Vec<_>>() {
             self.remove(page, is_over, |_| false);
         }
+        // A silent compute node does not ask again, so a read of its that missed its turn would hold up the whole line.
+        self.stirred.extend(self.queues.keys());
         let has_place = |page: &PageNo, age: Age| {
             self.queues
                 .get(page)

@@ -227,7 +227,7 @@ impl Leader {
     pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Context) -> Vec<Bytes> {
         self.seat.clone_from(seat);
         if tick {
-            self.claims.lapse(cx.now);
+            self.claims.lapse(cx.now, |waiter| self.waiting.holds(waiter));
             self.expire_waiting(state, cx);
             self.settle_overdue(state, cx);
             self.age(cx);

@@ -47,6 +47,10 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
+    pub fn holds(&self, waiter: Waiter) -> bool {
+        self.requests.contains_key(&waiter)
+    }
+
     pub fn stir_all(&mut self) {
         self.stirred.extend(self.requests.keys());
     }
