@@ -16,7 +16,11 @@ use holdfast_protocol::compute::{Cache, Completion, Config, Coordinator, Note, P
 use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
+use crate::wakeups::Wakeups;
 use crate::{Error, Result};
+
+/// With no more open sections than this, a pause would gather nothing.
+const FEW_SECTIONS: usize = 4;
 
 pub(crate) struct Lane {
     pub(crate) shared: Arc<Shared>,
@@ -25,6 +29,7 @@ pub(crate) struct Lane {
     timeout_us: Arc<AtomicU64>,
     origin: Instant,
     inbox: Mutex<Inbox>,
+    wakeups: Wakeups,
     waker: holdfast_transport::Waker,
     thread: Mutex<Option<JoinHandle<()>>>,
     /// The nodes that have turned this process away.
@@ -73,6 +78,7 @@ impl Lane {
             timeout_us,
             origin: Instant::now(),
             inbox: Mutex::default(),
+            wakeups: Wakeups::default(),
             waker: endpoint.waker(),
             thread: Mutex::default(),
             refusals: Mutex::default(),
@@ -91,7 +97,7 @@ impl Lane {
 
     fn run(&self, mut endpoint: Endpoint, mut coordinator: Coordinator<Arc<Mailbox>>) {
         let (mut letters, mut view_version) = (Vec::new(), 0);
-        let mut pacer = Pacer::default();
+        let (mut pacer, mut wakers) = (Pacer::default(), Vec::new());
         loop {
             let closed = {
                 let mut inbox = lock(&self.inbox);
@@ -116,23 +122,27 @@ impl Lane {
             coordinator.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
             endpoint.flush();
             *lock(&self.counters) = endpoint.counters();
-            coordinator.drain_completions().for_each(|(mailbox, completion)| deliver(&mailbox, completion));
+            let completions = coordinator.drain_completions();
+            wakers.extend(completions.filter_map(|(mailbox, completion)| deliver(&mailbox, completion)));
+            let wakeups_due = self.wakeups.begin(self.origin.elapsed(), &mut wakers);
             if closed {
                 return;
             }
-            pacer.pause(endpoint.counters().packets_sent);
-            self.listen(&mut endpoint, &mut coordinator);
+            if self.load() > FEW_SECTIONS {
+                pacer.pause(&endpoint);
+            }
+            self.listen(&mut endpoint, &mut coordinator, wakeups_due);
         }
     }
 
-    fn listen(&self, endpoint: &mut Endpoint, coordinator: &mut Coordinator<Arc<Mailbox>>) {
+    fn listen(&self, endpoint: &mut Endpoint, coordinator: &mut Coordinator<Arc<Mailbox>>, until: Now) {
         let may_sleep = {
             let mut inbox = lock(&self.inbox);
             inbox.asleep = inbox.letters.is_empty() && !inbox.closed;
             inbox.asleep
         };
         let timeout = if may_sleep {
-            coordinator.next_wake().saturating_sub(self.origin.elapsed())
+            coordinator.next_wake().min(until).saturating_sub(self.origin.elapsed())
         } else {
             Duration::ZERO
         };
@@ -184,12 +194,11 @@ impl Lane {
     }
 }
 
-fn deliver(mailbox: &Mailbox, completion: Completion) {
+/// Returns whom to wake.
+fn deliver(mailbox: &Mailbox, completion: Completion) -> Option<Waker> {
     let mut delivery = lock(mailbox);
     delivery.completion = Some(completion);
-    let waker = delivery.waker.take();
-    drop(delivery);
-    waker.into_iter().for_each(Waker::wake);
+    delivery.waker.take()
 }
 
 /// Without its lane, every section would wait for ever.
@@ -250,6 +259,7 @@ impl Port for LanePort {
             Poll::Ready(completion)
         })
         .await;
+        self.lane.wakeups.pass_on();
         self.mailbox = Some(mailbox);
         completion
     }

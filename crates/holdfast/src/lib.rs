@@ -17,6 +17,7 @@ mod section;
 mod space;
 mod typed;
 mod wait;
+mod wakeups;
 
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use async_section::AsyncSection;

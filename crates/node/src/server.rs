@@ -10,6 +10,7 @@ use holdfast_storage::{Identity, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
 use crate::disk_threads::DiskThreads;
+use crate::helpers::Helpers;
 use crate::metrics::Metrics;
 use crate::roster::Roster;
 use crate::{Ending, Error, Options};
@@ -26,6 +27,7 @@ pub struct Server {
     node: Node,
     endpoint: Endpoint,
     disk: DiskThreads,
+    helpers: Helpers,
     dir: PathBuf,
     roster: Roster,
     metrics: Metrics,
@@ -71,6 +73,7 @@ impl Server {
             node,
             endpoint,
             disk,
+            helpers: Helpers::start()?,
             dir,
             roster,
             metrics,
@@ -92,7 +95,7 @@ impl Server {
         let (mut counters_logged, mut pacer) = (Instant::now(), Pacer::default());
         while !stop.load(Ordering::Relaxed) && !self.node.wants_restart() {
             self.round().map_err(failed)?;
-            pacer.pause(self.endpoint.counters().packets_sent);
+            pacer.pause(&self.endpoint);
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
                 counters_logged = Instant::now();
                 self.metrics.log();
@@ -126,6 +129,7 @@ impl Server {
         }
         self.node.drain_messages().for_each(|(to, message)| self.endpoint.send(to, &message));
         self.endpoint.flush();
+        self.node.drain_chores().for_each(|(rank, chore)| self.helpers.assign(rank, chore));
 
         let took = self.origin.elapsed() - woke;
         self.metrics.note_round(took, self.disk.unflushed_bytes(), self.endpoint.counters());

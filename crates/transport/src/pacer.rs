@@ -7,12 +7,16 @@
 
 use std::time::{Duration, Instant};
 
+use crate::Endpoint;
+
 /// How much unused allowance is kept.
 const BURST: Duration = Duration::from_millis(20);
 /// A round waits no longer, however many peers there are.
 const LONGEST_PAUSE: Duration = Duration::from_millis(8);
 /// A shorter sleep costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
+/// With no more peers than this, rounds fill their packets unaided, and a pause only adds latency.
+const FEW_PEERS: usize = 12;
 const DEFAULT_PACKETS_PER_S: u32 = 12_000;
 
 #[derive(Debug)]
@@ -42,10 +46,11 @@ impl Default for Pacer {
 }
 
 impl Pacer {
-    /// Call at the end of each round, with the endpoint's count of packets sent.
-    pub fn pause(&mut self, packets_sent: u64) {
-        let now = Instant::now();
+    /// Call at the end of each round.
+    pub fn pause(&mut self, endpoint: &Endpoint) {
+        let (now, packets_sent) = (Instant::now(), endpoint.counters().packets_sent);
         let new = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
+        let new = if endpoint.peers() <= FEW_PEERS { 0 } else { new };
         let owed = self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + self.per_packet * new as u32;
         self.paid_at = owed.min(now + LONGEST_PAUSE);
         let pause =

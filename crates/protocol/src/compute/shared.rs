@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use super::Cache;
@@ -17,6 +17,8 @@ use crate::view::{Moved, View};
 #[derive(Debug)]
 pub struct Shared {
     chart: RwLock<Arc<Chart>>,
+    /// The chart's slots again, for looking up without taking the lock's cache line from every other thread.
+    slots: Box<[AtomicU32]>,
     /// The live epoch, or 0 between epochs.
     epoch: AtomicU64,
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
@@ -81,6 +83,7 @@ impl Shared {
     pub(super) fn new(view: &View, cache: Arc<Cache>) -> Shared {
         Shared {
             chart: RwLock::new(Arc::new(Chart::new(0, view))),
+            slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
             epoch: AtomicU64::new(0),
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
@@ -106,7 +109,11 @@ impl Shared {
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {
-        self.chart.read().unwrap_or_else(PoisonError::into_inner).home_of(page)
+        self.slots[slot_of(page, self.slots.len()) as usize].load(Relaxed)
+    }
+
+    fn copy_slots(&self, view: &View) {
+        self.slots.iter().zip(&view.slots).for_each(|(slot, &home)| slot.store(home, Relaxed));
     }
 
     pub(super) fn chart(&self) -> Arc<Chart> {
@@ -115,6 +122,7 @@ impl Shared {
 
     pub(super) fn begin_epoch(&self, epoch: Epoch, view: &View) {
         *self.chart.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(Chart::new(epoch, view));
+        self.copy_slots(view);
         self.epoch.store(epoch, Release);
     }
 
@@ -126,6 +134,7 @@ impl Shared {
         let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
         if chart.map_version != view.map_version {
             *chart = Arc::new(Chart { serials: chart.serials.clone(), ..Chart::new(chart.epoch, view) });
+            self.copy_slots(view);
         }
     }
 

@@ -3,9 +3,10 @@
 //! Every replica keeps the [`state`], which is all that the log builds: [`pages`], prepared tries and
 //! [`outcomes`]. The [`leader`] adds what can be rebuilt or done without after a failover: line
 //! [`versions`], [`locks`], [`claims`] and the [`feed`] for caches. So a follower does little more than copy
-//! bytes.
+//! bytes, and [`custody`] lets another thread do that.
 
 mod claims;
+mod custody;
 mod feed;
 mod leader;
 mod locks;
@@ -17,6 +18,8 @@ mod versions;
 
 use bytes::Bytes;
 
+pub use self::custody::Chore;
+use self::custody::Custody;
 use self::leader::Leader;
 pub(crate) use self::outcomes::AGE_STEP;
 use self::state::{Command, State};
@@ -30,7 +33,7 @@ use crate::time::Now;
 
 pub(crate) struct Home {
     id: HomeId,
-    pub state: State,
+    pub state: Custody,
     role: Role,
     /// The entry that is being applied; kept for its capacity.
     commands: Vec<Command>,
@@ -45,32 +48,22 @@ enum Role {
 
 impl Home {
     pub fn new(id: HomeId, homes: u32) -> Home {
-        Home { id, state: State::new(id, homes), role: Role::Follower, commands: Vec::new() }
+        Home { id, state: Custody::new(State::new(id, homes)), role: Role::Follower, commands: Vec::new() }
     }
 
-    pub fn apply(&mut self, data: &[u8], cx: &mut Context) {
+    pub fn apply(&mut self, data: &Bytes, cx: &mut Context) {
+        let Role::Leader(leader) = &mut self.role else {
+            return self.state.apply_later(data.clone(), cx.config.chore_bytes());
+        };
+        let state = self.state.get();
         self.commands.extend(Command::decode_all(data));
         for command in &self.commands {
-            match (command, &self.role) {
-                // A leader enacts a try when its decision arrives, a round trip after this.
-                (Command::Prepare(yes), Role::Leader(leader)) => {
-                    self.state.warm(&yes.ops, |extent| leader.warm(extent))
-                }
-                (Command::Decide(key, _), Role::Follower) => {
-                    self.state
-                        .prepared
-                        .get(key)
-                        .inspect(|prepared| self.state.warm(&prepared.yes.ops, |_| {}));
-                }
-                _ => {}
+            // A leader enacts a try when its decision arrives, a round trip after this.
+            if let Command::Prepare(yes) = command {
+                state.warm(&yes.ops, |extent| leader.warm(extent));
             }
         }
-        for command in self.commands.drain(..) {
-            match &mut self.role {
-                Role::Leader(leader) => leader.apply(command, &mut self.state, cx),
-                _ => self.state.apply(command),
-            }
-        }
+        self.commands.drain(..).for_each(|command| leader.apply(command, state, cx));
     }
 
     /// This replica has flushed the entry, in the entry's term: tells the coordinators that asked.
@@ -84,11 +77,11 @@ impl Home {
     }
 
     pub fn lead(&mut self, term: Term, cx: &mut Context) {
-        self.role = Role::Elected(term, Box::new(StampAsk::new(self.state.books.ceiling, cx)));
+        self.role = Role::Elected(term, Box::new(StampAsk::new(self.state.get().books.ceiling, cx)));
     }
 
     pub fn follow(&mut self) {
-        self.state.pages.close_stream(leader::SLOT_STREAM);
+        self.state.get().pages.close_stream(leader::SLOT_STREAM);
         self.role = Role::Follower;
     }
 
@@ -102,7 +95,7 @@ impl Home {
 
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Context) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.handle_request(from, request, &mut self.state, cx);
+            leader.handle_request(from, request, self.state.get(), cx);
         }
     }
 
@@ -114,7 +107,7 @@ impl Home {
 
     pub fn handle_pulse(&mut self, pulse: &Pulse, cx: &Context) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.handle_pulse(pulse, &self.state, cx);
+            leader.handle_pulse(pulse, self.state.get(), cx);
         }
     }
 
@@ -130,20 +123,20 @@ impl Home {
         {
             // Nothing is acknowledged before the root knows that this home may hold data.
             if cx.view.group(GroupId::Home(self.id)).is_some_and(|group| group.leader.is_some()) {
-                self.role = Role::Leader(Box::new(Leader::new(self.id, *term, stamp, &self.state, cx)));
+                self.role = Role::Leader(Box::new(Leader::new(self.id, *term, stamp, self.state.get(), cx)));
             } else {
                 cx.awaiting_view = true;
             }
         }
         match &mut self.role {
-            Role::Leader(leader) => leader.advance(seat, tick, &mut self.state, cx),
+            Role::Leader(leader) => leader.advance(seat, tick, self.state.get(), cx),
             _ => Vec::new(),
         }
     }
 
     pub fn report(&mut self, led: &mut Led, cx: &Context) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.report(led, &self.state, cx);
+            leader.report(led, self.state.get(), cx);
         }
     }
 
@@ -152,7 +145,7 @@ impl Home {
     }
 
     pub fn describe(&self, status: &mut ReplicaStatus) {
-        status.prepared = self.state.prepared.len() as u64;
+        status.prepared = self.state.inspect(|state| state.prepared.len()) as u64;
         if let Role::Leader(leader) = &self.role {
             leader.describe(status);
         }

@@ -132,6 +132,19 @@ impl State {
         State { pages: Pages::default(), prepared: FxHashMap::default(), books, loading: Vec::new() }
     }
 
+    /// What a follower does with an entry.
+    pub fn apply_entry(&mut self, data: &[u8]) {
+        let commands: Vec<Command> = Command::decode_all(data).collect();
+        for command in &commands {
+            if let Command::Decide(key, _) = command
+                && let Some(prepared) = self.prepared.get(key)
+            {
+                self.warm(&prepared.yes.ops, |_| {});
+            }
+        }
+        commands.into_iter().for_each(|command| self.apply(command));
+    }
+
     pub fn apply(&mut self, command: Command) {
         match command {
             Command::HasReports => {}

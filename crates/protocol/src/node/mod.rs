@@ -20,6 +20,7 @@ use self::post::Post;
 pub use crate::context::Config;
 use crate::context::Context;
 use crate::disk::{DiskEvent, DiskOp, Record};
+pub use crate::home::Chore;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
 use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest};
 use crate::replica::{Machine, Replica, Stored, answer_as_absent};
@@ -417,6 +418,14 @@ impl Node {
         self.cx.disk_ops.drain(..)
     }
 
+    /// Work that nothing waits for, for any thread, each with its replica's place among this node's followers.
+    pub fn drain_chores(&mut self) -> impl Iterator<Item = (usize, Chore)> + '_ {
+        let chore_bytes = self.cx.config.chore_bytes();
+        let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
+        let followers = homes.filter(|home| !home.is_serving()).enumerate();
+        followers.filter_map(move |(rank, home)| Some((rank, home.state.offer(chore_bytes)?)))
+    }
+
     pub fn view(&self) -> &View {
         &self.cx.view
     }
@@ -438,7 +447,7 @@ impl Node {
     /// A hash of a home's pages as this node holds them, for comparing replicas.
     pub fn digest(&self, home: HomeId) -> Option<u64> {
         match &self.replicas.get(&GroupId::Home(home))?.machine {
-            Machine::Home(home) => Some(home.state.pages.digest()),
+            Machine::Home(home) => Some(home.state.inspect(|state| state.pages.digest())),
             Machine::Root(_) => None,
         }
     }

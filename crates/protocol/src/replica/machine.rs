@@ -97,7 +97,7 @@ impl Machine {
     }
 
     /// Applies a committed entry.
-    pub fn apply(&mut self, data: &[u8], cx: &mut Context) {
+    pub fn apply(&mut self, data: &Bytes, cx: &mut Context) {
         match self {
             Machine::Root(root) => root.apply(data, cx),
             Machine::Home(home) => home.apply(data, cx),
@@ -145,26 +145,26 @@ impl Machine {
     pub fn pages(&self) -> u64 {
         match self {
             Machine::Root(_) => 0,
-            Machine::Home(home) => home.state.pages.count(),
+            Machine::Home(home) => home.state.pages(),
         }
     }
 
     pub fn open_stream(&mut self, stream: StreamId) {
         if let Machine::Home(home) = self {
-            home.state.pages.open_stream(stream, None);
+            home.state.get().pages.open_stream(stream, None);
         }
     }
 
     pub fn close_stream(&mut self, stream: StreamId) {
         if let Machine::Home(home) = self {
-            home.state.pages.close_stream(stream);
+            home.state.get().pages.close_stream(stream);
         }
     }
 
     pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
         match self {
             Machine::Root(root) => Streamed::Last(vec![root.save()]),
-            Machine::Home(home) => home.state.stream(stream, chunk_bytes),
+            Machine::Home(home) => home.state.get().stream(stream, chunk_bytes),
         }
     }
 
@@ -172,7 +172,7 @@ impl Machine {
     pub fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         match self {
             Machine::Root(root) => root.load(chunk),
-            Machine::Home(home) => home.state.load(chunk),
+            Machine::Home(home) => home.state.get().load(chunk),
         }
     }
 }

@@ -327,6 +327,8 @@ impl World {
         *roster = (node.view().ordered_at > 0).then(|| node.view().nodes.len()).max(*roster);
         let (messages, wake_at) = (node.drain_messages().collect(), clock.reaches(node.next_wake()));
         let nodes = node.view().nodes.len();
+        // Chores may be left undone.
+        node.drain_chores().filter(|(rank, _)| rank % 2 == 0).for_each(|(_, chore)| chore.run());
         for op in node.drain_disk().collect::<Vec<_>>() {
             self.submit(id, op);
         }

@@ -189,6 +189,11 @@ impl Endpoint {
         self.resolver.set_nodes(nodes);
     }
 
+    /// How many peers it is linked to, or has something for.
+    pub fn peers(&self) -> usize {
+        self.routes.len()
+    }
+
     pub fn is_linked(&self, peer: Peer) -> bool {
         self.routes.get(&peer).is_some_and(|route| route.link.is_some())
     }
