@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, HomeId, TryKey};
@@ -108,6 +109,9 @@ impl Ledgers {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commits {
     recent: Vec<(TryKey, Time, Participants)>,
+    /// The first so many of `recent`, by key. Built only when somebody asks, as thousands do after a failover.
+    #[serde(skip)]
+    index: (usize, FxHashMap<TryKey, Time>),
     /// Indexed by home: it has durably decided every try that it proposed below this time.
     settled_below: Vec<Time>,
 }
@@ -119,8 +123,11 @@ impl Commits {
         }
     }
 
-    pub fn time_of(&self, key: TryKey) -> Option<Time> {
-        self.recent.iter().rev().find(|(known, ..)| *known == key).map(|(_, time, _)| *time)
+    pub fn time_of(&mut self, key: TryKey) -> Option<Time> {
+        let (indexed, index) = &mut self.index;
+        index.extend(self.recent[*indexed..].iter().map(|&(key, time, _)| (key, time)));
+        *indexed = self.recent.len();
+        index.get(&key).copied()
     }
 
     pub fn settled_below(&self, home: HomeId) -> Time {
@@ -155,6 +162,7 @@ impl Commits {
         };
         self.recent.retain(|(_, time, homes)| is_needed(*time, homes));
         self.settled_below = marks;
+        self.index = Default::default();
     }
 }
 

@@ -56,6 +56,7 @@ impl Leader {
     /// Takes over the tries that earlier leaders prepared, locks first.
     pub(super) fn inherit(&mut self, state: &State, cx: &Context) {
         for (&key, prepared) in &state.prepared {
+            self.witnessed.extend(prepared.yes.witness.map(|witness| ((key.epoch, witness.serial), key)));
             if let Some(decision) = prepared.enacted {
                 self.batch.push(&Command::Decide(key, decision));
                 continue;
@@ -188,6 +189,7 @@ impl Leader {
             }
             _ => None,
         };
+        self.witnessed.extend(witness.map(|witness| ((key.epoch, witness.serial), key)));
         let yes = Yes { key, proposal, participants, witness, report, ops };
         let patience = cx.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
         self.open.insert(key, Open::new(&yes, Some(from), cx.now + patience));
@@ -250,9 +252,8 @@ impl Leader {
         if self.open.contains_key(&key) {
             self.enact(key, decision, state);
         }
-        if !self.askers.is_empty()
-            && let Some(witness) = state.prepared.get(&key).and_then(|prepared| prepared.yes.witness)
-        {
+        if let Some(witness) = state.prepared.get(&key).and_then(|prepared| prepared.yes.witness) {
+            self.witnessed.remove(&(key.epoch, witness.serial));
             self.answer_askers(key.epoch, witness.serial, Some(outcome_of(decision)), cx);
         }
     }

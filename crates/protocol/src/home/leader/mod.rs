@@ -62,6 +62,8 @@ pub struct Leader {
     orders: FxHashMap<Epoch, u64>,
     /// A fenced epoch below this may have been dropped from `orders`.
     orders_pruned_below: Epoch,
+    /// The tries that this home witnesses, by id, until their decision is applied.
+    witnessed: FxHashMap<(Epoch, u64), TryKey>,
     /// Who asked for the outcome of which id, while the answer is on its way through the log.
     askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
     /// When the last [`Command::Age`] was logged, by both clocks.
@@ -101,6 +103,7 @@ impl Leader {
             set_aside: Vec::new(),
             orders: FxHashMap::default(),
             orders_pruned_below: 0,
+            witnessed: FxHashMap::default(),
             askers: BTreeMap::new(),
             aged_at: (cx.now, Time::ZERO),
             departure: None,

@@ -79,7 +79,7 @@ impl Leader {
         term: Term,
         asker: HomeId,
         proposal: Time,
-        state: &State,
+        state: &mut State,
     ) -> Option<Testimony> {
         if let Some(prepared) = state.prepared.get(&key) {
             return Some(
@@ -123,8 +123,9 @@ impl Leader {
                 Decision::Commit(settling.largest_proposal)
             }
         };
-        let participants =
-            state.prepared.get(&key).into_iter().flat_map(|prepared| prepared.yes.participants.iter());
+        // Only the witness spreads the word. If each participant did, the messages would grow with their square.
+        let witnessed = state.prepared.get(&key).filter(|prepared| prepared.yes.witness.is_some());
+        let participants = witnessed.into_iter().flat_map(|prepared| prepared.yes.participants.iter());
         for Participant { home, .. } in participants.filter(|other| other.home != self.home) {
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, HomeRequest::Decide(key, decision)));
         }
@@ -142,12 +143,10 @@ impl Leader {
         if witness != self.home {
             return;
         }
-        let is_it = |key: &TryKey, its_serial: Option<u64>| key.epoch == epoch && its_serial == Some(serial);
-        let enacted =
-            state.prepared.iter().find(|(key, try_)| is_it(key, try_.yes.witness.map(|w| w.serial)));
-        let enacted = enacted.and_then(|(_, prepared)| prepared.enacted).map(outcome_of);
-        let open = self.open.iter().find(|(key, open)| is_it(key, open.serial));
-        let open = open.map(|(&key, open)| (key, open.settling.is_none() && !open.decided));
+        let key = self.witnessed.get(&(epoch, serial));
+        let enacted = key.and_then(|key| state.prepared.get(key)?.enacted).map(outcome_of);
+        let open = key
+            .and_then(|&key| self.open.get(&key).map(|open| (key, open.settling.is_none() && !open.decided)));
         if let (None, Some(outcome)) = (open, enacted.or(state.books.ledgers.outcome(epoch, serial))) {
             return self.reply(asker.0, HomeReply::Outcome(asker.1, outcome), cx);
         }
