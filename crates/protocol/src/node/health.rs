@@ -23,7 +23,7 @@ const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
 const SAMPLES: u32 = 10;
 /// A sample is bad if one segment in this many was sent again.
 const BAD_ONE_IN: u32 = 25;
-/// How many bad samples make a link suspect, and lossy. A link with fewer busy ones than the latter is not judged.
+/// How many bad samples make a link suspect, and lossy.
 const SUSPECT_SAMPLES: u32 = 2;
 const LOSSY_SAMPLES: u32 = 4;
 
@@ -44,6 +44,14 @@ impl LinkSample {
 struct Link {
     busy: u32,
     bad: u32,
+}
+
+/// Whose fault the lost packets are.
+#[derive(PartialEq)]
+enum Verdict {
+    Sound,
+    EitherEnd,
+    Ours,
 }
 
 #[derive(Default)]
@@ -89,16 +97,23 @@ impl Health {
         }
         self.links.retain(|_, link| link.busy != 0);
 
-        let judged = || self.links.values().filter(|link| link.busy.count_ones() >= LOSSY_SAMPLES);
-        let most_have =
-            |bad: u32| judged().filter(|it| it.bad.count_ones() >= bad).count() * 2 > judged().count();
-        // One link cannot tell whose fault it is. But a node that has handed everything over may have only one in use.
-        let can_tell = judged().count() >= 2;
-        if (can_tell && most_have(LOSSY_SAMPLES)) || (now < self.lossy_until && most_have(SUSPECT_SAMPLES)) {
+        let (suspect, lossy) = (self.verdict(SUSPECT_SAMPLES), self.verdict(LOSSY_SAMPLES));
+        // A node that has handed everything over may have only one link in use.
+        if lossy == Verdict::Ours || (now < self.lossy_until && suspect != Verdict::Sound) {
             self.lossy_until = now + PENALTY;
         }
-        if can_tell && most_have(SUSPECT_SAMPLES) {
+        if suspect == Verdict::Ours {
             self.strained_until = now + PENALTY;
+        }
+    }
+
+    /// Whether most of the links that had this many busy samples had this many bad ones.
+    fn verdict(&self, samples: u32) -> Verdict {
+        let judged = || self.links.values().filter(|link| link.busy.count_ones() >= samples);
+        match judged().filter(|link| link.bad.count_ones() >= samples).count() {
+            bad if bad * 2 <= judged().count() => Verdict::Sound,
+            1 => Verdict::EitherEnd,
+            _ => Verdict::Ours,
         }
     }
 
