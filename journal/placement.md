@@ -51,17 +51,18 @@ One storm in three has an operator who adds, drains, replaces every node at once
 
 - **A leader that was not a member** (1 of the first 1,070 seeds). A replica was elected with its own removal in its log,
   applied it, and the Raft library panicked. Repair could have met this too. It now steps down.
-- **Half an order** (19 of those seeds failed). The sender's view listed a node that the root had never added, so the
+- **Half an order** (19 of those seeds failed; we read six). The sender's view listed a node that the root had never added, so the
   order's "add" was ignored and its "drain" obeyed. The root shrank to one replica, and one seed then lost it. The root now
   refuses such an order whole.
 - **A node that never found the root** (6 of 1,500, all with cells). Views were shared only in answer to plain reports, not
-  gathered ones. A node now also follows a peer that it does not know, when that is its only way in.
+  gathered ones. A node now also follows a peer that it does not know, when that is its only way in. The test
+  was at fault too: it stopped the removed nodes before the one that it spared had heard of the newcomers.
 
 After these, 4,000 seeds passed, with 2,496 removals and 1,612 restarts in turn.
 
 ## Under load
 Four nodes, 10 homes, 1 GiB, 200 threads of `rewrite`, on a shared machine at a load average of 60 to 90, so rough. One run
-each, all verified.
+each, all verified. The rates follow the machine's load more than the operation.
 
 | | took | sections/s | slowest section |
 |---|---|---|---|
