@@ -17,8 +17,9 @@ pub struct Options {
     pub lanes: usize,
     /// Another lane is started once each has this many open sections. `HOLDFAST_SECTIONS_PER_LANE`.
     pub sections_per_lane: usize,
-    /// For each lane: writing sections beyond this many wait their turn. `HOLDFAST_TRIES_IN_FLIGHT`.
-    pub tries_in_flight: usize,
+    /// For each lane: writing sections beyond this many wait their turn. With None, the limit follows how often tries
+    /// conflict. `HOLDFAST_TRIES_IN_FLIGHT`.
+    pub tries_in_flight: Option<usize>,
     /// The page cache's bound. `HOLDFAST_CACHE_MIB`.
     pub cache_mib: usize,
     /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
@@ -32,7 +33,7 @@ impl Default for Options {
         Options {
             lanes: (cores / CORES_PER_LANE).clamp(1, MOST_LANES_BY_DEFAULT),
             sections_per_lane: 160,
-            tries_in_flight: 256,
+            tries_in_flight: None,
             cache_mib: 256,
             direct: Direct::WhenLight,
             restores: false,
@@ -58,7 +59,7 @@ impl Options {
         Ok(Options {
             lanes: setting("HOLDFAST_LANES")?.unwrap_or(defaults.lanes),
             sections_per_lane: setting("HOLDFAST_SECTIONS_PER_LANE")?.unwrap_or(defaults.sections_per_lane),
-            tries_in_flight: setting("HOLDFAST_TRIES_IN_FLIGHT")?.unwrap_or(defaults.tries_in_flight),
+            tries_in_flight: setting("HOLDFAST_TRIES_IN_FLIGHT")?,
             cache_mib: setting("HOLDFAST_CACHE_MIB")?.unwrap_or(defaults.cache_mib),
             direct,
             restores: false,

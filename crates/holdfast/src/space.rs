@@ -51,7 +51,7 @@ impl Space {
     }
 
     pub fn attach_with(cluster_file: impl AsRef<Path>, options: Options) -> Result<Space> {
-        if options.lanes == 0 || options.tries_in_flight == 0 {
+        if options.lanes == 0 || options.tries_in_flight == Some(0) {
             return Err(Error::Invalid("there must be at least one lane, and one try in flight".into()));
         }
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;

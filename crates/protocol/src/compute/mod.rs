@@ -12,7 +12,7 @@ mod cache;
 mod coordinator;
 mod port;
 mod shared;
-mod trial;
+pub(crate) mod trial;
 
 pub use attempt::{Footprint, Mode, Try};
 pub use cache::Cache;

@@ -9,12 +9,11 @@ pub struct Trial {
     pub pages: bool,
     /// No try fetches more than it reads, so nothing is cached.
     pub ranges: bool,
-    /// `HOLDFAST_TRIAL_LOSS`: admission adapts, to keep this percentage of tries lost.
-    pub loss: Option<usize>,
+    /// On nodes: a try with one participant keeps its locks until the coordinator's decision comes.
+    pub late: bool,
 }
 
 pub static TRIAL: LazyLock<Trial> = LazyLock::new(|| {
     let has = |word| std::env::var("HOLDFAST_TRIAL").is_ok_and(|words| words.contains(word));
-    let loss = std::env::var("HOLDFAST_TRIAL_LOSS").ok().and_then(|loss| loss.parse().ok());
-    Trial { back_off: has("back-off"), pages: has("pages"), ranges: has("ranges"), loss }
+    Trial { back_off: has("back-off"), pages: has("pages"), ranges: has("ranges"), late: has("late") }
 });

@@ -1,4 +1,4 @@
-//! The limit on writing tries in flight.
+//! Keeping to the [`Limit`] on writing tries in flight.
 //!
 //! Beyond what the cluster can serve, more tries at once only conflict more. So a section's first try waits its turn,
 //! first come first served, before its first read. A retry goes straight in, since it has a place in line at the homes.
@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Coordinator;
+use super::limit::Limit;
 use crate::compute::port::{Caller, Failure, Request, Role, TryNo};
-use crate::compute::trial::TRIAL;
 use crate::time::Now;
 
 const SHORTEST_LAPSE: Duration = Duration::from_millis(100);
@@ -21,10 +21,7 @@ const COMMITS_IN_MEAN: u32 = 64;
 
 pub struct Admission<T> {
     in_flight: usize,
-    limit: usize,
-    tries: usize,
-    retries: usize,
-    was_full: bool,
+    pub limit: Limit,
     mean_commit: Duration,
     /// The tries whose turns have not lapsed, oldest first.
     admitted: VecDeque<(TryNo, Now)>,
@@ -33,13 +30,10 @@ pub struct Admission<T> {
 }
 
 impl<T> Admission<T> {
-    pub fn new() -> Admission<T> {
+    pub fn new(fixed_limit: Option<usize>) -> Admission<T> {
         Admission {
             in_flight: 0,
-            limit: 256,
-            tries: 0,
-            retries: 0,
-            was_full: false,
+            limit: Limit::new(fixed_limit),
             mean_commit: Duration::ZERO,
             admitted: VecDeque::new(),
             queue: VecDeque::new(),
@@ -49,21 +43,6 @@ impl<T> Admission<T> {
     pub fn note_commit(&mut self, took: Duration) {
         self.mean_commit =
             (self.mean_commit * (COMMITS_IN_MEAN - 1) + took.min(LONGEST_LAPSE)) / COMMITS_IN_MEAN;
-    }
-
-    fn adapt(&mut self, is_retry: bool) {
-        self.tries += 1;
-        self.retries += usize::from(is_retry);
-        self.was_full |= !self.queue.is_empty();
-        if self.tries >= self.limit.max(256) {
-            if self.retries * 100 > self.tries * TRIAL.loss.unwrap_or(0) {
-                self.limit -= self.limit / 8;
-            } else if self.was_full {
-                self.limit += self.limit / 8;
-            }
-            self.limit = self.limit.clamp(32, 2048);
-            (self.tries, self.retries, self.was_full) = (0, 0, false);
-        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -84,8 +63,7 @@ impl<T> Coordinator<T> {
     }
 
     fn has_room(&self) -> bool {
-        self.admission.in_flight
-            < if TRIAL.loss.is_some() { self.admission.limit } else { self.config.tries_in_flight }
+        self.admission.in_flight < self.admission.limit.tries
     }
 
     fn let_in(&mut self, caller: Caller, ticket: T, request: Request) {
@@ -96,7 +74,8 @@ impl<T> Coordinator<T> {
         if !std::mem::replace(&mut open.admitted, true) {
             open.in_flight = true;
             self.admission.in_flight += 1;
-            self.admission.adapt(caller.role == Role::Retry);
+            let Admission { limit, queue, mean_commit, .. } = &mut self.admission;
+            limit.note_try(caller.role == Role::Retry, !queue.is_empty(), *mean_commit);
             self.admission.admitted.push_back((caller.number, self.now));
         }
         self.start(ticket, request);

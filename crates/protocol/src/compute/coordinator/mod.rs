@@ -6,6 +6,7 @@
 
 mod admission;
 mod commits;
+mod limit;
 mod membership;
 mod notices;
 mod open_tries;
@@ -52,8 +53,8 @@ pub struct Config {
     pub added: Vec<NodeInfo>,
     /// For the operator: host, program and process id.
     pub name: String,
-    /// Writing tries beyond this many wait their turn: more would only add conflicts.
-    pub tries_in_flight: usize,
+    /// Writing tries beyond this many wait their turn: more would only add conflicts. With None, it adapts.
+    pub tries_in_flight: Option<usize>,
     /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
     pub stamp_asks_in_flight: usize,
     pub direct: Direct,
@@ -70,7 +71,7 @@ impl Config {
             added: Vec::new(),
             restores: false,
             name,
-            tries_in_flight: 512,
+            tries_in_flight: None,
             stamp_asks_in_flight: 2,
             direct: Direct::WhenLight,
             local_node: None,
@@ -124,7 +125,7 @@ impl<T> Coordinator<T> {
             stamper: Stamper::new(),
             routes: Routes::new(view.homes.len()),
             tries: OpenTries::default(),
-            admission: Admission::new(),
+            admission: Admission::new(config.tries_in_flight),
             questions: Questions::default(),
             commits: Commits::new(),
             notices: Notices::new(),

@@ -113,6 +113,7 @@ impl<T> Coordinator<T> {
     pub(super) fn note_stall(&mut self, caller: Caller, since: Now) -> bool {
         let is_stalled = self.has_passed(since + STALLED_AFTER);
         if is_stalled {
+            self.admission.limit.note_stall();
             self.stand_aside(caller.number);
         }
         is_stalled
