@@ -186,11 +186,14 @@ fn a_thousand_machines_lose_a_whole_cell_at_once() {
 #[test]
 #[ignore = "a measurement, for journal/cells.md; takes minutes"]
 fn traffic_by_size_and_design() {
-    let rows =
-        [(16, 16), (64, 64), (250, 250), (250, 1000)].into_iter().flat_map(|row| [(row, false), (row, true)]);
-    let row = |((machines, homes), has_cells): ((u32, u32), bool)| {
+    // No cells is a link for each pair of processes, and one cell a link for each pair of machines.
+    let sizes = [(16, 16, 4), (64, 64, 8), (250, 250, 16), (250, 1000, 16)];
+    let rows = sizes
+        .into_iter()
+        .flat_map(|(machines, homes, side)| [0, 1, side].map(|cells| (machines, homes, cells)));
+    let row = |(machines, homes, cells): (u32, u32, u32)| {
         let mut setup = large(machines, 4, homes);
-        setup.layout.cells = if has_cells { setup.layout.cells.max(4) } else { 0 };
+        setup.layout.cells = cells;
         let it = measure(setup, u64::from(machines) * 4, 40, u64::from(machines) * 500, 300 * MILLI);
         let machine = |peer| match peer {
             Peer::Node(node) => node % machines,
@@ -201,7 +204,7 @@ fn traffic_by_size_and_design() {
         let each = |count: u64| count as f64 / it.latencies.len() as f64;
         let ms = |percent: usize| it.latencies[it.latencies.len() * percent / 100] as f64 / 1e3;
         println!(
-            "{machines} machines, {homes} homes, cells {has_cells}: a section {:.1} packets and {:.0} bytes between \
+            "{machines} machines, {homes} homes, {cells} cells: a section {:.1} packets and {:.0} bytes between \
              machines, {:.1} packets within; {} links used; root {} replies/s; p50 {:.1} ms, p99 {:.1} ms",
             each(between.packets),
             each(between.bytes),
