@@ -15,7 +15,22 @@ fn account(nth: u64) -> Addr {
 
 #[test]
 fn every_section_happens_once_while_leaders_die_and_pause() {
-    let (mut cluster, space) = start();
+    transfer_while_leaders_fail(Cluster::start(3, HOMES));
+}
+
+/// Each leader is a gateway too, and the first is a relay.
+#[test]
+fn every_section_happens_once_while_gateways_die_and_pause() {
+    transfer_while_leaders_fail(Cluster::start_with(4, HOMES, |layout| {
+        layout.cells = 2;
+        for (node, machine) in layout.nodes.iter_mut().zip(1..) {
+            node.address = node.address.replace("127.0.0.1", &format!("127.0.0.{machine}"));
+        }
+    }));
+}
+
+fn transfer_while_leaders_fail(mut cluster: Cluster) {
+    let space = attach(&cluster);
     space.set_timeout(Duration::from_secs(60));
     let counter = |thread: u64| at(thread * STRIPE + 64);
     let transfer = |thread, nth| {
