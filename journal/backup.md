@@ -37,6 +37,8 @@ Four nodes on a shared machine at a load average of 60 to 130, so rough; one run
 | | |
 |---|---|
 | backup of 1 GiB under `rewrite` at 7,600 sections/s, default budget | 3.2 s with the final flush, first try |
-| the slowest section meanwhile | 1,763 ms, against 134 ms without. The file was on the nodes' own disk, and we suspect its flush |
+| the slowest section meanwhile | 1,763 ms, against 134 ms without. The file was on the nodes' own disk |
+| the same at 21,900 sections/s, into a file in memory | 0.86 s, first try; slowest section 139 ms, against 67 ms without. So that stall was most likely the file's flush |
+| at 25,400 sections/s, with `--memory-budget 2MiB` | starved, as in the next row |
 | 256 MiB at 2,100 sections/s, with `--memory-budget 128KiB` | starved: both tries failed with the advice to raise the budget, and the load was verified |
 | restore of the 1 GiB onto 3 nodes and 7 homes, after a `kill -9` of the first attempt | 10.4 s; `rewrite --verify-only` found the balance conserved and every update there once |
