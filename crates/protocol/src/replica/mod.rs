@@ -418,11 +418,6 @@ impl Replica {
             self.raft.raft.raft_log.applied = entry.at.index;
             if entry.reconfigures {
                 self.reconfigure(membership::decode(&entry.data));
-                // An earlier leader's entry can remove this one, and Raft would go on leading a group that it is not in.
-                if self.is_leader() && !self.members.voters.contains(&cx.me()) {
-                    let term = self.term();
-                    self.raft.raft.become_follower(term, 0);
-                }
                 // Otherwise a restart would wait for a member that was removed because it is dead.
                 self.write_state(cx);
             } else {
