@@ -14,6 +14,7 @@ mod id;
 mod lane;
 mod options;
 mod section;
+mod siblings;
 mod space;
 mod typed;
 mod wait;

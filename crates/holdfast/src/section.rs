@@ -1,40 +1,19 @@
 //! A section for a blocking thread: [`AsyncSection`], with the thread asleep wherever that would await.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use holdfast_protocol::Time;
-
+use crate::siblings::Siblings;
 use crate::{Addr, AsyncSection, Error, Footprint, Result, SectionId, Space, block_on};
-
-thread_local! {
-    /// When the oldest of this thread's open writing sections was born. Each of them holds a clone.
-    static OLDEST_OPEN: Arc<AtomicU64> = Arc::default();
-}
 
 /// A failure-atomic section. Dropping it drops whatever was not committed. A thread may hold several.
 ///
 /// Each method is [`AsyncSection`]'s of the same name.
-pub struct Section(pub(crate) AsyncSection, Option<Arc<AtomicU64>>);
+pub struct Section(pub(crate) AsyncSection, Siblings);
 
 impl Section {
-    pub(crate) fn new(section: AsyncSection) -> Section {
-        let oldest = if section.is_read_only() { None } else { OLDEST_OPEN.try_with(Arc::clone).ok() };
-        let mut section = Section(section, oldest);
-        section.precede_siblings();
-        section
-    }
-
-    /// A thread that waits in one section cannot get on with its others, so its newest try goes ahead of those.
-    fn precede_siblings(&mut self) {
-        let Section(section, Some(oldest)) = self else { return };
-        let has_siblings = Arc::strong_count(oldest) > 2;
-        if has_siblings {
-            section.attempt.precede(Time(oldest.load(Relaxed)));
-        }
-        oldest.store(section.attempt.born().0, Relaxed);
+    pub(crate) fn new(mut section: AsyncSection) -> Section {
+        let siblings = Siblings::join(&mut section);
+        Section(section, siblings)
     }
 
     pub fn space(&self) -> &Space {
@@ -55,6 +34,7 @@ impl Section {
 
     /// For calling async code with [`block_on`].
     pub fn as_async(&mut self) -> &mut AsyncSection {
+        self.1.make_way(&self.0);
         &mut self.0
     }
 
@@ -65,11 +45,11 @@ impl Section {
 
     #[inline(never)]
     fn read_unpinned(&mut self, addr: Addr, into: &mut [u8]) -> Result<()> {
-        if self.0.read_at_hand(addr, into)? { Ok(()) } else { block_on(self.0.read(addr, into)) }
+        if self.0.read_at_hand(addr, into)? { Ok(()) } else { block_on(self.as_async().read(addr, into)) }
     }
 
     pub fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
-        block_on(self.0.prefetch(ranges))
+        block_on(self.as_async().prefetch(ranges))
     }
 
     pub fn write(&mut self, addr: Addr, from: &[u8]) -> Result<()> {
@@ -81,23 +61,23 @@ impl Section {
     }
 
     pub fn commit(&mut self) -> Result<()> {
-        block_on(self.0.commit())
+        block_on(self.as_async().commit())
     }
 
     pub fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
-        block_on(self.0.finish(body_succeeded)).inspect(|&done| {
+        block_on(self.as_async().finish(body_succeeded)).inspect(|&done| {
             if !done {
-                self.precede_siblings()
+                self.1.begin_try(&mut self.0)
             }
         })
     }
 
     pub fn retry(&mut self) -> Result<()> {
-        block_on(self.0.retry()).map(|()| self.precede_siblings())
+        block_on(self.0.retry()).map(|()| self.1.begin_try(&mut self.0))
     }
 
     pub fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {
-        block_on(self.0.wait_for_change(timeout))
+        block_on(self.as_async().wait_for_change(timeout))
     }
 
     pub fn id(&mut self) -> SectionId {

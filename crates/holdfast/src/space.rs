@@ -23,6 +23,10 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
 /// While attaching, how often to look whether the cluster has turned this process away.
 const REFUSAL_CHECK_EVERY: Duration = Duration::from_millis(30);
+/// With this many times its share of sections on each lane, a new section waits a little for more lanes.
+const STAMPEDE: usize = 4;
+const LANE_CHECK_EVERY: Duration = Duration::from_millis(40);
+const LANE_CHECKS: usize = 8;
 
 /// A process's membership of a cluster. Clones share it, and dropping the last one detaches.
 /// A forked child attaches anew.
@@ -121,7 +125,7 @@ impl Space {
         }
     }
 
-    /// Begins a section. This waits only if the compute node has been fenced and is rejoining.
+    /// Begins a section. This waits only while the compute node is rejoining after a fence, or starting I/O threads.
     pub fn begin(&self) -> Result<Section> {
         self.begin_blocking(Mode::Writing)
     }
@@ -133,6 +137,15 @@ impl Space {
 
     fn begin_blocking(&self, mode: Mode) -> Result<Section> {
         let mut port = self.0.port();
+        // A section keeps its lane, so thousands that begin at once would all queue on the first.
+        for _ in 0..LANE_CHECKS {
+            if !self.0.is_outgrown(&port) {
+                break;
+            }
+            drop(port);
+            std::thread::sleep(LANE_CHECK_EVERY);
+            port = self.0.port();
+        }
         if port.shared().epoch().is_none() {
             block_on(compute::joined(&mut port)).map_err(|failure| self.describe(failure))?;
         }
@@ -253,6 +266,17 @@ impl Attachment {
 
     fn lanes(&self) -> impl Iterator<Item = &Arc<Lane>> {
         std::iter::once(&self.first_lane).chain(self.more_lanes.iter().filter_map(OnceLock::get))
+    }
+
+    pub(crate) fn lane_of(&self, port: &LanePort) -> Arc<Lane> {
+        self.lanes().find(|lane| Arc::ptr_eq(&lane.shared, port.shared())).expect("a port has a lane").clone()
+    }
+
+    /// Whether the lanes are far too few for the open sections, and more are on their way.
+    fn is_outgrown(&self, port: &LanePort) -> bool {
+        let joined = || self.lanes().filter(|lane| lane.shared.epoch().is_some()).count();
+        joined() < self.options.lanes
+            && self.lane_of(port).load() > self.options.sections_per_lane.saturating_mul(STAMPEDE)
     }
 
     fn port(&self) -> LanePort {

@@ -1,7 +1,7 @@
 //! Choosing where a try's blocks go.
 //!
 //! A small block goes in a patch, which takes one read at one home. A large one goes in the lowest gap that a
-//! peek finds. Only when the hints run out does the try read the books in earnest, which conflicts with other
+//! peek finds or, while others keep taking that first, in some district above it. Only when the hints run out does the try read the books in earnest, which conflicts with other
 //! allocations but cannot miss a gap, so "no space" is always true.
 
 use std::sync::Arc;
@@ -21,7 +21,9 @@ use crate::Result;
 const MAX_LANES_TRIED: u64 = 8;
 const MAX_PATCHES_TRIED: usize = 32;
 /// How many gaps found by peeking may turn out to be taken, before the search is made exact.
-const MAX_GAPS_TRIED: usize = 3;
+const MAX_GAPS_TRIED: usize = 4;
+/// Large blocks that are made at the same time spread over at most this part of the space.
+const SPREAD_PART: u64 = 32;
 /// A try that has made this many blocks will probably make more, and fetches a patch's entries all at once.
 const BULK_BLOCKS: u64 = 2;
 
@@ -30,12 +32,19 @@ pub(crate) struct Heap {
     pub(super) books: Books,
     lanes: Vec<Lane>,
     turn: AtomicU64,
+    /// How many districts, beyond that of the lowest gap, large blocks choose among.
+    crowding: AtomicU64,
 }
 
 impl Heap {
     pub fn new(books: Books) -> Arc<Heap> {
         let lanes = (0..books.lanes).map(|_| Lane::default()).collect();
-        Arc::new(Heap { books, lanes, turn: AtomicU64::new(rand::random::<u32>().into()) })
+        Arc::new(Heap {
+            books,
+            lanes,
+            turn: AtomicU64::new(rand::random::<u32>().into()),
+            crowding: 0.into(),
+        })
     }
 
     /// Tries take the lanes in turn. A tiny space uses only the few that hold its last runs.
@@ -43,6 +52,23 @@ impl Heap {
         let runs = self.books.bytes / RUN_BYTES;
         let back = self.turn.fetch_add(1, Ordering::Relaxed) % (runs / 32).clamp(1, self.books.lanes);
         runs.saturating_sub(1 + back) % self.books.lanes
+    }
+
+    /// Where to look instead of at the `lowest` gap, if anywhere.
+    fn away_from_crowd(&self, lowest: u64, len: u64) -> Option<u64> {
+        let district = self.books.district_bytes();
+        let skipped = rand::random_range(0..=self.crowding.load(Ordering::Relaxed));
+        (skipped > 0 && len <= district / 4).then_some((lowest / district + skipped) * district)
+    }
+
+    /// Whether a gap that a peek found was still free when its turn came.
+    fn note_gap(&self, was_free: bool) {
+        let (crowding, most) = (
+            self.crowding.load(Ordering::Relaxed),
+            self.books.bytes / SPREAD_PART / self.books.district_bytes(),
+        );
+        let crowding = if was_free { crowding - crowding.div_ceil(16) } else { (crowding * 2 + 1).min(most) };
+        self.crowding.store(crowding, Ordering::Relaxed);
     }
 
     fn lane_of(&self, patch: &Patch) -> &Lane {
@@ -215,17 +241,26 @@ impl Allocator {
 
     async fn alloc_in_gap(&mut self, memory: &mut impl Memory, len: u64) -> Result<Option<u64>> {
         let (books, align) = (self.books(), alignment(len));
-        // Searches made at once would all find the same gap. Queueing at one line costs them far less than that.
-        memory.read(&[books.turnstile()]).await?;
-        memory.write(books.turnstile().start, &[0])?;
-        for _ in 0..MAX_GAPS_TRIED {
-            let gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
+        let mut gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
+        if let (Some(lowest), 0) = (gap, self.gaps_from)
+            && let Some(from) = self.heap.away_from_crowd(lowest, len)
+        {
+            gap = survey::find_gap(books, memory, Sight::Peek, len, align, from).await?.or(gap);
+        }
+        for tried in 0..MAX_GAPS_TRIED {
             let Some(start) = gap else { break };
+            take_turn(books, memory, start).await?;
             self.gaps_from = start + len;
-            if self.alloc_at(memory, start, len).await? {
+            let taken = self.alloc_at(memory, start, len).await?;
+            if tried == 0 {
+                self.heap.note_gap(taken);
+            }
+            if taken {
                 return Ok(Some(start));
             }
+            gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
         }
+        take_turn(books, memory, 0).await?;
         let gap = survey::find_gap(books, memory, Sight::Exact, len, align, 0).await?;
         let Some(start) = gap else { return Ok(None) };
         let taken = self.alloc_at(memory, start, len).await?;
@@ -233,4 +268,10 @@ impl Allocator {
         self.gaps_from = self.gaps_from.max(start + len);
         Ok(Some(start))
     }
+}
+
+/// Searches made at once find the same gap. Queueing at one line costs them far less than losing to each other.
+async fn take_turn(books: Books, memory: &mut impl Memory, offset: u64) -> Result<()> {
+    memory.read(&[books.turnstile(offset)]).await?;
+    memory.write(books.turnstile(offset).start, &[0])
 }

@@ -115,9 +115,17 @@ impl Books {
         Node { level: self.levels, lane, index: 0 }
     }
 
-    /// A byte, always zero, that searches of the whole space take turns on. It has a line to itself.
-    pub(super) fn turnstile(&self) -> Bytes {
-        let at = self.family(self.top(0)).end;
+    /// A *district* is as much of the space as one line of marks in each lane describes. Large blocks in different
+    /// districts do not conflict.
+    pub(super) fn district_bytes(&self) -> u64 {
+        LINE_BYTES as u64 * self.lanes * RUN_BYTES
+    }
+
+    /// A byte, always zero, on which those who want a large block near `offset` take turns. It has a line to itself.
+    pub(super) fn turnstile(&self, offset: u64) -> Bytes {
+        let (district, line) = (offset / self.district_bytes(), LINE_BYTES as u64);
+        let nth = district / self.lanes % ((PAGE - FAMILY_BYTES) / line);
+        let at = self.family(self.top(district % self.lanes)).end + nth * line;
         at..at + 1
     }
 

@@ -154,6 +154,23 @@ fn an_inner_section_does_not_wait_for_its_own_threads_claims() {
 }
 
 #[test]
+fn a_thread_may_turn_back_to_the_section_that_it_retried_first() {
+    let (_cluster, space) = start();
+    space.set_timeout(Duration::from_secs(4));
+    let (mut first, mut second) = (space.begin().unwrap(), space.begin().unwrap());
+    for round in 1..=3 {
+        for section in [&mut first, &mut second] {
+            section.retry().and_then(|()| bump(section, at(0), 1)).unwrap();
+            section.retry().unwrap();
+        }
+        bump(&mut second, at(0), 100).unwrap();
+        assert_eq!(bump(&mut first, at(0), 1).and_then(|()| first.commit()), Ok(()));
+        assert!(is_conflict(second.commit()));
+        assert_eq!(current(&space, at(0)), round);
+    }
+}
+
+#[test]
 fn futures_move_between_threads_and_may_be_dropped() {
     let (_cluster, space) = start();
     set(&space, at(STRIPE), 3);

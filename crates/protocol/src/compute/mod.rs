@@ -17,5 +17,5 @@ pub(crate) mod trial;
 pub use attempt::{Footprint, Mode, Try};
 pub use cache::Cache;
 pub use coordinator::{Config, Coordinator, Direct};
-pub use port::{Completion, Failure, Note, Port, Request, joined, outcome};
+pub use port::{Claimant, Completion, Failure, Note, Port, Request, joined, outcome};
 pub use shared::Shared;

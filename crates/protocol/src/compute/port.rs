@@ -179,12 +179,29 @@ pub(super) enum News {
         number: TryNo,
         urgent: bool,
     },
+    /// The try goes on, without the claims that it has.
+    StandsAside(TryNo),
+}
+
+/// A try that may hold claims, for somebody who does not hold the try.
+#[derive(Clone, Copy, Debug)]
+pub struct Claimant(pub(super) Caller);
+
+impl Claimant {
+    pub fn age(&self) -> Age {
+        self.0.age
+    }
+
+    /// What to tell its coordinator, so that nobody waits for it any longer.
+    pub fn stand_aside(&self) -> Note {
+        Note(News::StandsAside(self.0.number))
+    }
 }
 
 impl Note {
     /// Whether others may be waiting for this. If not, it can wait for the coordinator's next round.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, News::Ended { urgent: true, .. })
+        matches!(self.0, News::Ended { urgent: true, .. } | News::StandsAside(_))
     }
 }
 

@@ -25,7 +25,9 @@ use self::history::History;
 use self::read_set::ReadSet;
 use self::write_buffer::WriteBuffer;
 use super::Shared;
-use super::port::{self, Caller, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Task};
+use super::port::{
+    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Task,
+};
 use super::shared::Chart;
 use crate::ids::{Age, HomeId, TryId};
 use crate::message::{HomeReply, Refusal};
@@ -155,14 +157,19 @@ impl<P: Port> Try<P> {
         if self.this.caller.role == Role::Reader { Mode::ReadOnly } else { Mode::Writing }
     }
 
-    /// When the section joined the line.
-    pub fn born(&self) -> Time {
-        self.this.caller.age.born
+    /// The section's place in line.
+    pub fn age(&self) -> Age {
+        self.this.caller.age
+    }
+
+    /// None for a try that claims nothing.
+    pub fn claimant(&self) -> Option<Claimant> {
+        (self.this.caller.role == Role::Retry).then_some(Claimant(self.this.caller))
     }
 
     /// Puts a try that has just begun ahead of one that was born at `born`, so that it never waits for that one.
     pub fn precede(&mut self, born: Time) {
-        self.this.caller.age.born = self.born().min(born.previous());
+        self.this.caller.age.born = self.age().born.min(born.previous());
     }
 
     /// Whether the try is still open.

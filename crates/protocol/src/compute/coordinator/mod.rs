@@ -178,6 +178,7 @@ impl<T> Coordinator<T> {
                 }
             }
             News::Ended { number, .. } => self.end_try(number),
+            News::StandsAside(number) => self.stand_aside(number),
         }
     }
 

@@ -175,6 +175,14 @@ impl Leader {
             _ => {}
         }
         match command {
+            // Nobody else has a say, so its locks need not last until the coordinator's decision has come back.
+            Command::Prepare(ref yes)
+                if yes.participants.iter().nth(1).is_none() && !crate::compute::trial::TRIAL.late =>
+            {
+                let key = yes.key;
+                state.apply(command);
+                self.settle(key, state, cx);
+            }
             Command::Close { epoch, serial } => {
                 state.apply(command);
                 self.answer_askers(epoch, serial, state.books.ledgers.outcome(epoch, serial), cx);

@@ -44,7 +44,7 @@ impl Leader {
         }
     }
 
-    fn settle(&mut self, key: TryKey, state: &mut State, cx: &mut Context) {
+    pub(super) fn settle(&mut self, key: TryKey, state: &mut State, cx: &mut Context) {
         let Some(open) = self.open.get_mut(&key) else { return };
         // This home's own yes has to be durable before it can count.
         let Some(yes) = state.prepared.get(&key).map(|prepared| &prepared.yes) else {
