@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub type Now = std::time::Duration;
 
 const TIE_BREAK_BITS: u32 = 16;
+/// More stamps than thousands of failovers skip, or a dozen forced roots.
+const MAX_LEAP: u64 = 1 << 36;
 
 /// A place in the serial order: a stamp that the root has issued, then a tie-break.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +34,12 @@ impl Time {
     pub fn next(self) -> Option<Time> {
         let next = Time(self.0.checked_add(1)?);
         (next.stamp_count() == self.stamp_count()).then_some(next)
+    }
+
+    /// Whether it is so far past a `recent` time that no root can have issued it. Clocks never go back, so one
+    /// that followed such a time would have none left.
+    pub const fn is_wild_beside(self, recent: Time) -> bool {
+        self.stamp_count().saturating_sub(recent.stamp_count()) > MAX_LEAP
     }
 
     pub const fn previous(self) -> Time {

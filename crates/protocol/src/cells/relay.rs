@@ -47,6 +47,8 @@ pub struct Relay {
     askers: Vec<Asker>,
     /// The highest that any asker has named, so that a later ask's stamp will do for the earlier ones too.
     above: Time,
+    /// As of the last pulse.
+    latest: Time,
     /// Oldest first.
     asks: VecDeque<Ask>,
     gathered: Gathered,
@@ -71,6 +73,7 @@ impl Relay {
         let has_room = self.gathered.beats.len() + self.gathered.reports.len() < MAX_WAITING
             && self.listeners.len() < MAX_WAITING;
         match (address.peer(), request) {
+            (Peer::Compute(_), RootRequest::AskStamp { above, .. }) if above.is_wild_beside(self.latest) => {}
             (_, RootRequest::AskStamp { ask, epoch, above }) if self.askers.len() < MAX_WAITING => {
                 self.above = self.above.max(above);
                 self.askers.push(Asker { address, ask, epoch });
@@ -154,7 +157,7 @@ impl Relay {
 
     /// The root's answer to what was gathered, after the node has taken it in.
     pub fn handle_pulse(&mut self, leader: NodeId, pulse: &Pulse, cx: &Context) {
-        self.answered_at = Some(cx.now);
+        (self.answered_at, self.latest) = (Some(cx.now), pulse.latest);
         self.hand_out_stamps(cx);
         for (peer, (address, version)) in std::mem::take(&mut self.listeners) {
             let (latest, view) = (pulse.latest, self.recent.update_after(&cx.view, version));

@@ -117,6 +117,12 @@ impl Home {
         }
     }
 
+    pub fn handle_new_leader(&mut self, other: HomeId, cx: &mut Context) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.inquire_again(other, self.state.get(), cx);
+        }
+    }
+
     pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Context) -> Vec<Bytes> {
         if let Role::Elected(term, stamp) = &mut self.role
             && let Some(stamp) = stamp.poll(cx)

@@ -88,6 +88,8 @@ pub struct Account {
     pub applied: u64,
     pub members: Members,
     pub leads: bool,
+    /// From a leader: the members changed so lately that a candidate could still win by the old ones' votes.
+    pub members_are_new: bool,
     /// It has caught up since it last started.
     pub confirmed: bool,
     /// Its disk was empty or damaged, and it has not caught up since.

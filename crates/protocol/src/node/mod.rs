@@ -119,6 +119,10 @@ impl Node {
             (Peer::Node(node), Message::Leads(GroupId::Root, _)) => {
                 (self.root_leader, self.reported_at) = (Some(node), None);
             }
+            (Peer::Node(_), Message::Leads(GroupId::Home(other), _)) => {
+                let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
+                homes.for_each(|home| home.handle_new_leader(other, &mut self.cx));
+            }
             (Peer::Node(node), Message::NotLeader(GroupId::Root, hint)) => {
                 self.root_leader.take_if(|leader| *leader == node);
                 self.root_hint = hint.or(self.root_hint);
@@ -141,8 +145,8 @@ impl Node {
             Some(Machine::Home(home)) if home.is_serving() => {
                 home.handle_request(from, request, &mut self.cx)
             }
-            // Another home asks all of this one's replicas anyway.
-            _ if matches!(from, Peer::Node(_)) => {}
+            // Another home asks all of this one's replicas anyway, and needs only to hear when to ask again.
+            _ if matches!(from, Peer::Node(_)) => self.note_inquirer(GroupId::Home(home), from),
             _ => self.turn_away(GroupId::Home(home), from),
         }
     }
@@ -153,6 +157,9 @@ impl Node {
             return self.turn_away(GroupId::Root, from);
         };
         match request {
+            RootRequest::AskStamp { above, .. }
+                if matches!(from, Peer::Compute(_))
+                    && replica.machine.as_root().is_some_and(|root| root.is_wild(above)) => {}
             RootRequest::AskStamp { ask, epoch, above } if replica.is_confirmed() => {
                 let (term, seat) = (replica.term(), replica.seat(&self.cx));
                 let grant = replica.machine.as_root().and_then(|root| root.grant(epoch, above, &seat));

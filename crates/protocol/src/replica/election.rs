@@ -126,7 +126,7 @@ impl Replica {
             self.election.commits.pop_front();
         }
 
-        let patience = cx.failover() * 3 / 2;
+        let patience = cx.failover();
         let answering = |&&voter: &&NodeId| {
             let peer = self.peers.get(&voter);
             voter == cx.me()

@@ -87,5 +87,10 @@ impl Replica {
             let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
             self.raft.apply_conf_change(&change).expect("a single step keeps a voter");
         }
+        // A follower learns that an entry is committed from a later one.
+        if self.is_leader() {
+            self.append(Entry { at: Position::default(), reconfigures: false, data: Default::default() });
+            self.members_known_at = self.last().index;
+        }
     }
 }

@@ -47,6 +47,8 @@ use crate::time::Now;
 /// Together these bound what a leader has on its way to one follower.
 const MAX_APPENDS_IN_FLIGHT: usize = 256;
 const MAX_APPEND_BYTES: u64 = 256 << 10;
+/// Less than the time between two heartbeats.
+const PROBE_GAP: Now = Now::from_millis(20);
 
 pub(crate) struct Replica {
     group: GroupId,
@@ -56,6 +58,8 @@ pub(crate) struct Replica {
     raft: RawNode<Log>,
     /// As of the last applied entry.
     members: Members,
+    /// In a leader: once this entry is committed, whoever can still be elected knows of `members`.
+    members_known_at: u64,
     pub machine: Machine,
     /// The term in which the machine was told to lead, while it does.
     leading: Option<Term>,
@@ -90,6 +94,8 @@ struct PeerState {
     ballot: u64,
     /// When it last answered this replica as its follower.
     follower_heard: Option<Now>,
+    /// No further answer to a heartbeat is shown to Raft before this.
+    probe_after: Now,
     disk_low: bool,
     fit_since: Option<Now>,
     /// Fit, and not strained either.
@@ -134,6 +140,7 @@ impl Replica {
             reported: log.last().index,
             raft: start_raft(cx.me(), log, applied),
             members,
+            members_known_at: 0,
             machine,
             leading: None,
             recovery: (blank || !planted(Bug::OldDiskVotes)).then(Recovery::default),
@@ -242,6 +249,13 @@ impl Replica {
         }
         if matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse) {
             peer.follower_heard = Some(cx.now);
+        }
+        // Raft meets each with an append, and a node that wakes from a pause answers hundreds at once.
+        if kind == MessageType::MsgHeartbeatResponse && term == self.raft.raft.term {
+            if cx.now < peer.probe_after {
+                return;
+            }
+            peer.probe_after = cx.now + PROBE_GAP;
         }
         let admitted = match kind {
             MessageType::MsgRequestVote if ballot != self.ballot => false,

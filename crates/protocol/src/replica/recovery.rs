@@ -83,6 +83,8 @@ fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool, new_term: Op
     let term = confirmed().map(|account| account.term).max();
     if let Some(leader) = confirmed().find(|account| account.leads && Some(account.term) == term)
         && confirmed().count() >= overlapping
+        // These answers need not overlap a quorum of the earlier members, in which an earlier life may have voted.
+        && !leader.members_are_new
     {
         return Finding::Led(leader.last);
     }
@@ -157,6 +159,7 @@ impl Replica {
             applied: self.applied(),
             members: self.members.clone(),
             leads: self.leading.is_some(),
+            members_are_new: self.is_leader() && self.applied() < self.members_known_at,
             confirmed: self.is_confirmed(),
             blank: self.blank,
             founded: cx.is_founded(),
@@ -309,6 +312,21 @@ mod tests {
     fn one_peer_is_not_enough_even_if_it_leads() {
         let accounts = [account(1, false, false, false), account(9, true, true, false)];
         assert_eq!(finding(&accounts, false), Finding::TooFewAnswers);
+    }
+
+    #[test]
+    fn half_of_four_voters_are_not_enough_while_three_could_still_elect() {
+        let members = Members { voters: vec![0, 1, 2, 3], learners: Vec::new() };
+        let found = |members_are_new| {
+            let accounts = [
+                account(1, false, false, false),
+                account(9, true, true, false),
+                account(9, true, false, false),
+            ];
+            finding(&accounts.map(|it| Account { members: members.clone(), members_are_new, ..it }), false)
+        };
+        assert_eq!(found(true), Finding::TooFewAnswers);
+        assert_eq!(found(false), Finding::Led(Position { term: 3, index: 9 }));
     }
 
     #[test]

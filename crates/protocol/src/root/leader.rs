@@ -145,7 +145,9 @@ impl Leader {
             (Peer::Compute(peer), RootRequest::Join { name, view_version, .. }) => {
                 self.join(peer, &name, view_version, state)
             }
-            (Peer::Compute(_), RootRequest::Leave(epoch)) if state.view.computes.contains_key(&epoch) => {
+            (Peer::Compute(peer), RootRequest::Leave(epoch))
+                if state.view.computes.get(&epoch).is_some_and(|compute| compute.peer == peer) =>
+            {
                 self.propose(Change::Fenced(epoch));
                 None
             }
@@ -204,7 +206,9 @@ impl Leader {
 
     fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Context) {
         self.activity.add(&beat.activity);
-        if state.view.computes.contains_key(&beat.epoch) {
+        if state.view.computes.contains_key(&beat.epoch)
+            && !beat.readers.horizon.is_wild_beside(self.latest())
+        {
             let member = self.member(beat.epoch, cx.now);
             (member.heard_at, member.open_sections) = (cx.now, beat.open_sections);
             if beat.readers.horizon >= member.readers.horizon {
@@ -235,6 +239,11 @@ impl Leader {
                 self.propose(Change::Led { group, leader: node, term, members });
             }
             if let GroupId::Home(home) = group {
+                // Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.
+                if settled_below.stamp_count() > self.latest().stamp_count() {
+                    self.start = self.start.max(settled_below.stamp_count());
+                    self.issued = self.issued.max(Some(settled_below.stamp_count().min(state.ceiling)));
+                }
                 let latest = self.latest();
                 let mark = self.settled_below.entry(home).or_default();
                 if settled_below > mark.0 || settled_below >= latest {

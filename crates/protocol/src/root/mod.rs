@@ -107,6 +107,10 @@ impl Root {
         self.leader.as_ref().is_some_and(Leader::is_serving)
     }
 
+    pub fn is_wild(&self, time: Time) -> bool {
+        time.is_wild_beside(Time::of_stamp(self.state.ceiling))
+    }
+
     pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat) -> Option<Grant> {
         self.leader.as_mut()?.grant(epoch, above, seat, &self.state)
     }

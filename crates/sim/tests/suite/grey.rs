@@ -1,7 +1,12 @@
 //! Machines that are slow, lossy or just back: who hands over, and who does not.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use holdfast_protocol::message::ReplicaBody;
 use holdfast_protocol::node::LinkSample;
-use holdfast_protocol::{GroupId, NodeId, Peer};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_sim::world::Letter;
 use holdfast_sim::{MILLI, Micros, SECOND, World};
 use rand::Rng;
 
@@ -109,4 +114,43 @@ fn a_node_that_was_paused_is_on_probation_like_one_that_restarted() {
     world.run_for(2 * SECOND);
     assert_eq!(world.leader(HOME), Some(1));
     assert!(world.run_until(5 * SECOND, World::has_preferred_leaders));
+}
+
+#[test]
+fn a_waking_node_is_not_sent_the_log_once_for_each_heartbeat_that_it_slept_through() {
+    let (mut world, a, _) = stage();
+    keep_busy(&mut world, a);
+    world.pause(Peer::Node(0));
+    world.run_for(10 * SECOND);
+    let missed = world.replicas()[&HOME].iter().map(|(_, it)| it.last.index).max().unwrap() as usize;
+    let sent = Rc::new(Cell::new(0));
+    let count = sent.clone();
+    world.intercept(move |letter| {
+        if let Message::Replica(message) = &letter.message
+            && let ReplicaBody::Raft(raft) = &message.body
+            && (letter.to, message.group) == (Peer::Node(0), HOME)
+        {
+            count.set(count.get() + raft.entries.len());
+        }
+        false
+    });
+    world.resume(Peer::Node(0));
+    world.run_for(200 * MILLI);
+    assert!((missed / 2..3 * missed).contains(&sent.get()), "{} entries sent for {missed}", sent.get());
+}
+
+#[test]
+fn tries_in_doubt_are_settled_as_soon_as_the_silent_home_has_a_new_leader() {
+    for lead in (0..200).step_by(25) {
+        let (mut world, a, _) = stage();
+        let mut attempt = write_both(&mut world, a);
+        world.pause(Peer::Node(2));
+        world.run_for(lead * MILLI);
+        world.spawn(a, async move |_| attempt.commit().await);
+        let serves = |letter: &Letter| matches!(letter.message, Message::Leads(GroupId::Home(1), 2..));
+        assert!(world.run_until_sent(SECOND, serves).is_some());
+        let is_settled =
+            |world: &World| world.replicas()[&HOME].iter().any(|(at, it)| (*at, it.prepared) == (0, 0));
+        assert!(world.run_until(30 * MILLI, is_settled), "{lead} ms into the pause");
+    }
 }

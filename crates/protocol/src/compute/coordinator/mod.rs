@@ -193,7 +193,10 @@ impl<T> Coordinator<T> {
             Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => {
                 self.handle_not_leader(from, home, hint)
             }
-            Message::Leads(GroupId::Root, _) => self.follow_root(Some(from)),
+            Message::Leads(GroupId::Root, _) => {
+                self.follow_root(Some(from));
+                self.stamper.hurry(now);
+            }
             Message::NotLeader(GroupId::Root, hint) => self.handle_not_root(from, hint),
             Message::Parcel(parcel) => self.handle_parcel(from, &parcel),
             _ => {}

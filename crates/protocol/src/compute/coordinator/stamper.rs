@@ -28,6 +28,8 @@ pub struct Stamper<T> {
     asks: VecDeque<Ask>,
     granted: Option<Granted>,
     waiters: Vec<Waiter<T>>,
+    /// When the last ask counts as lost.
+    ask_again_at: Now,
 }
 
 struct Ask {
@@ -56,7 +58,14 @@ struct Waiter<T> {
 
 impl<T> Stamper<T> {
     pub fn new() -> Stamper<T> {
-        Stamper { next_ask: 1, wanted: 0, asks: VecDeque::new(), granted: None, waiters: Vec::new() }
+        Stamper {
+            next_ask: 1,
+            wanted: 0,
+            asks: VecDeque::new(),
+            granted: None,
+            waiters: Vec::new(),
+            ask_again_at: Now::ZERO,
+        }
     }
 
     /// Sees to it that another ask is sent, and returns its number.
@@ -79,6 +88,11 @@ impl<T> Stamper<T> {
     pub fn floor(&self) -> Option<Time> {
         let held_back = self.granted.filter(|_| !self.waiters.is_empty()).map(|granted| granted.stamp);
         self.asks.front().map(|ask| ask.floor).into_iter().chain(held_back).min()
+    }
+
+    /// The root has a new leader, which has not seen the asks that are out.
+    pub fn hurry(&mut self, now: Now) {
+        self.ask_again_at = now;
     }
 
     pub fn reset(&mut self) {
@@ -135,9 +149,10 @@ impl<T> Coordinator<T> {
         let Some(epoch) = self.membership.epoch.filter(|_| stamper.is_wanted()) else { return };
         let has_room =
             stamper.wanted == stamper.next_ask && stamper.asks.len() < self.config.stamp_asks_in_flight;
-        if !has_room && stamper.asks.back().is_some_and(|ask| self.now < ask.sent_at + ASK_AGAIN_AFTER) {
+        if !has_room && !stamper.asks.is_empty() && self.now < stamper.ask_again_at {
             return;
         }
+        stamper.ask_again_at = self.now + ASK_AGAIN_AFTER;
         if stamper.asks.len() >= MAX_OPEN_ASKS {
             stamper.asks.pop_front();
         }

@@ -111,7 +111,9 @@ impl Leader {
         if cx.view.is_fenced(epoch) && !planted(Bug::IgnoredFence) {
             return Err(Refusal::Fenced(epoch));
         }
-        if !prepare.ops.is_valid() {
+        // A participant that does not exist could never be asked, and the locks would stay.
+        let names_stranger = prepare.participants.iter().any(|to| to.home as usize >= cx.view.homes.len());
+        if !prepare.ops.is_valid() || names_stranger || prepare.after.is_wild_beside(self.clock) {
             return Err(Refusal::Malformed);
         }
         let is_closed = prepare.witness.is_some_and(|witness| {

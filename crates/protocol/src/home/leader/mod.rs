@@ -28,7 +28,7 @@ use super::tenure::Tenure;
 use super::versions::Versions;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
-use crate::message::{HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read};
+use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read};
 use crate::planted::{Bug, planted};
 use crate::replica::{Batch, Seat};
 use crate::space::Extent;
@@ -131,6 +131,15 @@ impl Leader {
 
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
         match request {
+            HomeRequest::Inquire { .. }
+            | HomeRequest::Testimony { .. }
+            | HomeRequest::Load { .. }
+            | HomeRequest::Loaded { .. }
+                if matches!(from, Peer::Compute(_)) => {}
+            // No coordinator in its right mind sends this, so the try is left to be settled.
+            HomeRequest::Decide(key, Decision::Commit(time))
+                if time.is_wild_beside(self.clock)
+                    || self.open.get(&key).is_some_and(|open| time < open.proposal) => {}
             // A claim is taken at once, since its release may be right behind it.
             HomeRequest::Read(id, read) if !read.when.claims() => self.fresh_reads.push(((from, id), read)),
             HomeRequest::Read(id, _)

@@ -139,6 +139,9 @@ impl Leader {
 
     /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
     fn reach(&mut self, time: Time, state: &State) -> Result<Time, Blocked> {
+        if time.is_wild_beside(self.clock) {
+            return Err(Blocked::Refused(Refusal::Malformed));
+        }
         self.clock = self.clock.max(time);
         Some(self.promised(state)).filter(|&until| until >= time).ok_or(Blocked::Wait(PageList::new()))
     }

@@ -34,6 +34,18 @@ impl Leader {
         }
     }
 
+    /// The home has a leader again, so the tries that wait for its word need not wait for their next turn.
+    pub fn inquire_again(&mut self, home: HomeId, state: &mut State, cx: &mut Context) {
+        let awaits = |settling: &Settling| settling.unheard.iter().any(|other| other.home == home);
+        let waiting = self
+            .open
+            .iter()
+            .filter(|(_, open)| !open.decided && open.settling.as_deref().is_some_and(awaits));
+        for key in waiting.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.settle(key, state, cx);
+        }
+    }
+
     pub(super) fn settle_overdue(&mut self, state: &mut State, cx: &mut Context) {
         let overdue = self.open.iter().filter(|(key, open)| {
             !open.decided
