@@ -108,18 +108,19 @@ impl Layout {
         (0..homes).map(|home| self.pick(&ring, start(home), self.replicas as usize)).collect()
     }
 
-    /// For machines that have more nodes than homes to lead: the ring is one of machines, so that each leads as many
-    /// homes as the next. A machine's nodes take its replicas in turn, the leaders first and the gateway first.
+    /// For cells whose machines have several nodes: the ring is one of machines, so that each leads as many homes as the
+    /// next. A machine's nodes take its replicas in turn, leaders first. Its gateway is spared, having work enough.
     fn place_by_machine(&self, grid: &Grid) -> Option<Vec<Vec<NodeId>>> {
         let (homes, machines) = (self.homes as usize, grid.machines());
-        if homes >= self.nodes.len() || machines.len() < self.replicas as usize {
+        if machines.len() == self.nodes.len() || machines.len() < self.replicas as usize {
             return None;
         }
         let ring: Vec<NodeId> = machines.iter().map(|nodes| nodes[0]).collect();
         let start = |home| if homes < ring.len() { home * ring.len() / homes } else { home % ring.len() };
         let mut placed: Vec<_> =
             (0..homes).map(|home| self.pick(&ring, start(home), self.replicas as usize)).collect();
-        let mut turns: Vec<_> = machines.iter().map(|nodes| nodes.iter().cycle()).collect();
+        let mut turns: Vec<_> =
+            machines.iter().map(|nodes| nodes[usize::from(nodes.len() > 1)..].iter().cycle()).collect();
         for rank in 0..self.replicas as usize {
             for replicas in &mut placed {
                 replicas[rank] = *turns[grid.place_of(replicas[rank])?].next()?;
