@@ -32,11 +32,12 @@ pub(super) struct Entry {
     padding: [u64; 4],
 }
 
-/// The first line of a run's block. The seats and two jobs follow.
+/// The first line of a run's block. The seats, two jobs and the count of arrivals follow.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(super) struct Head {
     pub plan: Blob,
+    /// Starts with one for each part, so that a thousand parts need not queue for theirs.
     pub seats: u64,
     pub created_unix_ms: u64,
     /// 0 until the parts have met.
@@ -58,6 +59,10 @@ pub struct Seat {
 }
 
 impl Seat {
+    pub fn is_taken(&self) -> bool {
+        self.beat_unix_ms != 0
+    }
+
     /// Whether its process ran to the end, so that its progress is final.
     pub fn has_finished(&self) -> bool {
         self.finished != 0
@@ -115,6 +120,7 @@ impl<'a> Directory<'a> {
         section: &mut Section,
         entries: &[Entry],
         key: u64,
+        parts: u32,
         plan: &[u8],
     ) -> holdfast::Result<Option<Run<'a>>> {
         let closed = entries.iter().enumerate().filter(|(_, entry)| entry.open == 0);
@@ -129,7 +135,12 @@ impl<'a> Directory<'a> {
         let generation = get::<u64>(section, self.addr)? + 1;
         put(section, self.addr, &generation)?;
         let block = section.alloc(Run::BYTES as usize, Addr::NULL)?;
-        let head = Head { plan: Blob::store(section, plan)?, created_unix_ms: unix_ms(), ..Head::zeroed() };
+        let head = Head {
+            plan: Blob::store(section, plan)?,
+            seats: parts.into(),
+            created_unix_ms: unix_ms(),
+            ..Head::zeroed()
+        };
         put(section, block, &head)?;
         let entry = Entry { generation, key, block: block.0, open: 1, padding: [0; 4] };
         let run = self.run(place, &entry);
@@ -152,7 +163,7 @@ pub struct Run<'a> {
 const REPLACED: &str = "this process was away for so long that later runs took its run's place; run it again";
 
 impl<'a> Run<'a> {
-    const BYTES: u64 = (1 + MAX_SEATS) * LINE + Job::bytes(1) + Job::bytes(MAX_CHECK_TASKS);
+    const BYTES: u64 = (1 + MAX_SEATS) * LINE + Job::bytes(1) + Job::bytes(MAX_CHECK_TASKS) + LINE;
 
     fn guarded<T>(
         &self,
@@ -173,6 +184,11 @@ impl<'a> Run<'a> {
 
     pub(super) fn seat(&self, index: u64) -> Addr {
         line(self.block, 1 + index)
+    }
+
+    /// Counts the parts that have joined.
+    pub(super) fn arrivals(&self) -> Addr {
+        self.block + (Run::BYTES - LINE)
     }
 
     pub(super) fn read_seats(&self, section: &mut Section) -> holdfast::Result<Vec<Seat>> {
@@ -218,6 +234,10 @@ impl<'a> Run<'a> {
 
     /// Lets a later run take its place.
     pub fn close(&self) -> Result<()> {
+        // Every part closes the run, and all but the first need only look.
+        if look(self.space, |section| get::<Entry>(section, self.entry))?.open == 0 {
+            return Ok(());
+        }
         let close = |section: &mut Section| {
             let entry: Entry = get(section, self.entry)?;
             put(section, self.entry, &Entry { open: 0, ..entry })

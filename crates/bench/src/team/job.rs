@@ -15,7 +15,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rand::seq::SliceRandom;
 
 use super::cells::{Blob, LINE, get, get_many, line, put};
-use super::{POLL_PERIOD, Part, Run};
+use super::{Part, Run};
 use crate::runner::{look, update};
 
 const MAX_THREADS: usize = 24;
@@ -89,7 +89,7 @@ impl Job<'_> {
                 (seen, since) = (done, Instant::now());
                 bar.set_position(done);
             } else if since.elapsed() < patience {
-                thread::sleep(POLL_PERIOD);
+                thread::sleep(part.poll_period());
             } else {
                 self.do_missing(Part::WHOLE, perform)?;
             }
@@ -99,12 +99,14 @@ impl Job<'_> {
     }
 
     /// The whole job for the first process that asks, and nothing of it for the others.
-    pub(super) fn volunteer(&self) -> Result<Part> {
-        let is_first = self.update(|section| match get::<u64>(section, self.addr)? {
-            0 => put(section, self.addr, &1u64).map(|()| true),
-            _ => Ok(false),
-        })?;
-        Ok(if is_first { Part::WHOLE } else { Part { index: u32::MAX, count: 1 } })
+    pub(super) fn volunteer(&self, part: Part) -> Result<Part> {
+        // Writers of one line take turns, which is slow for a thousand. A look suffices for all who come late.
+        let is_first = self.look(|section| get::<u64>(section, self.addr))? == 0
+            && self.update(|section| match get::<u64>(section, self.addr)? {
+                0 => put(section, self.addr, &1u64).map(|()| true),
+                _ => Ok(false),
+            })?;
+        Ok(if is_first { Part::WHOLE } else { Part { index: u32::MAX, ..part } })
     }
 
     fn finish(&self, index: u64, result: &[u8]) -> Result<()> {

@@ -34,6 +34,7 @@ pub fn report(run: Run, parts: u32, seconds: f64) -> Result<Report> {
         })?;
         Ok((seat, if bytes.is_empty() { Measurement::new(seconds) } else { postcard::from_bytes(&bytes)? }))
     })?;
+    let lives: Vec<_> = lives.into_iter().filter(|(seat, _)| seat.is_taken()).collect();
     let has_survivor = lives.iter().any(|(seat, measured)| fate(seat, measured).is_none());
 
     let mut all = Measurement::new(seconds);

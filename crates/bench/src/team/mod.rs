@@ -28,6 +28,9 @@ use cells::{Blob, get, put};
 pub use directory::{Directory, MAX_CHECK_TASKS, Run, Seat};
 use directory::{Head, MAX_SEATS, raise_progress};
 
+/// All parts poll and beat on the same home, so with many parts each does it less often.
+const PERIOD_PER_PART: Duration = Duration::from_millis(2);
+const LONGEST_PERIOD: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const BEAT_PERIOD: Duration = Duration::from_millis(250);
 const BEATS_PER_MEASUREMENT: u64 = 4;
@@ -46,6 +49,14 @@ pub struct Part {
 
 impl Part {
     pub const WHOLE: Part = Part { index: 0, count: 1 };
+
+    fn period(self, least: Duration) -> Duration {
+        (PERIOD_PER_PART * self.count).clamp(least, LONGEST_PERIOD)
+    }
+
+    fn poll_period(self) -> Duration {
+        self.period(POLL_PERIOD)
+    }
 }
 
 impl FromStr for Part {
@@ -103,7 +114,7 @@ impl<'a> Member<'a> {
                 found = (teaming.run.is_some() || teaming.part.count > 1 && expects_us).then_some(run);
             }
             if found.is_none() {
-                found = directory.open(section, &entries, key, plan)?;
+                found = directory.open(section, &entries, key, teaming.part.count, plan)?;
             }
             let Some(run) = found else { return Ok(None) };
             let seat = take_seat(section, run, teaming.part.index, pace.threads)?;
@@ -128,8 +139,9 @@ impl<'a> Member<'a> {
         let progress = &progress;
         let measured = thread::scope(|scope| {
             scope.spawn(move || {
+                let period = self.teaming.part.period(BEAT_PERIOD);
                 let beats =
-                    (1..).take_while(|_| stopped.recv_timeout(BEAT_PERIOD) == Err(RecvTimeoutError::Timeout));
+                    (1..).take_while(|_| stopped.recv_timeout(period) == Err(RecvTimeoutError::Timeout));
                 for beat in beats {
                     let is_due = self.teaming.part.count > 1 && beat % BEATS_PER_MEASUREMENT == 0;
                     // A beat that fails costs only freshness; the last one, below, must succeed.
@@ -160,21 +172,19 @@ impl<'a> Member<'a> {
     fn await_start(&self) -> Result<Instant> {
         let Teaming { part, gather, .. } = *self.teaming;
         // Time for every part to hear of the start, and to start its threads.
-        let lead_ms = if part.count > 1 { 1_000 } else { 50 } + u64::from(self.pace.threads) / 8;
+        let lead_ms = if part.count > 1 { 1_000 + part.poll_period().as_millis() as u64 } else { 50 }
+            + u64::from(self.pace.threads) / 8;
         if part.count == 1 {
             return Ok(Instant::now() + Duration::from_millis(lead_ms));
         }
         let give_up = Instant::now() + Duration::from_secs(gather.into());
         let start_unix_ms = loop {
-            let (head, parts) = self.run.look(|section| {
-                let head: Head = get(section, self.run.block)?;
-                let may_be_complete = head.start_unix_ms == 0 && head.seats >= part.count.into();
-                let seats = if may_be_complete { self.run.read_seats(section)? } else { Vec::new() };
-                Ok((head, seats.iter().map(|seat| seat.part).collect::<BTreeSet<_>>().len()))
-            })?;
+            let (head, parts): (Head, u64) = self
+                .run
+                .look(|section| Ok((get(section, self.run.block)?, get(section, self.run.arrivals())?)))?;
             if head.start_unix_ms != 0 {
                 break head.start_unix_ms;
-            } else if parts == part.count as usize || Instant::now() > give_up {
+            } else if parts == u64::from(part.count) || Instant::now() > give_up {
                 self.run.update(|section| match get::<Head>(section, self.run.block)? {
                     mut head @ Head { start_unix_ms: 0, .. } => {
                         head.start_unix_ms = unix_ms() + lead_ms;
@@ -183,7 +193,7 @@ impl<'a> Member<'a> {
                     _ => Ok(()),
                 })?;
             } else {
-                thread::sleep(POLL_PERIOD);
+                thread::sleep(part.poll_period());
             }
         };
         let (now, now_unix_ms) = (Instant::now(), unix_ms());
@@ -198,7 +208,8 @@ impl<'a> Member<'a> {
         loop {
             let seats = self.run.seats()?;
             let mut later_parts = BTreeSet::new();
-            let latest_lives = seats.into_iter().rev().filter(|seat| later_parts.insert(seat.part));
+            let latest_lives =
+                seats.into_iter().rev().filter(|seat| seat.is_taken() && later_parts.insert(seat.part));
             let awaited: Vec<Seat> = latest_lives.filter(|seat| seat.finished == 0).collect();
             if awaited != seen {
                 (seen, since) = (awaited, Instant::now());
@@ -208,7 +219,7 @@ impl<'a> Member<'a> {
             {
                 return Ok(());
             }
-            thread::sleep(POLL_PERIOD);
+            thread::sleep(self.teaming.part.poll_period());
         }
     }
 
@@ -224,7 +235,9 @@ impl<'a> Member<'a> {
     /// A run that is not verified stays open, so that later runs find the fault too.
     pub fn agree(&self, write: impl Fn() -> Result<Report> + Sync) -> Result<Report> {
         let job = self.run.report_job();
-        job.share("reporting", job.volunteer()?, REPORT_PATIENCE, |_| Ok(serde_json::to_vec(&write()?)?))?;
+        job.share("reporting", job.volunteer(self.teaming.part)?, REPORT_PATIENCE, |_| {
+            Ok(serde_json::to_vec(&write()?)?)
+        })?;
         let report: Report = serde_json::from_slice(&job.results()?[0])?;
         if report.problems.is_empty() {
             self.run.close()?;
@@ -242,13 +255,18 @@ fn is_under_way(head: &Head, teaming: &Teaming, pace: &Pace) -> bool {
 }
 
 fn take_seat(section: &mut Section, run: Run, part: u32, threads: u32) -> holdfast::Result<Option<u64>> {
-    let mut head: Head = get(section, run.block)?;
-    let index = head.seats;
-    if index == MAX_SEATS {
-        return Ok(None);
+    let mut index = u64::from(part);
+    if get::<Seat>(section, run.seat(index))?.is_taken() {
+        let mut head: Head = get(section, run.block)?;
+        index = head.seats;
+        if index == MAX_SEATS {
+            return Ok(None);
+        }
+        head.seats += 1;
+        put(section, run.block, &head)?;
+    } else {
+        section.add(run.arrivals(), 1)?;
     }
-    head.seats += 1;
-    put(section, run.block, &head)?;
     let progress = Blob::store(section, &vec![0; threads as usize * size_of::<u64>()])?;
     let seat = Seat { part: part.into(), beat_unix_ms: unix_ms(), progress, ..Seat::zeroed() };
     put(section, run.seat(index), &seat)?;
