@@ -119,9 +119,18 @@ fn the_roots_traffic_grows_with_the_cells_not_with_the_processes() {
 }
 
 #[test]
+fn hundreds_of_machines_lose_a_whole_cell_at_once() {
+    lose_a_cell(256);
+}
+
+#[test]
+#[ignore = "takes over a minute and 3 GiB: cargo test --profile sim -p holdfast-sim thousand -- --ignored"]
 fn a_thousand_machines_lose_a_whole_cell_at_once() {
-    const MACHINES: u32 = 1_000;
-    let mut setup = large(MACHINES, 1, MACHINES);
+    lose_a_cell(1_000);
+}
+
+fn lose_a_cell(machines: u32) {
+    let mut setup = large(machines, 1, machines);
     let cells = setup.layout.cells;
     (0..).zip(&mut setup.layout.nodes).for_each(|(id, node)| node.domain = format!("rack{:02}", id % cells));
     let grid = Grid::of(&setup.layout).unwrap();
@@ -129,8 +138,8 @@ fn a_thousand_machines_lose_a_whole_cell_at_once() {
     let doomed: Vec<NodeId> = grid.cell(0).map(|place| grid.gateway(place)).collect();
     assert!(doomed.iter().all(|&node| setup.layout.nodes[node as usize].domain == "rack00"));
     let load = Load {
-        shape: Shape::new(8 * MACHINES, 64, MACHINES),
-        computes: MACHINES as u16,
+        shape: Shape::new(8 * machines, 64, machines),
+        computes: machines as u16,
         threads: 1,
         think: 200 * MILLI,
         burst: 1,
@@ -142,7 +151,7 @@ fn a_thousand_machines_lose_a_whole_cell_at_once() {
     };
     let mut world = World::new(setup, 1);
     await_whole(&mut world);
-    for number in 0..MACHINES {
+    for number in 0..machines {
         Load { threads: u16::from(number % 5 < 2), ..load }.attach(&mut world);
     }
     world.run_for(SECOND);
