@@ -69,7 +69,7 @@ impl History {
 
     /// How long to wait before the next try.
     pub fn back_off(&self, lot: u64) -> Duration {
-        if TRIAL.back_off && self.failed_tries > 0 {
+        if (TRIAL.back_off || TRIAL.pause && self.failed_tries < TRIAL.claim_after) && self.failed_tries > 0 {
             let window_us = 1000 << self.failed_tries.min(9);
             return Duration::from_micros((lot.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % window_us);
         }
@@ -83,7 +83,7 @@ impl History {
         if TRIAL.back_off {
             return Claim::Never;
         }
-        if self.failed_tries == 0 {
+        if self.failed_tries < TRIAL.claim_after {
             return Claim::IfContended;
         }
         let known = self.uses.get(&page).copied().unwrap_or_default();

@@ -185,7 +185,13 @@ impl<P: Port> Try<P> {
                 }
                 Mode::Writing => {
                     self.borrow_from_cache(&mut extents).await?;
-                    self.reads_of(&extents, |lines| self.latest(self.history.claim(lines)))
+                    let is_wide = TRIAL.wide && extents.len() > 2;
+                    self.reads_of(&extents, |lines| {
+                        self.latest(match self.history.claim(lines) {
+                            Claim::IfContended if is_wide => Claim::Never,
+                            claim => claim,
+                        })
+                    })
                 }
             };
             self.this.reads.reserve(extents.len());
