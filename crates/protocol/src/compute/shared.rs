@@ -24,6 +24,8 @@ pub struct Shared {
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
     latest: AtomicU64,
     tries: AtomicU64,
+    /// Many of the recent tries were retries.
+    crowded: AtomicBool,
     shut_out: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
@@ -87,6 +89,7 @@ impl Shared {
             epoch: AtomicU64::new(0),
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
+            crowded: AtomicBool::new(false),
             shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             cache,
@@ -150,6 +153,14 @@ impl Shared {
 
     pub(super) fn new_try(&self) -> TryNo {
         self.tries.fetch_add(1, Relaxed)
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.crowded.load(Relaxed)
+    }
+
+    pub(super) fn set_crowded(&self, crowded: bool) {
+        self.crowded.store(crowded, Relaxed);
     }
 
     /// Whether the home has a leader that has not fallen silent, as far as this compute node has noticed.

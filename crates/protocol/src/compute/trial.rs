@@ -28,6 +28,6 @@ pub static TRIAL: LazyLock<Trial> = LazyLock::new(|| {
         late: has("late"),
         wide: has("wide"),
         pause: has("pause"),
-        claim_after: std::env::var("HOLDFAST_TRIAL_CLAIM").ok().and_then(|n| n.parse().ok()).unwrap_or(1),
+        claim_after: std::env::var("HOLDFAST_TRIAL_CLAIM").ok().and_then(|n| n.parse().ok()).unwrap_or(3),
     }
 });

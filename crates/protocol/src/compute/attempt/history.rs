@@ -4,6 +4,9 @@
 //! line that this one will write, but on a line that everybody only reads it would stop them all. So a line that no
 //! earlier try wrote or lost on is shared: a retry that follows other pointers meets many such lines. Lines that a try
 //! only adds to are claimed as a last resort: one claim refuses every other adder, whose retries would then claim too.
+//!
+//! A retry holds some lines while it waits for others, so many retries at once form convoys, in which little runs side by
+//! side. In a crowd a section therefore takes its chances a few times before it claims anything.
 
 use std::time::Duration;
 
@@ -23,6 +26,8 @@ const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
 #[derive(Default)]
 pub struct History {
     pub failed_tries: u32,
+    /// Whether the next try claims what it reads. Once set, it stays.
+    claims: bool,
     uses: FxHashMap<PageNo, Use>,
     /// The lines on which tries lost.
     lost: Vec<Lines>,
@@ -67,9 +72,14 @@ impl History {
         }
     }
 
+    /// After a loss. `is_crowded`: many of this compute node's tries lose.
+    pub fn consider_claims(&mut self, is_crowded: bool) {
+        self.claims |= !is_crowded || self.failed_tries >= TRIAL.claim_after;
+    }
+
     /// How long to wait before the next try.
     pub fn back_off(&self, lot: u64) -> Duration {
-        if (TRIAL.back_off || TRIAL.pause && self.failed_tries < TRIAL.claim_after) && self.failed_tries > 0 {
+        if (TRIAL.back_off || TRIAL.pause && !self.claims) && self.failed_tries > 0 {
             let window_us = 1000 << self.failed_tries.min(9);
             return Duration::from_micros((lot.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % window_us);
         }
@@ -83,7 +93,7 @@ impl History {
         if TRIAL.back_off {
             return Claim::Never;
         }
-        if self.failed_tries < TRIAL.claim_after {
+        if !self.claims {
             return Claim::IfContended;
         }
         let known = self.uses.get(&page).copied().unwrap_or_default();
@@ -121,7 +131,19 @@ mod tests {
         for _ in 0..2 {
             history.learn(&ReadSet::default(), &writes, true, Some(0));
         }
+        history.consider_claims(false);
         let claims = [0, 1, 2].map(|page| history.claim(Lines { page, mask: 1 }));
         assert_eq!(claims, [Claim::Exclusive, Claim::Exclusive, Claim::Shared]);
+    }
+
+    #[test]
+    fn in_a_crowd_a_section_claims_only_after_several_losses() {
+        let mut history = History::default();
+        let claims = [(); 4].map(|()| {
+            history.learn(&ReadSet::default(), &WriteBuffer::default(), true, None);
+            history.consider_claims(true);
+            history.claim(Lines { page: 0, mask: 1 })
+        });
+        assert_eq!(claims, [Claim::IfContended, Claim::IfContended, Claim::Shared, Claim::Shared]);
     }
 }

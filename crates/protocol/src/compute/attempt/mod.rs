@@ -299,6 +299,7 @@ impl<P: Port> Try<P> {
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
+            self.history.consider_claims(self.shared.is_crowded());
         }
         self.last_home = self.touched_home();
         self.fail(Failure::Conflict(None));

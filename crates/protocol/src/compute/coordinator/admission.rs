@@ -96,6 +96,7 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn sweep_admission(&mut self) {
+        self.shared.set_crowded(self.admission.limit.is_crowded);
         let lapse = (self.admission.mean_commit * COMMITS_PER_LAPSE).clamp(SHORTEST_LAPSE, LONGEST_LAPSE);
         while let Some(&(number, at)) = self.admission.admitted.front()
             && self.since(at) >= lapse

@@ -20,6 +20,8 @@ const SWAMPED_COMMIT: Duration = Duration::from_millis(120);
 
 pub struct Limit {
     pub tries: usize,
+    /// More than a few of the last sample were retries.
+    pub is_crowded: bool,
     adapts: bool,
     sample: Sample,
 }
@@ -34,7 +36,12 @@ struct Sample {
 
 impl Limit {
     pub fn new(fixed: Option<usize>) -> Limit {
-        Limit { tries: fixed.unwrap_or(USUAL), adapts: fixed.is_none(), sample: Sample::default() }
+        Limit {
+            tries: fixed.unwrap_or(USUAL),
+            is_crowded: false,
+            adapts: fixed.is_none(),
+            sample: Sample::default(),
+        }
     }
 
     pub fn note_try(&mut self, is_retry: bool, others_wait: bool, mean_commit: Duration) {
@@ -42,17 +49,21 @@ impl Limit {
         self.sample.retries += usize::from(is_retry);
         self.sample.others_waited |= others_wait;
         // A step shows only once the tries that were in flight have ended.
-        if !self.adapts || self.sample.tries < self.tries.max(USUAL) {
+        if self.sample.tries < self.tries.max(USUAL) {
             return;
         }
         let Sample { tries, retries, others_waited } = std::mem::take(&mut self.sample);
         let (percent, step) = (retries * 100 / tries, self.tries / STEP_PART);
+        self.is_crowded = percent >= FEW_RETRIES_PERCENT;
+        if !self.adapts {
+            return;
+        }
         let is_swamped = mean_commit > SWAMPED_COMMIT && self.tries >= USUAL;
         if percent >= MANY_RETRIES_PERCENT {
             self.tries = (self.tries - step).max(LOWEST);
         } else if is_swamped {
             self.tries = (self.tries - step).max(USUAL);
-        } else if percent < FEW_RETRIES_PERCENT && others_waited {
+        } else if !self.is_crowded && others_waited {
             self.tries = (self.tries + step).min(HIGHEST);
         }
     }
