@@ -120,6 +120,12 @@ pub enum Change {
         number: u64,
         since: Time,
     },
+    /// A forced root had lost track of the slot, and this home had it last.
+    Found {
+        slot: SlotId,
+        home: HomeId,
+        since: Time,
+    },
 }
 
 /// Brings a copy of the view up to date.
@@ -214,6 +220,13 @@ impl View {
         std::iter::once((GroupId::Root, &self.root)).chain(homes)
     }
 
+    /// Whether this move of the slot is neither under way, nor done, nor overtaken by a later one.
+    pub fn lacks_move(&self, slot: SlotId, number: u64) -> bool {
+        number > self.moved.get(&slot).map_or(0, |moved| moved.number)
+            && self.moves.get(&slot).is_none_or(|to| to.number != number)
+            && (slot as usize) < self.slots.len()
+    }
+
     /// An epoch too new for this copy is not fenced.
     pub fn is_fenced(&self, epoch: Epoch) -> bool {
         epoch < self.next_epoch && !self.computes.contains_key(&epoch)
@@ -262,6 +275,12 @@ impl View {
                 {
                     self.moves.entry(slot).or_insert(Move { number: self.version, home: to });
                 }
+            }
+            &Change::Found { slot, home, since } => {
+                self.moves.remove(&slot);
+                let from = std::mem::replace(&mut self.slots[slot as usize], home);
+                self.moved.insert(slot, Moved { number: self.version, from, since });
+                self.map_version += 1;
             }
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {

@@ -119,6 +119,15 @@ pub struct Led {
     pub load: Vec<(SlotId, u32)>,
     /// The slots given up in moves that the view still lists: each with its move's number, and from when.
     pub given: Vec<(SlotId, u64, Time)>,
+    pub strays: Vec<Stray>,
+}
+
+/// A slot that a home got or gave up in a move which the view lacks, since the root was forced on without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stray {
+    pub slot: SlotId,
+    pub by_move: u64,
+    pub is_held: bool,
 }
 
 /// The root's answer to a node's report.

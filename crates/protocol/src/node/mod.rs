@@ -374,6 +374,7 @@ impl Node {
                 settled_below: Time::ZERO,
                 load: Vec::new(),
                 given: Vec::new(),
+                strays: Vec::new(),
             };
             if let Some(home) = replica.machine.as_home() {
                 home.report(&mut led, &self.cx);

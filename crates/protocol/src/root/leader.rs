@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::balance::Balancer;
 use super::steward::Steward;
+use super::strays::Strays;
 use super::{Command, State};
 use crate::activity::Activity;
 use crate::context::Context;
@@ -53,6 +54,7 @@ pub(super) struct Leader {
     settled: Settled,
     pub activity: Activity,
     balancer: Balancer,
+    strays: Strays,
 }
 
 impl Leader {
@@ -73,6 +75,7 @@ impl Leader {
             settled: Settled::default(),
             activity: Activity::default(),
             balancer: Balancer::default(),
+            strays: Strays::default(),
         };
         if let Some(generation) = forced {
             leader.batch.push(&Command::Forced { generation });
@@ -219,7 +222,7 @@ impl Leader {
 
     fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) {
         self.steward.hear_node(node, cx);
-        for Led { group, term, members, behind, settled_below, load, given } in report.led {
+        for Led { group, term, members, behind, settled_below, load, given, strays } in report.led {
             load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
             for (slot, number, since) in given {
                 // The stamps will leap to `since`, and the ceiling has to be there first.
@@ -239,6 +242,9 @@ impl Leader {
                 self.propose(Change::Led { group, leader: node, term, members });
             }
             if let GroupId::Home(home) = group {
+                if state.generation > 0 && settled_below > Time::ZERO {
+                    self.strays.hear(home, strays);
+                }
                 // Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.
                 if settled_below.stamp_count() > self.latest().stamp_count() {
                     self.start = self.start.max(settled_below.stamp_count());
@@ -274,6 +280,12 @@ impl Leader {
                 && let Some(change) = self.steward.next_change(&state.view, cx)
             {
                 tracing::info!(?change, "tending the nodes");
+                self.propose(change);
+            }
+            if self.pending.is_empty()
+                && let Some(change) = self.strays.next_change(&state.view, self.latest())
+            {
+                tracing::warn!(?change, "putting the map right");
                 self.propose(change);
             }
             self.balance(state, cx);

@@ -6,6 +6,7 @@
 mod balance;
 mod leader;
 mod steward;
+mod strays;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,8 @@
 //! A program that has the cluster's key may write what it likes. But nonsense from it must not stop the others.
 
+use holdfast_protocol::compute::Mode;
 use holdfast_protocol::message::{
-    Decision, FeedCursor, HomeRequest, Participant, Prepare, RootRequest, Shipment,
+    Decision, FeedCursor, HomeRequest, Participant, Prepare, RootReply, RootRequest, Shipment,
 };
 use holdfast_protocol::{GroupId, Message, Peer, Time};
 use holdfast_sim::world::{Death, Letter};
@@ -56,10 +57,21 @@ fn no_home_stays_ahead_of_the_root_for_a_time_that_was_never_issued() {
 fn a_wild_time_does_not_use_up_the_stamps() {
     let (mut world, a, b) = stage();
     (0..4).for_each(|_| fail_over_the_root(&mut world));
-    write(&mut world, b, X, 1);
+    let before = next_stamp(&mut world, b);
     tell_all(&mut world, a, &Message::ToRoot(RootRequest::AskStamp { ask: 1, epoch: None, above: WILD }));
     fail_over_the_root(&mut world);
+    assert!(next_stamp(&mut world, b) > before);
     assert_serves(&mut world, b);
+}
+
+fn next_stamp(world: &mut World, peer: Peer) -> Time {
+    world.spawn(peer, async |program| get(&mut program.begin(Mode::ReadOnly), X).await);
+    let stamp = |letter: &Letter| match &letter.message {
+        Message::FromRoot(RootReply::Stamp { grant, .. }) => grant.as_ref().map(|grant| grant.stamp),
+        _ => None,
+    };
+    let letter = world.run_until_sent(SECOND, move |letter| stamp(letter).is_some());
+    letter.as_ref().and_then(stamp).expect("the root grants a stamp")
 }
 
 /// The stamps leap with each new leader.
@@ -93,7 +105,7 @@ fn a_wild_prepare_locks_nothing() {
 fn a_commit_at_an_impossible_time_is_left_to_be_settled() {
     for time in [Time::ZERO, WILD] {
         let (mut world, a, b) = stage();
-        let (mut reader, _) = open_and_get(&mut world, b, holdfast_protocol::compute::Mode::ReadOnly, Z);
+        let (mut reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, Z);
         let prepare = stolen_prepare(&mut world, a);
         let decide = HomeRequest::Decide(prepare.key, Decision::Commit(time));
         tell_all(&mut world, a, &Message::ToHome(0, HomeRequest::Prepare(prepare)));

@@ -3,8 +3,9 @@
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::message::{HomeRequest, RootReply, RootRequest};
 use holdfast_protocol::{GroupId, Message, Peer};
-use holdfast_sim::world::Letter;
-use holdfast_sim::{SECOND, World};
+use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::{SECOND, Setup, World};
+use holdfast_storage::MemoryDisk;
 
 use crate::stage::*;
 
@@ -99,4 +100,40 @@ fn trap_12_a_reader_whose_stamp_is_ahead_of_the_map_waits_for_it() {
     assert!(!reader.is_done());
     world.stop_intercepting();
     assert_eq!(world.finish(reader), Ok(1));
+}
+
+#[test]
+fn a_root_that_is_forced_on_without_a_move_finds_the_slot() {
+    // Either the new home has written to the slot, or it never learnt that the slot is its own.
+    for arrives in [true, false] {
+        // The root is on nodes 0 to 2, and homes 1 and 2 on nodes 3 to 5 and 6 to 8.
+        let (mut world, a, _) = stage_with(Setup::new(9, 3, 3).on_machines(3));
+        write(&mut world, a, Y, 1);
+        world.kill(Peer::Node(2), Death::Killed);
+        let mut has_shipped = false;
+        world.intercept(move |letter| {
+            has_shipped |= matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. }));
+            !arrives
+                && has_shipped
+                && matches!((letter.to, &letter.message), (Peer::Node(6..), Message::FromRoot(_)))
+        });
+        let message = Message::ToRoot(RootRequest::MoveSlot { slot: 1, to: 2 });
+        world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+        assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.slots[1] == 2)));
+        if arrives {
+            write(&mut world, a, Y, 2);
+        }
+        lose_all_power(&mut world);
+        world.stop_intercepting();
+        (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+        start_all(&mut world, 0..9);
+        for _ in 0..5 {
+            world.run_for(SECOND);
+            world.force_a_lost_group();
+        }
+        await_whole(&mut world);
+        let newcomer = world.attach();
+        assert_eq!(read(&mut world, newcomer, [Y]), Ok([1 + u64::from(arrives)]));
+        write(&mut world, newcomer, Y, 3);
+    }
 }

@@ -230,6 +230,7 @@ impl Leader {
     pub fn report(&mut self, led: &mut Led, state: &State, cx: &Context) {
         led.settled_below = self.settled_below(state);
         led.load = self.load.drain().collect();
+        led.strays = moves::strays(state, cx);
         for (&slot, to) in &cx.view.moves {
             if let Tenure::Given { by_move, since, .. } = state.books.tenures.of_slot(slot)
                 && by_move == to.number

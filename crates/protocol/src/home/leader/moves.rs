@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
 use crate::ids::{GroupId, HomeId, Peer, SlotId};
-use crate::message::{HomeRequest, Message, Readers, Shipment};
+use crate::message::{HomeRequest, Message, Readers, Shipment, Stray};
 use crate::replica::{Pace, StreamId, generation};
 use crate::time::{Now, Time};
 
@@ -86,7 +86,7 @@ impl Leader {
                 self.waiting.stir_all();
             }
             self.take_arrivals(state, cx);
-            if generation(self.term) > 0 {
+            if generation(self.term) > 0 || root_was_forced(cx) {
                 self.catch_up_with_map(state, cx);
             }
             self.begin_departure(state, cx);
@@ -258,7 +258,7 @@ impl Leader {
     }
 
     /// A home that the operator forced on may have lost the record of a move that the root has completed. Whatever it
-    /// still has of the slot is then the best there is.
+    /// still has of the slot is then the best there is. The same goes for a slot that a forced root has found here.
     fn catch_up_with_map(&mut self, state: &State, cx: &Context) {
         for (&slot, moved) in &cx.view.moved {
             let known = match state.books.tenures.of_slot(slot) {
@@ -296,6 +296,7 @@ impl Leader {
         for (slot, tenure) in state.books.tenures.changed() {
             if let Tenure::Given { by_move, since, kept: true, .. } = tenure
                 && oldest >= since
+                && cx.view.slots[slot as usize] != self.home
                 && cx.view.moved.get(&slot).is_some_and(|moved| moved.number >= by_move)
             {
                 self.batch.push(&Command::Purge { slot, by_move });
@@ -308,6 +309,19 @@ impl Leader {
         (matches!(it.phase, Phase::Streaming { .. }) && it.parts.len() < MAX_PARTS_IN_FLIGHT)
             .then_some(it.pace.next_at)
     }
+}
+
+fn root_was_forced(cx: &Context) -> bool {
+    cx.view.root.leader.is_some_and(|(_, term)| generation(term) > 0)
+}
+
+pub(super) fn strays(state: &State, cx: &Context) -> Vec<Stray> {
+    let strays = state.books.tenures.changed().filter_map(|(slot, tenure)| match tenure {
+        Tenure::Held { by_move, .. } => Some(Stray { slot, by_move, is_held: true }),
+        Tenure::Given { by_move, .. } => Some(Stray { slot, by_move, is_held: false }),
+        Tenure::Never | Tenure::Arriving { .. } => None,
+    });
+    strays.filter(|stray| cx.view.lacks_move(stray.slot, stray.by_move)).collect()
 }
 
 /// A home sends one slot at a time, so its stream needs only this one name.
