@@ -85,7 +85,7 @@ pub(crate) struct Context {
     pub awaiting_view: bool,
     /// The disk is quick and has room, and the root is heard from.
     pub fit: bool,
-    /// It is losing packets, or is still catching up after an absence.
+    /// Lately it lost packets, had a slow disk, or was catching up after an absence.
     pub strained: bool,
     pub ailment: Option<Ailment>,
     pub disk_low: bool,

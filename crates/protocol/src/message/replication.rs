@@ -75,7 +75,7 @@ pub struct RaftMessage {
 pub struct Condition {
     /// It could lead: it has caught up, its disk is quick and has room, and it hears from the root.
     pub fit: bool,
-    /// It should lead only in need: it is losing packets, or is still catching up after an absence.
+    /// It should lead only in need: lately it lost packets, had a slow disk, or was catching up after an absence.
     pub strained: bool,
     pub disk_low: bool,
 }

@@ -15,7 +15,7 @@ use crate::time::Now;
 
 /// After a flush that took longer than a failover, or a spell of lost packets, the node avoids leading for this long.
 const PENALTY: Duration = Duration::from_secs(5);
-/// Bridges the gaps between the copies and the backlogs that a returning node works through.
+/// Bridges the gaps between slow flushes, and between the copies and backlogs that a returning node works through.
 const BREATHER: Duration = Duration::from_secs(1);
 const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
 
@@ -121,7 +121,7 @@ impl Health {
         let failover = cx.failover();
         let flush_wait = self.unflushed.front().map_or(Duration::ZERO, |first| cx.now - first.1);
         if flush_wait > failover {
-            self.disk_slow_until = cx.now + PENALTY;
+            (self.disk_slow_until, self.strained_until) = (cx.now + BREATHER, cx.now + PENALTY);
         }
         let misses_root = root_silence >= failover * 3 / 2;
         if misses_root || cx.receiving.is_some() {

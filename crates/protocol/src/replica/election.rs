@@ -172,7 +172,7 @@ impl Replica {
             None if stays && self.machine.has_long_readers() => READERS_PROBATION,
             None => PROBATION,
         };
-        let is_choosy = stays || ailment == Some(Ailment::LostPackets);
+        let is_choosy = stays || matches!(ailment, Some(Ailment::LostPackets | Ailment::StuckDisk));
         wanted.iter().take(if stays { 1 } else { usize::MAX }).copied().find(|&node| {
             let peer = self.peers.get(&node).filter(|_| node != cx.me());
             let since = peer.and_then(|peer| if is_choosy { peer.well_since } else { peer.fit_since });
