@@ -129,7 +129,7 @@ impl Lane {
                 return;
             }
             if self.load() > FEW_SECTIONS {
-                pacer.pause(&endpoint);
+                pacer.pause(&mut endpoint);
             }
             self.listen(&mut endpoint, &mut coordinator, wakeups_due);
         }

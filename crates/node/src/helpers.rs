@@ -17,14 +17,13 @@ pub(crate) struct Helpers(Vec<SyncSender<Chore>>);
 
 impl Helpers {
     pub fn start() -> Result<Helpers, Error> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let start_one = |_| {
             let (sender, chores) = sync_channel(MAX_WAITING_CHORES);
             let thread = std::thread::Builder::new().name("helper".into());
             let spawned = thread.spawn(move || chores.into_iter().for_each(Chore::run));
             spawned.map(|_| sender).map_err(|cause| Error::System("start a thread", cause))
         };
-        (0..(cores / CORES_PER_HELPER).min(MOST_HELPERS))
+        (0..(crate::cores() / CORES_PER_HELPER).min(MOST_HELPERS))
             .map(start_one)
             .collect::<Result<_, _>>()
             .map(Helpers)

@@ -2,10 +2,11 @@
 //!
 //! One thread runs the protocol in rounds (`server`): take in what has arrived, advance, send. It never waits
 //! for the disk. Encoding, checksums and flushes happen on the threads of `disk_threads`, which answer through
-//! a channel and wake it. `helpers` apply the logs of the homes that the node follows. Everything
-//! that arrives during a round or a flush shares the next one, so batches
-//! grow with the load, and no timer is involved.
+//! a channel and wake it. Under load the `courier` writes its packets, and `helpers` apply the logs of the homes
+//! that it follows. Everything that arrives during a round or a flush shares the next one, so batches grow with the
+//! load, and no timer is involved.
 
+mod courier;
 mod disk_threads;
 mod helpers;
 mod metrics;
@@ -63,4 +64,8 @@ pub fn run(server: Server) -> Result<Ending, Error> {
             .map_err(|cause| Error::System("handle signals", cause))?;
     }
     server.serve(&stop)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

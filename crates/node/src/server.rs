@@ -9,6 +9,7 @@ use holdfast_protocol::node::{Config, LinkSample, Node, Restore};
 use holdfast_storage::{Identity, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
+use crate::courier::Courier;
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
 use crate::metrics::Metrics;
@@ -22,10 +23,13 @@ const SWAMPED_WAIT: Duration = Duration::from_millis(2);
 const LOG_COUNTERS_EVERY: Duration = Duration::from_secs(60);
 /// A peer that refuses us is dialled again and again, and need not fill the log.
 const LOG_DENIALS_EVERY: Duration = Duration::from_secs(10);
+const EVENTS_PER_CLOCK_READING: usize = 32;
 
 pub struct Server {
     node: Node,
-    endpoint: Endpoint,
+    courier: Courier,
+    /// One round's; kept for its capacity.
+    events: Vec<Event>,
     disk: DiskThreads,
     helpers: Helpers,
     dir: PathBuf,
@@ -71,7 +75,8 @@ impl Server {
         tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, "listening");
         Ok(Server {
             node,
-            endpoint,
+            courier: Courier::start(endpoint)?,
+            events: Vec::new(),
             disk,
             helpers: Helpers::start()?,
             dir,
@@ -95,14 +100,15 @@ impl Server {
         let (mut counters_logged, mut pacer) = (Instant::now(), Pacer::default());
         while !stop.load(Ordering::Relaxed) && !self.node.wants_restart() {
             self.round().map_err(failed)?;
-            pacer.pause(&self.endpoint);
+            pacer.pause(&mut self.courier.unflushed());
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
                 counters_logged = Instant::now();
                 self.metrics.log();
             }
         }
         // Closed links tell the peers to elect other leaders without waiting for a timeout.
-        drop(self.endpoint);
+        self.courier.flush();
+        drop(self.courier);
         self.disk.stop().map_err(failed)?;
         self.metrics.log();
         tracing::info!("stopped");
@@ -116,23 +122,23 @@ impl Server {
         }
         if woke >= self.links_sampled_at + LinkSample::INTERVAL {
             self.links_sampled_at = woke;
-            self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
+            self.node.handle_link_samples(self.origin.elapsed(), self.courier.endpoint().sample_links());
         }
         self.node.advance(self.origin.elapsed());
 
         self.roster.follow(self.node.view());
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
-        let view = self.node.view();
+        let (view, mut endpoint) = (self.node.view(), self.courier.endpoint());
         if self.addressed.replace(view.version) != Some(view.version) {
-            self.endpoint.set_nodes(&view.nodes);
+            endpoint.set_nodes(&view.nodes);
         }
-        self.node.drain_messages().for_each(|(to, message)| self.endpoint.send(to, &message));
-        self.endpoint.flush();
+        self.node.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
+        self.courier.dispatch(&mut endpoint);
         self.node.drain_chores().for_each(|(rank, chore)| self.helpers.assign(rank, chore));
 
         let took = self.origin.elapsed() - woke;
-        self.metrics.note_round(took, self.disk.unflushed_bytes(), self.endpoint.counters());
+        self.metrics.note_round(took, self.disk.unflushed_bytes(), endpoint.counters());
         Ok(())
     }
 
@@ -141,13 +147,16 @@ impl Server {
         let wait = self.node.next_wake().saturating_sub(self.origin.elapsed()).min(LONGEST_WAIT);
         if self.disk.is_swamped() {
             // To its peers the node is now cut off, so they go on without it.
+            self.courier.flush();
             std::thread::sleep(wait.min(SWAMPED_WAIT));
             return self.origin.elapsed();
         }
-        let mut woke = None;
-        self.endpoint.poll(wait, |event| {
-            let now = self.origin.elapsed();
-            woke.get_or_insert(now);
+        self.courier.exchange(wait, &mut self.events);
+        let (woke, mut now) = (self.origin.elapsed(), Now::ZERO);
+        for (count, event) in self.events.drain(..).enumerate() {
+            if count % EVENTS_PER_CLOCK_READING == 0 {
+                now = self.origin.elapsed();
+            }
             match event {
                 Event::Message(from, message) => self.node.handle_message(now, from, message),
                 Event::LinkDown(peer) => self.node.handle_link_down(now, peer),
@@ -157,7 +166,7 @@ impl Server {
                 }
                 Event::Denied(..) => {}
             }
-        });
-        woke.unwrap_or_else(|| self.origin.elapsed())
+        }
+        woke
     }
 }

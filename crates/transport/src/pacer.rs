@@ -22,9 +22,6 @@ const DEFAULT_PACKETS_PER_S: u32 = 12_000;
 #[derive(Debug)]
 pub struct Pacer {
     per_packet: Duration,
-    /// A round of fixed length instead, to compare with.
-    fixed: Option<Duration>,
-    round_began: Instant,
     packets_sent: u64,
     /// When the packets sent so far are paid for.
     paid_at: Instant,
@@ -33,12 +30,10 @@ pub struct Pacer {
 impl Default for Pacer {
     /// `HOLDFAST_PACKETS_PER_S` changes the allowance; 0 lifts it.
     fn default() -> Pacer {
-        let setting = |name| std::env::var(name).ok().and_then(|value| value.parse().ok());
-        let allowance = setting("HOLDFAST_PACKETS_PER_S").unwrap_or(DEFAULT_PACKETS_PER_S);
+        let setting = std::env::var("HOLDFAST_PACKETS_PER_S").ok().and_then(|value| value.parse().ok());
+        let allowance = setting.unwrap_or(DEFAULT_PACKETS_PER_S);
         Pacer {
             per_packet: Duration::from_secs(1).checked_div(allowance).unwrap_or_default(),
-            fixed: setting("HOLDFAST_ROUND_US").map(|us| Duration::from_micros(us.into())),
-            round_began: Instant::now(),
             packets_sent: 0,
             paid_at: Instant::now(),
         }
@@ -46,18 +41,16 @@ impl Default for Pacer {
 }
 
 impl Pacer {
-    /// Call at the end of each round.
-    pub fn pause(&mut self, endpoint: &Endpoint) {
+    /// Call at the end of each round. Flushes before it sleeps.
+    pub fn pause(&mut self, endpoint: &mut Endpoint) {
         let (now, packets_sent) = (Instant::now(), endpoint.counters().packets_sent);
         let new = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
         let new = if endpoint.peers() <= FEW_PEERS { 0 } else { new };
         let owed = self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + self.per_packet * new as u32;
         self.paid_at = owed.min(now + LONGEST_PAUSE);
-        let pause =
-            self.fixed.map_or(self.paid_at, |round| self.round_began + round).saturating_duration_since(now);
-        if pause >= SHORTEST_PAUSE {
-            std::thread::sleep(pause);
+        if self.paid_at >= now + SHORTEST_PAUSE {
+            endpoint.flush();
+            std::thread::sleep(self.paid_at.saturating_duration_since(Instant::now()));
         }
-        self.round_began = Instant::now();
     }
 }
