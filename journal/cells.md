@@ -79,16 +79,18 @@ home, was rejected on paper: a root's election would make 2,000 processes shake 
 once. Settling goes through the grid for the same reason. Raft does not, so that no election depends on a third node.
 
 - 1,000 simulated machines in 32 domains lose one, with the root's leader and 32 compute nodes: every promise that the run
-  exercises held, and the slowest section took 0.66 s. At 256 machines, which every test run has, it was 0.67 s with the fixed gap.
+  exercises held, and the slowest section took 0.66 s. At 256 machines, which every test run has, it was 0.61 s.
 - 36 machines of real processes: one is cut off (root's leader, relay), then a gateway is paused, then killed. Slowest 0.91 s.
 - 1,000 nodes and 1,000 compute nodes on the one host, at 2,000/s: healthy in 10-13 s, verified, 7,154 connections. Idle, a
   node used 0.8% of a core. `status` took 0.7 s. The host was overloaded, so the p50 of 169 ms says little.
 
 Bugs that the simulator found in the cells, all of them stalls:
 
-- A gateway offered itself only if it heard half its neighbours. In a 2 by 2 grid with one machine dead nobody did, and
+- A gateway offered itself only if it heard half its neighbours. With three machines in two cells and one dead, nobody did, and
   compute nodes stayed longest on the dead one (10 of 1,500 seeds, up to 9 s). Hearing the root now suffices.
 - A root's leader that was cut from the nodes still heard itself, and kept its compute nodes for 1.1 s (sections of 1.7 s).
+- A node that was cut from its only neighbour got requests by a detour, and sent its answers into the cut (1 of 6,000 seeds,
+  3.2 s). It now takes any node that it hears.
 - A new epoch sent a compute node back through the removed gateways, for long enough to be fenced again.
 
 ## What still grows with the cluster

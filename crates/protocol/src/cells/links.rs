@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::ids::Peer;
+use crate::ids::{NodeId, Peer};
 use crate::layout::Timing;
 use crate::message::{Body, Label, Message, Offer, Parcel};
 use crate::time::Now;
@@ -60,6 +60,12 @@ impl Links {
     /// What the other end offers, if the link is up.
     pub fn offer(&self, peer: Peer, now: Now) -> Option<Offer> {
         self.links.get(&peer).filter(|link| now < link.up_until).map(|link| link.offer)
+    }
+
+    /// The lowest node whose link is up, watched or not.
+    pub fn any_node_up(&self, now: Now) -> Option<NodeId> {
+        let up = self.links.iter().filter(|(_, link)| now < link.up_until);
+        up.filter_map(|(&peer, _)| if let Peer::Node(node) = peer { Some(node) } else { None }).min()
     }
 
     pub fn hear(&mut self, from: Peer, parcel: &Parcel, now: Now) {

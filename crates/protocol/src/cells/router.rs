@@ -2,7 +2,8 @@
 //!
 //! The usual way is the sender's gateway, the corner in its cell, the receiver's gateway, and the receiver. Each node on
 //! it looks only at its own links. If the first corner is down it takes the other. If the next node is down it hands the
-//! letter to any neighbour, which sends it straight to its address; with no neighbour left it does that itself. A node
+//! letter to any neighbour, which sends it straight to its address; with no neighbour left, to any node that it hears,
+//! and with none it sends the letter there itself. A node
 //! whose gateway is down acts as its own. Letters keep their order for as long as no link changes.
 
 use std::time::Duration;
@@ -182,7 +183,13 @@ impl Router {
             *detoured = true;
             // Always the same neighbour for one address, which keeps the order and makes few new connections.
             let (first, second) = self.neighbours.split_at(to as usize % self.neighbours.len().max(1));
-            second.iter().chain(first).copied().find(is_up).unwrap_or(to)
+            second
+                .iter()
+                .chain(first)
+                .copied()
+                .find(is_up)
+                .or_else(|| self.links.any_node_up(now))
+                .unwrap_or(to)
         })
     }
 
