@@ -93,6 +93,9 @@ Bugs that the simulator found in the cells, all of them stalls:
   3.2 s). It now takes any node that it hears.
 - A new epoch sent a compute node back through the removed gateways, for long enough to be fenced again.
 
+After the last fix, 12,000 seeds with cells in every one (`holdfast-sim --cells`) passed; the slowest section under a single
+fault took 1.66 s.
+
 ## What still grows with the cluster
 - The root's messages grow with the cells, but their **bytes** with the processes: each beat and report is inside.
 - A view has an entry for each node, slot and epoch, and every process keeps one. Joiners get changes and not copies, now

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use holdfast_sim::seed::{Options, run, run_all};
-use holdfast_sim::{MILLI, SECOND};
+use holdfast_sim::{MILLI, SECOND, Seen};
 
 /// A run of at least this many seeds fails if some kind of event never happened in it.
 const SEEDS_FOR_FULL_COVERAGE: u64 = 1_000;
@@ -76,8 +76,10 @@ fn search(args: &Args, options: Options) -> bool {
     for (seed, failure) in &summary.failures {
         println!("seed {seed} failed: {}", failure.lines().next().unwrap_or_default());
     }
-    let missing =
+    let mut missing =
         if summary.seeds >= SEEDS_FOR_FULL_COVERAGE { summary.coverage.never_seen() } else { Vec::new() };
+    // Through cells, followers report to their leader only.
+    missing.retain(|&seen| !args.cells || seen != Seen::DirectReport);
     if !missing.is_empty() {
         println!("These never happened: {missing:?}");
     }
