@@ -148,6 +148,12 @@ impl Replica {
 
         let since_hand_over = self.election.handed_over_at.map_or(Duration::MAX, |at| cx.now - at);
         if since_hand_over >= HAND_OVER_LIMIT {
+            if self.raft.raft.lead_transferee.is_some()
+                && cx.ailment == Some(Ailment::LostPackets)
+                && self.abdicate(cx)
+            {
+                return;
+            }
             self.raft.raft.abort_leader_transfer();
         }
         if since_hand_over >= HAND_OVER_INTERVAL
@@ -157,6 +163,31 @@ impl Replica {
             self.election.handed_over_at = Some(cx.now);
             self.raft.transfer_leader(raft_id(successor));
         }
+    }
+
+    /// A hand-over needs the very links that are losing packets. The followers have sound ones, so if they are a majority
+    /// this leader leaves the election to them. Returns whether it did.
+    fn abdicate(&mut self, cx: &mut Context) -> bool {
+        let is_well = |node: &NodeId| {
+            self.peers.get(node).is_some_and(|peer| {
+                peer.well_since.is_some()
+                    && peer.follower_heard.is_some_and(|at| cx.now < at + cx.failover() * 2)
+            })
+        };
+        let well = || self.members.voters.iter().copied().filter(|&node| node != cx.me()).filter(is_well);
+        let matched =
+            |node: &NodeId| self.raft.raft.prs().get(raft_id(*node)).map(|progress| progress.matched);
+        let Some(best) =
+            well().max_by_key(matched).filter(|_| well().count() > self.members.voters.len() / 2)
+        else {
+            return false;
+        };
+        let term = self.term();
+        self.raft.raft.send_timeout_now(raft_id(best));
+        self.raft.raft.become_follower(term, 0);
+        self.sync_role(cx);
+        self.election.stand_at = cx.now + cx.failover() * 2;
+        true
     }
 
     /// A follower that should lead instead of this replica.

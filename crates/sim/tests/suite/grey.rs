@@ -154,3 +154,14 @@ fn tries_in_doubt_are_settled_as_soon_as_the_silent_home_has_a_new_leader() {
         assert!(world.run_until(30 * MILLI, is_settled), "{lead} ms into the pause");
     }
 }
+
+#[test]
+fn a_lossy_leader_steps_down_even_if_it_cannot_get_through_to_its_successor() {
+    let (mut world, a, _) = stage();
+    keep_busy(&mut world, a);
+    world.run_for(SECOND);
+    lose_packets(&mut world, &[0], 300 * MILLI);
+    world.intercept(|letter| (letter.from, letter.to) == (Peer::Node(0), Peer::Node(1)));
+    lose_packets(&mut world, &[0], 400 * MILLI);
+    assert_eq!(world.leader(HOME), Some(2));
+}
