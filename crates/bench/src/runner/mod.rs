@@ -65,6 +65,9 @@ pub struct Pace {
     /// Open loop: sections offered a second by this process; latency counts from the scheduled arrival
     #[arg(long, value_parser = positive, conflicts_with = "think_ms")]
     pub rate: Option<f64>,
+    /// With --rate: the rate during the warm-up instead, to see how the cluster recovers from a surge
+    #[arg(long, value_parser = positive, requires = "rate")]
+    pub warmup_rate: Option<f64>,
     /// With --rate: an arrival that finds no free thread for this long is dropped, and counted as shed
     #[arg(long, default_value_t = 5_000)]
     pub shed_ms: u64,
@@ -82,6 +85,19 @@ impl Pace {
     /// The warm-up and the measured time together.
     pub fn length(&self) -> Duration {
         Duration::from_secs_f64(self.warmup + self.seconds)
+    }
+
+    fn arrivals_within(&self, time: Duration) -> u64 {
+        let (time, rate) = (time.as_secs_f64(), self.rate.unwrap_or(0.0));
+        let early = time.min(self.warmup);
+        (self.warmup_rate.unwrap_or(rate) * early + rate * (time - early)).ceil() as u64
+    }
+
+    /// How long after the start this arrival is due.
+    fn time_of(&self, arrival: u64, rate: f64) -> Duration {
+        let warmup_rate = self.warmup_rate.unwrap_or(rate);
+        let early = (arrival as f64).min(warmup_rate * self.warmup);
+        Duration::from_secs_f64(early / warmup_rate + (arrival as f64 - early) / rate)
     }
 }
 
@@ -151,7 +167,7 @@ impl Runner {
         let measure = start + Duration::from_secs_f64(self.pace.warmup);
         let window = Window { start, measure, end: start + self.pace.length() };
         self.announce(measure);
-        self.next_arrival.store(self.arrivals_within(start.elapsed()), Relaxed);
+        self.next_arrival.store(self.pace.arrivals_within(start.elapsed()), Relaxed);
         thread::scope(|scope| {
             for index in 0..self.pace.threads {
                 let make = &make;
@@ -168,8 +184,8 @@ impl Runner {
             anyhow::Ok(())
         })?;
         let mut all = self.so_far();
-        let served = self.next_arrival.load(Relaxed).max(self.arrivals_within(measure - start));
-        all.shed += self.arrivals_within(self.pace.length()).saturating_sub(served);
+        let served = self.next_arrival.load(Relaxed).max(self.pace.arrivals_within(measure - start));
+        all.shed += self.pace.arrivals_within(self.pace.length()).saturating_sub(served);
         all.activity = Some(self.activity.snapshot());
         Ok(all)
     }
@@ -191,10 +207,6 @@ impl Runner {
 
     fn shard(&self, thread: u32) -> std::sync::MutexGuard<'_, Measurement> {
         self.shards[thread as usize % self.shards.len()].lock().expect("recording does not panic")
-    }
-
-    fn arrivals_within(&self, time: Duration) -> u64 {
-        self.pace.rate.map_or(0, |rate| (rate * time.as_secs_f64()).ceil() as u64)
     }
 
     fn drive(&self, index: u32, window: Window, mut work: impl FnMut(&mut Lap) -> Result<()>) {
@@ -228,7 +240,7 @@ impl Runner {
         loop {
             let now = Some(Instant::now()).filter(|&now| is_open(now))?;
             let arrival = self.next_arrival.fetch_add(1, Relaxed);
-            let due = window.start + Duration::from_secs_f64(arrival as f64 / rate);
+            let due = window.start + self.pace.time_of(arrival, rate);
             if due >= window.end {
                 return None;
             }
@@ -271,7 +283,7 @@ mod tests {
     use super::*;
 
     fn pace(rate: Option<f64>) -> Pace {
-        Pace { threads: 2, seconds: 0.5, warmup: 0.0, think_ms: 0.0, rate, shed_ms: 100 }
+        Pace { threads: 2, seconds: 0.5, warmup: 0.0, think_ms: 0.0, rate, warmup_rate: None, shed_ms: 100 }
     }
 
     #[test]

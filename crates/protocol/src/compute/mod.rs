@@ -12,7 +12,6 @@ mod cache;
 mod coordinator;
 mod port;
 mod shared;
-pub(crate) mod trial;
 
 pub use attempt::{Footprint, Mode, Try};
 pub use cache::Cache;

@@ -98,7 +98,7 @@ impl Claims {
             match place.claim {
                 Claim::Exclusive => return true,
                 Claim::Shared if mode != Mode::Read => return true,
-                Claim::Shared | Claim::Never => {}
+                Claim::Shared | Claim::IfStarved => {}
                 Claim::IfContended => starving |= place.waiter.is_some() && now > place.since + STARVED_AFTER,
             }
         }

@@ -157,8 +157,8 @@ pub enum Claim {
     Shared,
     /// Until released, no younger section may read or write these lines in a commit.
     Exclusive,
-    /// Waits for prepared writes alone.
-    Never,
+    /// Waits for prepared writes alone, unless they keep coming: then it is `IfContended`.
+    IfStarved,
 }
 
 /// A place in one leader's feed of changed pages.

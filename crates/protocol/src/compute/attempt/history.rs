@@ -14,12 +14,12 @@ use rustc_hash::FxHashMap;
 
 use super::read_set::ReadSet;
 use super::write_buffer::WriteBuffer;
-use crate::compute::trial::TRIAL;
 use crate::message::Claim;
 use crate::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
 
 /// Backing off this often takes over a second, in which a queue of claiming adders drains.
 const LOSSES_BEFORE_ADDS_ARE_CLAIMED: u32 = 24;
+const LOSSES_BEFORE_CLAIMS_IN_A_CROWD: u32 = 3;
 const MAX_LOST_LINES: usize = 256;
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
 
@@ -74,15 +74,11 @@ impl History {
 
     /// After a loss. `is_crowded`: many of this compute node's tries lose.
     pub fn consider_claims(&mut self, is_crowded: bool) {
-        self.claims |= !is_crowded || self.failed_tries >= TRIAL.claim_after;
+        self.claims |= !is_crowded || self.failed_tries >= LOSSES_BEFORE_CLAIMS_IN_A_CROWD;
     }
 
     /// How long to wait before the next try.
-    pub fn back_off(&self, lot: u64) -> Duration {
-        if (TRIAL.back_off || TRIAL.pause && !self.claims) && self.failed_tries > 0 {
-            let window_us = 1000 << self.failed_tries.min(9);
-            return Duration::from_micros((lot.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % window_us);
-        }
+    pub fn back_off(&self) -> Duration {
         match self.idle_losses {
             0 | 1 => Duration::ZERO,
             losses => Duration::from_micros(125 << losses.min(16)).min(LONGEST_BACK_OFF),
@@ -90,9 +86,6 @@ impl History {
     }
 
     pub fn claim(&self, Lines { page, mask }: Lines) -> Claim {
-        if TRIAL.back_off {
-            return Claim::Never;
-        }
         if !self.claims {
             return Claim::IfContended;
         }
@@ -104,9 +97,6 @@ impl History {
 
     /// The lines to claim just before the commit, because the try changes them without having read them.
     pub fn blind_claims(&self, reads: &ReadSet, writes: &WriteBuffer) -> Vec<Lines> {
-        if TRIAL.back_off {
-            return Vec::new();
-        }
         let mut lines: Vec<Lines> =
             self.lost.iter().copied().filter(|lost| writes.is_zeroed(lost.page)).collect();
         let claims_adds = self.losses_on_adds >= LOSSES_BEFORE_ADDS_ARE_CLAIMED;

@@ -304,7 +304,7 @@ impl<P: Port> Try<P> {
         self.last_home = self.touched_home();
         self.fail(Failure::Conflict(None));
         self.end();
-        let back_off = self.history.back_off(self.this.caller.number).min(self.port.timeout());
+        let back_off = self.history.back_off().min(self.port.timeout());
         if back_off > Duration::ZERO {
             let until = self.port.now() + back_off;
             port::call(&mut self.port, until, Task::Sleep).await?;

@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 use super::read_set::{ALWAYS, ReadSet};
 use super::{Mode, Progress, Try};
 use crate::compute::port::{self, Failure, Port, Query, Question, Task};
-use crate::compute::trial::TRIAL;
 use crate::ids::HomeId;
 use crate::message::{Claim, FeedCursor, HomeReply, Read, When};
 use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
@@ -25,6 +24,9 @@ const MAX_EXTENTS_PER_READ: usize = 32;
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// A writing try that has fetched from a page this often is walking through it, and gets the rest.
 const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
+/// A turn at one home is held while the try waits at another. In a crowd that makes convoys, so a fetch from more pages
+/// than this takes none.
+const MAX_TURNS_IN_A_CROWD: usize = 2;
 const MAP_POLL: Duration = Duration::from_millis(5);
 const MAP_PATIENCE: Duration = Duration::from_millis(300);
 /// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
@@ -160,9 +162,7 @@ impl<P: Port> Try<P> {
             let mask = self.this.writes.unsettled(extent) & !fetched;
             if mask != 0 && !self.this.pinned.contains_key(&extent.page) {
                 // A retry would claim the whole page.
-                let whole = (TRIAL.pages || fetches == FETCHES_BEFORE_WHOLE_PAGE)
-                    && !TRIAL.ranges
-                    && self.history.failed_tries == 0;
+                let whole = fetches == FETCHES_BEFORE_WHOLE_PAGE && self.history.failed_tries == 0;
                 missing
                     .push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
             }
@@ -178,17 +178,16 @@ impl<P: Port> Try<P> {
             let questions = match self.mode() {
                 Mode::ReadOnly => {
                     let stamp = self.stamp(false).await?;
-                    let mut questions =
-                        self.plan_from_cache(&mut extents, stamp, cacheable && !TRIAL.ranges).await?;
+                    let mut questions = self.plan_from_cache(&mut extents, stamp, cacheable).await?;
                     questions.extend(self.reads_of(&extents, |_| When::Snapshot(stamp)));
                     questions
                 }
                 Mode::Writing => {
                     self.borrow_from_cache(&mut extents).await?;
-                    let is_wide = TRIAL.wide && extents.len() > 2;
+                    let skips_turns = extents.len() > MAX_TURNS_IN_A_CROWD && self.shared.is_crowded();
                     self.reads_of(&extents, |lines| {
                         self.latest(match self.history.claim(lines) {
-                            Claim::IfContended if is_wide => Claim::Never,
+                            Claim::IfContended if skips_turns => Claim::IfStarved,
                             claim => claim,
                         })
                     })

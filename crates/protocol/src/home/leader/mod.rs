@@ -185,9 +185,7 @@ impl Leader {
         }
         match command {
             // Nobody else has a say, so its locks need not last until the coordinator's decision has come back.
-            Command::Prepare(ref yes)
-                if yes.participants.iter().nth(1).is_none() && !crate::compute::trial::TRIAL.late =>
-            {
+            Command::Prepare(ref yes) if yes.participants.iter().nth(1).is_none() => {
                 let key = yes.key;
                 state.apply(command);
                 self.settle(key, state, cx);

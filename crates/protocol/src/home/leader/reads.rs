@@ -23,6 +23,8 @@ use crate::time::{Now, Span, Time};
 
 /// After this a read stops waiting for older sections, and any other request is dropped, to be sent again.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+/// Adds can keep a line locked for ever, and give way only to a read that is in line.
+const MAX_WAIT_OUT_OF_LINE: Duration = Duration::from_millis(50);
 const MAX_WATCH: Duration = Duration::from_secs(1);
 const MAX_WAITING_REQUESTS: usize = 1 << 17;
 
@@ -105,6 +107,12 @@ impl Leader {
 
     fn attempt(&mut self, waiter: Waiter, mut parked: Parked, state: &State, cx: &mut Context) {
         let (peer, id) = waiter;
+        if let HomeRequest::Read(_, Read { when: When::Latest { claim: claim @ Claim::IfStarved, .. }, .. }) =
+            &mut parked.request
+            && cx.now > parked.since + MAX_WAIT_OUT_OF_LINE
+        {
+            *claim = Claim::IfContended;
+        }
         let answer = match &parked.request {
             HomeRequest::Read(_, read) => self.read(waiter, read, parked.dismissed, state, cx),
             HomeRequest::Confirm { read_at, at, lines, .. } => {
@@ -206,7 +214,7 @@ impl Leader {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
         let mut span = Span { until: self.reach(time, state)?.min(held.until), ..held };
-        if let When::Latest { age, claim: Claim::Never, .. } = read.when {
+        if let When::Latest { age, claim: Claim::IfStarved, .. } = read.when {
             self.take_turn(waiter, read, age, Claim::IfContended, true, cx.now)?;
         } else if let When::Latest { age, claim, .. } = read.when {
             self.take_turn(waiter, read, age, claim, dismissed, cx.now)?;
