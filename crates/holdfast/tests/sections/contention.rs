@@ -102,3 +102,27 @@ fn wide_sections_that_only_write_or_only_read_commit_among_quick_ones() {
         }
     });
 }
+
+/// Most tries are retries, so wide reads take no turns, and the adders never leave the counter free.
+#[test]
+fn adders_do_not_starve_a_wide_read_in_a_crowd() {
+    let (_cluster, space) = start();
+    space.set_timeout(Duration::from_secs(4));
+    let retries = AtomicU64::new(0);
+    let step = |thread, _| {
+        if thread >= 20 {
+            return space.run(|section| section.add(at(0), 1)).unwrap();
+        }
+        let mut section = space.begin().unwrap();
+        section.retry().and_then(|()| get(&mut section, at(STRIPE))).unwrap();
+        retries.fetch_add(1, Ordering::Relaxed);
+    };
+    let read = || {
+        while retries.load(Ordering::Relaxed) < 3000 {
+            thread::sleep(Duration::from_millis(50));
+        }
+        let ranges = [0, 2, 3].map(|stripe| (at(stripe * STRIPE), 8));
+        (0..10).for_each(|_| space.begin().unwrap().prefetch(&ranges).unwrap());
+    };
+    meanwhile(THREADS, step, read);
+}
