@@ -21,6 +21,8 @@ const COMMITS_IN_MEAN: u32 = 64;
 
 pub struct Admission<T> {
     in_flight: usize,
+    /// Those among them that are first tries.
+    first_in_flight: usize,
     pub limit: Limit,
     mean_commit: Duration,
     /// The tries whose turns have not lapsed, oldest first.
@@ -33,6 +35,7 @@ impl<T> Admission<T> {
     pub fn new(fixed_limit: Option<usize>) -> Admission<T> {
         Admission {
             in_flight: 0,
+            first_in_flight: 0,
             limit: Limit::new(fixed_limit),
             mean_commit: Duration::ZERO,
             admitted: VecDeque::new(),
@@ -62,8 +65,10 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// Half of the limit is kept for first tries, or a stream of retries could shut them out for ever.
     fn has_room(&self) -> bool {
-        self.admission.in_flight < self.admission.limit.tries
+        let Admission { in_flight, first_in_flight, ref limit, .. } = self.admission;
+        in_flight < limit.tries || first_in_flight < limit.tries.div_ceil(2)
     }
 
     fn let_in(&mut self, caller: Caller, ticket: T, request: Request) {
@@ -72,7 +77,8 @@ impl<T> Coordinator<T> {
             return self.complete(ticket, Err(Failure::Fenced));
         };
         if !std::mem::replace(&mut open.admitted, true) {
-            open.in_flight = true;
+            open.in_flight = Some(caller.role);
+            self.admission.first_in_flight += usize::from(caller.role == Role::FirstTry);
             self.admission.in_flight += 1;
             let Admission { limit, queue, mean_commit, .. } = &mut self.admission;
             limit.note_try(caller.role == Role::Retry, !queue.is_empty(), *mean_commit);
@@ -82,7 +88,8 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn leave_flight(&mut self, number: TryNo) {
-        if self.tries.get_mut(number).is_some_and(|open| std::mem::take(&mut open.in_flight)) {
+        if let Some(role) = self.tries.get_mut(number).and_then(|open| open.in_flight.take()) {
+            self.admission.first_in_flight -= usize::from(role == Role::FirstTry);
             self.admission.in_flight -= 1;
         }
     }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Coordinator;
-use crate::compute::port::{Caller, TryNo};
+use crate::compute::port::{Caller, Role, TryNo};
 use crate::ids::{Age, HomeId, TryId};
 use crate::message::{CLAIM_LAPSE, HomeRequest, Readers};
 use crate::time::{Now, Time};
@@ -42,8 +42,8 @@ pub struct OpenTry {
     pub id: Option<TryId>,
     /// It has been let in, and does not queue again.
     pub admitted: bool,
-    /// It counts toward the limit on tries in flight.
-    pub in_flight: bool,
+    /// Set while it counts toward the limit on tries in flight.
+    pub in_flight: Option<Role>,
     /// It ends with its commit, whatever becomes of its caller.
     pub committing: bool,
     /// The homes at which it holds or awaits claims.
@@ -81,7 +81,7 @@ impl<T> Coordinator<T> {
                 first_ask: self.stamper.want(),
                 id: None,
                 admitted: false,
-                in_flight: false,
+                in_flight: None,
                 committing: false,
                 claims: SmallVec::new(),
                 age: caller.age,
