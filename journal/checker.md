@@ -31,7 +31,7 @@ those times would hide itself.
   so `kill -9` cannot lose the record of a write that may appear.
 
 ## Measured
-On a shared machine while others compiled, so the times are rough. One thread, histories from the tests' own store:
+On a machine that was also compiling, so the times are rough. One thread, histories from the tests' own store:
 
 | tries | 250,000 | 1,000,000 | 4,000,000 |
 |---|---|---|---|

@@ -24,12 +24,20 @@ what it believed about that follower.
 - We first let any group go on once all members were present. With two wiped disks and a third that lagged, that
   answers from stale data. So a disk that is *known* to be empty or damaged is present but is no witness, and
   stays so across restarts until it has caught up.
+- We believed that once every voter had said how far it had got, the best answer covered everything acknowledged. It does
+  not, and **the design lost an acknowledged commit**, in one of the simulator's seeds in 50,000. A leader died with an append
+  still on the wire and came back empty. The append reached a follower *after* that follower had answered, and made a quorum
+  with the copy that was gone. The empty replica then elected the third, which lacked it. An answer is worth something only if
+  its giver can no longer join a quorum with the asker's past; so when no leader answers, all voters first move to a new term.
+- We counted quorums by the present members only. Just after a change of members a candidate may still count by the old ones,
+  so a restarted replica could forget a vote that mattered, and the simulator found two leaders in one term. Recovery now waits
+  for an empty entry that follows each change. [bugs-simulator.md](bugs-simulator.md) has more on both.
 
 **What remains.** Two *old* disks in one group, with the third replica behind as well, look exactly like a power
 loss of two machines. No protocol can tell them apart; `docs/promises.md` states the assumption.
 
 **The cost.** While one replica is away for good, a restart of a second blocks the group until the first is rebuilt
-elsewhere or the operator forces it on. We take that: the brief ranks a right answer above a quick one.
+elsewhere or the operator forces it on. We take that: a right answer ranks above a quick one.
 
 **Forcing on.** The operator's override starts a new history, and marks it in the high bits of the term. Any replica
 of the old history that hears of the new one wipes itself, so the two cannot mix.

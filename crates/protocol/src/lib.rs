@@ -1,6 +1,6 @@
 //! Holdfast's protocol, as state machines with no sockets, files, threads or clock.
 //!
-//! Inputs are `handle_*` calls, outputs are `poll_*` calls, and the time and the seed are arguments, so
+//! Inputs are `handle_*` calls, outputs are `drain_*` calls, and the time and the seed are arguments, so
 //! the same code runs in the server, in the library and under the simulator. `docs/protocol.md` tells
 //! the story; the modules follow it:
 //!

@@ -1,7 +1,7 @@
 //! What an operator watches: a live page for the cluster, and Prometheus metrics for it and for each node.
 //!
 //! [`watch`] surveys the cluster once a second, as `holdfast status` does. `history` turns the surveys into
-//! samples and `timeline` into events, and `page.html` draws them. It only asks: it joins no epoch, and no
+//! samples and `timeline` into events, and `page` draws them. It only asks: it joins no epoch, and no
 //! request to it changes anything.
 
 mod history;

@@ -10,7 +10,8 @@ use holdfast_testbed::Cluster;
 
 use crate::tools::{in_repository, shell};
 
-fn follow(guide: &str) {
+/// Cargo builds a Rust program from its copy in the library's examples, which must be the same.
+fn follow(guide: &str, example: Option<&str>) {
     let cluster = Cluster::start(3, 3);
     // The guides use the cluster that `holdfast up` makes.
     symlink(".", cluster.folder().join("holdfast-local")).unwrap();
@@ -26,16 +27,16 @@ fn follow(guide: &str) {
                 code += lines;
                 fs::write(file.as_ref().expect("the first block names a file"), &code).unwrap();
             }
-            // Cargo builds the Rust guide's program from a copy, which must be the same.
             ("rust", lines) => code += &format!("\n{lines}"),
             ("sh", lines) if lines.starts_with("cargo build") => {
-                let example = fs::read_to_string(in_repository("crates/holdfast/examples/shop.rs")).unwrap();
-                assert_eq!(code.trim(), example.trim());
-                let built = holdfast_testbed::build(&["--package", "holdfast", "--example", "shop"]);
-                symlink(built.join("examples/shop"), cluster.folder().join("shop")).unwrap();
+                let name = example.expect("the guide has a Rust program");
+                let copy = in_repository(&format!("crates/holdfast/examples/{name}.rs"));
+                assert_eq!(code.trim(), fs::read_to_string(copy).unwrap().trim());
+                let built = holdfast_testbed::build(&["--package", "holdfast", "--example", name]);
+                symlink(built.join("examples").join(name), cluster.folder().join(name)).unwrap();
             }
-            ("console", session) => {
-                for step in format!("\n{session}").split("\n$ ").skip(1) {
+            ("console", transcript) => {
+                for step in format!("\n{transcript}").split("\n$ ").skip(1) {
                     let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
                     assert_eq!(shell(&cluster, command).trim(), expected.trim(), "{command}");
                     commands_run += 1;
@@ -48,17 +49,22 @@ fn follow(guide: &str) {
 }
 
 #[test]
+fn the_readme() {
+    follow("README.md", Some("first"));
+}
+
+#[test]
 fn the_rust_guide() {
-    follow("docs/guide-rust.md");
+    follow("docs/guide-rust.md", Some("shop"));
 }
 
 #[test]
 fn the_c_guide() {
-    follow("docs/guide-c.md");
+    follow("docs/guide-c.md", None);
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn the_cpp_guide() {
-    follow("docs/guide-cpp.md");
+    follow("docs/guide-cpp.md", None);
 }

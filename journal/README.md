@@ -1,0 +1,46 @@
+# The journal
+
+Why Holdfast is as it is. Each entry gives a problem, the options with their figures, the choice, and the wrong guesses.
+Entries tell of the time when they were written; [docs](../docs/architecture.md) says what is true now. "The starting
+design" is the sketch that we had before any code, and "traps" are the twelve mistakes that it warned of
+([listed here](simulator.md)). BOX, RACK, FLEET and the like are [the set-ups](../docs/workloads.md).
+
+## The protocol
+- [earlier-work](earlier-work.md): what we took from failure-atomic shared memory and hierarchical fault tolerance
+- [commit-by-term](commit-by-term.md): a prepare names a term, so a "no" needs no log
+- [versions](versions.md): versions live only in the leader
+- [restarts](restarts.md): never trust the disk
+- [checkpoints](checkpoints.md): streams that end in the present
+- [moving-slots](moving-slots.md): a move cuts time in two
+- [cells](cells.md): batching and control traffic at a thousand nodes
+
+## Disk, network and speed
+- [log](log.md): one log for a node, and its checkpoint files
+- [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
+
+## The program's side
+- [compute-node](compute-node.md): one try, written once, and a few lanes
+- [cache](cache.md): a cache of spans
+- [heap](heap.md): allocating inside sections
+- [plain-pointers](plain-pointers.md): ordinary C++ in a section
+- [priority-queues](priority-queues.md): queues whose every pointer costs a round trip, and the map
+- [dispatch](dispatch.md): the solver's sections
+
+## Operating
+- [status](status.md): telling the truth when the root is down
+- [placement](placement.md): growing, shrinking and restarting under load
+- [backup](backup.md): one moment of a space that is being written
+
+## Knowing that it is right
+- [model-check](model-check.md): checking the commit protocol before there was code
+- [simulator](simulator.md): a simulator that runs the real code
+- [checker](checker.md): checking millions of sections for one order
+- [bench-verification](bench-verification.md): showing that each update is there exactly once
+- [bench-peers](bench-peers.md): making the peers fast
+
+## Bugs, by what found them
+- [bugs-simulator](bugs-simulator.md): the simulator, among them the ones that lost data
+- [bugs-chaos](bugs-chaos.md): fault runs on real processes
+- [bugs-real-machines](bugs-real-machines.md): runs on many machines
+- [bugs-storage](bugs-storage.md), [bugs-compute](bugs-compute.md), [bugs-interface](bugs-interface.md): the tests of storage, of sections, and of C and C++
+- [bugs-freight](bugs-freight.md): the solver
