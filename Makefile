@@ -20,8 +20,8 @@ demo: build
 # `cargo test` has built the command, so the testbed need not build it again with other features.
 test: export HOLDFAST_BIN := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/holdfast
 test: lint
-	@scripts/need c++ go namespaces
-	cargo test --workspace --locked
+	@scripts/need c++ go python namespaces
+	cargo test --workspace --locked --no-fail-fast
 
 lint:
 	@scripts/need rust lint
