@@ -87,11 +87,12 @@ pub(crate) struct Context {
     pub fit: bool,
     /// Lately it lost packets, had a slow disk, or was catching up after an absence.
     pub strained: bool,
+    pub lossy: bool,
     pub ailment: Option<Ailment>,
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,
-    /// The one group whose copy this node is receiving; a copy doubles that group's memory for a while.
+    /// The one home whose copy this node is receiving; a copy doubles that group's memory for a while.
     pub receiving: Option<GroupId>,
     /// Each replica's share of the memory budget for its log, and each leader's for old versions.
     pub log_budget_bytes: usize,
@@ -115,6 +116,7 @@ impl Context {
             awaiting_view: false,
             fit: true,
             strained: false,
+            lossy: false,
             ailment: None,
             disk_low: false,
             disk_behind: false,

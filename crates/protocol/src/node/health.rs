@@ -62,6 +62,7 @@ pub(super) struct Health {
     links: BTreeMap<NodeId, Link>,
     disk_slow_until: Now,
     lossy_until: Now,
+    suspect_until: Now,
     strained_until: Now,
 }
 
@@ -103,7 +104,7 @@ impl Health {
             self.lossy_until = now + PENALTY;
         }
         if suspect == Verdict::Ours {
-            self.strained_until = now + PENALTY;
+            self.suspect_until = now + PENALTY;
         }
     }
 
@@ -129,7 +130,8 @@ impl Health {
         }
         cx.disk_behind = self.unflushed_bytes > MAX_UNFLUSHED_BYTES;
         cx.fit = !is_resting && !cx.disk_low && !misses_root && cx.now >= self.disk_slow_until;
-        cx.strained = cx.now < self.strained_until.max(self.lossy_until);
+        cx.lossy = cx.now < self.suspect_until.max(self.lossy_until);
+        cx.strained = cx.lossy || cx.now < self.strained_until;
 
         // Commits need not wait for a leader's own disk, until what it has yet to write is too much to hold.
         let is_backed_up = flush_wait > failover && self.unflushed_bytes > MAX_UNFLUSHED_BYTES / 4;
@@ -164,7 +166,7 @@ mod tests {
         for repeats in [&[10, 0][..], &[10], &[10, 10, 0, 0, 0], &[1, 1]] {
             let mut health = Health::default();
             second(&mut health, repeats, Now::ZERO);
-            assert_eq!((health.lossy_until, health.strained_until), (Now::ZERO, Now::ZERO), "{repeats:?}");
+            assert_eq!((health.lossy_until, health.suspect_until), (Now::ZERO, Now::ZERO), "{repeats:?}");
         }
     }
 

@@ -14,7 +14,7 @@ use super::codec::{self, node_id, raft_id};
 use super::{Machine, Replica, Streamed};
 use crate::context::Context;
 use crate::disk::{DiskEvent, DiskOp, FileId, Members, Position};
-use crate::ids::{NodeId, Term};
+use crate::ids::{GroupId, NodeId, Term};
 use crate::message::ReplicaBody;
 use crate::time::Now;
 
@@ -237,11 +237,11 @@ impl Replica {
     }
 
     fn begin_inbound(&mut self, from: NodeId, first: &Part, cx: &mut Context) {
-        if cx.receiving.is_some() {
+        // The root is small, and must not wait behind a home that needs one copy after another.
+        if self.group != GroupId::Root && *cx.receiving.get_or_insert(self.group) != self.group {
             return;
         }
         tracing::info!(group = %self.group, from, "receiving a copy");
-        cx.receiving = Some(self.group);
         self.inbound = Some(Inbound {
             from,
             term: first.term,
@@ -258,7 +258,7 @@ impl Replica {
 
     pub(super) fn abandon_inbound(&mut self, cx: &mut Context) {
         if let Some(inbound) = self.inbound.take() {
-            cx.receiving = None;
+            cx.receiving.take_if(|group| *group == self.group);
             cx.disk_ops.push(DiskOp::Discard { file: inbound.file });
         }
     }
@@ -305,7 +305,7 @@ impl Replica {
             unreachable!("Raft is only ever offered a whole copy");
         };
         tracing::info!(group = %self.group, index = at.index, "copy installed");
-        cx.receiving = None;
+        cx.receiving.take_if(|group| *group == self.group);
         self.abandon_checkpoint(cx);
         self.machine = machine;
         self.members = members.clone();

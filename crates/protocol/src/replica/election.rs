@@ -168,17 +168,15 @@ impl Replica {
     /// A hand-over needs the very links that are losing packets. The followers have sound ones, so if they are a majority
     /// this leader leaves the election to them. Returns whether it did.
     fn abdicate(&mut self, cx: &mut Context) -> bool {
-        let is_well = |node: &NodeId| {
-            self.peers.get(node).is_some_and(|peer| {
-                peer.well_since.is_some()
-                    && peer.follower_heard.is_some_and(|at| cx.now < at + cx.failover() * 2)
-            })
+        let is_alive = |node: &NodeId| {
+            let heard = self.peers.get(node).and_then(|peer| peer.follower_heard);
+            *node != cx.me() && heard.is_some_and(|at| cx.now < at + cx.failover() * 2)
         };
-        let well = || self.members.voters.iter().copied().filter(|&node| node != cx.me()).filter(is_well);
+        let alive = || self.members.voters.iter().copied().filter(is_alive);
         let matched =
             |node: &NodeId| self.raft.raft.prs().get(raft_id(*node)).map(|progress| progress.matched);
         let Some(best) =
-            well().max_by_key(matched).filter(|_| well().count() > self.members.voters.len() / 2)
+            alive().max_by_key(matched).filter(|_| alive().count() > self.members.voters.len() / 2)
         else {
             return false;
         };
@@ -203,14 +201,25 @@ impl Replica {
             None if stays && self.machine.has_long_readers() => READERS_PROBATION,
             None => PROBATION,
         };
-        let is_choosy = stays || matches!(ailment, Some(Ailment::LostPackets | Ailment::StuckDisk));
-        wanted.iter().take(if stays { 1 } else { usize::MAX }).copied().find(|&node| {
-            let peer = self.peers.get(&node).filter(|_| node != cx.me());
-            let since = peer.and_then(|peer| if is_choosy { peer.well_since } else { peer.fit_since });
-            self.members.voters.contains(&node)
-                && self.is_in_step(node, cx)
-                && since.is_some_and(|since| cx.now >= since + probation)
-        })
+        let candidates = || {
+            let nodes = wanted.iter().take(if stays { 1 } else { usize::MAX }).copied();
+            nodes
+                .filter(|&node| {
+                    node != cx.me() && self.members.voters.contains(&node) && self.is_in_step(node, cx)
+                })
+                .filter_map(|node| Some((node, self.peers.get(&node)?)))
+        };
+        let has_lasted = |since: Option<Now>| since.is_some_and(|since| cx.now >= since + probation);
+        let well = candidates().find(|(_, peer)| has_lasted(peer.well_since));
+        let tolerable = || {
+            candidates().find(|(_, peer)| match ailment {
+                // If this node leads the root too, its losses are what make the others unfit.
+                Some(Ailment::LostPackets) => !peer.lossy && !peer.disk_low,
+                Some(Ailment::StuckDisk) => false,
+                _ => !stays && has_lasted(peer.fit_since),
+            })
+        };
+        well.or_else(tolerable).map(|(node, _)| node)
     }
 
     /// Whether this leader hears from `node`, and it keeps up with the log.

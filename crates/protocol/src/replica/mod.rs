@@ -97,6 +97,7 @@ struct PeerState {
     /// No further answer to a heartbeat is shown to Raft before this.
     probe_after: Now,
     disk_low: bool,
+    lossy: bool,
     fit_since: Option<Now>,
     /// Fit, and not strained either.
     well_since: Option<Now>,
@@ -218,7 +219,7 @@ impl Replica {
         self.notice_life(from, message.from_life, cx);
         let for_this_life = message.to_life == self.life;
         let peer = self.peers.entry(from).or_default();
-        peer.disk_low = message.condition.disk_low;
+        (peer.disk_low, peer.lossy) = (message.condition.disk_low, message.condition.lossy);
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.now));
         let is_well = message.condition.fit && !message.condition.strained;
         peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.now));
@@ -299,6 +300,7 @@ impl Replica {
             condition: Condition {
                 fit: cx.fit && self.is_confirmed(),
                 strained: cx.strained,
+                lossy: cx.lossy,
                 disk_low: cx.disk_low,
             },
             body,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use holdfast_protocol::message::ReplicaBody;
+use holdfast_protocol::message::{ReplicaBody, RootReply};
 use holdfast_protocol::node::LinkSample;
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::Letter;
@@ -164,4 +164,15 @@ fn a_lossy_leader_steps_down_even_if_it_cannot_get_through_to_its_successor() {
     world.intercept(|letter| (letter.from, letter.to) == (Peer::Node(0), Peer::Node(1)));
     lose_packets(&mut world, &[0], 400 * MILLI);
     assert_eq!(world.leader(HOME), Some(2));
+}
+
+#[test]
+fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
+    let (mut world, ..) = stage();
+    world.run_for(SECOND);
+    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Pulse(_))));
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    lose_packets(&mut world, &[0], 600 * MILLI);
+    assert_eq!(world.leader(HOME), Some(1));
 }
