@@ -16,7 +16,6 @@ use holdfast_protocol::compute::{Cache, Completion, Config, Coordinator, Note, P
 use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
-use crate::wakeups::Wakeups;
 use crate::{Error, Result};
 
 /// With no more open sections than this, a pause would gather nothing.
@@ -29,7 +28,6 @@ pub(crate) struct Lane {
     timeout_us: Arc<AtomicU64>,
     origin: Instant,
     inbox: Mutex<Inbox>,
-    wakeups: Wakeups,
     waker: holdfast_transport::Waker,
     thread: Mutex<Option<JoinHandle<()>>>,
     /// The nodes that have turned this process away.
@@ -78,7 +76,6 @@ impl Lane {
             timeout_us,
             origin: Instant::now(),
             inbox: Mutex::default(),
-            wakeups: Wakeups::default(),
             waker: endpoint.waker(),
             thread: Mutex::default(),
             refusals: Mutex::default(),
@@ -97,7 +94,7 @@ impl Lane {
 
     fn run(&self, mut endpoint: Endpoint, mut coordinator: Coordinator<Arc<Mailbox>>) {
         let (mut letters, mut view_version) = (Vec::new(), 0);
-        let (mut pacer, mut wakers) = (Pacer::default(), Vec::new());
+        let mut pacer = Pacer::default();
         loop {
             let closed = {
                 let mut inbox = lock(&self.inbox);
@@ -122,27 +119,25 @@ impl Lane {
             coordinator.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
             endpoint.flush();
             *lock(&self.counters) = endpoint.counters();
-            let completions = coordinator.drain_completions();
-            wakers.extend(completions.filter_map(|(mailbox, completion)| deliver(&mailbox, completion)));
-            let wakeups_due = self.wakeups.begin(self.origin.elapsed(), &mut wakers);
+            coordinator.drain_completions().for_each(|(mailbox, completion)| deliver(&mailbox, completion));
             if closed {
                 return;
             }
             if self.load() > FEW_SECTIONS {
                 pacer.pause(&mut endpoint);
             }
-            self.listen(&mut endpoint, &mut coordinator, wakeups_due);
+            self.listen(&mut endpoint, &mut coordinator);
         }
     }
 
-    fn listen(&self, endpoint: &mut Endpoint, coordinator: &mut Coordinator<Arc<Mailbox>>, until: Now) {
+    fn listen(&self, endpoint: &mut Endpoint, coordinator: &mut Coordinator<Arc<Mailbox>>) {
         let may_sleep = {
             let mut inbox = lock(&self.inbox);
             inbox.asleep = inbox.letters.is_empty() && !inbox.closed;
             inbox.asleep
         };
         let timeout = if may_sleep {
-            coordinator.next_wake().min(until).saturating_sub(self.origin.elapsed())
+            coordinator.next_wake().saturating_sub(self.origin.elapsed())
         } else {
             Duration::ZERO
         };
@@ -194,11 +189,12 @@ impl Lane {
     }
 }
 
-/// Returns whom to wake.
-fn deliver(mailbox: &Mailbox, completion: Completion) -> Option<Waker> {
+fn deliver(mailbox: &Mailbox, completion: Completion) {
     let mut delivery = lock(mailbox);
     delivery.completion = Some(completion);
-    delivery.waker.take()
+    let waker = delivery.waker.take();
+    drop(delivery);
+    waker.into_iter().for_each(Waker::wake);
 }
 
 /// Without its lane, every section would wait for ever.
@@ -259,7 +255,6 @@ impl Port for LanePort {
             Poll::Ready(completion)
         })
         .await;
-        self.lane.wakeups.pass_on();
         self.mailbox = Some(mailbox);
         completion
     }

@@ -18,7 +18,6 @@ mod siblings;
 mod space;
 mod typed;
 mod wait;
-mod wakeups;
 
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use async_section::AsyncSection;

@@ -1,8 +1,8 @@
 //! The node's endpoint, and a thread that does its writing while the node is busy.
 //!
-//! Sealing and writing a round's packets takes about a third of the round. So a busy node first reads what has arrived,
-//! and works on that while the courier sends the last round's messages. A node that is not busy sends them itself, at
-//! once: a light load never waits for a second thread to wake.
+//! With many peers, sealing and writing a round's packets is much of the round. So such a node, when busy, first reads
+//! what has arrived, and works on that while the courier sends the last round's messages. Any other node sends them
+//! itself, at once: a light load never waits for a second thread, and a few packets cost less than waking it.
 
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -73,7 +73,7 @@ impl Courier {
             Some(_) => endpoint.receive(Duration::ZERO, |event| events.push(event)),
             None => endpoint.poll(timeout, |event| events.push(event)),
         }
-        self.is_busy = endpoint.counters().bytes_received - before >= BUSY_BYTES;
+        self.is_busy = endpoint.has_many_peers() && endpoint.counters().bytes_received - before >= BUSY_BYTES;
         match bell {
             Some(bell) if self.is_busy => {
                 drop(endpoint);

@@ -112,8 +112,8 @@ fn take_op<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
 pub struct OpsBuilder(Vec<u8>);
 
 impl OpsBuilder {
-    pub fn with_capacity(bytes: usize) -> OpsBuilder {
-        OpsBuilder(Vec::with_capacity(bytes))
+    pub fn reserve(&mut self, bytes: usize) {
+        self.0.reserve(bytes);
     }
 
     pub fn push(&mut self, op: Op<'_>) {
@@ -136,7 +136,14 @@ impl OpsBuilder {
         }
     }
 
-    pub fn finish(self) -> Ops {
-        Ops(self.0.into())
+    pub fn finish(mut self) -> Ops {
+        self.take()
+    }
+
+    /// The ops so far. The builder keeps its memory for the next.
+    pub fn take(&mut self) -> Ops {
+        let ops = Ops(self.0[..].into());
+        self.0.clear();
+        ops
     }
 }

@@ -15,8 +15,6 @@ const BURST: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(8);
 /// A shorter sleep costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
-/// With no more peers than this, rounds fill their packets unaided, and a pause only adds latency.
-const FEW_PEERS: usize = 12;
 const DEFAULT_PACKETS_PER_S: u32 = 12_000;
 
 #[derive(Debug)]
@@ -45,7 +43,8 @@ impl Pacer {
     pub fn pause(&mut self, endpoint: &mut Endpoint) {
         let (now, packets_sent) = (Instant::now(), endpoint.counters().packets_sent);
         let new = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
-        let new = if endpoint.peers() <= FEW_PEERS { 0 } else { new };
+        // With few peers, rounds fill their packets unaided, and a pause only adds latency.
+        let new = if endpoint.has_many_peers() { new } else { 0 };
         let owed = self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + self.per_packet * new as u32;
         self.paid_at = owed.min(now + LONGEST_PAUSE);
         if self.paid_at >= now + SHORTEST_PAUSE {

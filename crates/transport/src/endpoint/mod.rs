@@ -35,6 +35,7 @@ const MAX_BATCHES_PER_TURN: usize = 8;
 /// A step of a handshake costs as much as a megabyte of messages, and anyone can ask for one.
 const MAX_GREETINGS_PER_POLL: usize = 32;
 const MAX_EVENTS_PER_POLL: usize = 1024;
+const FEW_PEERS: usize = 12;
 const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
 
@@ -189,9 +190,9 @@ impl Endpoint {
         self.resolver.set_nodes(nodes);
     }
 
-    /// How many peers it is linked to, or has something for.
-    pub fn peers(&self) -> usize {
-        self.routes.len()
+    /// Whether a round takes so many packets that they, and not the messages, are the main cost.
+    pub fn has_many_peers(&self) -> bool {
+        self.routes.len() > FEW_PEERS
     }
 
     pub fn is_linked(&self, peer: Peer) -> bool {

@@ -105,12 +105,12 @@ impl<P: Port> Try<P> {
         parts.extend(only_read.map(|lines| (chart.home_of(lines.page), Part::OnlyRead(lines))));
         parts.sort_by_key(|&(home, _)| home);
 
-        let mut shares = Vec::with_capacity(parts.len().min(16));
+        let (mut shares, mut ops) = (Vec::with_capacity(parts.len().min(16)), OpsBuilder::default());
         for share in parts.chunk_by(|a, b| a.0 == b.0) {
             let size = |(_, part): &(_, Part)| {
                 if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 }
             };
-            let mut ops = OpsBuilder::with_capacity(share.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES));
+            ops.reserve(share.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES));
             for (_, part) in share {
                 match *part {
                     Part::Zeroed(Range { start, end }) => {
@@ -120,7 +120,7 @@ impl<P: Port> Try<P> {
                     Part::OnlyRead(lines) => ops.push(Op::Read(lines)),
                 }
             }
-            shares.push((share[0].0, ops.finish()));
+            shares.push((share[0].0, ops.take()));
         }
         shares
     }
