@@ -10,6 +10,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [commit-by-term](commit-by-term.md): a prepare names a term, so a "no" needs no log
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
+- [grey-failures](grey-failures.md): when a leader that is alive should go
 - [checkpoints](checkpoints.md): streams that end in the present
 - [moving-slots](moving-slots.md): a move cuts time in two
 - [cells](cells.md): batching and control traffic at a thousand nodes
@@ -41,6 +42,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## Bugs, by what found them
 - [bugs-simulator](bugs-simulator.md): the simulator, among them the ones that lost data
 - [bugs-chaos](bugs-chaos.md): fault runs on real processes
+- [bugs-review](bugs-review.md): a review of the server side
 - [bugs-real-machines](bugs-real-machines.md): runs on many machines
 - [bugs-storage](bugs-storage.md), [bugs-compute](bugs-compute.md), [bugs-interface](bugs-interface.md): the tests of storage, of sections, and of C and C++
 - [bugs-freight](bugs-freight.md): the solver

@@ -5,7 +5,7 @@ answer or a lost write. The figures are in [promises.md](../docs/promises.md).
 
 ## In the system
 
-### A leader with lossy links keeps leading (P6, open)
+### A leader with lossy links keeps leading (P6, [fixed](grey-failures.md))
 **What.** With 20% of one node's packets lost each way, 89 sections took over 2 s, the slowest 3.7 s.
 
 **How found.** `holdfast chaos --seed 8 --seconds 400 --threads 8 --think-ms 10 --registers 16 --nodes 3 --homes 3 --computes 3`,
@@ -18,7 +18,7 @@ This shows it in 25 s (3.56 s):
 **Likely cause.** A node counts as unfit for a slow or full disk, or for not hearing the root, but not for loss. So it keeps its homes,
 locks are held across TCP's retransmissions, and each section in a hot line's queue waits for those of all before it.
 
-### When all disks are slow, every leader hands over (P6, open)
+### When all disks are slow, every leader hands over (P6, [fixed](grey-failures.md))
 **What.** Other work made the one disk erratic for about 3 s. Sections took 5.4 s in one run and 2.4 s in another, at the same moment.
 
 **How found.** The short run in `make test`, and a run of `move-slots`. The nodes' logs show leader after leader calling itself unfit and
@@ -37,7 +37,7 @@ over a second was taken by 16% of those on cliques, 23% of those on the widely r
 clique seems to spread, through the claims of those who wait in it, to readers of other lines. Four threads of this load sleep 30 ms in
 mid-try, which the promise excuses; we did not measure how much of the wait is theirs, or the busy machine's.
 
-### Two nodes stalled as a paused one woke (P6, open, unexplained)
+### Two nodes stalled as a paused one woke (P6, [a likely cause fixed](bugs-review.md))
 **What.** In run B's second `pause-leader`, sections took up to 2.2 s. At the moment when the paused node woke, two others each spent
 one round of their loop, 1.68 s and 1.27 s, and lost their homes. Their flushes took at most 41 ms, and the lab's probe saw no stall of the
 machine, which was however at a load of about 150. It did not recur in the other pauses.

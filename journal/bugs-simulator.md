@@ -49,11 +49,6 @@ repaired for two absent founders, not for more. A tombstone on disk would not ha
 
 ## Open
 
-**Forcing the root from a copy that missed a slot's move leaves that slot blocked.** The map names the old home, which knows that it gave
-the slot away, so reads wait and nothing wrong is answered; the data is intact at the new home. It needs a lost root, a lagging last copy
-and `holdfast force`. The remedy is for a home to report the slots that it holds by a move which the map lacks. Until then the rare seed that
-gets there fails.
-
 **A group of two replicas can stay leaderless when one returns with an old disk just after a repair** (1 seed in 100,000). The only
 up-to-date log was on the member that the repair had just removed, which does not stand for election. It blocks, and answers nothing wrong.
 It has not been seen with three replicas or more.

@@ -1,0 +1,52 @@
+# Bugs that a review of the server side found
+
+Each has a test that fails without its fix, unless it says otherwise.
+
+## A restarted replica forgot a vote that still counted
+**How found.** The simulator, as two leaders in one term, once changes to the hand-over had reshuffled its seeds.
+
+**What.** Voters 1, 2 and 3 were becoming 1 to 4. Node 2 had not heard that the change was committed, stood, got node 1's vote,
+and was paused before it read it. Node 1 restarted with an old disk. It asked 3 and 4, which overlap every quorum of four, and went on to
+help commit entries in the old term. Then node 2 woke and won, by the old three, with a log that lacked them.
+
+**The fix.** Our argument had assumed one set of members at a time, but a candidate can be one change behind. A leader now follows each change
+with an empty entry, which carries the news of its commit, so whoever can still win has heard. Until that entry is committed,
+a restarted replica needs an answer from every voter. The test is of that rule alone; the whole story is not staged.
+
+**Left open, on paper.** In a group of *two*, which has three members while a replica moves, the removed member is not asked, and it and the
+restarted one were a quorum. It takes an old disk at that very moment. Groups of three or more do not have the gap.
+
+## A waking node stalled its leaders
+**What.** A node that was paused for 10 s answers some 200 heartbeats of each group at once. A leader that was elected meanwhile does not know where
+that follower's log ends, and Raft meets *each* answer with a full append. In the simulator that was 321,249 entries sent for 1,675 missed, in one
+round. It fits the rounds of 1.3 s and 1.7 s in [the fault runs](bugs-chaos.md), which we could not bring back on real processes.
+
+**The fix.** Raft sees one such answer every 20 ms.
+
+## Nonsense from a compute node
+A program with the cluster's key may write anything, but these hurt the others.
+
+| it sent | what happened | now |
+|---|---|---|
+| a time that was never issued, in a read, prepare or decision | the home's clock followed it, and **other programs' reads missed commits that had returned** | refused if over 2^36 stamps ahead; otherwise the root leaps to the home's clock at its next report |
+| such a time in an ask for a stamp | the stamps wrapped round at the root's next failover | ignored, also by a cell's relay (that has no test) |
+| a commit at a time before the proposal | not seen alone: it shares a test with the first | ignored, and the try is settled |
+| a participant that does not exist | by the code, the try could never be settled | refused |
+| a piece of a moving slot | it was logged, and then crashed whichever replica applied it | only nodes may send those, or testify |
+| another's epoch to leave | the other was fenced | ignored |
+
+Compute nodes are still trusted. One that invents a plausible time can cause a stale read until that report, about 0.1 s, and one that
+lies about a decision breaks atomicity.
+
+## A forced root that had missed a move
+The slot stayed blocked for ever. Homes now report the moves that the map lacks, and the root gives the slot to the home that had it last (`root/strays.rs`).
+
+## Two that the seeds found in the new hand-over rules
+Both were fixed against their seeds, and have no staged test.
+
+- A leader that was cut off from the root kept its home for 3 s, since its one follower had had a slow flush 4 s earlier. That now only makes it second choice.
+- With very little memory, a home needed one copy after another, and the node's root replica never got its turn. The root's copy, being small, takes no turn.
+
+## Read, and found sound
+Unlocking at an abort, the second look, applying committed entries before the local flush (against checkpoints, copies and restarts), and each step
+of a move under a failover of either home or the root. One thing grows without a bound: each id of a future epoch that a program asks about leaves a small record.
