@@ -20,3 +20,15 @@ cost grows with the threads of the whole cluster, not with the home's own load.
 not hold us back, and the successor's log was behind by the time it stood.
 
 **Fix.** A leader holds its batch while it hands over.
+
+## `status` called a thousand healthy nodes dead
+**Seen.** On a busy one-core machine, `holdfast status` heard from 29 of 1,000 nodes in its one second, and said that 231
+homes had no leader. Asked twice a second, its handshakes also starved the root's leader on the same machine.
+
+**Fix.** The time allowed grows with the cluster. It still opens a connection to every node, so at that size it should be
+run from a machine with no node on it, and not in a loop.
+
+## Overload looked like packet loss
+**Seen.** On 250 saturated one-core machines, with no loss injected, leaders handed over 227 times in 30 s because their
+kernels were retransmitting. We had assumed that a busy processor changes delays and not retransmissions; but a late
+acknowledgement sets off a retransmission too. See [grey-failures.md](grey-failures.md).

@@ -10,6 +10,9 @@ use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
 use crate::Status;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// Beyond this many nodes the handshakes alone can take seconds on a small machine, so each one more adds some time.
+const QUICK_NODES: usize = 32;
+const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 /// In a large cluster the answers may still be streaming in when the time is up.
 const GRACE_AFTER_ANSWER: Duration = Duration::from_millis(200);
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
@@ -87,7 +90,8 @@ impl Surveyor {
         self.discard_late_answers();
         let mut answers = Vec::new();
         let mut ask_at = Instant::now();
-        let mut deadline = ask_at + TIMEOUT;
+        let mut deadline =
+            ask_at + TIMEOUT + TIMEOUT_PER_NODE * self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
         loop {
             answers.resize(self.view.nodes.len(), Answer::Silent);
             let silent = (0..).zip(&answers).filter(|(_, answer)| matches!(answer, Answer::Silent));
