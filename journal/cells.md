@@ -11,7 +11,7 @@ answered 138,000 times a second, once for each section and more.
 |---|---|---|
 | fewer, larger homes | `--homes`, one for each machine instead of one for each node | helps Raft only; used as well |
 | one link for each pair of machines | `--cells 1`: a gateway on each machine, linked to all the others | best for a dozen machines |
-| a grid | `--cells 16`: a gateway is linked to its row and column | chosen from 100 nodes on |
+| a grid | `--cells 16`: a gateway is linked to its row and column | chosen from 48 nodes on |
 
 The second is the grid with one row, so it cost no code of its own and there is nothing of it to remove.
 
@@ -111,3 +111,10 @@ took 162 s from attaching to the report, and takes 32 s now.
 One home, 4,000 sections/s from 200 threads, no cells, in the simulator: 7.0 messages and 6,308 replicated bytes a section
 from 4 compute nodes, and 7.6 and 6,141 from 200. A commit sends nothing to any other compute node. The one thing that can
 differ is that a compute node with few commits under way asks the three replicas for direct reports, which is at most 3 more.
+
+## On real machines
+We first switched cells on from 100 nodes, guessing that 64 machines could still fill direct links. They could not. On FLEET
+(shared virtual machines) direct links gave 157,000 sections a second at a median of 94 ms, with 30,000 packets a second
+leaving each machine; 8 cells gave 241,000 at 60 ms, with 7,500, although the bytes doubled. The two runs had different pauses
+between sections (150 and 100 ms), and direct links flat out never passed 237,000 in any second. Cells now start at 48 nodes.
+The rest is in [docs/scale.md](../docs/scale.md).

@@ -9,7 +9,7 @@ use crate::ids::NodeId;
 use crate::layout::Layout;
 
 /// Below these sizes, direct links are quicker and cost no more.
-const LEAST_NODES: usize = 100;
+const LEAST_NODES: usize = 48;
 const LEAST_MACHINES: usize = 16;
 
 /// A machine's place in the dealing.
@@ -137,7 +137,7 @@ mod tests {
 
     #[test]
     fn a_small_cluster_has_no_cells() {
-        assert!(Grid::of(&layout(64, 1, 128)).is_none());
+        assert!(Grid::of(&layout(32, 1, 64)).is_none());
         assert!(Grid::of(&layout(1, 200, 200)).is_none());
     }
 }
