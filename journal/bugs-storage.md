@@ -8,3 +8,7 @@ when a spare is ready.
 **A recycled segment could bring old frames back to life.** The `disk_damage` fuzzer renamed segments; the node started, and
 its next start did not find the new base whole. The likely path: a file with frames for a later number was recycled to that very
 number. Files from an earlier life are now deleted rather than recycled, which ends that failure.
+
+**Two clusters picked the same port.** The test of a hanging disk failed before its fault, since a node could not listen. Local
+clusters took ports that were free at that moment, and one that started late or restarted could find them taken by another.
+With 17 clusters at once that is not rare. Ports are now reserved for the life of the process that picked them (`admin/src/local.rs`).

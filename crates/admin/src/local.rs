@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -16,6 +18,7 @@ use std::thread;
 
 use holdfast_protocol::NodeId;
 use holdfast_protocol::layout::NodeInfo;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, getpid, getppid, kill_process, set_parent_process_death_signal};
 
@@ -24,18 +27,31 @@ pub const PORTS_PER_NODE: u16 = 4;
 /// Below the ports that the kernel hands out by itself.
 const PORT_RANGE: std::ops::Range<u16> = 10_000..30_000;
 
-/// Loopback addresses for `count` nodes, at ports that are free just now.
+/// Loopback addresses for `count` nodes, at ports that are free just now. While this process lives, no other call
+/// in any process gets them, so they are still free for a node that starts late or is restarted.
 pub fn free_addresses(count: usize) -> io::Result<Vec<NodeInfo>> {
     let blocks = PORT_RANGE.len() / usize::from(PORTS_PER_NODE);
     let ports = rand::seq::index::sample(&mut rand::rng(), blocks, blocks).into_iter();
     let ports = ports.map(|block| PORT_RANGE.start + block as u16 * PORTS_PER_NODE);
-    let is_free =
-        |&first: &u16| (first..first + PORTS_PER_NODE).all(|it| TcpListener::bind(("127.0.0.1", it)).is_ok());
-    let nodes: Vec<NodeInfo> = ports.filter(is_free).take(count).map(loopback).collect();
+    let nodes: Vec<NodeInfo> =
+        ports.filter(|&first| reserve(first).is_ok()).take(count).map(loopback).collect();
     if nodes.len() < count {
         return Err(io::Error::other(format!("there are not enough free ports for {count} nodes")));
     }
     Ok(nodes)
+}
+
+/// Takes a node's ports by holding a name in the abstract namespace, which the kernel frees when this process ends.
+fn reserve(first: u16) -> io::Result<()> {
+    let name = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("holdfast-port-{first}"))?)?;
+    for port in first..first + PORTS_PER_NODE {
+        // It does not listen: a copy that another thread's child holds until its exec would keep the node out.
+        let probe = net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        net::sockopt::set_socket_reuseaddr(&probe, true)?;
+        net::bind(&probe, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port))?;
+    }
+    std::mem::forget(name);
+    Ok(())
 }
 
 pub fn loopback(port: u16) -> NodeInfo {
@@ -154,5 +170,21 @@ impl LocalNodes {
 impl Drop for LocalNodes {
     fn drop(&mut self) {
         self.kill_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn ports_are_given_out_once_and_never_while_in_use() {
+        let address = free_addresses(1).unwrap().remove(0).address;
+        assert!(reserve(address.rsplit_once(':').unwrap().1.parse().unwrap()).is_err());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(reserve(listener.local_addr().unwrap().port()).is_err());
+        TcpListener::bind(address).unwrap();
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! - [`runner`] paces blocking threads and measures them. It knows no workload.
 //! - [`team`] lets processes on many machines meet, share work and merge results, through the space.
-//! - [`rewrite`] is the main job, and [`counter`] the worst case of contention.
+//! - [`rewrite`] is the main job, [`counter`] the worst case of contention, and [`slow`] a test of fairness.
 //! - [`queue`] measures the priority queues, and [`heap`] allocation.
 
 pub mod counter;

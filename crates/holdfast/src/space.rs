@@ -176,6 +176,7 @@ impl Space {
         self.begin_read_only()?.run(body)
     }
 
+    /// [`Space::run`] as a future, for any runtime.
     pub async fn run_async<T, E: From<Error>>(
         &self,
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,
@@ -183,6 +184,7 @@ impl Space {
         self.begin_async().run(body).await
     }
 
+    /// [`Space::run_read_only`] as a future, for any runtime.
     pub async fn run_read_only_async<T, E: From<Error>>(
         &self,
         body: impl AsyncFnMut(&mut AsyncSection) -> Result<T, E>,

@@ -93,3 +93,18 @@ fn async_sections_are_typed_too_and_may_move_between_threads() -> Result<()> {
     assert_eq!(std::thread::spawn(|| block_on(work)).join().unwrap()?, Some((1, truck)));
     Ok(())
 }
+
+#[test]
+fn async_closures_commit_once_and_leave_nothing_after_an_error() {
+    let (_cluster, space, truck) = start();
+    let load_five = |ending: Result<()>| {
+        block_on(space.run_async(async |section| {
+            section.update(truck, |truck| truck.load += 5).await?;
+            ending.clone()
+        }))
+    };
+    load_five(Ok(())).unwrap();
+    load_five(Err(Error::Invalid("too heavy".into()))).unwrap_err();
+    let read = block_on(space.run_read_only_async(async |section| section.load(truck).await));
+    assert_eq!(read.unwrap().load, 5);
+}
