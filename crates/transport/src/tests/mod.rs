@@ -7,6 +7,8 @@ mod strangers;
 mod wire;
 
 use std::net::TcpListener;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use crate::{ClusterFile, Endpoint, Event};
@@ -17,9 +19,12 @@ use holdfast_protocol::{Layout, Message};
 /// Generous, since it only bounds a test that is failing.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// Counts up, so that no two tests get the same port.
+static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(10_000..29_000).into());
+
 fn cluster(nodes: usize) -> ClusterFile {
     let free = |_| loop {
-        let address = format!("127.0.0.1:{}", rand::random_range(10_000..30_000));
+        let address = format!("127.0.0.1:{}", NEXT_PORT.fetch_add(1, Ordering::Relaxed));
         if TcpListener::bind(&address).is_ok() {
             break NodeInfo { address, domain: String::new() };
         }
