@@ -90,7 +90,9 @@ pub struct Connection {
     /// While the other machine does not answer: since when, and how much it had acknowledged then.
     silence: Option<(Instant, u64)>,
     /// The totals at the last [`Connection::take_segments`].
-    segments: (u32, u32),
+    segments: socket::Segments,
+    /// How many lost segments it has told of in all.
+    lost: u32,
 }
 
 impl Connection {
@@ -107,7 +109,8 @@ impl Connection {
             writable: true,
             in_flight: false,
             silence: None,
-            segments: (0, 0),
+            segments: Default::default(),
+            lost: 0,
         }
     }
 
@@ -201,11 +204,14 @@ impl Connection {
         self.unsent = sealed[written..].to_vec();
     }
 
-    /// How many segments were sent since the last call, and how many of those were repeats.
+    /// How many segments were sent since the last call, and how many are newly known to have been lost.
+    /// A repeat counts only one call later, when the other end has had time to say that it was needless.
     pub fn take_segments(&mut self) -> (u32, u32) {
         let now = socket::delivery(&self.stream).segments;
         let before = std::mem::replace(&mut self.segments, now);
-        (now.0.wrapping_sub(before.0), now.1.wrapping_sub(before.1))
+        let lost = (before.repeated.wrapping_sub(now.needless).wrapping_sub(self.lost) as i32).max(0) as u32;
+        self.lost = self.lost.wrapping_add(lost);
+        (now.sent.wrapping_sub(before.sent), lost)
     }
 
     /// For how long the other machine has been seen not to answer. Asks the kernel, so call it sparingly.

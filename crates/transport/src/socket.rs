@@ -78,8 +78,17 @@ pub struct Delivery {
     pub all_acked: bool,
     /// The other machine is not answering. That of a paused or busy process does, with a closed window.
     pub unanswered: bool,
-    /// Running totals of the segments with data, and of the repeats among them. They wrap.
-    pub segments: (u32, u32),
+    pub segments: Segments,
+}
+
+/// Running totals, which wrap.
+#[derive(Clone, Copy, Default)]
+pub struct Segments {
+    /// With data.
+    pub sent: u32,
+    pub repeated: u32,
+    /// Repeats that the other end says it already had: the first copy was late, not lost.
+    pub needless: u32,
 }
 
 /// The start of Linux's `struct tcp_info`, which the C libraries declare only in part.
@@ -99,6 +108,8 @@ struct TcpInfo {
     notsent_bytes: u32,
     _least_rtt_and_data_in: [u32; 2],
     data_segs_out: u32,
+    _rates_and_totals: [u64; 7],
+    dsack_dups: u32,
 }
 
 pub fn delivery(stream: &TcpStream) -> Delivery {
@@ -119,7 +130,11 @@ pub fn delivery(stream: &TcpStream) -> Delivery {
         acked_bytes: info.bytes_acked,
         all_acked: info.unacked == 0 && info.notsent_bytes == 0,
         unanswered: info.retransmits > 0 || info.probes > 1,
-        segments: (info.data_segs_out, info.total_retrans),
+        segments: Segments {
+            sent: info.data_segs_out,
+            repeated: info.total_retrans,
+            needless: info.dsack_dups,
+        },
     }
 }
 

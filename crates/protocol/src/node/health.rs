@@ -4,7 +4,7 @@
 //! from taking over, and only an [`Ailment`] makes it hand over. When all nodes suffer alike, each has therefore heard
 //! that the others are no better before it wants to leave. `journal/grey-failures.md` has the measurements.
 //!
-//! The network is judged by what the kernel had to send again, which a busy processor does not change, as it does delays.
+//! The network is judged by the packets that were really lost. A busy processor causes delays, and needless repeats.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -32,6 +32,7 @@ const LOSSY_SAMPLES: u32 = 4;
 pub struct LinkSample {
     pub node: NodeId,
     pub sent: u32,
+    /// Without those that turned out to have arrived the first time.
     pub sent_again: u32,
 }
 
