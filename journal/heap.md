@@ -72,7 +72,7 @@ optimized one on 3.
 **Wrong guess:** that the figures on plain memory would carry over. There a peek was free. On a real home it was a read of the newest
 bytes, so it waited on counts that always have an add prepared, and a home refuses adders for the sake of a starving reader.
 
-**Large blocks are serial.** Everyone's first fit is the same gap. With 64 threads and blocks of 1 MiB that collapsed to 28 a second
+**Large blocks were serial** ([contention.md](contention.md) says how they were later spread out). Everyone's first fit is the same gap. With 64 threads and blocks of 1 MiB that collapsed to 28 a second
 at 2.7 tries, where one thread made 200. They now queue at one line before they search: 376 a second at 1.05 tries, and 122 for blocks
 of 100 KB. (One run at load average 100 made 41 a second, with a section of 9 s; it was not explained.) Spreading them out would need 48 MiB between
 neighbours, since a line of marks spans that much, and would break up the free space. A search also needs every home.
