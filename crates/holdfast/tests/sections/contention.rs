@@ -103,14 +103,24 @@ fn wide_sections_that_only_write_or_only_read_commit_among_quick_ones() {
     });
 }
 
-/// Most tries are retries, so wide reads take no turns, and the adders never leave the counter free.
+/// So many tries are retries that wide reads take no turns, and the adders never leave the counter free.
 #[test]
 fn adders_do_not_starve_a_wide_read_in_a_crowd() {
+    read_and_add_among_retries(4);
+}
+
+/// These retries alone fill the limit on tries in flight.
+#[test]
+fn retries_do_not_shut_first_tries_out() {
+    read_and_add_among_retries(20);
+}
+
+fn read_and_add_among_retries(retrying_threads: u64) {
     let (_cluster, space) = start();
     space.set_timeout(Duration::from_secs(4));
     let retries = AtomicU64::new(0);
     let step = |thread, _| {
-        if thread >= 20 {
+        if thread >= retrying_threads {
             return space.run(|section| section.add(at(0), 1)).unwrap();
         }
         let mut section = space.begin().unwrap();

@@ -65,10 +65,10 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// Half of the limit is kept for first tries, or a stream of retries could shut them out for ever.
+    /// One first try may always run, or a stream of retries could shut them out for ever. More would feed convoys.
     fn has_room(&self) -> bool {
         let Admission { in_flight, first_in_flight, ref limit, .. } = self.admission;
-        in_flight < limit.tries || first_in_flight < limit.tries.div_ceil(2)
+        in_flight < limit.tries || first_in_flight == 0
     }
 
     fn let_in(&mut self, caller: Caller, ticket: T, request: Request) {

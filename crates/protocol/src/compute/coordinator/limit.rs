@@ -12,6 +12,8 @@ const USUAL: usize = 256;
 const HIGHEST: usize = 1024;
 /// One step changes the limit by this part.
 const STEP_PART: usize = 8;
+/// High limits fall by more than they rise, which brings the limits of competing coordinators together.
+const LARGEST_RISE: usize = USUAL / STEP_PART;
 /// Between these shares of retries among all tries, the rate hardly depends on the limit.
 const FEW_RETRIES_PERCENT: usize = 8;
 const MANY_RETRIES_PERCENT: usize = 12;
@@ -64,7 +66,7 @@ impl Limit {
         } else if is_swamped {
             self.tries = (self.tries - step).max(USUAL);
         } else if !self.is_crowded && others_waited {
-            self.tries = (self.tries + step).min(HIGHEST);
+            self.tries = (self.tries + step.min(LARGEST_RISE)).min(HIGHEST);
         }
     }
 
