@@ -26,7 +26,7 @@ own. It leaves only for a disk that is stuck for 2 s, or is 32 MiB and 0.5 s beh
 
 **A node that was paused, cut off or is taking a copy says so,** and starts its probation afterwards.
 
-## Three tries at packet loss
+## Four tries at packet loss
 `holdfast chaos --threads 8 --think-ms 10 --registers 16 --nodes 3 --homes 3 --computes 3 --ballast-mib 0 --faults
 packet-loss,packet-loss --seed 9` loses 5% at one node, and then 20% at the node that took over from it.
 
@@ -36,10 +36,15 @@ packet-loss,packet-loss --seed 9` loses 5% at one node, and then 20% at the node
 | lossy leaders hand over | 6 | 0.74 to 2.89 s | 1 |
 | and step down if that takes over 0.2 s | 24 | 0.66 to 3.80 s | 2 |
 | and take any follower that is not lossy | 24 | 0.75 to 1.43 s | 0 |
+| and leave out needless repeats (below) | 16 | 0.81 to 1.51 s | 0 |
 
 Our wrong guess was that detection is the hard part; the first three runs passed, and we believed them. A hand-over has to cross
 the very links that are failing, and each failed one cost a second. And when the lossy node also led the root, its
 followers missed the root, called themselves unfit, and so refused the hand-over that would have cured them.
+
+We also believed that a busy processor causes no retransmissions, and on one machine it does not. On 250 saturated real machines
+with no loss, there were 227 hand-overs for lost packets in 30 s: delay alone sets off the kernel's probes and our short timeout. Now a repeat is left
+out if the receiver reports it as a duplicate (`tcpi_dsack_dups`), for which it gets one more sample's time. That was not yet measured on such machines.
 
 ## How long a failover takes
 Silence has to last 0.5 s, and we left that alone: a real flush has taken as long, and a shorter wait trades every
@@ -56,5 +61,5 @@ other changes in between). Those runs had no hand-over that the pause does not e
 ## What it does not catch
 - A lossy compute node, or a single lossy link: no other leader would do better, or it cannot be told which would.
 - Loss among only two nodes, for the same reason.
-- Loss of incoming packets only is seen just as far as lost acknowledgements cause repeats. We have not measured that.
+- Loss of incoming packets only: the repeats that it causes here are needless ones. We have not measured what it costs.
 - The simulator has no TCP, so its tests feed the samples in by hand.
