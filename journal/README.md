@@ -13,11 +13,13 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [checkpoints](checkpoints.md): streams that end in the present
 - [moving-slots](moving-slots.md): a move cuts time in two
+- [grey-failures](grey-failures.md): when a leader that is alive should go
 - [cells](cells.md): batching and control traffic at a thousand nodes
 
 ## Disk, network and speed
 - [log](log.md): one log for a node, and its checkpoint files
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
+- [contention](contention.md): queueing, backing off, and how many tries to let in
 
 ## The program's side
 - [compute-node](compute-node.md): one try, written once, and a few lanes
@@ -44,5 +46,6 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [bugs-chaos](bugs-chaos.md): fault runs on real processes
 - [bugs-review](bugs-review.md): a review of the server side
 - [bugs-real-machines](bugs-real-machines.md): runs on many machines
+- [bugs-review](bugs-review.md): a review of the server side
 - [bugs-storage](bugs-storage.md), [bugs-compute](bugs-compute.md), [bugs-interface](bugs-interface.md): the tests of storage, of sections, and of C and C++
 - [bugs-freight](bugs-freight.md): the solver

@@ -31,7 +31,8 @@ what it believed about that follower.
   its giver can no longer join a quorum with the asker's past; so when no leader answers, all voters first move to a new term.
 - We counted quorums by the present members only. Just after a change of members a candidate may still count by the old ones,
   so a restarted replica could forget a vote that mattered, and the simulator found two leaders in one term. Recovery now waits
-  for an empty entry that follows each change. [bugs-simulator.md](bugs-simulator.md) has more on both.
+  for an empty entry that follows each change. [bugs-simulator.md](bugs-simulator.md) has more on the first of these two, and
+  [bugs-review.md](bugs-review.md) on the second.
 
 **What remains.** Two *old* disks in one group, with the third replica behind as well, look exactly like a power
 loss of two machines. No protocol can tell them apart; `docs/promises.md` states the assumption.

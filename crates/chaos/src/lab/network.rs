@@ -15,8 +15,8 @@ pub type Direction<'a> = (&'a [Host], &'a [Host]);
 
 fn subnet(host: Host) -> String {
     match host {
-        Host::Node(index) => format!("10.77.{index}"),
-        Host::Compute(index) => format!("10.78.{index}"),
+        Host::Node(index) => format!("10.1.{index}"),
+        Host::Compute(index) => format!("10.2.{index}"),
     }
 }
 
