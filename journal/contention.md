@@ -8,7 +8,7 @@ differ by 30%. [docs/contention.md](../docs/contention.md) has every run. The lo
 *Back-off:* a read waits only for prepared writes, nobody claims anything, and a loser sleeps for a random time up to 2 ms,
 doubling to 512 ms. *Queueing:* first tries take turns, and a retry claims what it reads, oldest first (`home/claims.rs`).
 
-| | back-off | queueing, as first built |
+| | back-off | queueing |
 |---|---|---|
 | `rewrite` | 26,900; 52,200 | 34,300; 48,100 |
 | `rewrite --zipf 0.5` | 26,600; 56,700 | 36,700; 58,200 |
@@ -20,7 +20,7 @@ doubling to 512 ms. *Queueing:* first tries take turns, and a retry claims what 
 `route` never loses, so it is the same either way. Where conflicts are rare the noise is larger than any difference.
 Back-off starves, so it could not be the answer.
 
-**Wrong guess:** that queueing would then win outright. On 16 MiB, where two sections in 70 conflict, it made a quarter of
+**Wrong guess:** that queueing would then win outright. On 16 MiB, where any two sections conflict one time in 70, it made a quarter of
 back-off's rate. A retry holds its other lines while it waits for one, and a first try holds its turn at one home while it waits at
 another. So waits chain up into convoys, and the homes idle. We took that apart in steps:
 
@@ -71,7 +71,7 @@ One counter is bound by how long its line is held. A cycle, with 8 threads:
 - **On paper only:** passing the bytes on before they are durable would hide the flush and the replication, for perhaps three times
   the rate. But the next try would read a state that a crash can undo, and even a failing try is promised a committed state.
 
-Nothing else that we run is bound this way: `--zipf 0.5` is as fast as plain `rewrite`. An add holds no turn, and makes 177,000 a second.
+The main job is not bound this way: `--zipf 0.5` keeps 69% or more of plain `rewrite`'s rate. An add holds no turn, and makes 177,000 a second.
 
 ## Whole pages against ranges
 | | whole pages | ranges |
@@ -93,11 +93,16 @@ A read-only try fetches and caches whole pages. (Ranges alone gave `dispatch` 48
 They queued at one turnstile: 284 blocks of 1 MiB a second with 64 threads, and 286 with one. Now each *district*, the stretch that
 one line of marks describes, has its own. A process that keeps finding the lowest gap taken spreads over more districts, up to a 32nd
 of the space, and draws together again when it stops. Alone it still takes the lowest gap, so the heap stays compact.
+64 threads now make 1,900 blocks of 1 MiB a second, and 2,900 of 100 KB. Blocks over a quarter of a district (12 MiB with 12 homes) still take turns,
+as do all in a space of under 32 districts. The section of 9 s in [heap.md](heap.md) did not come back in nine runs, and stays unexplained.
 
 ## Bugs
 - **Two retried sections on one thread.** Going back to the one that was behind in line waited 5 s for the other's claim. Now
   those ahead stand aside (`siblings.rs`).
 - **Retries could shut first tries out for ever.** They skip admission but count toward its limit. Found by a new test in which 20
-  threads did nothing but retry: 80 others timed out. Half of the limit is now kept for first tries.
+  threads did nothing but retry: 80 others timed out. Keeping half of the limit for first tries cured that, and
+  brought the convoys back: 7,100 a second on 16 MiB, at 4 tries. Now just one first try may always run: 18,600 to 26,400.
 - **A stampede queued on one lane.** With 16,000 threads the p50 was 512 ms and the p99 1,958. A section keeps its lane, and lanes
   start one by one, so we took the first burst to be the cause. Such sections now wait for the other lanes; the next run had 309 and 639 ms.
+  That was not the whole story: two of the next four runs again had a p99 over 2 s. Limits that rise and fall by the same factor never
+  come together, so high ones now rise by a fixed step. Whether that was the cause is not known.
