@@ -28,7 +28,7 @@ all handed back. In the short run the root went from term 2 to term 9 in three s
 **Our wrong guess.** We added `disk-hiccup`, which stops every disk for 0.8 s, expecting it to show the same. It does not: the slowest
 section took 0.94 s. The storm needs disks that differ from moment to moment, and there is no reproduction on demand yet.
 
-### Convoys on a few hot lines (P6, open)
+### Convoys on a few hot lines (P6, [eased](contention.md))
 **What.** With 624 threads, 4,855 sections took over 2 s, the slowest 3.4 s, most with no fault at all. Nobody was replaced or fenced.
 
 **How found.** `holdfast chaos --threads 156 --registers 65536 --faults calm,kill-leader,calm --seed 13`. A sixth of the sections keep to
@@ -36,6 +36,9 @@ eight cliques of four registers, and some of those also rewrite one of 15 regist
 over a second was taken by 16% of those on cliques, 23% of those on the widely read registers, and under 1% of the rest. So the queue for a
 clique seems to spread, through the claims of those who wait in it, to readers of other lines. Four threads of this load sleep 30 ms in
 mid-try, which the promise excuses; we did not measure how much of the wait is theirs, or the busy machine's.
+
+**Since.** With the changes against convoys (69ce9b1), the same command's slowest section took 1.26 s. The same load took 0.83 s when calm (0.90 s at
+4634657), and 1.15 s with a leader and a compute node each killed and paused. The machine was also less busy, so the changes may not deserve all the credit.
 
 ### Two nodes stalled as a paused one woke (P6, [a likely cause fixed](bugs-review.md))
 **What.** In run B's second `pause-leader`, sections took up to 2.2 s. At the moment when the paused node woke, two others each spent
