@@ -20,6 +20,15 @@ replicas. After a restart they knew only the cluster file, saw that all their lo
 majority of the founders always stay members, and one that returns gets its replica back. The price: a root of five is
 repaired for two absent founders, not for more. A tombstone on disk would not have helped a replaced machine.
 
+**A move, a follower that missed it, and one old disk lost commits.** Found by the last long run: two seeds in 100,000 as wrong answers,
+and one as a root whose replicas had diverged. A replica moved from node 1 to node 3 while node 2 was cut off, and node 1 dropped its copy.
+Then node 0 came back with a disk from before the move. One empty disk and two that agreed were all the members that any of them
+knew of, so they went on without node 3, which had the commits. Our argument had counted empty disks as accidents, but a move makes one on purpose.
+Now nobody is removed until all who stay know of the newcomers. And a home that finds an empty disk among its members waits for those that
+a fresh view names, which covers a removed node that never heard of its removal. Each rule has a staged test in `regressions.rs`, which read
+stale data before. A tombstone in place of the dropped replica would cover the root too (see "Open"); we weighed it on paper only, since storage
+has no notion of a group without a replica.
+
 ## Crashes and deadlocks
 
 | what happened | why | the fix |

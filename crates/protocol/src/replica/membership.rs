@@ -1,7 +1,7 @@
 //! Moving a group's replicas to where the root wants them, one safe step at a time.
 //!
-//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes. An entry
-//! that reconfigures holds the whole configuration, so applying it does not depend on what came before.
+//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes and all who stay know it.
+//! An entry that reconfigures holds the whole configuration, so applying it does not depend on what came before.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
@@ -48,6 +48,13 @@ impl Replica {
         voters.chain(&self.members.learners).copied().collect()
     }
 
+    /// Whether the voter has the entry that carries the news of the last change, or this term's first if that is later.
+    fn knows_members(&self, node: NodeId) -> bool {
+        let matched = self.raft.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
+        matched >= self.members_known_at.min(self.last().index)
+            && self.log().position(matched).is_some_and(|at| at.term == self.term())
+    }
+
     fn next_members(&self, cx: &Context) -> Option<Members> {
         let wanted = cx.wanted(self.group);
         let Members { mut voters, mut learners } = self.members.clone();
@@ -59,7 +66,9 @@ impl Replica {
             learners.push(new);
         } else if let Some(ready) = learners.iter().position(|&node| self.is_ready(node, cx)) {
             voters.push(learners.remove(ready));
-        } else if learners.is_empty() {
+        } else if learners.is_empty() && wanted.iter().all(|&node| self.knows_members(node)) {
+            // Whoever leaves drops its replica. With that, a voter that had missed the newcomers and an old disk would
+            // be the former members in full, and would go on without all that was committed since.
             // A leader that is not wanted hands over first, and its successor removes it.
             voters.remove(voters.iter().position(|&node| !wanted.contains(&node) && node != cx.me())?);
         } else {

@@ -104,6 +104,15 @@ fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool, new_term: Op
     }
 }
 
+/// An empty disk may be that of a node that was removed, with the other answers from before its removal. Only the root can
+/// tell, so a home then waits for the members that it names.
+fn may_have_moved_on(group: GroupId, accounts: &BTreeMap<NodeId, &Account>, cx: &Context) -> bool {
+    let named = cx.view.group(group).filter(|_| cx.view_is_fresh);
+    group != GroupId::Root
+        && accounts.values().any(|account| account.blank)
+        && named.is_none_or(|group| group.members.iter().any(|node| !accounts.contains_key(node)))
+}
+
 /// Answers a probe for a group that this node has no replica of, as an empty disk would. The asker may be waiting for
 /// this very node: one that was removed just before a crash, or that lost its disk and cannot yet reach the root.
 pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
@@ -198,6 +207,11 @@ impl Replica {
         };
         let term = accounts.values().map(|account| account.term).max().unwrap_or(0);
         let finding = weigh(&accounts, never_served, recovery.new_term);
+        if matches!(finding, Finding::AllPresent(_) | Finding::TermStillOpen)
+            && may_have_moved_on(self.group, &accounts, cx)
+        {
+            return;
+        }
         if finding == Finding::TermStillOpen && recovery.new_term.is_none() {
             (recovery.new_term, recovery.probe_at) = (Some(term + 1), cx.now);
             return self.raft.raft.become_follower(term + 1, 0);

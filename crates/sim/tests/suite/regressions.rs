@@ -3,8 +3,8 @@
 use holdfast_protocol::disk::Members;
 use holdfast_protocol::message::{ReplicaBody, decode};
 use holdfast_protocol::status::Standing;
-use holdfast_protocol::{GroupId, Message, Peer};
-use holdfast_sim::world::{Death, Letter};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
 
 use crate::stage::*;
@@ -73,4 +73,57 @@ fn a_leader_that_its_predecessors_entry_removes_steps_down() {
     );
     world.stop_intercepting();
     write(&mut world, a, X, 1);
+}
+
+/// Replicas move while node 2 is cut off and misses a write. Then the leader goes back to before all that.
+fn move_behind_a_followers_back(nodes: u32, joining: usize, leaving: &[NodeId]) -> World {
+    let (mut world, a, _) = stage_with(Setup::new(nodes, 1, 3));
+    write(&mut world, a, X, 1);
+    world.run_for(SECOND);
+    let old = world.drive(0).disk.copy();
+    let links = world.isolate(&[Peer::Node(2)]);
+    // The newcomer's links too.
+    let links = [links, vec![(Peer::Node(3), Peer::Node(2)), (Peer::Node(2), Peer::Node(3))]].concat();
+    world.cut(&links[links.len() - 2..]);
+    let view = world.view().unwrap().clone();
+    world.order_resize(&view, joining, leaving);
+    world.run_for(20 * SECOND);
+    write(&mut world, a, X, 2);
+    for node in [0, 1] {
+        world.kill(Peer::Node(node), Death::Killed);
+    }
+    world.drive(0).disk = old;
+    world.mend(&links);
+    world
+}
+
+fn blocks_until_the_newcomers_are_heard(mut world: World) {
+    start_all(&mut world, [0, 1]);
+    world.run_for(3 * SECOND);
+    let reader = world.attach();
+    assert_ne!(read(&mut world, reader, [X]), Ok([1]));
+    world.stop_intercepting();
+    world.run_for(5 * SECOND);
+    assert_eq!(read(&mut world, reader, [X]), Ok([2]));
+}
+
+#[test]
+fn an_old_disk_and_a_follower_that_missed_a_move_do_not_revive_the_former_members() {
+    let mut world = move_behind_a_followers_back(3, 1, &[1]);
+    world.intercept(|letter| [letter.from, letter.to].contains(&Peer::Node(3)));
+    blocks_until_the_newcomers_are_heard(world);
+}
+
+#[test]
+fn nor_do_an_old_disk_and_a_follower_that_missed_its_own_removal() {
+    let mut world = move_behind_a_followers_back(5, 0, &[1, 2]);
+    // The removed nodes hear nothing from the root, and the home's newcomers nothing from the home.
+    world.intercept(|letter| match &letter.message {
+        Message::Replica(it) if it.group == GroupId::Home(0) => {
+            [3, 4].map(Peer::Node).iter().any(|node| [letter.from, letter.to].contains(node))
+        }
+        Message::FromRoot(_) => [1, 2].map(Peer::Node).contains(&letter.to),
+        _ => false,
+    });
+    blocks_until_the_newcomers_are_heard(world);
 }
