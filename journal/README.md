@@ -18,6 +18,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## Disk, network and speed
 - [log](log.md): one log for a node, and its checkpoint files
+- [speed](speed.md): where the main job's time goes, and what did and did not help
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [contention](contention.md): queueing, backing off, and how many tries to let in
 

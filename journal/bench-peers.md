@@ -39,5 +39,5 @@ load average of 190:
 | 200 | 840 | 3,871 |
 
 The likely reason is that each transaction handles the whole buffer of unwritten changes; that was not profiled.
-**This is still far below the first measurement** (3,600 to 4,800 a second at 2,200 to 2,900 us), and has not been repeated on a quiet machine. Do that
-before quoting a ratio against etcd.
+On a quiet machine it then gave 1,410 sections/s at 5,113 us, in one run. **That is still far below the first measurement** (3,600 to 4,800 a
+second at 2,200 to 2,900 us), so a bad set-up is not ruled out, and we quote no ratio against etcd.
