@@ -39,6 +39,7 @@ has no notion of a group without a replica.
 | A restarted root waited for ever for a wiped member | That node could learn that it was a member only from the root | A node with no replica answers probes as an empty disk would |
 | A restarted home waited for ever for a member that had been removed | The commit index that covered the removal was never written | It is written when a reconfiguration is applied |
 | A leader panicked inside Raft: one seed in 60,000 | Its predecessor's entry, which it had just committed, removed it from the group | It steps down |
+| An elected leader never served: one seed in 100,000, with one replica | It repeated its ask for a stamp, but kept the first grant, which named a root replica that had since been removed | The latest grant of a term counts |
 | With cells, a compute node was fenced over and over: 3 seeds in 8,000 | Each new epoch sent it back through the same dead gateways, which took longer than a (shortened) fence | It keeps a gateway that works |
 | After `holdfast force`, reads of moved slots hung | The forced home had lost its record of their arrival | It catches up with the root's map; a stuck shipment starts over |
 | After `holdfast force`, some lines stayed locked for ever | The home had lost a decision that the others had forgotten, and they kept silent as if to a deposed leader | It asks so that they answer |

@@ -18,7 +18,7 @@ use crate::time::{Now, Time};
 #[derive(Debug, Default)]
 pub struct Tally {
     terms: SmallVec<[(NodeId, Term); 6]>,
-    /// The grant of the highest term.
+    /// The latest grant of the highest term: the voters that an earlier one names may since have left.
     grant: Option<(NodeId, Term, Grant)>,
 }
 
@@ -29,7 +29,7 @@ impl Tally {
             self.terms.push((from, term));
         }
         if let Some(grant) = grant
-            && self.grant.as_ref().is_none_or(|(_, best, _)| *best < term)
+            && self.grant.as_ref().is_none_or(|(_, best, _)| *best <= term)
         {
             self.grant = Some((from, term, grant));
         }
@@ -76,5 +76,24 @@ impl StampAsk {
         }
         cx.awaiting_view = true;
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeated_ask_does_not_wait_for_a_voter_that_has_left() {
+        let grant = |voters: &[NodeId]| Grant {
+            stamp: Time::ZERO,
+            voters: voters.into(),
+            view_version: 1,
+            map_version: 1,
+            fenced: false,
+        };
+        let mut tally = Tally::default();
+        assert_eq!(tally.count(2, 5, Some(grant(&[0, 2]))), None);
+        assert_eq!(tally.count(2, 5, Some(grant(&[2]))), Some((2, grant(&[2]))));
     }
 }
