@@ -46,6 +46,14 @@ impl Mover {
         self.endpoint.poll(Duration::ZERO, drop);
     }
 
+    /// Whether every group is led by its first choice, so that no hand-over is still to come.
+    pub fn has_preferred_leaders(&mut self) -> bool {
+        self.view = self.surveyor.survey().view;
+        self.view
+            .groups()
+            .all(|(_, group)| group.leader.map(|(node, _)| node) == group.wanted.first().copied())
+    }
+
     /// How many moves have ever ended, and how many are under way.
     pub fn look(&mut self) -> (u64, usize) {
         self.view = self.surveyor.survey().view;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use holdfast_checker::{Anomaly, Event, Outage};
 use rand::Rng;
 use rustix::process::Signal;
@@ -17,7 +17,10 @@ const HOUR_S: i64 = 3600;
 
 impl Trial<'_, '_> {
     pub(super) fn calm(&mut self) -> Result<()> {
-        // Leaders may still be moving back after the last fault.
+        // Leaders may still be moving back after the last fault, some only after a probation of several seconds.
+        let mut mover = self.lab.mover()?;
+        poll(PATIENCE, || Ok(mover.has_preferred_leaders().then_some(())))?
+            .context("the preferred leaders did not get their places back")?;
         let mut terms = self.status.terms();
         poll(PATIENCE, || {
             self.hold(A_WHILE)?;
