@@ -48,9 +48,15 @@ compared the two.
 A loop takes whatever has arrived, so its batches grow with the load. The alternative is a round of fixed length; commit
 `f2132d2` has both, with `HOLDFAST_ROUND_US`.
 
-We measured it only once, at `2b7edde`: rounds of 500 us gave 40,794 at 324 us with 2.3 packets a section, and adaptive rounds
-43,668 to 49,108 at 329 to 348 us with 4.0 to 4.6. So fixed rounds halved the packets and saved next to no CPU. They also add up to a round
-to every hop of a light load, and the switch was removed.
+| rounds, in turn | 625 threads | CPU us | packets a section | one thread's p50 |
+|---|---|---|---|---|
+| adaptive | 52,889; 53,655 | 263; 267 | 2.9 | 1.7 ms |
+| 500 us | 57,996; 53,604 | 231; 239 | 1.8 | 3.6 ms |
+| 1,500 us | 37,477; 38,046 | 238; 229 | 1.2 | 9.5 ms |
+
+Fixed rounds double a light load's latency at best, so the switch was removed. But at full load, 500 us saved 11% of the CPU at the same
+rate. One earlier run, at `2b7edde`, had shown no such gain (40,794 at 324 us, beside 43,668 to 49,108 at 329 to 348 us). A shortest round that applies
+only under load might have both, and has not been built.
 
 Between the two lies the pacer, an allowance of packets a second for each loop, made for 64 machines. On BOX it gained nothing:
 
@@ -60,7 +66,7 @@ Between the two lies the pacer, an allowance of packets a second for each loop, 
 | 30,000 | 51,851; 49,105; 53,798 |
 | 12,000 | 52,784; 45,118; 49,903 |
 
-A lone thread sends about 20 packets a section, so on paper the allowance can bind where there is nothing to gather. A loop with
+We feared that it would hold up a lone thread. It hardly does: 550 sections/s with it, and 573 without. Still, a loop with
 12 peers or fewer is no longer paced, nor is a lane with 4 open sections or fewer.
 
 ## Tried once or twice, and not taken
