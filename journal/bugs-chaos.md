@@ -66,3 +66,17 @@ a short run would notice.
 - The last bug is missed, we think, because constant reads keep every home's clock near the newest stamp. That kind is left to the
   simulator and its `trap_06`.
 - Every register was at first on a page that changed constantly, so caches held next to nothing. The quiet registers were added for that.
+
+## From the last check
+Both are from `holdfast chaos --seed 7101`, and neither gave a wrong answer.
+
+### A hand-over while two leaders cannot talk (P6, open)
+At b4eb8fe, 71 sections took up to 5.6 s under `cut-link`. Node 4 was cut from node 2, which led the root, and so gave up its two homes. The root moved
+to node 1, node 4 counted as well again, and 4.5 s into the cut it got its homes back, with 17 tries prepared. The stall lasted from then until the link was mended.
+
+The likely cause, from the logs and the code: a hand-over leaves tries in doubt, settling goes from leader to leader, and without cells it has no way round a
+cut link. Followers could pass inquiries and testimony on. The simulator's slowest section under a cut link is 1.14 s, so it does not reach this.
+
+### `calm` took a late hand-back for a failover (the test was wrong)
+At 92df382, three terms changed in `calm`, and a read-only try failed. The fault before it was a slow disk, whose node gets its groups back after a penalty of 5 s and a
+probation of 2 s. The test had taken 3 s without an election for the end of that. It now also demands that every preferred leader is back, and then judges as before.

@@ -63,6 +63,19 @@ has no notion of a group without a replica.
 up-to-date log was on the member that the repair had just removed, which does not stand for election. It blocks, and answers nothing wrong.
 It has not been seen with three replicas or more.
 
+**The root's former members can still be revived, and that loses data** (seed 9015487 at `b4eb8fe`; 1 in 100,000). The rule that waits for a fresh view serves
+only homes. Every node of a root of three was replaced while node 2 was dead. Node 3 dropped its replica, all lost power, node 2 came back unaware, and node 0 came back
+with a disk from before. Those three went on as the root, and its view made the newcomers drop the home's data. A node that drops the root's replica must keep
+a tombstone that names its successors. Until then, a removed node's directory must be deleted.
+
+**A program may never find a root of one replica that has moved** (seed 9099650 at `b4eb8fe`). It kept asking the removed node alone.
+
+**A follower may not catch up under load with very little memory** (seeds 7058262 and 7069187 at `746cc9e`, with budgets of 8 and 11 KiB). It took
+27 and 91 copies in 30 s, and was behind at the end. Seed 9005368 at `b4eb8fe` (13 KiB) ends alike. The groups went on serving.
+
+**A node may panic after `holdfast force`** (seed 7080528 at `746cc9e`), with "a try was decided both ways". A forced home had lost its yes, so the others aborted
+a try that one replica had already enacted. The loss was accepted, but the crash is not part of it. We have not tried whether a restart cures it.
+
 ## Where the test was wrong
 
 Each was corrected while the simulator was being written, to what the contract says and no further.
