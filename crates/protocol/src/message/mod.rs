@@ -50,6 +50,8 @@ pub enum Message {
     Force(GroupId, Term),
     /// Other messages, on their way through the cells of a large cluster.
     Parcel(Parcel),
+    /// From a node that cannot reach the home's leader: the receiver sends this to the home's replicas.
+    PassOn(HomeId, HomeRequest),
 }
 
 #[derive(Debug, thiserror::Error)]

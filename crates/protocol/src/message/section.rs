@@ -55,6 +55,7 @@ pub enum HomeRequest {
         term: Term,
         asker: HomeId,
         proposal: Time,
+        way: Way,
     },
     Testimony {
         key: TryKey,
@@ -75,6 +76,16 @@ pub enum HomeRequest {
     },
     /// Which pages may hold anything as of this stamp? Answered by `Listing` or `Failed`.
     List(RequestId, Time),
+}
+
+/// How an inquiry travels. Two leaders may be cut off from each other, and from nobody else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Way {
+    Straight,
+    /// It has gone unanswered, so a follower that gets it passes it to its leader.
+    AnyWay,
+    /// It came through a follower, and the answer goes back through that one.
+    PassedOn,
 }
 
 /// One attempt to send a slot's pages to its new home. A later one is greater.

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::disk::{DiskEvent, DiskOp, Record};
 pub use crate::home::Chore;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
-use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest};
+use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest, Way};
 use crate::replica::{Machine, Replica, Stored, answer_as_absent};
 use crate::stamps::StampAsk;
 use crate::status::NodeStatus;
@@ -99,6 +99,9 @@ impl Node {
     fn dispatch(&mut self, from: Peer, message: Message) {
         match (from, message) {
             (_, Message::ToHome(home, request)) => self.handle_home_request(from, home, request),
+            (Peer::Node(_), Message::PassOn(home, request)) => {
+                self.cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, request));
+            }
             (Peer::Node(node), Message::Replica(message)) => {
                 // Every node that this one knows of may have been removed, and then a stranger is its only way in.
                 if node as usize >= self.cx.view.nodes.len() {
@@ -146,8 +149,20 @@ impl Node {
                 home.handle_request(from, request, &mut self.cx)
             }
             // Another home asks all of this one's replicas anyway, and needs only to hear when to ask again.
-            _ if matches!(from, Peer::Node(_)) => self.note_inquirer(GroupId::Home(home), from),
+            _ if matches!(from, Peer::Node(_)) => {
+                self.note_inquirer(GroupId::Home(home), from);
+                self.pass_inquiry_on(home, request);
+            }
             _ => self.turn_away(GroupId::Home(home), from),
+        }
+    }
+
+    fn pass_inquiry_on(&mut self, home: HomeId, mut request: HomeRequest) {
+        if let HomeRequest::Inquire { way: way @ Way::AnyWay, .. } = &mut request
+            && let Some(leader) = self.replicas.get(&GroupId::Home(home)).and_then(Replica::leader_hint)
+        {
+            *way = Way::PassedOn;
+            self.cx.send(Peer::Node(leader), Message::ToHome(home, request));
         }
     }
 

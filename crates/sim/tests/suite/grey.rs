@@ -176,3 +176,19 @@ fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
     lose_packets(&mut world, &[0], 600 * MILLI);
     assert_eq!(world.leader(HOME), Some(1));
 }
+
+#[test]
+fn two_leaders_that_cannot_reach_each_other_settle_through_their_followers() {
+    let (mut world, a, b) = stage();
+    let attempt = write_both(&mut world, a);
+    let leaders = [Peer::Node(0), Peer::Node(2)];
+    world.intercept(move |letter| {
+        let between_leaders = leaders.contains(&letter.from) && leaders.contains(&letter.to);
+        (between_leaders && matches!(letter.message, Message::ToHome(..) | Message::PassOn(..)))
+            || (letter.from == a && (is_decision(letter, 0) || is_decision(letter, 1)))
+    });
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    let committed_at = world.now();
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+    assert!(world.now() < committed_at + SECOND);
+}

@@ -10,7 +10,8 @@ pub fn threads() -> usize {
 
 #[test]
 fn hundreds_of_seeds_pass_and_cover_every_kind_of_event() {
-    let summary = run_all(0..SEEDS, threads(), 3, Options::default());
+    // The rarest event, a commit with no answer in 10 s, comes about once in a hundred seeds, and in bunches.
+    let summary = run_all(0..3 * SEEDS, threads(), 3, Options::default());
     assert!(
         summary.failures.is_empty(),
         "replay these with `holdfast-sim --replay`: {:#?}",

@@ -28,7 +28,7 @@ use super::tenure::Tenure;
 use super::versions::Versions;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
-use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read};
+use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, Way};
 use crate::planted::{Bug, planted};
 use crate::replica::{Batch, Seat};
 use crate::space::Extent;
@@ -155,12 +155,11 @@ impl Leader {
             HomeRequest::Release(age) => self.claims.release(age, |_| false),
             HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.now)),
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
-            HomeRequest::Inquire { key, term, asker, proposal } => {
+            HomeRequest::Inquire { key, term, asker, proposal, way } => {
                 if let Some(testimony) = self.testify(key, term, asker, proposal, state) {
-                    cx.send(
-                        from,
-                        Message::ToHome(asker, HomeRequest::Testimony { key, from: self.home, testimony }),
-                    );
+                    let answer = HomeRequest::Testimony { key, from: self.home, testimony };
+                    let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
+                    cx.send(from, wrap(asker, answer));
                 }
             }
             HomeRequest::Load { from, slot, shipment, part, bytes } => {

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::{Command, State};
 use crate::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
-use crate::message::{Decision, HomeReply, HomeRequest, Message, Outcome, Participant, Testimony};
+use crate::message::{Decision, HomeReply, HomeRequest, Message, Outcome, Participant, Testimony, Way};
 use crate::replica::generation;
 use crate::time::Time;
 
@@ -68,6 +68,7 @@ impl Leader {
             Box::new(Settling { unheard, largest_proposal: yes.proposal, retry: FIRST_RETRY })
         });
         open.settle_at = cx.now + settling.retry;
+        let way = if settling.retry == FIRST_RETRY { Way::Straight } else { Way::AnyWay };
         settling.retry = LAST_RETRY.min(settling.retry * 2);
         // A home that was forced on may have lost a decision that its mark once vouched for, and that the others have
         // since forgotten. Their silence would keep the lines locked for ever; their "aborted" is part of the loss.
@@ -75,7 +76,7 @@ impl Leader {
             |own: Participant| own.home == self.home && generation(own.term) < generation(self.term);
         let proposal = if yes.participants.iter().any(was_forced) { Time::MAX } else { yes.proposal };
         for &Participant { home, term } in &settling.unheard {
-            let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal };
+            let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal, way };
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, inquiry));
         }
         if settling.unheard.is_empty() {
