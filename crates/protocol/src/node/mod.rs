@@ -167,8 +167,11 @@ impl Node {
     }
 
     fn handle_root_request(&mut self, from: Peer, request: RootRequest) {
-        let Some(replica) = self.replicas.get_mut(&GroupId::Root) else {
+        let is_host = self.cx.hosts(GroupId::Root).contains(&self.cx.me());
+        if !is_host {
             self.share_view(from, &request);
+        }
+        let Some(replica) = self.replicas.get_mut(&GroupId::Root) else {
             return self.turn_away(GroupId::Root, from);
         };
         match request {
@@ -343,7 +346,9 @@ impl Node {
                 replica.shares_history(term);
             }
             // An old view must not make a node throw away a replica that it was given later.
-            let moved_away = cx.view_is_fresh && !cx.hosts(group).contains(&cx.me());
+            // The root's is small, and kept for good: its log is what stops the former members going on by themselves.
+            let moved_away =
+                group != GroupId::Root && cx.view_is_fresh && !cx.hosts(group).contains(&cx.me());
             if moved_away || replica.obsolete {
                 tracing::info!(%group, moved_away, "dropping a replica");
                 replica.stop(cx);
