@@ -8,12 +8,12 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## The protocol
 - [earlier-work](earlier-work.md): what we took from failure-atomic shared memory and hierarchical fault tolerance
 - [commit-by-term](commit-by-term.md): a prepare names a term, so a "no" needs no log
+- [follower-reports](follower-reports.md): the cost of replication, and half a round trip less
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [checkpoints](checkpoints.md): streams that end in the present
 - [moving-slots](moving-slots.md): a move cuts time in two
-- [grey-failures](grey-failures.md): when a leader that is alive should go
 - [cells](cells.md): batching and control traffic at a thousand nodes
 
 ## Disk, network and speed
@@ -47,6 +47,5 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [bugs-chaos](bugs-chaos.md): fault runs on real processes
 - [bugs-review](bugs-review.md): a review of the server side
 - [bugs-real-machines](bugs-real-machines.md): runs on many machines
-- [bugs-review](bugs-review.md): a review of the server side
 - [bugs-storage](bugs-storage.md), [bugs-compute](bugs-compute.md), [bugs-interface](bugs-interface.md): the tests of storage, of sections, and of C and C++
 - [bugs-freight](bugs-freight.md): the solver

@@ -80,3 +80,11 @@ cut link. Followers could pass inquiries and testimony on. The simulator's slowe
 ### `calm` took a late hand-back for a failover (the test was wrong)
 At 92df382, three terms changed in `calm`, and a read-only try failed. The fault before it was a slow disk, whose node gets its groups back after a penalty of 5 s and a
 probation of 2 s. The test had taken 3 s without an election for the end of that. It now also demands that every preferred leader is back, and then judges as before.
+
+## Two leaders that could not reach each other
+**Seen.** Under `cut-link`, 71 sections took up to 5.6 s, from the moment that a node got its homes back during the cut until it healed.
+
+**Cause,** inferred from the logs and then staged. The hand-over left tries to be settled, and settling went only from leader to leader. In the staged test, the lines stayed locked
+for as long as the two could not talk.
+
+**Fix.** From its second sending on, an inquiry is passed on by the asked home's followers, and the answer comes back the same way.

@@ -57,16 +57,16 @@ has no notion of a group without a replica.
 | A long read-only section failed with no fault at all | A new group elected its second choice, which handed over 2 s later, and the old versions were gone | A new group waits for its first choice; handing back waits up to a minute for long readers |
 | A read-only section failed while two slots moved | One move made the stamps leap past the other's cut before the map showed it | The reader waits for the map |
 
+**The root's former members could be revived, and that lost data** (seed 9015487 at `b4eb8fe`; 1 in 100,000). The rule that waits for a fresh view serves
+only homes. Every node of a root of three was replaced while node 2 was dead. Node 3 dropped its replica, all lost power, node 2 came back unaware, and node 0 came back
+with a disk from before. Those three went on as the root, and its view made the newcomers drop the home's data. We first thought of a tombstone that names the successors;
+but the replica's own log is one, and the root's is small. A node now keeps it for good. The seed passes since; there is no staged test of it yet.
+
 ## Open
 
 **A group of two replicas can stay leaderless when one returns with an old disk just after a repair** (1 seed in 100,000). The only
 up-to-date log was on the member that the repair had just removed, which does not stand for election. It blocks, and answers nothing wrong.
 It has not been seen with three replicas or more.
-
-**The root's former members can still be revived, and that loses data** (seed 9015487 at `b4eb8fe`; 1 in 100,000). The rule that waits for a fresh view serves
-only homes. Every node of a root of three was replaced while node 2 was dead. Node 3 dropped its replica, all lost power, node 2 came back unaware, and node 0 came back
-with a disk from before. Those three went on as the root, and its view made the newcomers drop the home's data. A node that drops the root's replica must keep
-a tombstone that names its successors. Until then, a removed node's directory must be deleted.
 
 **A program may never find a root of one replica that has moved** (seed 9099650 at `b4eb8fe`). It kept asking the removed node alone.
 
@@ -77,6 +77,9 @@ a tombstone that names its successors. Until then, a removed node's directory mu
 a try that one replica had already enacted. The loss was accepted, but the crash is not part of it. We have not tried whether a restart cures it.
 
 ## Where the test was wrong
+
+Later, when settling learned to go round a cut link, none of the 500 seeds in `make test` had a commit left unanswered any more, which the test demands to have seen.
+It now runs those and 1,000 more.
 
 Each was corrected while the simulator was being written, to what the contract says and no further.
 
