@@ -70,7 +70,7 @@ a short run would notice.
 ## From the last check
 Both are from `holdfast chaos --seed 7101`, and neither gave a wrong answer.
 
-### A hand-over while two leaders cannot talk (P6, open)
+### A hand-over while two leaders cannot talk (P6; the fix is in the next entry)
 At b4eb8fe, 71 sections took up to 5.6 s under `cut-link`. Node 4 was cut from node 2, which led the root, and so gave up its two homes. The root moved
 to node 1, node 4 counted as well again, and 4.5 s into the cut it got its homes back, with 17 tries prepared. The stall lasted from then until the link was mended.
 

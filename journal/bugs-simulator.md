@@ -68,10 +68,11 @@ but the replica's own log is one, and the root's is small. A node now keeps it f
 up-to-date log was on the member that the repair had just removed, which does not stand for election. It blocks, and answers nothing wrong.
 It has not been seen with three replicas or more.
 
-**A program may never find a root of one replica that has moved** (seed 9099650 at `b4eb8fe`). It kept asking the removed node alone.
+**A program may never find a root that has moved.** With a root of one replica it kept asking the removed node alone (seed 9099650), and with five, the five former
+members (seed 9061905 at `79090b2`). The second passes one commit earlier, and we have not ruled out that keeping the root's replica causes it.
 
 **A follower may not catch up under load with very little memory** (seeds 7058262 and 7069187 at `746cc9e`, with budgets of 8 and 11 KiB). It took
-27 and 91 copies in 30 s, and was behind at the end. Seed 9005368 at `b4eb8fe` (13 KiB) ends alike. The groups went on serving.
+27 and 91 copies in 30 s, and was behind at the end. Seeds 9005368 (13 KiB) and 9023963 (7 KiB) at `79090b2` end alike. The groups went on serving.
 
 **A node may panic after `holdfast force`** (seed 7080528 at `746cc9e`), with "a try was decided both ways". A forced home had lost its yes, so the others aborted
 a try that one replica had already enacted. The loss was accepted, but the crash is not part of it. We have not tried whether a restart cures it.
