@@ -36,6 +36,9 @@ pub struct Args {
     pub nodes: u8,
     #[arg(long, default_value_t = 12)]
     pub homes: u32,
+    /// Send messages through this many cells, as large clusters do. Try --nodes 9 --cells 3
+    #[arg(long, default_value_t = 0)]
+    pub cells: u8,
     /// Recording compute nodes
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(2..))]
     pub computes: u8,
@@ -66,8 +69,8 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
     let faults =
         Writer::create(&records.join("faults").with_extension(history_file::EXTENSION), args.load.shape())?;
     println!(
-        "{} nodes, {} homes, {} compute nodes, seed {}",
-        args.nodes, args.homes, args.computes, args.seed
+        "{} nodes, {} cells, {} homes, {} compute nodes, seed {}",
+        args.nodes, args.cells, args.homes, args.computes, args.seed
     );
     start(&mut lab).context("the cluster did not start")?;
 

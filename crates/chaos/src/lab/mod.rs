@@ -9,7 +9,7 @@ pub mod probe;
 pub mod shim;
 pub mod status;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use std::{env, fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use holdfast_protocol::Layout;
 use holdfast_transport::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -34,11 +35,19 @@ const LOGS: &str = "logs";
 /// How long anything may take that no promise puts a figure on.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const PORT: u16 = 7000;
+/// With this many removed nodes, one of them is the next to be added.
+const MOST_RETIRED: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Host {
     Node(usize),
     Compute(usize),
+}
+
+impl Host {
+    pub fn node(self) -> Option<usize> {
+        if let Host::Node(index) = self { Some(index) } else { None }
+    }
 }
 
 impl fmt::Display for Host {
@@ -57,12 +66,21 @@ struct Machine {
     process: Option<u16>,
 }
 
+impl Machine {
+    fn new(dir: &Path, host: Host) -> Result<Machine> {
+        Ok(Machine { shim: Shim::create(&dir.join(DISKS), &host.to_string())?, child: None, process: None })
+    }
+}
+
 pub struct Lab<'a> {
     pub args: &'a Args,
     dir: &'a Path,
     program: PathBuf,
     cluster_file: PathBuf,
     machines: BTreeMap<Host, Machine>,
+    /// Nodes that were removed, longest ago first.
+    retired: VecDeque<(Host, Machine)>,
+    pub layout: Layout,
     recorders_started: u16,
     pub probe: Probe,
 }
@@ -78,22 +96,67 @@ impl<'a> Lab<'a> {
         network::create(&hosts).context("cannot set up the network")?;
         let mut machines = BTreeMap::new();
         for host in hosts {
-            let shim = Shim::create(&dir.join(DISKS), &host.to_string())?;
-            machines.insert(host, Machine { shim, child: None, process: None });
+            machines.insert(host, Machine::new(dir, host)?);
         }
 
         // A copy, so that a rebuild in mid-run cannot change the program under test.
         let (program, cluster_file) =
             (dir.join(DISKS).join("holdfast"), dir.join(DISKS).join("cluster.toml"));
         fs::copy("/proc/self/exe", &program)?;
-        let addresses: Vec<_> = nodes.map(|node| format!("{}:{PORT}", network::address(node))).collect();
+        let addresses: Vec<_> = nodes.map(Lab::address).collect();
         let layout = ["--nodes", &addresses.join(","), "--homes", &args.homes.to_string(), "--space", "8GiB"];
-        run(Command::new(&program).arg("init").args(layout).arg("--out").arg(&cluster_file))?;
+        run(Command::new(&program)
+            .arg("init")
+            .args(layout)
+            .arg(format!("--cells={}", args.cells))
+            .arg("--out")
+            .arg(&cluster_file))?;
         let mut cluster = ClusterFile::load(&cluster_file)?;
         cluster.layout.timing.repair_ms = args.repair_after().as_millis() as u64;
         cluster.save(&cluster_file)?;
         let probe = Probe::start(&dir.join(DISKS))?;
-        Ok(Lab { probe, args, dir, program, cluster_file, machines, recorders_started: 0 })
+        let (retired, layout) = (VecDeque::new(), cluster.layout);
+        Ok(Lab { probe, args, dir, program, cluster_file, machines, retired, layout, recorders_started: 0 })
+    }
+
+    pub fn address(node: Host) -> String {
+        format!("{}:{PORT}", network::address(node))
+    }
+
+    /// A machine for a node that is about to be added, with an empty disk.
+    pub fn spare_node(&mut self) -> Result<Host> {
+        let fresh = Host::Node(self.nodes().len() + self.retired.len());
+        let may_reuse = self.retired.len() >= MOST_RETIRED;
+        let (node, machine) = match may_reuse.then(|| self.retired.pop_front()).flatten() {
+            Some(retired) => retired,
+            None => (fresh, network::add(fresh).and_then(|()| Machine::new(self.dir, fresh))?),
+        };
+        self.machines.insert(node, machine);
+        Ok(node)
+    }
+
+    /// Takes away a removed node, which has been stopped, and its directory.
+    pub fn retire(&mut self, node: Host) -> Result<()> {
+        self.retired.extend(self.machines.remove_entry(&node));
+        Ok(fs::remove_dir_all(self.disk(node))?)
+    }
+
+    /// Runs one of the operator's commands to its end.
+    pub fn operate(&self, arguments: &[&str]) -> Result<()> {
+        run(Command::new(&self.program).args(arguments).arg("--cluster").arg(&self.cluster_file)).map(drop)
+    }
+
+    /// How often the node has started, by its log.
+    pub fn starts(&self, node: Host) -> Result<usize> {
+        Ok(fs::read_to_string(self.log(node))?.matches("listening").count())
+    }
+
+    /// With cells, the node that a recorder takes for its own machine's, and so for its gateway. The last has none.
+    pub fn node_beside(&self, host: Host) -> Option<Host> {
+        let Host::Compute(index) = host else { return None };
+        let has_one = self.args.cells > 0 && index + 1 < self.args.computes.into();
+        has_one
+            .then(|| Host::Node(usize::from(self.args.nodes) - 1 - 2 * index % usize::from(self.args.nodes)))
     }
 
     pub fn hosts(&self) -> Vec<Host> {
@@ -101,7 +164,7 @@ impl<'a> Lab<'a> {
     }
 
     pub fn nodes(&self) -> Vec<Host> {
-        (0..self.args.nodes.into()).map(Host::Node).collect()
+        self.machines.keys().copied().filter(|host| host.node().is_some()).collect()
     }
 
     pub fn computes(&self) -> Vec<Host> {
@@ -145,6 +208,7 @@ impl<'a> Lab<'a> {
                 command.args(["chaos", "record", "--machine-clock", "--dir"]).arg(self.dir.join(RECORDS));
                 command.args(self.args.load.to_arguments()).arg(format!("--seed={}", self.args.seed));
                 command.arg(format!("--process={}", self.recorders_started));
+                command.envs(self.node_beside(host).map(|node| ("HOLDFAST_MACHINE", network::address(node))));
                 Some(self.recorders_started)
             }
         };

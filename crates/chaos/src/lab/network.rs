@@ -28,19 +28,21 @@ pub fn create(hosts: &[Host]) -> Result<()> {
     // `ip netns` keeps its names under /run, and these must not be the machine's.
     run(tool("mount").args(["-t", "tmpfs", "tmpfs", "/run"]))?;
     std::fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
-    for &host in hosts {
-        let net = subnet(host);
-        let outside = format!(
-            "netns add {host}\nlink add name {host} type veth peer name eth0 netns {host}\n\
-             address add {net}.1/24 dev {host}\nlink set dev {host} up\n"
-        );
-        run_with_input(tool("ip").args(["-batch", "-"]), &outside)?;
-        let inside = format!(
-            "link set dev lo up\naddress add {net}.2/24 dev eth0\nlink set dev eth0 up\nroute add default via {net}.1\n"
-        );
-        run_with_input(command_on(host).args(["ip", "-batch", "-"]), &inside)?;
-    }
+    hosts.iter().try_for_each(|&host| add(host))?;
     heal()
+}
+
+pub fn add(host: Host) -> Result<()> {
+    let net = subnet(host);
+    let outside = format!(
+        "netns add {host}\nlink add name {host} type veth peer name eth0 netns {host}\n\
+             address add {net}.1/24 dev {host}\nlink set dev {host} up\n"
+    );
+    run_with_input(tool("ip").args(["-batch", "-"]), &outside)?;
+    let inside = format!(
+        "link set dev lo up\naddress add {net}.2/24 dev eth0\nlink set dev eth0 up\nroute add default via {net}.1\n"
+    );
+    run_with_input(command_on(host).args(["ip", "-batch", "-"]), &inside).map(drop)
 }
 
 /// Takes the program as its first argument, and becomes it, so that signals reach it.

@@ -1,8 +1,10 @@
 //! Disks that are slow, fail, or come back as something other than they were.
 
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rand::Rng;
 use rustix::process::Signal;
 
 use super::trial::{A_WHILE, SILENCE, Trial};
@@ -10,6 +12,8 @@ use crate::lab::shim::Knob;
 use crate::lab::{Host, Lab, disk, poll};
 
 const HICCUP: Duration = Duration::from_millis(800);
+const ERRATIC_STALL: Duration = Duration::from_millis(600);
+const ERRATIC_RESPITE: Range<Duration> = Duration::from_millis(1200)..Duration::from_millis(3600);
 
 impl Trial<'_, '_> {
     pub(super) fn slow_disk(&mut self, node: Host) -> Result<()> {
@@ -29,6 +33,28 @@ impl Trial<'_, '_> {
         let affected =
             nodes.iter().map(|&node| self.lab.shim(node).get(Knob::AffectedCalls)).sum::<Result<i64>>()?;
         self.require_effect(affected as u64, "flushes affected");
+        self.hold(A_WHILE)
+    }
+
+    /// Each disk stalls for a little over a failover, again and again, and none at the same moments as another.
+    pub(super) fn erratic_disks(&mut self) -> Result<()> {
+        let (nodes, began) = (self.lab.nodes(), Instant::now());
+        let mut disks: Vec<_> = nodes.iter().map(|&node| (node, false, Duration::ZERO)).collect();
+        let mut stalls = 0;
+        for (_, _, until) in &mut disks {
+            *until = self.rng.random_range(Duration::ZERO..ERRATIC_STALL);
+        }
+        while began.elapsed() < SILENCE {
+            for (node, is_stalled, until) in disks.iter_mut().filter(|disk| disk.2 <= began.elapsed()) {
+                *is_stalled = !*is_stalled;
+                stalls += u64::from(*is_stalled);
+                *until += if *is_stalled { ERRATIC_STALL } else { self.rng.random_range(ERRATIC_RESPITE) };
+                self.lab.shim(*node).set(Knob::FlushDelayMs, if *is_stalled { i64::MAX } else { 0 })?;
+            }
+            self.hold(Duration::from_millis(10))?;
+        }
+        nodes.iter().try_for_each(|&node| self.lab.shim(node).set(Knob::FlushDelayMs, 0))?;
+        self.require_effect(stalls, "stalls");
         self.hold(A_WHILE)
     }
 

@@ -1,10 +1,12 @@
 //! The faults. Each finds the cluster whole, hurts it, undoes the harm, and waits until it is whole again.
 
+mod cells;
 mod disks;
 mod majorities;
 mod mayhem;
 mod moves;
 mod networks;
+mod orders;
 mod processes;
 mod trial;
 
@@ -14,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
+use crate::lab::Host;
 use crate::run::Args;
 pub use trial::Trial;
 
@@ -81,9 +84,52 @@ pub enum Scenario {
     MoveSlots,
     /// Kills, pauses, cuts, moves and one bad disk, several a second and overlapping: no time bound, but nothing wrong
     Mayhem,
+    /// Lose 10% or 20% of the packets to a leader, and none from it
+    IncomingLoss,
+    /// Lose 10% or 20% of the packets from a leader, and none to it
+    OutgoingLoss,
+    /// Every disk stalls for 0.6 s every few seconds, each at its own moments
+    ErraticDisks,
+    /// Add a node, then drain and remove a leader; sometimes a node is paused meanwhile
+    AddRemove,
+    /// A leader dies, and the operator replaces it
+    ReplaceNode,
+    /// Restart every node in turn
+    RollingRestart,
+    /// kill -9 a compute node's gateway
+    KillGateway,
+    /// Stop a compute node's gateway for 10 s
+    PauseGateway,
+    /// Cut a compute node's gateway off, one way or both
+    CutGateway,
+    /// kill -9 a cell's relay
+    KillRelay,
+    /// Stop a cell's relay for 10 s
+    PauseRelay,
+    /// Cut a cell's relay off, one way or both
+    CutRelay,
+    /// Cut a gateway from one neighbour in the grid, one way or both
+    CutGridLink,
+    /// Stop all of a cell's nodes for 10 s
+    PauseCell,
 }
 
 impl Scenario {
+    fn needs_cells(self) -> bool {
+        use Scenario::*;
+        matches!(
+            self,
+            KillGateway
+                | PauseGateway
+                | CutGateway
+                | KillRelay
+                | PauseRelay
+                | CutRelay
+                | CutGridLink
+                | PauseCell
+        )
+    }
+
     pub fn fits(self, args: &Args) -> Result<()> {
         let least_nodes = match self {
             // The root's five replicas need somewhere to go, and must outlast the home.
@@ -92,6 +138,7 @@ impl Scenario {
             _ => 3,
         };
         ensure!(args.nodes >= least_nodes, "{self} needs --nodes {least_nodes}");
+        ensure!(!self.needs_cells() || args.cells > 0, "{self} needs cells: try --nodes 9 --cells 3");
         let counts_on_placement = matches!(self, Scenario::NewestAway | Scenario::LoseMajority);
         ensure!(
             !counts_on_placement || args.repair_after() >= Duration::from_secs(20),
@@ -108,6 +155,11 @@ impl fmt::Display for Scenario {
 }
 
 impl Trial<'_, '_> {
+    fn on(&mut self, victim: fn(&mut Self) -> Host, harm: fn(&mut Self, Host) -> Result<()>) -> Result<()> {
+        let victim = victim(self);
+        harm(self, victim)
+    }
+
     fn play(&mut self, scenario: Scenario) -> Result<()> {
         let (leader, root, compute) = (self.home_leader(), self.root_leader(), self.compute());
         let any_leader = self.pick(&[leader, root]);
@@ -125,10 +177,13 @@ impl Trial<'_, '_> {
             Scenario::DeafNode => self.cut_off(&[any_leader], networks::Way::In),
             Scenario::MuteNode => self.cut_off(&[any_leader], networks::Way::Out),
             Scenario::CutLink => self.cut_follower(),
-            Scenario::CutCompute => self.cut_compute(compute),
+            Scenario::CutCompute => self.cut_any_way(compute),
             Scenario::CutComputeLink => self.cut_link(compute, any_leader),
             Scenario::CutWithClients => self.cut_with_clients(any_leader),
-            Scenario::PacketLoss => self.lose_packets(any_leader),
+            Scenario::PacketLoss => self.lose_packets(any_leader, networks::Way::Both),
+            Scenario::IncomingLoss => self.lose_packets(any_leader, networks::Way::In),
+            Scenario::OutgoingLoss => self.lose_packets(any_leader, networks::Way::Out),
+            Scenario::ErraticDisks => self.erratic_disks(),
             Scenario::SlowDisk => self.slow_disk(any_leader),
             Scenario::DiskHiccup => self.disk_hiccup(),
             Scenario::FailedFlush => self.fail_flushes(any_leader),
@@ -143,6 +198,17 @@ impl Trial<'_, '_> {
             Scenario::MoveSlots => self.move_slots(any_leader),
             Scenario::Mayhem => self.mayhem(),
             Scenario::MachineAway => self.machine_away(any_leader),
+            Scenario::AddRemove => self.add_and_remove(any_leader),
+            Scenario::ReplaceNode => self.replace_dead(any_leader),
+            Scenario::RollingRestart => self.rolling_restart(),
+            Scenario::KillGateway => self.on(Self::gateway, Self::kill_one),
+            Scenario::PauseGateway => self.on(Self::gateway, Self::pause),
+            Scenario::CutGateway => self.on(Self::gateway, Self::cut_any_way),
+            Scenario::KillRelay => self.on(Self::relay, Self::kill_one),
+            Scenario::PauseRelay => self.on(Self::relay, Self::pause),
+            Scenario::CutRelay => self.on(Self::relay, Self::cut_any_way),
+            Scenario::CutGridLink => self.cut_grid_link(),
+            Scenario::PauseCell => self.pause_cell(),
         }
     }
 }

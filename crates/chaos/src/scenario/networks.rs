@@ -45,9 +45,9 @@ impl Trial<'_, '_> {
         self.heal_network()
     }
 
-    pub(super) fn cut_compute(&mut self, compute: Host) -> Result<()> {
+    pub(super) fn cut_any_way(&mut self, host: Host) -> Result<()> {
         let way = self.pick(&Way::ALL);
-        self.cut_off(&[compute], way)
+        self.cut_off(&[host], way)
     }
 
     pub(super) fn cut_with_clients(&mut self, leader: Host) -> Result<()> {
@@ -76,10 +76,14 @@ impl Trial<'_, '_> {
         self.heal_network()
     }
 
-    pub(super) fn lose_packets(&mut self, node: Host) -> Result<()> {
-        let percent = self.pick(&[1, 5, 10, 20]);
-        self.say(format_args!("{percent}% each way at {node}"));
-        network::drop_packets(&Way::Both.between(&[node], &self.all_but(&[node])).1, percent)?;
+    pub(super) fn lose_packets(&mut self, node: Host, way: Way) -> Result<()> {
+        let (percent, words) = match way {
+            Way::Both => (self.pick(&[1, 5, 10, 20]), "each way at"),
+            Way::In => (self.pick(&[10, 20]), "on the way to"),
+            Way::Out => (self.pick(&[10, 20]), "on the way from"),
+        };
+        self.say(format_args!("{percent}% {words} {node}"));
+        network::drop_packets(&way.between(&[node], &self.all_but(&[node])).1, percent)?;
         self.hold(SILENCE)?;
         self.heal_network()
     }
