@@ -1,13 +1,14 @@
 //! `holdfast backup` and `holdfast restore`.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use holdfast::Space;
-use holdfast::backup::{self, Backup, BackupError, Summary};
+use holdfast::backup::{self, Backup, Summary};
 use holdfast_admin::{Operator, Status};
 use holdfast_protocol::View;
 use holdfast_protocol::orders::Step;
@@ -15,13 +16,13 @@ use holdfast_protocol::orders::Step;
 use crate::options::ClusterOption;
 use crate::progress::meter;
 
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Copy the whole space, as of one moment, into a file, while programs go on
 ///
-/// Until it ends, the homes keep the old version of whatever is overwritten. If that outgrows half a node's
-/// --memory-budget, or a leader changes, it starts again from a later moment. Programs are never held up.
+/// Under heavy writes, or if a leader changes, it makes further passes over what has changed meanwhile, until one is
+/// short enough to be read at a single moment. Programs are never held up.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  holdfast backup --cluster cluster.toml --out monday.backup")]
 pub struct BackupArgs {
@@ -30,9 +31,6 @@ pub struct BackupArgs {
     /// The file. It appears, or replaces an older one, only when it is whole and on the disk
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// How many times to start before giving up
-    #[arg(long, default_value_t = 5)]
-    tries: u32,
 }
 
 /// Put a backup into an empty cluster, of any number of nodes and homes
@@ -52,8 +50,15 @@ pub struct RestoreArgs {
     check: bool,
 }
 
-fn describe(Summary { data_bytes, blocks, roots, checksum }: Summary) -> String {
-    format!("{} of data, {blocks} blocks, {roots} roots, checksum {checksum:016x}", ByteSize(data_bytes))
+fn describe(Summary { data_bytes, later_passes, changed_bytes, blocks, roots, checksum }: Summary) -> String {
+    let changes = match later_passes {
+        0 => String::new(),
+        _ => format!(" and {} of changes, in {} passes", ByteSize(changed_bytes), later_passes + 1),
+    };
+    format!(
+        "{} of data{changes}, {blocks} blocks, {roots} roots, checksum {checksum:016x}",
+        ByteSize(data_bytes)
+    )
 }
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
@@ -64,32 +69,34 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     );
     let folder = args.out.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let cannot_write = || format!("cannot write {out}");
-    for _ in 0..args.tries {
-        let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempfile_in(folder);
-        let draft = draft.with_context(cannot_write)?;
-        match backup::take(&space, draft.as_file(), &meter("copied")) {
-            Ok(summary) => {
-                draft.as_file().sync_all().with_context(cannot_write)?;
-                draft.persist(&args.out).with_context(cannot_write)?;
-                File::open(folder)?.sync_all()?;
-                return crate::print(&format!(
-                    "Wrote {out} in {:.1?}: {}.\n",
-                    began.elapsed(),
-                    describe(summary)
-                ));
-            }
-            Err(BackupError::Cluster(error)) if error.is_retryable() => {
-                eprintln!("warning: the moment that was being copied is gone");
-                std::thread::sleep(RETRY_PAUSE);
-            }
-            Err(error) => return Err(error).with_context(cannot_write),
+    let draft = tempfile::Builder::new().prefix("unfinished-backup-").tempfile_in(folder);
+    let draft = draft.with_context(cannot_write)?;
+    let trickle = Trickle { file: draft.as_file(), unflushed_bytes: 0 };
+    let summary = backup::take(&space, trickle, &meter("copied")).with_context(cannot_write)?;
+    draft.as_file().sync_all().with_context(cannot_write)?;
+    draft.persist(&args.out).with_context(cannot_write)?;
+    File::open(folder)?.sync_all()?;
+    crate::print(&format!("Wrote {out} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
+}
+
+/// Flushes as it goes. One flush of gigabytes at the end would stall any node that has the same disk.
+struct Trickle<'a> {
+    file: &'a File,
+    unflushed_bytes: usize,
+}
+
+impl Write for Trickle<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unflushed_bytes >= MAX_UNFLUSHED_BYTES {
+            self.flush()?;
         }
+        self.file.write(bytes).inspect(|count| self.unflushed_bytes += count)
     }
-    bail!(
-        "no backup after {} tries: leaders kept changing, or programs overwrote more during a try than the nodes have \
-         memory to keep. Try at a quieter time, or start the nodes with a larger --memory-budget",
-        args.tries
-    )
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.unflushed_bytes = 0;
+        self.file.sync_data()
+    }
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {

@@ -80,6 +80,20 @@ pub struct Lines {
 }
 
 impl Lines {
+    pub fn len_bytes(self) -> usize {
+        self.mask.count_ones() as usize * LINE_BYTES
+    }
+
+    /// Each stretch of neighbouring lines, lowest first.
+    pub fn extents(self) -> impl Iterator<Item = Extent> {
+        let (firsts, lasts) = (self.mask & !(self.mask << 1), self.mask & !(self.mask >> 1));
+        each_line(firsts).zip(each_line(lasts)).map(move |(first, last)| Extent {
+            page: self.page,
+            start: (first * LINE_BYTES) as u16,
+            len: ((last + 1 - first) * LINE_BYTES) as u16,
+        })
+    }
+
     /// Where the first of them starts.
     pub fn offset(self) -> u64 {
         self.page.wrapping_mul(PAGE_BYTES as u64)

@@ -64,6 +64,7 @@ pub enum Seen {
     Unknown,
     LongRead,
     BackedUp,
+    BackedUpInPasses,
     Zeroed,
     WokenByChange,
     ReplicasCompared,

@@ -1,11 +1,12 @@
 //! Backups taken under load, and restored onto clusters of other shapes.
 
 use std::fs;
+use std::io::{self, Write};
 
 use holdfast::{Addr, Allocation, Error, SPACE_BASE, Space};
 use holdfast_admin::Operator;
 use holdfast_protocol::orders::Step;
-use holdfast_testbed::Cluster;
+use holdfast_testbed::{Cluster, Status};
 use holdfast_transport::ClusterFile;
 
 use crate::load::{audit, under_load};
@@ -88,6 +89,72 @@ fn a_backup_under_load_comes_up_whole_on_clusters_of_other_shapes() {
         space.run(|section| all.iter().try_for_each(|block| section.free(block.addr))).unwrap();
         space.run(|section| section.alloc(space_bytes as usize, Addr(0))).unwrap();
     }
+}
+
+/// A file that has something done each time that another few MiB have been written to it.
+struct Eventful<F>(Vec<u8>, F);
+
+impl<F: FnMut(usize)> Write for Eventful<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (before, after) = (self.0.len() >> 23, (self.0.len() + bytes.len()) >> 23);
+        (before..after).for_each(&mut self.1);
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_backup_outlasts_its_old_versions_and_a_leader() {
+    const REWRITE: &str = "bench rewrite --cluster cluster.toml --data 160MiB --json";
+    let mut source = Cluster::create(3, 4, |_| {});
+    source.set_node_args(&["--memory-budget", "8MiB"]);
+    source.start_all();
+    source.wait_healthy();
+    let folder = source.folder().to_owned();
+    succeeds(&folder, &format!("{REWRITE} --verify-only"));
+    let load =
+        Background(command(&folder, &format!("{REWRITE} --threads 32 --seconds 600")).spawn().unwrap());
+    let await_commits = |source: &mut Cluster, more: u64| {
+        let commits = |status: &Status| status.homes[0].commits;
+        let before = commits(&source.wait_for("a leader", |status| status.homes[0].leader.is_some()));
+        source.wait_for("commits", |status| commits(status) >= before + more);
+    };
+    await_commits(&mut source, 100);
+
+    // The file is written too slowly for the first pass to end before either mishap.
+    let space = attach(&folder);
+    let mut file = Eventful(Vec::new(), |step| match step {
+        0 => {
+            let mut reader = space.begin_read_only().unwrap();
+            let (data, mut run) =
+                (reader.allocations().unwrap().iter().max_by_key(|it| it.len).unwrap().addr, 0);
+            eventually("old versions are dropped", || {
+                run += 1;
+                reader.read(Addr(data.0 + (run << 16)), &mut [0; 1 << 16]).is_err()
+            });
+        }
+        2 => {
+            let leader = source.leader_of(0);
+            source.kill(leader);
+            await_commits(&mut source, 100);
+        }
+        _ => {}
+    });
+    let summary = holdfast::backup::take(&space, &mut file, &|_, _| {}).unwrap();
+    let path = folder.join("a.backup");
+    fs::write(&path, file.0).unwrap();
+    assert!(summary.later_passes > 0, "{summary:?}");
+    drop(load);
+
+    let target = Cluster::start(1, 3);
+    succeeds(target.folder(), &restore_words(&path));
+    let report: Value =
+        serde_json::from_str(&succeeds(target.folder(), &format!("{REWRITE} --verify-only"))).unwrap();
+    assert_eq!(report["verified"], true);
+    assert_contains(&report.to_string(), "exact");
 }
 
 #[test]

@@ -5,39 +5,40 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use holdfast_protocol::space::{MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
+use holdfast_protocol::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{BackupError, Summary};
 use crate::heap::{Contents, RootValue};
 
 const MAGIC: &[u8; 16] = b"holdfast backup\n";
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
-/// Some pages, each its number (8) and its bytes. Those that are all zero are left out.
+/// Some pages, each its number (8), a bit for each line that follows (8), and those lines. The first pass leaves out
+/// pages that are all zero.
 const PAGES: u8 = 1;
 /// Some of the heap's blocks, each its start (8) and end (8).
 const BLOCKS: u8 = 2;
 /// A root's address (8), its type's tag (8), and its name.
 const ROOT: u8 = 3;
 const END: u8 = 4;
+/// Another pass begins: what follows is laid over what came before. Within a pass no page comes twice.
+const PASS: u8 = 5;
 
 const HEAD_BYTES: usize = 5;
-const PAGE_ITEM_BYTES: usize = 8 + PAGE_BYTES;
-const PAGES_PER_RECORD: usize = 256;
-const MAX_BODY_BYTES: usize = PAGES_PER_RECORD * PAGE_ITEM_BYTES;
+const PAGE_HEAD_BYTES: usize = 16;
+const MAX_BODY_BYTES: usize = 256 * (PAGE_HEAD_BYTES + PAGE_BYTES);
 
 pub struct Writer<W> {
     out: W,
     record: Vec<u8>,
-    checksum: u64,
-    data_bytes: u64,
+    summary: Summary,
 }
 
 impl<W: Write> Writer<W> {
     pub fn begin(mut out: W) -> io::Result<Writer<W>> {
         out.write_all(&[&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
-        Ok(Writer { out, record: Vec::new(), checksum: 0, data_bytes: 0 })
+        Ok(Writer { out, record: Vec::new(), summary: Summary::default() })
     }
 
     fn record(&mut self, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
@@ -47,22 +48,31 @@ impl<W: Write> Writer<W> {
         fill(record);
         let len = (record.len() - HEAD_BYTES) as u32;
         record[1..HEAD_BYTES].copy_from_slice(&len.to_le_bytes());
-        self.checksum = xxh3_64_with_seed(record, self.checksum);
-        record.extend(self.checksum.to_le_bytes());
+        self.summary.checksum = xxh3_64_with_seed(record, self.summary.checksum);
+        record.extend(self.summary.checksum.to_le_bytes());
         self.out.write_all(record)
     }
 
-    pub fn pages(&mut self, pages: &[(PageNo, impl AsRef<[u8]>)]) -> io::Result<()> {
-        let written: Vec<_> = pages.iter().filter(|(_, bytes)| bytes.as_ref() != [0; PAGE_BYTES]).collect();
-        self.data_bytes += (written.len() * PAGE_BYTES) as u64;
-        written.chunks(PAGES_PER_RECORD).try_for_each(|pages| {
+    pub fn pages<'a>(&mut self, pass: u32, pages: impl Iterator<Item = (Lines, &'a [u8])>) -> io::Result<()> {
+        while self.summary.later_passes < pass {
+            self.summary.later_passes += 1;
+            self.record(PASS, |_| {})?;
+        }
+        let mut pages = pages.filter(|(_, bytes)| pass > 0 || *bytes != [0; PAGE_BYTES]).peekable();
+        while pages.peek().is_some() {
+            let mut len_bytes = 0;
             self.record(PAGES, |body| {
-                for (page, bytes) in pages {
-                    body.extend(page.to_le_bytes());
-                    body.extend_from_slice(bytes.as_ref());
+                let room = MAX_BODY_BYTES + HEAD_BYTES - PAGE_HEAD_BYTES;
+                while let Some((lines, bytes)) = pages.next_if(|(_, bytes)| body.len() + bytes.len() <= room)
+                {
+                    body.extend([lines.page, lines.mask].map(u64::to_le_bytes).as_flattened());
+                    body.extend_from_slice(bytes);
+                    len_bytes += bytes.len();
                 }
-            })
-        })
+            })?;
+            self.summary.count(len_bytes);
+        }
+        Ok(())
     }
 
     pub fn end(mut self, contents: &Contents) -> io::Result<Summary> {
@@ -76,12 +86,19 @@ impl<W: Write> Writer<W> {
         }
         self.record(END, |_| {})?;
         self.out.flush()?;
-        Ok(summary(contents, self.data_bytes, self.checksum))
+        Ok(self.summary.with(contents))
     }
 }
 
-fn summary(contents: &Contents, data_bytes: u64, checksum: u64) -> Summary {
-    Summary { data_bytes, blocks: contents.blocks.len(), roots: contents.roots.len(), checksum }
+impl Summary {
+    fn count(&mut self, len_bytes: usize) {
+        *(if self.later_passes == 0 { &mut self.data_bytes } else { &mut self.changed_bytes }) +=
+            len_bytes as u64;
+    }
+
+    fn with(self, contents: &Contents) -> Summary {
+        Summary { blocks: contents.blocks.len(), roots: contents.roots.len(), ..self }
+    }
 }
 
 fn word(bytes: &[u8], nth: usize) -> u64 {
@@ -89,11 +106,20 @@ fn word(bytes: &[u8], nth: usize) -> u64 {
 }
 
 /// The pages of one record.
-pub struct Pages(Vec<u8>);
+pub struct Pages {
+    pub pass: u32,
+    record: Vec<u8>,
+}
 
 impl Pages {
-    pub fn iter(&self) -> impl Iterator<Item = (PageNo, &[u8])> {
-        self.0[HEAD_BYTES..].chunks(PAGE_ITEM_BYTES).map(|item| (word(item, 0), &item[8..]))
+    /// Ends early if the record is malformed.
+    pub fn iter(&self) -> impl Iterator<Item = (Lines, &[u8])> {
+        let mut rest = &self.record[HEAD_BYTES..];
+        std::iter::from_fn(move || {
+            let head = rest.split_off(..PAGE_HEAD_BYTES)?;
+            let lines = Lines { page: word(head, 0), mask: word(head, 1) };
+            Some((lines, rest.split_off(..lines.len_bytes())?))
+        })
     }
 }
 
@@ -116,7 +142,7 @@ pub fn read(
     if u32::from_le_bytes(format) != FORMAT {
         return Err(BackupError::OtherFormat(u32::from_le_bytes(format)));
     }
-    let (mut contents, mut data_bytes, mut checksum) = (Contents::default(), 0, 0);
+    let (mut contents, mut summary) = (Contents::default(), Summary::default());
     loop {
         let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
         fill(&mut head)?;
@@ -127,17 +153,24 @@ pub fn read(
         record[..HEAD_BYTES].copy_from_slice(&head);
         fill(&mut record[HEAD_BYTES..])?;
         fill(&mut stored)?;
-        checksum = xxh3_64_with_seed(&record, checksum);
-        require(checksum.to_le_bytes() == stored, "a checksum is wrong")?;
+        summary.checksum = xxh3_64_with_seed(&record, summary.checksum);
+        require(summary.checksum.to_le_bytes() == stored, "a checksum is wrong")?;
         let body = &record[HEAD_BYTES..];
         match kind {
-            PAGES if len.is_multiple_of(PAGE_ITEM_BYTES) => {
-                data_bytes += (len / PAGE_ITEM_BYTES * PAGE_BYTES) as u64;
-                let pages = Pages(record);
-                let is_inside = pages.iter().all(|(page, _)| page < MAX_SPACE_BYTES / PAGE_BYTES as u64);
-                require(is_inside, "a page lies outside any space")?;
+            PAGES => {
+                let (pages, mut used) = (Pages { pass: summary.later_passes, record }, 0);
+                for (lines, bytes) in pages.iter() {
+                    require(
+                        lines.page < MAX_SPACE_BYTES / PAGE_BYTES as u64,
+                        "a page lies outside any space",
+                    )?;
+                    summary.count(bytes.len());
+                    used += PAGE_HEAD_BYTES + bytes.len();
+                }
+                require(used == len, "a page is cut short")?;
                 take(pages)?;
             }
+            PASS => summary.later_passes += 1,
             BLOCKS if len.is_multiple_of(16) && body.chunks(16).all(|it| word(it, 0) < word(it, 1)) => {
                 contents.blocks.extend(body.chunks(16).map(|block| word(block, 0)..word(block, 1)));
             }
@@ -148,7 +181,7 @@ pub fn read(
             }
             END => {
                 require(fill(&mut [0]).is_err(), "it goes on after its end")?;
-                let summary = summary(&contents, data_bytes, checksum);
+                let summary = summary.with(&contents);
                 return Ok((contents, summary));
             }
             _ => return Err(BackupError::Damaged("a record makes no sense")),
@@ -164,13 +197,18 @@ mod tests {
     fn any_cut_any_changed_byte_and_any_tail_is_refused() {
         let mut file = Vec::new();
         let mut writer = Writer::begin(&mut file).unwrap();
-        writer.pages(&[(3, [7; PAGE_BYTES]), (4, [0; PAGE_BYTES])]).unwrap();
+        let whole = |page| Lines { page, mask: u64::MAX };
+        writer
+            .pages(0, [(whole(3), &[7; PAGE_BYTES][..]), (whole(4), &[0; PAGE_BYTES])].into_iter())
+            .unwrap();
+        writer.pages(1, [(Lines { page: 3, mask: 5 }, &[0; 128][..])].into_iter()).unwrap();
         let roots = vec![(b"name".to_vec(), RootValue { addr: 1, tag: 2 })];
         writer.end(&Contents { blocks: vec![0..16, 32..64], roots: roots.clone() }).unwrap();
 
         let check = |bytes: &[u8]| read(bytes, |_| Ok(()));
         let (contents, summary) = check(&file).unwrap();
         assert_eq!((contents.blocks, contents.roots, summary.data_bytes), (vec![0..16, 32..64], roots, 4096));
+        assert_eq!((summary.later_passes, summary.changed_bytes), (1, 128));
         assert!(check(&[&file[..], &[0]].concat()).is_err());
         for at in 0..file.len() {
             let mut changed = file.clone();

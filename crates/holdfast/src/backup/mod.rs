@@ -1,8 +1,8 @@
 //! A copy of the whole space as of one moment, and putting it into another cluster.
 //!
-//! [`take`] is one read-only section. It asks the homes which pages exist, and fetches those from all of them side by
-//! side while another thread writes the [file](mod@file). It has to be quick: until it ends, the homes keep the old
-//! version of every line that is overwritten, and give up when those outgrow their memory budget.
+//! [`take`] drives a [`Copier`] through as many read-only sections as it needs, while another thread writes the
+//! [file](mod@file). With luck the first lasts to the end. But the homes keep old versions for a reader only while they
+//! fit their memory budget, and a new leader has none; then further passes catch up on what has changed.
 
 mod file;
 mod restore;
@@ -10,7 +10,9 @@ mod restore;
 use std::io::{self, Write};
 use std::sync::mpsc::sync_channel;
 use std::thread;
+use std::time::{Duration, Instant};
 
+use holdfast_protocol::compute::{Changes, Copied, Copier};
 use holdfast_protocol::space::PAGE_BYTES;
 
 use self::file::Writer;
@@ -19,8 +21,13 @@ use crate::heap::Transcript;
 use crate::{Error, Space, block_on};
 
 /// Asked for at once, over all homes.
-const BATCH_PAGES: usize = 4096;
-const MAX_BATCHES_UNWRITTEN: usize = 8;
+const ROUND_BYTES: usize = 16 << 20;
+const MAX_ROUNDS_UNWRITTEN: usize = 4;
+/// Each pass should be shorter than the last. A failover sets that back, so one that is not proves nothing.
+const MAX_PASSES_WITHOUT_GAIN: u32 = 12;
+/// Sections that fail before they have fetched anything are spaced out, and tried for this long.
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -28,6 +35,11 @@ pub enum BackupError {
     Cluster(#[from] Error),
     #[error(transparent)]
     File(#[from] io::Error),
+    #[error(
+        "programs change the space faster than this machine can copy the changes. Use a quicker disk or link, try at a \
+         quieter time, or start the nodes with a larger --memory-budget"
+    )]
+    Outrun,
     #[error("it is not a whole backup: {0}. Use another copy")]
     Damaged(&'static str),
     #[error(
@@ -44,40 +56,78 @@ pub enum BackupError {
 /// Told the bytes done, and the bytes in all.
 pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Sync);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Summary {
-    /// In pages that are not all zero.
+    /// In the first pass's pages that are not all zero.
     pub data_bytes: u64,
+    /// The passes that caught up on changes, and what they hold.
+    pub later_passes: u32,
+    pub changed_bytes: u64,
     pub blocks: usize,
     pub roots: usize,
     /// Of the whole file, and so also its name.
     pub checksum: u64,
 }
 
-/// Holds every commit that returned before the call. After an error that is [retryable](Error::is_retryable), what
-/// was written is of no use, and another call may succeed.
+/// Holds every commit that returned before the call. Progress starts again with each pass.
 pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Result<Summary, BackupError> {
-    let mut section = space.begin_read_only()?;
     let (mut writer, mut transcript) = (Writer::begin(out)?, Transcript::default());
     thread::scope(|scope| {
-        let (fetched, unwritten) = sync_channel::<Vec<_>>(MAX_BATCHES_UNWRITTEN);
-        let writer = &mut writer;
-        let writing = scope.spawn(move || unwritten.into_iter().try_for_each(|pages| writer.pages(&pages)));
-        let section = section.as_async();
-        let all = block_on(section.attempt.list_pages()).map_err(|failure| section.explain(failure))?;
-        for (done, batch) in (0..).step_by(BATCH_PAGES).zip(all.chunks(BATCH_PAGES)) {
-            let mut pages =
-                block_on(section.attempt.scan(batch)).map_err(|failure| section.explain(failure))?;
-            let books = pages.extract_if(.., |(page, _)| Transcript::is_for(*page));
-            transcript.0.extend(books.map(|(page, bytes)| (page, bytes.to_vec())));
-            if fetched.send(pages).is_err() {
-                break;
-            }
-            progress(((done + batch.len()) * PAGE_BYTES) as u64, (all.len() * PAGE_BYTES) as u64);
-        }
-        drop(fetched);
-        Ok::<_, BackupError>(writing.join().expect("writing does not panic")?)
+        let (fetched, unwritten) = sync_channel::<(u32, Vec<Changes>)>(MAX_ROUNDS_UNWRITTEN);
+        let writing = scope.spawn(|| {
+            unwritten.into_iter().try_for_each(|(pass, changes)| {
+                let books =
+                    changes.iter().flat_map(Changes::extents).filter(|it| Transcript::is_for(it.0.page));
+                books.for_each(|(extent, bytes)| transcript.put(extent, bytes));
+                let data =
+                    changes.iter().flat_map(Changes::pages).filter(|it| !Transcript::is_for(it.0.page));
+                writer.pages(pass, data)
+            })
+        });
+        let copied = copy(space, progress, move |pass, changes| fetched.send((pass, changes)).is_ok());
+        writing.join().expect("writing does not panic")?;
+        copied
     })?;
-    drop(section);
     Ok(writer.end(&transcript.contents(&space.0.layout)?)?)
+}
+
+/// Hands over what each round has fetched, and stops early if `keep` says no.
+fn copy(
+    space: &Space,
+    progress: Progress<'_>,
+    keep: impl Fn(u32, Vec<Changes>) -> bool,
+) -> Result<(), BackupError> {
+    let (mut copier, mut section) = (Copier::new(ROUND_BYTES), space.begin_read_only_async());
+    let (mut fetched_at, mut has_failed) = (Instant::now(), false);
+    // Which pass had the fewest bytes.
+    let (mut pass_bytes, mut shortest) = (0, (usize::MAX, 0));
+    loop {
+        match block_on(copier.advance(&mut section.attempt)).map_err(|failure| section.explain(failure)) {
+            Ok(Copied::Some(changes)) => {
+                pass_bytes += changes.iter().map(|it| it.bytes.len()).sum::<usize>();
+                if !keep(copier.pass(), changes) {
+                    return Ok(());
+                }
+                let (done, all) = copier.progress();
+                progress((done * PAGE_BYTES) as u64, (all * PAGE_BYTES) as u64);
+                (fetched_at, has_failed) = (Instant::now(), false);
+                continue;
+            }
+            Ok(Copied::All) => return Ok(()),
+            Ok(Copied::Pass) => {
+                shortest = shortest.min((std::mem::take(&mut pass_bytes), copier.pass()));
+                if copier.pass() >= shortest.1 + MAX_PASSES_WITHOUT_GAIN {
+                    return Err(BackupError::Outrun);
+                }
+            }
+            Err(error) if fetched_at.elapsed() > PATIENCE => return Err(error.into()),
+            Err(Error::Conflict(_) | Error::Fenced | Error::Unavailable(_)) => {
+                if std::mem::replace(&mut has_failed, true) {
+                    thread::sleep(RETRY_PAUSE);
+                }
+            }
+            Err(error) => return Err(error.into()),
+        }
+        section = space.begin_read_only_async();
+    }
 }

@@ -1,6 +1,6 @@
 //! Checking a backup, and writing it into an empty cluster.
 //!
-//! Everything that can be refused is, before the first write. The writes are whole pages, the same ones each time,
+//! Everything that can be refused is, before the first write. The writes are the same each time, pass after pass,
 //! so a restore that was cut short is simply run again.
 
 use std::fs::File;
@@ -9,11 +9,11 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::channel;
 use std::thread;
 
 use holdfast_protocol::Layout;
-use holdfast_protocol::space::{PAGE_BYTES, PageNo, RUN_BYTES};
+use holdfast_protocol::space::{Extent, Lines, PAGE_BYTES, RUN_BYTES};
 
 use super::file::{self, Pages};
 use super::{BackupError, Progress, Summary};
@@ -46,8 +46,8 @@ impl Backup {
         let file = File::open(path)?;
         let (file_bytes, mut done, mut data_end) = (file.metadata()?.len(), 0, 0);
         let (contents, summary) = file::read(BufReader::new(&file), |pages| {
-            for (page, _) in pages.iter() {
-                (done, data_end) = (done + PAGE, data_end.max((page + 1) * PAGE));
+            for (lines, bytes) in pages.iter() {
+                (done, data_end) = (done + bytes.len() as u64, data_end.max((lines.page + 1) * PAGE));
             }
             progress(done, file_bytes);
             Ok(())
@@ -77,42 +77,53 @@ impl Restore {
     /// The caller sees to it that the cluster is empty, and closed to programs, as `holdfast restore` does.
     pub fn write(mut self, cluster_file: &Path, progress: Progress<'_>) -> Result<(), BackupError> {
         let space = Space::attach_with(cluster_file, Options { restores: true, ..Options::from_env()? })?;
-        let (done, all) =
-            (AtomicU64::new(0), self.backup.summary.data_bytes + self.books.0.len() as u64 * PAGE);
-        let put = |pages: Vec<(PageNo, &[u8])>| {
+        let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
+        let (done, all) = (AtomicU64::new(0), data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE);
+        let put = |pages: Vec<(Lines, &[u8])>| {
             space.run(|section| {
-                pages.iter().try_for_each(|(page, bytes)| section.as_async().write_at(page * PAGE, bytes))
+                pages.iter().try_for_each(|&(lines, mut rest)| {
+                    lines.extents().try_for_each(|extent| {
+                        let bytes =
+                            rest.split_off(..usize::from(extent.len)).expect("each line has its bytes");
+                        section.as_async().write_at(extent.offset(), bytes)
+                    })
+                })
             })?;
-            let bytes = pages.len() as u64 * PAGE;
+            let bytes = pages.iter().map(|(_, bytes)| bytes.len() as u64).sum();
             progress(done.fetch_add(bytes, Relaxed) + bytes, all);
             Ok::<_, Error>(())
         };
 
         self.backup.file.rewind()?;
-        let (read, unwritten) = sync_channel::<Pages>(WRITERS);
-        let (unwritten, failure) = (Mutex::new(unwritten), Mutex::new(Ok(())));
+        let ((read, unwritten), (written, results)) = (channel::<Pages>(), channel());
+        let unwritten = Mutex::new(unwritten);
         let (_, summary) = thread::scope(|scope| {
             for _ in 0..WRITERS {
                 scope.spawn(|| {
                     for pages in std::iter::from_fn(|| lock(&unwritten).recv().ok()) {
-                        let has_failed = lock(&failure).is_err();
-                        if !has_failed && let Err(error) = put(pages.iter().collect()) {
-                            *lock(&failure) = Err(error);
-                        }
+                        written.send(put(pages.iter().collect())).expect("the results are kept");
                     }
                 });
             }
-            let failure = &failure;
-            file::read(BufReader::new(&self.backup.file), move |pages| {
+            let (read, mut pass, mut under_way) = (read, 0, 0);
+            let await_writers = |count| results.iter().take(count).collect::<Result<(), Error>>();
+            let whole = file::read(BufReader::new(&self.backup.file), |pages| {
+                // A later pass overwrites an earlier one, so it must not overtake it.
+                let allowed =
+                    if std::mem::replace(&mut pass, pages.pass) == pages.pass { WRITERS } else { 0 };
+                await_writers(under_way - under_way.min(allowed))?;
+                under_way = under_way.min(allowed) + 1;
                 read.send(pages).expect("the writers stay to the end");
-                Ok(lock(failure).clone()?)
-            })
+                Ok(())
+            })?;
+            await_writers(under_way)?;
+            Ok::<_, BackupError>(whole)
         })?;
-        lock(&failure).clone()?;
         if summary.checksum != self.backup.summary.checksum {
             return Err(BackupError::Damaged("it changed while it was read"));
         }
-        let books: Vec<_> = self.books.0.iter().map(|(&page, bytes)| (page, &bytes[..])).collect();
+        let books: Vec<_> =
+            self.books.0.iter().map(|(&page, bytes)| (Extent::whole(page).into(), &bytes[..])).collect();
         Ok(books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(pages.to_vec()))?)
     }
 }

@@ -31,6 +31,11 @@ impl Transcript {
         page >= MAX_SPACE_BYTES / PAGE_BYTES as u64
     }
 
+    pub fn put(&mut self, extent: Extent, bytes: &[u8]) {
+        self.0.entry(extent.page).or_insert_with(|| vec![0; PAGE_BYTES])[extent.bytes()]
+            .copy_from_slice(bytes);
+    }
+
     pub fn contents(mut self, layout: &Layout) -> Result<Contents> {
         let books = Books::of(layout);
         let blocks = block_on(survey::blocks(books, &mut self))?;
@@ -84,9 +89,7 @@ impl Memory for Transcript {
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
         for extent in Extent::split(offset, bytes.len() as u64).filter(|it| Transcript::is_for(it.page)) {
-            let page = self.0.entry(extent.page).or_insert_with(|| vec![0; PAGE_BYTES]);
-            page[extent.bytes()]
-                .copy_from_slice(&bytes[(extent.offset() - offset) as usize..][..extent.len.into()]);
+            self.put(extent, &bytes[(extent.offset() - offset) as usize..][..extent.len.into()]);
         }
         Ok(())
     }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use crate::ids::{Age, Epoch, GroupId, HomeId, TryId};
-use crate::message::{HomeReply, HomeRequest, Outcome, Read, Refusal, RequestId};
+use crate::message::{HomeReply, HomeRequest, Outcome, Period, Read, Refusal, RequestId};
 use crate::ops::Ops;
-use crate::space::Lines;
+use crate::space::{Lines, PageNo};
 use crate::time::{Now, Time};
 
 /// A try's way to its coordinator.
@@ -126,7 +126,8 @@ pub(super) enum Query {
     Confirm { read_at: Time, at: Time, lines: Vec<Lines> },
     Watch { read_at: Time, lines: Vec<Lines> },
     Outcome(TryId),
-    List(Time),
+    List(Period),
+    Scan { period: Period, pages: Vec<PageNo>, max_bytes: u32 },
 }
 
 impl Query {
@@ -135,7 +136,10 @@ impl Query {
             Query::Read(read) => HomeRequest::Read(request, read),
             Query::Confirm { read_at, at, lines } => HomeRequest::Confirm { request, read_at, at, lines },
             Query::Watch { read_at, lines } => HomeRequest::Watch { request, read_at, lines },
-            Query::List(at) => HomeRequest::List(request, at),
+            Query::List(period) => HomeRequest::List(request, period),
+            Query::Scan { period, pages, max_bytes } => {
+                HomeRequest::Scan { request, period, pages, max_bytes }
+            }
             Query::Outcome(id) => HomeRequest::AskOutcome(request, id),
         }
     }

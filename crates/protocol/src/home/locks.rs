@@ -74,6 +74,10 @@ impl Locks {
         self.holds.keys().copied()
     }
 
+    pub fn zeroes(&self) -> impl Iterator<Item = Range<PageNo>> + '_ {
+        self.zeroes.iter().map(|(range, _)| range.clone())
+    }
+
     pub fn has_zeroes(&self) -> bool {
         !self.zeroes.is_empty()
     }

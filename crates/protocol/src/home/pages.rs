@@ -118,9 +118,9 @@ impl Pages {
         self.map.contains_key(&page)
     }
 
-    /// Those that hold bytes, and those that were zeroed since `absent_since`.
-    pub fn known(&self) -> impl Iterator<Item = PageNo> + '_ {
-        self.map.keys().copied()
+    /// Those that hold bytes, and those that were zeroed since `absent_since`, each with the time of its last write.
+    pub fn known(&self) -> impl Iterator<Item = (PageNo, Time)> + '_ {
+        self.map.iter().map(|(&number, page)| (number, page.written_at))
     }
 
     /// The pages in `range` that hold bytes, in order. Costs no more than the home's size, however long the range.

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::pages::{Pages, prefetch};
 use super::state::add_to;
 use crate::message::Readers;
-use crate::space::{Extent, LINE_BYTES, Lines, PageNo, each_line};
+use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo, each_line};
 use crate::time::Time;
 
 struct History {
@@ -167,6 +167,17 @@ impl Versions {
         match self.histories.get(&lines.page).and_then(|history| history.lines.as_ref()) {
             Some(times) => each_line(lines.mask).map(|line| times[line]).max().unwrap_or_default(),
             None => written_at,
+        }
+    }
+
+    /// The page's lines that may have changed after `time`.
+    pub fn changed_lines(&self, page: PageNo, time: Time, pages: &Pages) -> LineMask {
+        if pages.written_at(page) <= time {
+            return 0;
+        }
+        match self.histories.get(&page).and_then(|history| history.lines.as_ref()) {
+            Some(times) => (0..64).fold(0, |mask, line| mask | u64::from(times[line] > time) << line),
+            None => LineMask::MAX,
         }
     }
 

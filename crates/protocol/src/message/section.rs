@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
-use crate::space::{Extent, Lines, PageNo};
+use crate::space::{Extent, LineMask, Lines, PageNo};
 use crate::time::{Span, Time};
 
 /// Chosen by the asker, never reused in its life, and echoed in the reply.
@@ -74,8 +74,23 @@ pub enum HomeRequest {
         shipment: Shipment,
         parts: u64,
     },
-    /// Which pages may hold anything as of this stamp? Answered by `Listing` or `Failed`.
-    List(RequestId, Time),
+    /// Which pages may have changed in this period? Answered by `Listing` or `Failed`.
+    List(RequestId, Period),
+    /// The lines of these pages that may have changed in this period, as of its end. Answered by `Failed`, or by
+    /// `Changes` for as many of the first pages as make about `max_bytes`.
+    Scan {
+        request: RequestId,
+        period: Period,
+        pages: Vec<PageNo>,
+        max_bytes: u32,
+    },
+}
+
+/// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    pub since: Time,
+    pub stamp: Time,
 }
 
 /// How an inquiry travels. Two leaders may be cut off from each other, and from nobody else.
@@ -123,11 +138,19 @@ pub enum HomeReply {
         quorum: u8,
     },
     Outcome(RequestId, Outcome),
-    /// The slots that the home answers for at that stamp, and their runs, each with a bit for each page.
+    /// The slots that the home answers for at the stamp, and their runs, each with a bit for each page. In the
+    /// `vague` ones, a page that is not listed may have been zeroed.
     Listing {
         request: RequestId,
         slots: Vec<SlotId>,
+        vague: Vec<SlotId>,
         runs: Vec<(u64, u16)>,
+    },
+    /// A mask for each page, and the lines that those name, one after another.
+    Changes {
+        request: RequestId,
+        masks: Vec<LineMask>,
+        bytes: Bytes,
     },
 }
 

@@ -69,12 +69,13 @@ impl Load {
         if self.questions > 0.0 {
             world.spawn(peer, async move |program| sections::ask_around(program, self, asking).await);
         }
+        let copying = visiting.clone();
         if self.slab_pages > 0 {
             world.spawn(peer, async move |program| slabs::own(program, self, owning).await);
             world.spawn(peer, async move |program| slabs::visit(program, self, visiting).await);
         }
         if self.slab_pages > 0 && world.operator.is_some() {
-            world.spawn(peer, async move |program| slabs::back_up(program, self).await);
+            world.spawn(peer, async move |program| slabs::back_up(program, self, copying).await);
         }
         peer
     }

@@ -3,7 +3,9 @@
 //! Only one thread changes a slab, so it knows exactly what the slab holds. Visitors know that all its pages
 //! must be alike.
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
+use std::collections::BTreeMap;
+
+use holdfast_protocol::compute::{Changes, Copied, Copier, Failure, Mode, Try};
 use holdfast_protocol::message::Outcome;
 use holdfast_protocol::space::PAGE_BYTES;
 use rand::Rng;
@@ -18,6 +20,8 @@ const FIRST_PAGE: u64 = 1 << 16;
 /// About half a run, so that some neighbours share a home and some don't.
 const STRIDE_PAGES: u64 = 9;
 const WATCH: std::time::Duration = std::time::Duration::from_secs(2);
+/// Small enough that a backup takes several rounds.
+const ROUND_BYTES: usize = 8 * PAGE_BYTES;
 
 type Page = [u8; PAGE_BYTES];
 
@@ -136,23 +140,39 @@ pub async fn visit(program: Program, load: Load, mut rng: SmallRng) {
     }
 }
 
-/// Copies the whole space as a backup does. Every slab must be in the copy as ordinary reads find it.
-pub async fn back_up(program: Program, load: Load) {
+/// Copies the whole space as a backup does, and drops tries at random, as if their old versions were gone. Every slab
+/// must be in the copy as the last try's ordinary reads find it.
+pub async fn back_up(program: Program, load: Load, mut rng: SmallRng) {
     join(&program).await;
+    let (mut copier, mut copy) = (Copier::new(ROUND_BYTES), BTreeMap::<u64, Page>::new());
     while !is_closing(&program) {
-        program.nap(8 * load.think).await;
+        program.nap(rng.random_range(1..8 * load.think)).await;
         let mut attempt = program.begin(Mode::ReadOnly);
-        let Ok(listed) = attempt.list_pages().await else { continue };
-        program.nap(load.think).await;
-        let Ok(copy) = attempt.scan(&listed).await else { continue };
-        for slab in (0..=program.process).map(|process| Slab::of(process, &load)) {
-            for offset in slab.offsets() {
-                let copied = copy.iter().find(|(page, _)| *page == offset / PAGE_BYTES as u64);
-                let copied =
-                    copied.map_or([0; PAGE_BYTES], |(_, bytes)| bytes[..].try_into().expect("a page"));
-                _ = slab.check(&mut attempt, Some(copied)).await;
+        while let Ok(copied) = copier.advance(&mut attempt).await {
+            match copied {
+                Copied::Some(changes) => {
+                    for (extent, bytes) in changes.iter().flat_map(Changes::extents) {
+                        copy.entry(extent.page).or_insert([0; PAGE_BYTES])[extent.bytes()]
+                            .copy_from_slice(bytes);
+                    }
+                }
+                Copied::Pass => break,
+                Copied::All => {
+                    for slab in (0..=program.process).map(|process| Slab::of(process, &load)) {
+                        for offset in slab.offsets() {
+                            let copied = copy.get(&(offset / PAGE_BYTES as u64));
+                            _ = slab.check(&mut attempt, Some(*copied.unwrap_or(&[0; PAGE_BYTES]))).await;
+                        }
+                    }
+                    program.note(if copier.pass() > 0 { Seen::BackedUpInPasses } else { Seen::BackedUp });
+                    (copier, copy) = (Copier::new(ROUND_BYTES), BTreeMap::new());
+                    break;
+                }
             }
+            if rng.random_ratio(1, 4) {
+                break;
+            }
+            program.nap(load.think).await;
         }
-        program.note(Seen::BackedUp);
     }
 }

@@ -178,7 +178,10 @@ impl Wiretap {
                 let changed = notice.changed.as_ref().is_some_and(|pages| !pages.is_empty());
                 coverage.note(if changed { Seen::CachedPageChanged } else { Seen::CacheNotice });
             }
-            HomeReply::Data { .. } | HomeReply::Listing { .. } | HomeReply::Failed(..) => {}
+            HomeReply::Data { .. }
+            | HomeReply::Listing { .. }
+            | HomeReply::Changes { .. }
+            | HomeReply::Failed(..) => {}
         }
         Ok(())
     }

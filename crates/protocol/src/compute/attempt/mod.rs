@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 
 use self::history::History;
 use self::read_set::ReadSet;
+pub use self::scanning::{Changes, Copied, Copier};
 use self::write_buffer::WriteBuffer;
 use super::Shared;
 use super::port::{

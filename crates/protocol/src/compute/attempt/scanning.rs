@@ -1,64 +1,199 @@
-//! Reading the whole of a sparse space in one read-only try, as a backup must. Nothing is kept or cached.
+//! Copying the whole of a sparse space as of one stamp, though no read-only try may last long enough to read it all.
+//!
+//! The copy is made in **passes**. The first fetches every page, and each later one the lines that have changed since
+//! the one before began. When a try fails, the next carries on with the same pass, which is then *mixed*. After a pass
+//! every line is at least as new as the pass's first stamp. So after one that is not mixed, every line has either
+//! been fetched at its stamp or has not changed since it was fetched: the copy is exact.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
-use super::reading::{Data, GARBLED};
+use super::reading::GARBLED;
 use super::{Mode, Try};
 use crate::compute::port::{Failure, Port, Query, Question};
-use crate::message::{HomeReply, When};
-use crate::space::{Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo, each_line};
+use crate::ids::HomeId;
+use crate::message::{HomeReply, Period};
+use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo, each_line, slot_of};
 use crate::time::Time;
 
-impl<P: Port> Try<P> {
-    /// In order, every page that is not all zero as this try sees it, and perhaps some that are.
-    pub async fn list_pages(&mut self) -> Result<Vec<PageNo>, Failure> {
-        self.begin_call()?;
-        self.ask_for_lists().await.map_err(|failure| self.fail(failure))
+/// An answer this small stays in the processor's cache on its way.
+const MAX_ANSWER_BYTES: usize = 128 << 10;
+/// What a page is guessed to yield after the first pass. An answer that would be too long leaves pages out.
+const GUESSED_CHANGE_BYTES: usize = 512;
+
+/// Runs, each with a bit for each page.
+type Runs = BTreeMap<u64, u16>;
+
+/// Some lines of some pages. No page comes twice in a pass.
+#[derive(Clone, Debug)]
+pub struct Changes {
+    pub lines: Vec<Lines>,
+    /// Those lines, one after another.
+    pub bytes: Bytes,
+}
+
+impl Changes {
+    pub fn pages(&self) -> impl Iterator<Item = (Lines, &[u8])> {
+        let mut rest = &self.bytes[..];
+        self.lines.iter().map_while(move |&lines| Some((lines, rest.split_off(..lines.len_bytes())?)))
     }
 
-    /// Fetches all the pages side by side, and returns them in any order.
-    pub async fn scan(&mut self, pages: &[PageNo]) -> Result<Vec<(PageNo, Bytes)>, Failure> {
-        self.begin_call()?;
-        self.ask_for_pages(pages).await.map_err(|failure| self.fail(failure))
+    pub fn extents(&self) -> impl Iterator<Item = (Extent, &[u8])> {
+        let (extents, mut rest) = (self.lines.iter().flat_map(|lines| lines.extents()), &self.bytes[..]);
+        extents.map_while(move |extent| Some((extent, rest.split_off(..usize::from(extent.len))?)))
+    }
+}
+
+pub enum Copied {
+    /// To be laid over what came before.
+    Some(Vec<Changes>),
+    /// A mixed pass has ended. The next should have a new try.
+    Pass,
+    /// The copy is now the space as this try sees it.
+    All,
+}
+
+pub struct Copier {
+    round_bytes: usize,
+    passes_ended: u32,
+    /// Every line of the copy is at least this new.
+    since: Time,
+    /// Every page that was ever listed.
+    listed: Runs,
+    pass: Option<Pass>,
+}
+
+struct Pass {
+    stamp: Time,
+    is_mixed: bool,
+    pages: usize,
+    ahead: VecDeque<PageNo>,
+}
+
+impl Copier {
+    /// It asks for about `round_bytes` at once, over all homes, and never gets much more than twice that.
+    pub fn new(round_bytes: usize) -> Copier {
+        Copier { round_bytes, passes_ended: 0, since: Time::ZERO, listed: Runs::new(), pass: None }
     }
 
-    async fn snapshot(&mut self) -> Result<Time, Failure> {
-        match self.mode() {
-            Mode::ReadOnly => self.stamp(false).await,
-            Mode::Writing => Err(Failure::Invalid("only a read-only section can scan the space")),
+    /// The number of the present pass, from 0.
+    pub fn pass(&self) -> u32 {
+        self.passes_ended
+    }
+
+    /// The present pass's pages that are done, and those in all.
+    pub fn progress(&self) -> (usize, usize) {
+        self.pass.as_ref().map_or((0, 0), |pass| (pass.pages - pass.ahead.len(), pass.pages))
+    }
+
+    /// Takes one round trip. After a failure, go on with a try that began later.
+    pub async fn advance<P: Port>(&mut self, attempt: &mut Try<P>) -> Result<Copied, Failure> {
+        attempt.begin_call()?;
+        self.step(attempt).await.map_err(|failure| attempt.fail(failure))
+    }
+
+    async fn step<P: Port>(&mut self, attempt: &mut Try<P>) -> Result<Copied, Failure> {
+        if attempt.mode() == Mode::Writing {
+            return Err(Failure::Invalid("only a read-only section can copy the space"));
         }
+        let period = Period { since: self.since, stamp: attempt.stamp(false).await? };
+        let Some(pass) = &mut self.pass else {
+            let ahead = self.list(attempt, period).await?;
+            self.pass = Some(Pass { stamp: period.stamp, is_mixed: false, pages: ahead.len(), ahead });
+            return Ok(Copied::Some(Vec::new()));
+        };
+        pass.is_mixed |= period.stamp != pass.stamp;
+        if !pass.ahead.is_empty() {
+            return attempt.scan(&mut pass.ahead, period, self.round_bytes).await.map(Copied::Some);
+        }
+        if !pass.is_mixed {
+            return Ok(Copied::All);
+        }
+        (self.since, self.pass) = (pass.stamp, None);
+        self.passes_ended += 1;
+        Ok(Copied::Pass)
     }
 
-    async fn ask_for_lists(&mut self) -> Result<Vec<PageNo>, Failure> {
-        let stamp = self.snapshot().await?;
-        let homes = 0..self.this.chart.serials.len() as u32;
-        let (mut listed, mut all_runs) = (vec![false; self.this.chart.slots.len()], Vec::new());
-        for question in self.ask(homes.map(|home| Question::new(home, Query::List(stamp))).collect()).await? {
-            let Some(HomeReply::Listing { slots, runs, .. }) = question.answer else { return Err(GARBLED) };
+    /// In order, every page that has changed in the period, and perhaps some others.
+    async fn list<P: Port>(
+        &mut self,
+        attempt: &mut Try<P>,
+        period: Period,
+    ) -> Result<VecDeque<PageNo>, Failure> {
+        let (homes, slot_count) =
+            (attempt.this.chart.serials.len() as HomeId, attempt.this.chart.slots.len());
+        let (mut is_vague, mut changed) = (vec![None; slot_count], Runs::new());
+        for question in
+            attempt.ask((0..homes).map(|home| Question::new(home, Query::List(period))).collect()).await?
+        {
+            let Some(HomeReply::Listing { slots, vague, runs, .. }) = question.answer else {
+                return Err(GARBLED);
+            };
             for slot in slots {
-                *listed.get_mut(slot as usize).ok_or(GARBLED)? = true;
+                *is_vague.get_mut(slot as usize).ok_or(GARBLED)? = Some(vague.contains(&slot));
             }
-            all_runs.extend(runs);
+            changed.extend(runs);
         }
         // A slot that is in mid-move is in nobody's list.
-        if listed.contains(&false) {
+        if is_vague.contains(&None) {
             return Err(Failure::Conflict(None));
         }
-        all_runs.sort_unstable();
+        for (&run, &pages) in &self.listed {
+            if is_vague[slot_of(run * PAGES_PER_RUN, slot_count) as usize] == Some(true) {
+                *changed.entry(run).or_default() |= pages;
+            }
+        }
+        changed.iter().for_each(|(&run, &pages)| *self.listed.entry(run).or_default() |= pages);
         let pages =
             |(run, mask): (u64, u16)| each_line(mask.into()).map(move |nth| run * PAGES_PER_RUN + nth as u64);
-        Ok(all_runs.into_iter().flat_map(pages).collect())
+        Ok(changed.into_iter().flat_map(pages).collect())
     }
+}
 
-    async fn ask_for_pages(&mut self, pages: &[PageNo]) -> Result<Vec<(PageNo, Bytes)>, Failure> {
-        let stamp = self.snapshot().await?;
-        let extents: Vec<Extent> = pages.iter().copied().map(Extent::whole).collect();
-        let mut fetched = Vec::with_capacity(pages.len());
-        for question in self.ask(self.reads_of(&extents, |_| When::Snapshot(stamp))).await? {
-            let data = Data::of(question).filter(|data| (data.span.from..=data.span.until).contains(&stamp));
-            let Data { read, mut bytes, .. } = data.ok_or(GARBLED)?;
-            fetched.extend(read.extents.iter().map(|extent| (extent.page, bytes.split_to(PAGE_BYTES))));
+impl<P: Port> Try<P> {
+    /// Fetches the changes to some of the first pages side by side, and takes those pages off the list.
+    async fn scan(
+        &mut self,
+        ahead: &mut VecDeque<PageNo>,
+        period: Period,
+        round_bytes: usize,
+    ) -> Result<Vec<Changes>, Failure> {
+        let page_bytes = if period.since == Time::ZERO { PAGE_BYTES } else { GUESSED_CHANGE_BYTES };
+        let count = ahead.len().min(round_bytes.div_ceil(page_bytes));
+        let mut by_home = BTreeMap::<HomeId, Vec<PageNo>>::new();
+        for &page in ahead.range(..count) {
+            by_home.entry(self.this.chart.home_of(page)).or_default().push(page);
         }
+        let parts = || {
+            let homes = by_home.iter();
+            homes.flat_map(|(&home, pages)| {
+                pages.chunks(MAX_ANSWER_BYTES / page_bytes).map(move |it| (home, it))
+            })
+        };
+        let max_bytes = MAX_ANSWER_BYTES.min(2 * round_bytes / parts().count()) as u32;
+        let scan = |(home, pages): (HomeId, &[PageNo])| {
+            Question::new(home, Query::Scan { period, pages: pages.to_vec(), max_bytes })
+        };
+
+        let (mut fetched, mut left_out) = (Vec::new(), Vec::new());
+        for question in self.ask(parts().map(scan).collect()).await? {
+            let (Query::Scan { pages, .. }, Some(HomeReply::Changes { masks, bytes, .. })) =
+                (question.query, question.answer)
+            else {
+                return Err(GARBLED);
+            };
+            left_out
+                .extend_from_slice(pages.get(masks.len()..).filter(|_| !masks.is_empty()).ok_or(GARBLED)?);
+            let lines = pages.into_iter().zip(masks).map(|(page, mask)| Lines { page, mask });
+            let lines: Vec<Lines> = lines.filter(|lines| lines.mask != 0).collect();
+            if lines.iter().map(|lines| lines.len_bytes()).sum::<usize>() != bytes.len() {
+                return Err(GARBLED);
+            }
+            fetched.push(Changes { lines, bytes });
+        }
+        ahead.drain(..count);
+        left_out.into_iter().for_each(|page| ahead.push_front(page));
         Ok(fetched)
     }
 }

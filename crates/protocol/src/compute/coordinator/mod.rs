@@ -226,6 +226,7 @@ impl<T> Coordinator<T> {
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }
             | HomeReply::Listing { request, .. }
+            | HomeReply::Changes { request, .. }
             | HomeReply::Failed(request, _)
             | HomeReply::Outcome(request, _) => self.handle_answer(home, request, reply),
         }

@@ -1,9 +1,10 @@
 //! A home's leader: it answers [`reads`], votes on and decides [`commits`], and [`settle`]s what is left open.
-//! It also carries out [`moves`] of slots.
+//! It also carries out [`moves`] of slots, and tells [`backups`] what has changed.
 //!
 //! It acts on its whole log, not only on what is applied: a try holds its locks from the moment its yes is
 //! queued, and loses them when its decision is enacted, which is before any later yes in the log.
 
+mod backups;
 mod commits;
 mod moves;
 mod reads;
@@ -144,6 +145,7 @@ impl Leader {
             HomeRequest::Read(id, read) if !read.when.claims() => self.fresh_reads.push(((from, id), read)),
             HomeRequest::Read(id, _)
             | HomeRequest::List(id, _)
+            | HomeRequest::Scan { request: id, .. }
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
             | HomeRequest::AskChanges { request: id, .. } => self.handle_read((from, id), request, state, cx),

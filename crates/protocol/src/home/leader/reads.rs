@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
 use super::Leader;
@@ -15,10 +14,10 @@ use crate::home::claims::Waiter;
 use crate::home::locks::{Access, Mode};
 use crate::home::state::State;
 use crate::home::tenure::Tenure;
-use crate::ids::{Age, Peer, SlotId};
+use crate::ids::{Age, Peer};
 use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Read, Refusal, RequestId, When};
 use crate::planted::{Bug, planted};
-use crate::space::{Lines, PAGES_PER_RUN, PageNo};
+use crate::space::{Lines, PageNo};
 use crate::time::{Now, Span, Time};
 
 /// After this a read stops waiting for older sections, and any other request is dropped, to be sent again.
@@ -73,7 +72,7 @@ impl Waiting {
 }
 
 /// Why a request has no answer yet.
-enum Blocked {
+pub(super) enum Blocked {
     /// By the ceiling or in a line, if there are no pages; otherwise until one of these is unlocked.
     Wait(PageList),
     Refused(Refusal),
@@ -130,7 +129,10 @@ impl Leader {
             HomeRequest::AskChanges { cursor, at, .. } => {
                 self.reach(*at, state).map(|until| HomeReply::Notice(id, self.feed.notice(*cursor, until)))
             }
-            HomeRequest::List(_, at) => self.list(id, *at, state, cx),
+            HomeRequest::List(_, period) => self.list(id, *period, state, cx),
+            HomeRequest::Scan { period, pages, max_bytes, .. } => {
+                self.scan(waiter, *period, pages, *max_bytes, state, cx)
+            }
             _ => unreachable!("only reads are attempted"),
         };
         match answer {
@@ -146,7 +148,7 @@ impl Leader {
     }
 
     /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
-    fn reach(&mut self, time: Time, state: &State) -> Result<Time, Blocked> {
+    pub(super) fn reach(&mut self, time: Time, state: &State) -> Result<Time, Blocked> {
         if time.is_wild_beside(self.clock) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
@@ -155,7 +157,7 @@ impl Leader {
     }
 
     /// The times for which this home knows the page. `for_latest`: they must have no end.
-    fn answers_for(
+    pub(super) fn answers_for(
         &self,
         page: PageNo,
         for_latest: bool,
@@ -178,7 +180,7 @@ impl Leader {
     }
 
     /// How long these lines are sure to stay as they are, unless a prepared write may fall at or before `time`.
-    fn holds_until(&self, lines: Lines, time: Time, until: Time) -> Result<Time, Blocked> {
+    pub(super) fn holds_until(&self, lines: Lines, time: Time, until: Time) -> Result<Time, Blocked> {
         match self.locks.earliest_write(lines) {
             Some(_) if planted(Bug::ReadIgnoresPreparedWrite) => Ok(until),
             Some(proposal) if proposal <= time => Err(Blocked::Wait(smallvec![lines.page])),
@@ -187,7 +189,7 @@ impl Leader {
         }
     }
 
-    fn read(
+    pub(super) fn read(
         &mut self,
         waiter: Waiter,
         read: &Read,
@@ -330,32 +332,6 @@ impl Leader {
         let until = self.reach(at, state)?;
         let until = lines.iter().try_fold(until, |until, &lines| self.holds_until(lines, at, until))?;
         Ok(HomeReply::Confirmed { request, until })
-    }
-
-    /// Prepared writes may yet fall before `at`, so their pages are listed too. Later ones cannot.
-    fn list(
-        &mut self,
-        request: RequestId,
-        at: Time,
-        state: &State,
-        cx: &Context,
-    ) -> Result<HomeReply, Blocked> {
-        self.reach(at, state)?;
-        if state.pages.absent_since > at {
-            return Err(Blocked::Refused(Refusal::Stale));
-        }
-        let answers = |slot: &SlotId| {
-            let span = self.answers_for(u64::from(*slot) * PAGES_PER_RUN, false, state, cx);
-            span.is_ok_and(|span| (span.from..=span.until).contains(&at))
-        };
-        let tenures = &state.books.tenures;
-        let slots: Vec<SlotId> = (0..tenures.slot_count() as SlotId).filter(answers).collect();
-        let mut runs = FxHashMap::<u64, u16>::default();
-        for page in state.pages.known().chain(self.locks.pages()) {
-            *runs.entry(page / PAGES_PER_RUN).or_default() |= 1 << (page % PAGES_PER_RUN);
-        }
-        runs.retain(|run, _| slots.binary_search(&tenures.slot_of(run * PAGES_PER_RUN)).is_ok());
-        Ok(HomeReply::Listing { request, slots, runs: runs.into_iter().collect() })
     }
 
     /// A try has freed these lines.

@@ -1,0 +1,93 @@
+//! Telling a backup which pages, and then which of their lines, have changed in a period.
+//!
+//! Saying too much is harmless, so a leader says "all" wherever it knows too little: a new one has only each page's
+//! last write time, and of a slot that has moved in it knows nothing from before the move.
+
+use rustc_hash::FxHashMap;
+
+use super::Leader;
+use super::reads::Blocked;
+use crate::context::Context;
+use crate::home::claims::Waiter;
+use crate::home::state::State;
+use crate::ids::SlotId;
+use crate::message::{HomeReply, Period, Read, Refusal, RequestId, When};
+use crate::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo};
+use crate::time::Time;
+
+impl Leader {
+    /// From when this home has had the page, if it answers for it at the stamp.
+    fn held_from(&self, page: PageNo, stamp: Time, state: &State, cx: &Context) -> Result<Time, Blocked> {
+        let span = self.answers_for(page, false, state, cx)?;
+        (span.from..=span.until)
+            .contains(&stamp)
+            .then_some(span.from)
+            .ok_or(Blocked::Refused(Refusal::WrongHome))
+    }
+
+    /// Prepared writes may yet fall before the stamp, so their pages are listed too. Later ones cannot.
+    pub(super) fn list(
+        &mut self,
+        request: RequestId,
+        Period { since, stamp }: Period,
+        state: &State,
+        cx: &Context,
+    ) -> Result<HomeReply, Blocked> {
+        self.reach(stamp, state)?;
+        let (pages, tenures) = (&state.pages, &state.books.tenures);
+        if pages.absent_since > stamp {
+            return Err(Blocked::Refused(Refusal::Stale));
+        }
+        let held_from = |slot| self.held_from(u64::from(slot) * PAGES_PER_RUN, stamp, state, cx).ok();
+        let held: Vec<(SlotId, Time)> =
+            (0..tenures.slot_count() as SlotId).filter_map(|slot| Some((slot, held_from(slot)?))).collect();
+        let slots: Vec<SlotId> = held.iter().map(|&(slot, _)| slot).collect();
+        let vague = held.iter().filter(|(_, from)| since <= pages.absent_since.max(*from));
+        let vague = vague.map(|&(slot, _)| slot).collect();
+
+        let written = pages.known().filter(|&(_, time)| time > since).map(|(page, _)| page);
+        let to_be_zeroed = self.locks.zeroes().flat_map(|range| pages.held_in(range));
+        let mut runs = FxHashMap::<u64, u16>::default();
+        for page in written.chain(self.locks.pages()).chain(to_be_zeroed) {
+            *runs.entry(page / PAGES_PER_RUN).or_default() |= 1 << (page % PAGES_PER_RUN);
+        }
+        runs.retain(|run, _| slots.binary_search(&tenures.slot_of(run * PAGES_PER_RUN)).is_ok());
+        Ok(HomeReply::Listing { request, slots, vague, runs: runs.into_iter().collect() })
+    }
+
+    pub(super) fn scan(
+        &mut self,
+        waiter: Waiter,
+        Period { since, stamp }: Period,
+        pages: &[PageNo],
+        max_bytes: u32,
+        state: &State,
+        cx: &Context,
+    ) -> Result<HomeReply, Blocked> {
+        if !pages.iter().all(|&page| Extent::whole(page).is_valid()) {
+            return Err(Blocked::Refused(Refusal::Malformed));
+        }
+        self.reach(stamp, state)?;
+        let mut read = Read { when: When::Snapshot(stamp), extents: Default::default(), subscribe: false };
+        let (mut masks, mut len_bytes) = (Vec::with_capacity(pages.len()), 0);
+        for &page in pages {
+            // A write that is still only prepared has left no trace on the lines' times.
+            self.holds_until(Extent::whole(page).into(), stamp, Time::MAX)?;
+            let mask = match since <= self.held_from(page, stamp, state, cx)? {
+                true => LineMask::MAX,
+                false => self.versions.changed_lines(page, since, &state.pages),
+            };
+            masks.push(mask);
+            read.extents.extend(Lines { page, mask }.extents());
+            len_bytes += Lines { page, mask }.len_bytes();
+            if len_bytes >= max_bytes as usize {
+                break;
+            }
+        }
+        read.extents.iter().for_each(|&extent| state.pages.warm(extent));
+        let HomeReply::Data { request, bytes, .. } = self.read(waiter, &read, false, state, cx)? else {
+            unreachable!("a read is answered with data")
+        };
+        Ok(HomeReply::Changes { request, masks, bytes })
+    }
+}
