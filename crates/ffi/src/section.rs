@@ -5,6 +5,7 @@ use std::ptr::null_mut;
 use std::time::Duration;
 
 use holdfast::{Addr, Error, Result, Section, SectionId};
+use smallvec::SmallVec;
 
 use crate::handle::{
     Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, null, with_section,
@@ -91,7 +92,8 @@ pub unsafe extern "C" fn hf_prefetch(
     ranges: *const Range,
     count: usize,
 ) -> Status {
-    let pairs = |ranges: &[Range]| ranges.iter().map(|range| (range.addr, range.len)).collect::<Vec<_>>();
+    let pairs =
+        |ranges: &[Range]| ranges.iter().map(|range| (range.addr, range.len)).collect::<SmallVec<[_; 24]>>();
     // SAFETY: see the crate's rule.
     unsafe { with_section(section, |section| section.prefetch(&pairs(array(ranges, count, "ranges")?))) }
 }

@@ -3,6 +3,7 @@
 //! Sections put requests in the lane's inbox and sleep on their own mailboxes. Each round takes the whole inbox, so
 //! the busier the lane, the more each of its packets carries. Only a thread that finds the lane asleep pays to wake it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,9 @@ use std::task::{Poll, Waker};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::compute::{Cache, Completion, Config, Coordinator, Note, Port, Request, Shared};
+use holdfast_protocol::compute::{
+    Cache, Completion, Config, Coordinator, Note, Port, Request, Scratch, Shared,
+};
 use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
@@ -208,6 +211,12 @@ impl Drop for AbortOnPanic {
     }
 }
 
+thread_local! {
+    /// What this thread's last section left for its next.
+    static SPARE_SCRATCH: Cell<Option<Scratch>> = const { Cell::new(None) };
+    static SPARE_MAILBOX: Cell<Option<Arc<Mailbox>>> = const { Cell::new(None) };
+}
+
 /// One section's way to its lane.
 pub(crate) struct LanePort {
     lane: Arc<Lane>,
@@ -220,7 +229,11 @@ pub(crate) struct LanePort {
 impl LanePort {
     pub(crate) fn new(lane: &Arc<Lane>) -> LanePort {
         lane.ports.fetch_add(1, Relaxed);
-        LanePort { lane: lane.clone(), mailbox: None, own_timeout: None }
+        LanePort {
+            lane: lane.clone(),
+            mailbox: SPARE_MAILBOX.try_with(Cell::take).ok().flatten(),
+            own_timeout: None,
+        }
     }
 
     pub(crate) fn shared(&self) -> &Arc<Shared> {
@@ -231,6 +244,7 @@ impl LanePort {
 impl Drop for LanePort {
     fn drop(&mut self) {
         self.lane.ports.fetch_sub(1, Relaxed);
+        let _ = SPARE_MAILBOX.try_with(|spare| spare.set(self.mailbox.take()));
     }
 }
 
@@ -262,5 +276,13 @@ impl Port for LanePort {
     fn tell(&mut self, note: Note) {
         let urgent = note.is_urgent();
         self.lane.post(Letter::Note(note), urgent);
+    }
+
+    fn take_scratch(&mut self) -> Scratch {
+        SPARE_SCRATCH.try_with(Cell::take).ok().flatten().unwrap_or_default()
+    }
+
+    fn keep_scratch(&mut self, scratch: Scratch) {
+        let _ = SPARE_SCRATCH.try_with(|spare| spare.set(Some(scratch)));
     }
 }

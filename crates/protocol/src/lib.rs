@@ -26,6 +26,7 @@ pub mod ops;
 pub mod orders;
 pub mod placement;
 pub mod planted;
+pub mod prefetch;
 mod replica;
 mod root;
 pub mod space;

@@ -65,6 +65,11 @@ impl<'de> Deserialize<'de> for Ops {
 }
 
 impl Ops {
+    /// `packed` is whole ops out of [`OpsBuilder::into_packed`].
+    pub fn from_packed(packed: &[u8]) -> Ops {
+        Ops(packed.into())
+    }
+
     /// Stops at the first op that does not decode; [`Ops::is_valid`] tells whether there is one.
     pub fn iter(&self) -> impl Iterator<Item = Op<'_>> + Clone {
         let mut rest = &self.0[..];
@@ -112,8 +117,13 @@ fn take_op<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
 pub struct OpsBuilder(Vec<u8>);
 
 impl OpsBuilder {
-    pub fn reserve(&mut self, bytes: usize) {
-        self.0.reserve(bytes);
+    /// Appends to `buffer`.
+    pub fn within(buffer: Vec<u8>) -> OpsBuilder {
+        OpsBuilder(buffer)
+    }
+
+    pub fn len_bytes(&self) -> usize {
+        self.0.len()
     }
 
     pub fn push(&mut self, op: Op<'_>) {
@@ -136,14 +146,11 @@ impl OpsBuilder {
         }
     }
 
-    pub fn finish(mut self) -> Ops {
-        self.take()
+    pub fn finish(self) -> Ops {
+        Ops::from_packed(&self.0)
     }
 
-    /// The ops so far. The builder keeps its memory for the next.
-    pub fn take(&mut self) -> Ops {
-        let ops = Ops(self.0[..].into());
-        self.0.clear();
-        ops
+    pub fn into_packed(self) -> Vec<u8> {
+        self.0
     }
 }

@@ -13,7 +13,7 @@ mod coordinator;
 mod port;
 mod shared;
 
-pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
+pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Scratch, Try};
 pub use cache::Cache;
 pub use coordinator::{Config, Coordinator, Direct};
 pub use port::{Claimant, Completion, Failure, Note, Port, Request, joined, outcome};

@@ -1,11 +1,14 @@
 //! What passes between a try and its coordinator. A port's owner only carries these, in order.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
+use super::Scratch;
 use crate::ids::{Age, Epoch, GroupId, HomeId, TryId};
 use crate::message::{HomeReply, HomeRequest, Outcome, Period, Read, Refusal, RequestId};
-use crate::ops::Ops;
-use crate::space::{Lines, PageNo};
+use crate::space::{Lines, PAGE_BYTES, PageNo};
 use crate::time::{Now, Time};
 
 /// A try's way to its coordinator.
@@ -18,6 +21,13 @@ pub trait Port {
     fn call(&mut self, request: Request) -> impl Future<Output = Completion>;
     /// Hands the note to [`Coordinator::tell`](super::Coordinator::tell).
     fn tell(&mut self, note: Note);
+
+    /// Memory for a new section: what [`Port::keep_scratch`] was last given on this thread, if the port keeps it.
+    fn take_scratch(&mut self) -> Scratch {
+        Scratch::default()
+    }
+
+    fn keep_scratch(&mut self, _scratch: Scratch) {}
 }
 
 /// Why a try is over. After any of these but `Unknown`, none of its writes ever appears.
@@ -85,7 +95,7 @@ pub(super) enum Task {
         fresh: bool,
     },
     /// Puts questions to homes side by side; at most [`MAX_QUESTIONS`].
-    Ask(Option<Caller>, Vec<Question>),
+    Ask(Option<Caller>, Sheet),
     /// Has the cache's pages extended to `at`, and waits for these homes' only. `wide`: however many homes
     /// that takes.
     Extend {
@@ -98,6 +108,15 @@ pub(super) enum Task {
 
 pub(super) const MAX_QUESTIONS: usize = 1 << 12;
 
+/// Questions on their way to the coordinator, and back with their answers.
+#[derive(Debug)]
+pub(super) struct Sheet {
+    pub questions: Vec<Question>,
+    /// If there is one, the bytes of [small](Query::is_small_read) reads are moved into it, so that the try gets them in
+    /// one piece and frees nothing that another thread allocated.
+    pub gathered: Option<Vec<u8>>,
+}
+
 #[derive(Debug)]
 pub(super) struct Question {
     pub home: HomeId,
@@ -105,13 +124,15 @@ pub(super) struct Question {
     /// The caller can do without the answer, so a slow home does not hold it up.
     pub optional: bool,
     pub answer: Option<HomeReply>,
+    /// Where on the sheet the answer's bytes have been moved.
+    pub gathered: Option<Range<u32>>,
     /// The coordinator's note of the route's generation when it last sent the question.
     pub sent_on: Option<u32>,
 }
 
 impl Question {
     pub fn new(home: HomeId, query: Query) -> Question {
-        Question { home, query, optional: false, answer: None, sent_on: None }
+        Question { home, query, optional: false, answer: None, gathered: None, sent_on: None }
     }
 
     pub fn optional(home: HomeId, query: Query) -> Question {
@@ -131,6 +152,10 @@ pub(super) enum Query {
 }
 
 impl Query {
+    pub fn is_small_read(&self) -> bool {
+        matches!(self, Query::Read(read) if read.extents.iter().all(|extent| usize::from(extent.len) < PAGE_BYTES))
+    }
+
     pub fn to_request(&self, request: RequestId) -> HomeRequest {
         match self.clone() {
             Query::Read(read) => HomeRequest::Read(request, read),
@@ -150,16 +175,14 @@ pub(super) struct Commit {
     pub id: TryId,
     /// A time within every span that the try read; none if it read nothing.
     pub read_at: Option<Time>,
-    /// Each participant's ops. The witness is among them.
-    pub shares: Vec<(HomeId, Ops)>,
+    /// Each participant, and how many bytes of `ops` are its own. The witness is among them.
+    pub shares: Shares,
+    /// Packed, one share after another.
+    pub ops: Vec<u8>,
     pub map_version: u64,
 }
 
-impl Commit {
-    pub fn len_bytes(&self) -> usize {
-        self.shares.iter().map(|(_, ops)| ops.len_bytes()).sum()
-    }
-}
+pub(super) type Shares = SmallVec<[(HomeId, u32); 12]>;
 
 #[derive(Debug)]
 pub struct Completion(pub(super) Result<Done, Failure>);
@@ -168,7 +191,9 @@ pub struct Completion(pub(super) Result<Done, Failure>);
 pub(super) enum Done {
     Nothing,
     Stamp(Time),
-    Answers(Vec<Question>),
+    Answers(Sheet),
+    /// With the buffer that the ops came in.
+    Committed(Vec<u8>),
 }
 
 /// Something that a try tells its coordinator without waiting.
@@ -224,11 +249,12 @@ pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
 
 /// Asks a try's witness for its outcome, which settles the try if it is open.
 pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure> {
-    let task = Task::Ask(None, vec![Question::new(id.witness, Query::Outcome(id))]);
+    let questions = vec![Question::new(id.witness, Query::Outcome(id))];
+    let task = Task::Ask(None, Sheet { questions, gathered: None });
     let Done::Answers(mut answers) = call(port, deadline(port), task).await? else {
         unreachable!("questions are answered with answers")
     };
-    match answers.pop().and_then(|question| question.answer) {
+    match answers.questions.pop().and_then(|question| question.answer) {
         Some(HomeReply::Outcome(_, outcome)) => Ok(outcome),
         // A refusal is no verdict, and a conflict would read as one.
         _ => Err(Failure::Unavailable(GroupId::Home(id.witness))),

@@ -11,7 +11,7 @@
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::reading::{Data, MAX_FETCH_BYTES};
+use super::reading::{Data, Extents, MAX_FETCH_BYTES};
 use super::{Mode, Try};
 use crate::compute::cache::Lookup;
 use crate::compute::port::{Failure, Port, Query, Question, Task};
@@ -56,7 +56,7 @@ impl<P: Port> Try<P> {
     /// `extents` what is better fetched by range.
     pub(super) async fn plan_from_cache(
         &mut self,
-        extents: &mut Vec<Extent>,
+        extents: &mut Extents,
         stamp: Time,
         cacheable: bool,
     ) -> Result<Vec<Question>, Failure> {
@@ -120,7 +120,7 @@ impl<P: Port> Try<P> {
     }
 
     /// For a writing try: takes from the cache what it can, and leaves the rest in `extents`.
-    pub(super) async fn borrow_from_cache(&mut self, extents: &mut Vec<Extent>) -> Result<(), Failure> {
+    pub(super) async fn borrow_from_cache(&mut self, extents: &mut Extents) -> Result<(), Failure> {
         // A page that is fetched a second time has changed since the stamp.
         let is_cached = |extent: &Extent| {
             self.shared.cache.is_subscribed(self.this.chart.home_of(extent.page), extent.page)
@@ -135,7 +135,8 @@ impl<P: Port> Try<P> {
             let mut found = self.look_up(extents, stamp).await?.into_iter();
             extents.retain(|extent| {
                 let Some(Lookup::Hit(bytes, span)) = found.next() else { return true };
-                self.this.reads.insert(Extent::whole(extent.page), bytes, span);
+                let held = self.this.reads.hold(bytes);
+                self.this.reads.insert(Extent::whole(extent.page), held, span);
                 false
             });
         }

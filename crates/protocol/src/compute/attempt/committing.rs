@@ -7,16 +7,16 @@ use smallvec::SmallVec;
 use super::reading::{MAX_FETCH_BYTES, covering};
 use super::write_buffer::{Page, runs};
 use super::{Mode, State, TOO_LARGE, Try};
-use crate::compute::port::{Commit, Failure, Port, Task};
+use crate::compute::port::{Commit, Done, Failure, Port, Shares, Task};
 use crate::ids::HomeId;
 use crate::message::{Claim, MAX_TRY_BYTES};
-use crate::ops::{Op, Ops, OpsBuilder};
+use crate::ops::{Op, OpsBuilder};
 use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
 
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {
     Zeroed(Range<PageNo>),
-    Written(PageNo, &'a Page),
+    Written(PageNo, Page<'a>),
     OnlyRead(Lines),
 }
 
@@ -62,15 +62,20 @@ impl<P: Port> Try<P> {
     }
 
     async fn commit_writes(&mut self) -> Result<(), Failure> {
-        let mut shares = self.pack();
-        if shares.iter().map(|(_, ops)| ops.len_bytes()).sum::<usize>() > MAX_TRY_BYTES {
+        // Nothing more will be read, and that memory is warm.
+        self.this.reads.drop_pieces();
+        let buffer = self.this.reads.lend_buffer();
+        let (mut shares, ops) = self.pack(buffer);
+        if ops.len() > MAX_TRY_BYTES {
             return Err(TOO_LARGE);
         }
-        self.claim_blind_writes().await?;
+        if self.history.failed_tries > 0 {
+            self.claim_blind_writes().await?;
+        }
         let (chart, number) = (&self.this.chart, self.this.caller.number);
         let id = *self.this.id.get_or_insert_with(|| chart.new_id(shares[number as usize % shares.len()].0));
         if shares.iter().all(|&(home, _)| home != id.witness) {
-            shares.push((id.witness, Ops::default()));
+            shares.push((id.witness, 0));
         }
         let read_at = self.this.reads.read().next().map(|_| self.read_at());
         // This is how things stand if the program drops the future that awaits the answer.
@@ -79,15 +84,19 @@ impl<P: Port> Try<P> {
         let result = self
             .call(Task::Commit(
                 self.this.caller,
-                Commit { id, read_at, shares, map_version: self.this.chart.map_version },
+                Commit { id, read_at, shares, ops, map_version: self.this.chart.map_version },
             ))
             .await;
         // The coordinator ends a try that it has begun to commit.
         (self.this.state, self.this.known) = (State::Open, matches!(result, Err(Failure::Overloaded)));
-        result.map(drop)
+        if let Done::Committed(mut buffer) = result? {
+            buffer.clear();
+            self.this.reads.hold_gathered(buffer, 0);
+        }
+        Ok(())
     }
 
-    fn pack(&self) -> Vec<(HomeId, Ops)> {
+    fn pack(&self, mut buffer: Vec<u8>) -> (Shares, Vec<u8>) {
         let (chart, reads, writes) = (&self.this.chart, &self.this.reads, &self.this.writes);
         let mut parts = SmallVec::<[(HomeId, Part); 24]>::new();
         for pages in writes.zeroed() {
@@ -105,12 +114,12 @@ impl<P: Port> Try<P> {
         parts.extend(only_read.map(|lines| (chart.home_of(lines.page), Part::OnlyRead(lines))));
         parts.sort_by_key(|&(home, _)| home);
 
-        let (mut shares, mut ops) = (Vec::with_capacity(parts.len().min(16)), OpsBuilder::default());
+        let size =
+            |(_, part): &(_, Part)| if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 };
+        buffer.reserve(parts.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES));
+        let (mut shares, mut ops) = (Shares::new(), OpsBuilder::within(buffer));
         for share in parts.chunk_by(|a, b| a.0 == b.0) {
-            let size = |(_, part): &(_, Part)| {
-                if let Part::Written(_, page) = part { page.packed_bytes() } else { 20 }
-            };
-            ops.reserve(share.iter().map(size).sum::<usize>().min(MAX_TRY_BYTES));
+            let start = ops.len_bytes();
             for (_, part) in share {
                 match *part {
                     Part::Zeroed(Range { start, end }) => {
@@ -120,9 +129,9 @@ impl<P: Port> Try<P> {
                     Part::OnlyRead(lines) => ops.push(Op::Read(lines)),
                 }
             }
-            shares.push((share[0].0, ops.take()));
+            shares.push((share[0].0, (ops.len_bytes() - start) as u32));
         }
-        shares
+        (shares, ops.into_packed())
     }
 
     /// Only a read can claim, so a retry that writes without reading reads just for that, and ignores the bytes.
@@ -133,7 +142,8 @@ impl<P: Port> Try<P> {
         };
         let extents: Vec<Extent> = blind.into_iter().flat_map(each_run).collect();
         for extents in extents.chunks(MAX_FETCH_BYTES / PAGE_BYTES) {
-            self.ask(self.reads_of(extents, |_| self.latest(Claim::Exclusive))).await?;
+            let questions = self.reads_of(extents, |_| self.latest(Claim::Exclusive), Vec::new());
+            self.ask(questions).await?;
         }
         Ok(())
     }

@@ -8,13 +8,17 @@ mod caching;
 mod committing;
 mod confirming;
 mod history;
+mod page_map;
 mod read_set;
 mod reading;
 mod scanning;
 mod scouting;
+mod scratch;
+mod steps;
 mod write_buffer;
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,10 +28,11 @@ use rustc_hash::FxHashMap;
 use self::history::History;
 use self::read_set::ReadSet;
 pub use self::scanning::{Changes, Copied, Copier};
+pub use self::scratch::Scratch;
 use self::write_buffer::WriteBuffer;
 use super::Shared;
 use super::port::{
-    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Task,
+    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Sheet, Task,
 };
 use super::shared::Chart;
 use crate::ids::{Age, HomeId, TryId};
@@ -76,6 +81,8 @@ struct Progress {
     stamp: Option<Time>,
     reads: ReadSet,
     writes: WriteBuffer,
+    /// Empty: room for the next fetch's questions.
+    questions: Vec<Question>,
     /// A read-only try's whole pages, as of its stamp. Empty once the try is over.
     pinned: FxHashMap<PageNo, Bytes>,
     /// A read-only try has let go of some of what it read.
@@ -105,7 +112,12 @@ enum State {
 
 impl Progress {
     /// Without an `age`, it is a section's first try.
-    fn new(shared: &Shared, mode: Mode, age: Option<Age>) -> Progress {
+    fn new(
+        shared: &Shared,
+        mode: Mode,
+        age: Option<Age>,
+        Scratch { reads, writes, questions }: Scratch,
+    ) -> Progress {
         let (chart, number) = (shared.chart(), shared.new_try());
         let role = match (mode, age) {
             (Mode::ReadOnly, _) => Role::Reader,
@@ -121,8 +133,9 @@ impl Progress {
             state: State::Open,
             id: None,
             stamp: None,
-            reads: ReadSet::default(),
-            writes: WriteBuffer::default(),
+            reads,
+            writes,
+            questions,
             pinned: FxHashMap::default(),
             forgot_reads: false,
             cacheable_fetches: 0,
@@ -135,15 +148,25 @@ impl Progress {
             deadline: None,
         }
     }
+
+    fn take_scratch(&mut self) -> Scratch {
+        self.reads.clear();
+        self.writes.clear();
+        Scratch {
+            reads: take(&mut self.reads),
+            writes: take(&mut self.writes),
+            questions: take(&mut self.questions),
+        }
+    }
 }
 
 impl<P: Port> Try<P> {
     /// Never waits. A try that begins while the compute node has no epoch fails as fenced.
-    pub fn begin(port: P, shared: Arc<Shared>, mode: Mode) -> Try<P> {
+    pub fn begin(mut port: P, shared: Arc<Shared>, mode: Mode) -> Try<P> {
         Try {
             began: port.now(),
+            this: Progress::new(&shared, mode, None, port.take_scratch()),
             port,
-            this: Progress::new(&shared, mode, None),
             shared,
             history: History::default(),
             last_home: None,
@@ -201,7 +224,7 @@ impl<P: Port> Try<P> {
     }
 
     fn end(&mut self) {
-        if std::mem::take(&mut self.this.known) {
+        if take(&mut self.this.known) {
             let Caller { number, role, .. } = self.this.caller;
             self.port.tell(Note(News::Ended { number, urgent: role != Role::Reader }));
         }
@@ -274,7 +297,7 @@ impl<P: Port> Try<P> {
         self.check_range(offset, len)?;
         if self.mode() == Mode::ReadOnly {
             Err(self.fail(Failure::Invalid("a read-only section cannot write")))
-        } else if self.this.writes.held_bytes > MAX_BUFFER_BYTES {
+        } else if self.this.writes.held_bytes() > MAX_BUFFER_BYTES {
             Err(self.fail(TOO_LARGE))
         } else {
             Ok(())
@@ -311,7 +334,8 @@ impl<P: Port> Try<P> {
             port::call(&mut self.port, until, Task::Sleep).await?;
         }
         let joined = if self.shared.epoch().is_none() { port::joined(&mut self.port).await } else { Ok(()) };
-        self.this = Progress::new(&self.shared, mode, (self.history.failed_tries > 0).then_some(age));
+        let age = (self.history.failed_tries > 0).then_some(age);
+        self.this = Progress::new(&self.shared, mode, age, self.this.take_scratch());
         joined.map_err(|failure| self.fail(failure))
     }
 
@@ -347,31 +371,32 @@ impl<P: Port> Try<P> {
     async fn ask(&mut self, mut questions: Vec<Question>) -> Result<Vec<Question>, Failure> {
         let mut answered = Vec::new();
         while !questions.is_empty() {
-            let later =
-                if questions.len() > MAX_QUESTIONS { questions.split_off(MAX_QUESTIONS) } else { Vec::new() };
-            let task = Task::Ask(Some(self.this.caller), std::mem::replace(&mut questions, later));
-            self.this.round_trips += 1;
-            let Done::Answers(mut answers) = self.call(task).await? else {
-                unreachable!("questions were asked")
-            };
-            for question in answers.iter().filter(|question| !question.optional) {
-                if let Some(HomeReply::Failed(_, refusal)) = question.answer {
-                    self.this.misrouted = refusal == Refusal::WrongHome;
-                    return Err(refusal.into());
-                }
-            }
-            if answered.is_empty() {
-                answered = answers;
-            } else {
-                answered.append(&mut answers);
-            }
+            let later = questions.split_off(questions.len().min(MAX_QUESTIONS));
+            let sheet = Sheet { questions: std::mem::replace(&mut questions, later), gathered: None };
+            answered.append(&mut self.ask_once(sheet).await?.questions);
         }
         Ok(answered)
+    }
+
+    async fn ask_once(&mut self, sheet: Sheet) -> Result<Sheet, Failure> {
+        self.this.round_trips += 1;
+        let Done::Answers(sheet) = self.call(Task::Ask(Some(self.this.caller), sheet)).await? else {
+            unreachable!("questions were asked")
+        };
+        scratch::warm(&sheet.questions, 0..sheet.questions.len());
+        for question in sheet.questions.iter().filter(|question| !question.optional) {
+            if let Some(HomeReply::Failed(_, refusal)) = question.answer {
+                self.this.misrouted = refusal == Refusal::WrongHome;
+                return Err(refusal.into());
+            }
+        }
+        Ok(sheet)
     }
 }
 
 impl<P: Port> Drop for Try<P> {
     fn drop(&mut self) {
         self.end();
+        self.port.keep_scratch(self.this.take_scratch());
     }
 }

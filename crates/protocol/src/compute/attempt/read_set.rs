@@ -5,9 +5,10 @@
 //! was prefetched and never read can cause no conflict.
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::page_map::PageMap;
+use super::scratch::{recycle, warm};
 use super::write_buffer::runs;
 use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo};
 use crate::time::{Span, Time};
@@ -15,7 +16,13 @@ use crate::time::{Span, Time};
 pub const ALWAYS: Span = Span { from: Time::ZERO, until: Time::MAX };
 
 pub struct ReadSet {
-    pages: FxHashMap<PageNo, Page>,
+    pages: PageMap<Page>,
+    /// The bytes of the small pieces.
+    gathered: Vec<u8>,
+    /// Holds an answer on its way to `gathered`.
+    spare: Vec<u8>,
+    /// The bytes of the others.
+    large: Vec<Bytes>,
     /// Every line that the program has read holds over all of this. Never empty.
     pub span: Span,
     /// The latest start of any piece's span.
@@ -36,15 +43,37 @@ struct Piece {
     lines: LineMask,
     /// Those of them that have joined the read set.
     joined: LineMask,
-    /// Where in the page `bytes` start.
-    start: usize,
-    bytes: Bytes,
+    /// Where in the page its bytes start.
+    start: u16,
+    held: Held,
     span: Span,
+}
+
+/// Where a [`ReadSet`] holds some bytes.
+#[derive(Clone, Copy)]
+pub struct Held {
+    /// In which of the large buffers, if not among the gathered bytes.
+    large: Option<u32>,
+    at: u32,
+}
+
+impl Held {
+    pub fn skip(self, bytes: usize) -> Held {
+        Held { at: self.at + bytes as u32, ..self }
+    }
 }
 
 impl Default for ReadSet {
     fn default() -> ReadSet {
-        ReadSet { pages: FxHashMap::default(), span: ALWAYS, newest: Time::ZERO, held_bytes: 0 }
+        ReadSet {
+            pages: PageMap::default(),
+            gathered: Vec::new(),
+            spare: Vec::new(),
+            large: Vec::new(),
+            span: ALWAYS,
+            newest: Time::ZERO,
+            held_bytes: 0,
+        }
     }
 }
 
@@ -55,17 +84,48 @@ impl Page {
 }
 
 impl ReadSet {
-    pub fn reserve(&mut self, pages: usize) {
-        self.pages.reserve(pages);
+    pub fn clear(&mut self) {
+        self.pages.clear();
+        self.drop_pieces();
+        recycle(&mut self.gathered);
+        recycle(&mut self.spare);
+        recycle(&mut self.large);
+        (self.span, self.newest) = (ALWAYS, Time::ZERO);
+    }
+
+    /// An empty buffer, which may come back through [`ReadSet::hold_gathered`].
+    pub fn lend_buffer(&mut self) -> Vec<u8> {
+        std::mem::take(if self.gathered.is_empty() { &mut self.gathered } else { &mut self.spare })
+    }
+
+    /// Keeps the bytes of about so many pages, for [`ReadSet::insert`].
+    pub fn hold_gathered(&mut self, mut bytes: Vec<u8>, pages: usize) -> Held {
+        let held = Held { large: None, at: self.gathered.len() as u32 };
+        self.pages.expect(pages);
+        self.held_bytes += bytes.len();
+        if self.gathered.is_empty() {
+            warm(&bytes, 0..bytes.len());
+            self.gathered = bytes;
+        } else {
+            self.gathered.append(&mut bytes);
+            self.spare = bytes;
+        }
+        held
+    }
+
+    pub fn hold(&mut self, bytes: Bytes) -> Held {
+        self.held_bytes += bytes.len();
+        self.large.push(bytes);
+        Held { large: Some(self.large.len() as u32 - 1), at: 0 }
     }
 
     /// The page's lines that are at hand, and how often it has been fetched from.
     pub fn fetched(&self, page: PageNo) -> (LineMask, u8) {
-        self.pages.get(&page).map_or((0, 0), |page| (page.fetched(), page.fetches))
+        self.pages.get(page).map_or((0, 0), |page| (page.fetched(), page.fetches))
     }
 
     pub fn read_lines(&self, page: PageNo) -> LineMask {
-        self.pages.get(&page).map_or(0, |page| page.read)
+        self.pages.get(page).map_or(0, |page| page.read)
     }
 
     pub fn read(&self) -> impl Iterator<Item = Lines> {
@@ -75,12 +135,12 @@ impl ReadSet {
     /// The lines that were read, and are not known to hold after `time`.
     pub fn read_until(&self, time: Time) -> impl Iterator<Item = Lines> {
         let short = self.pages.iter().filter(move |(_, page)| page.read != 0 && page.until <= time);
-        short.map(|(&page, state)| Lines { page, mask: state.read })
+        short.map(|(page, state)| Lines { page, mask: state.read })
     }
 
     /// The lines that were fetched but not read, and are not known to hold after `time`, each with its span's end.
     pub fn unread_until(&self, time: Time) -> impl Iterator<Item = (Lines, Time)> {
-        self.pages.iter().flat_map(move |(&page, state)| {
+        self.pages.iter().flat_map(move |(page, state)| {
             let short = state
                 .pieces
                 .iter()
@@ -90,21 +150,21 @@ impl ReadSet {
     }
 
     /// `extent` is whole lines.
-    pub fn insert(&mut self, extent: Extent, bytes: Bytes, span: Span) {
+    pub fn insert(&mut self, extent: Extent, held: Held, span: Span) {
         let new = || Page { read: 0, until: Time::MAX, fetches: 0, pieces: SmallVec::new() };
-        let page = self.pages.entry(extent.page).or_insert_with(new);
+        let page = self.pages.get_or_insert_with(extent.page, new);
         let lines = extent.lines() & !page.fetched();
         page.fetches = page.fetches.saturating_add(1);
         if lines != 0 {
-            self.held_bytes += bytes.len() + size_of::<Page>();
+            self.held_bytes += size_of::<Page>();
             self.newest = self.newest.max(span.from);
-            page.pieces.push(Piece { lines, joined: 0, start: extent.bytes().start, bytes, span });
+            page.pieces.push(Piece { lines, joined: 0, start: extent.start, held, span });
         }
     }
 
     /// Adds the lines to the read set. False if some are not at hand, or their span does not meet the try's.
     pub fn join(&mut self, Lines { page, mask }: Lines) -> bool {
-        let Some(page) = self.pages.get_mut(&page).filter(|page| mask & !page.fetched() == 0) else {
+        let Some(page) = self.pages.get_mut(page).filter(|page| mask & !page.fetched() == 0) else {
             return false;
         };
         for piece in page.pieces.iter_mut().filter(|piece| mask & piece.lines & !piece.joined != 0) {
@@ -126,11 +186,12 @@ impl ReadSet {
     /// Copies what lies on `lines`, which are at hand, into the same place of `into`, which stands for `extent`.
     pub fn copy(&self, extent: Extent, lines: LineMask, into: &mut [u8]) {
         let wanted = extent.bytes();
-        for piece in self.pages.get(&extent.page).into_iter().flat_map(|page| &page.pieces) {
+        for piece in self.pages.get(extent.page).into_iter().flat_map(|page| &page.pieces) {
+            let bytes = piece.held.large.map_or(&self.gathered[..], |large| &self.large[large as usize]);
             for run in runs(lines & piece.lines) {
                 let (from, to) =
                     ((run.start * LINE_BYTES).max(wanted.start), (run.end * LINE_BYTES).min(wanted.end));
-                let source = &piece.bytes[from - piece.start..to - piece.start];
+                let source = &bytes[piece.held.at as usize + from - usize::from(piece.start)..][..to - from];
                 into[from - wanted.start..to - wanted.start].copy_from_slice(source);
             }
         }
@@ -139,17 +200,19 @@ impl ReadSet {
     /// A home has confirmed that these lines, which were read, hold until `until`. Follow with [`ReadSet::widen`].
     pub fn confirm_read(&mut self, lines: &[Lines], until: Time) {
         for lines in lines {
-            self.pages.entry(lines.page).and_modify(|page| page.until = page.until.max(until));
+            if let Some(page) = self.pages.get_mut(lines.page) {
+                page.until = page.until.max(until);
+            }
         }
     }
 
     pub fn widen(&mut self) {
-        self.span.until = self.pages.values().map(|page| page.until).min().unwrap_or(Time::MAX);
+        self.span.until = self.pages.iter().map(|(_, page)| page.until).min().unwrap_or(Time::MAX);
     }
 
     /// A home has confirmed that these unread lines hold until `until`, or has not, and they are dropped.
     pub fn confirm_unread(&mut self, lines: Lines, until: Option<Time>) {
-        let pieces = self.pages.get_mut(&lines.page).into_iter().flat_map(|page| &mut page.pieces);
+        let pieces = self.pages.get_mut(lines.page).into_iter().flat_map(|page| &mut page.pieces);
         for piece in pieces.filter(|piece| piece.lines & lines.mask != 0) {
             match until {
                 Some(until) => piece.span.until = piece.span.until.max(until),
@@ -160,7 +223,9 @@ impl ReadSet {
 
     /// Lets go of the bytes. What is read again is fetched again, and must join again.
     pub fn drop_pieces(&mut self) {
-        self.pages.values_mut().for_each(|page| page.pieces.clear());
+        self.pages.iter_mut().for_each(|(_, page)| page.pieces.clear());
+        self.gathered.clear();
+        self.large.clear();
         self.held_bytes = 0;
     }
 }

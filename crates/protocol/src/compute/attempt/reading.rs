@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::read_set::{ALWAYS, ReadSet};
+use super::read_set::{ALWAYS, Held};
+use super::scratch::{recycle, warm};
 use super::{Mode, Progress, Try};
-use crate::compute::port::{self, Failure, Port, Query, Question, Task};
+use crate::compute::port::{self, Failure, Port, Query, Question, Sheet, Task};
 use crate::ids::HomeId;
 use crate::message::{Claim, FeedCursor, HomeReply, Read, When};
 use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
@@ -31,6 +32,9 @@ const MAP_POLL: Duration = Duration::from_millis(5);
 const MAP_PATIENCE: Duration = Duration::from_millis(300);
 /// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
 pub const GARBLED: Failure = Failure::Conflict(None);
+
+/// What a try is about to fetch.
+pub type Extents = SmallVec<[Extent; 20]>;
 
 impl<P: Port> Try<P> {
     /// A read-only try's quickest way: whether the bytes lay on one page that it holds, and have been read.
@@ -112,9 +116,10 @@ impl<P: Port> Try<P> {
         {
             self.limit_memory();
             while !self.read_at_hand(offset, into)? {
-                let missing = self.missing(&[(offset, into.len())]);
+                let mut missing = Extents::new();
+                self.find_missing(offset, into.len(), &mut missing);
                 let step = match missing.is_empty() {
-                    false => self.fetch(missing, cacheable).await,
+                    false => self.fetch(&mut missing, cacheable).await,
                     true => self.move_up().await,
                 };
                 step.map_err(|failure| self.fail(failure))?;
@@ -130,15 +135,14 @@ impl<P: Port> Try<P> {
     }
 
     pub(super) async fn fetch_ranges(&mut self, ranges: &[(u64, usize)]) -> Result<(), Failure> {
-        let (mut room, mut wanted) = (MAX_HELD_BYTES / 2, SmallVec::<[(u64, usize); 24]>::new());
+        self.limit_memory();
+        let (mut room, mut missing) = (MAX_HELD_BYTES / 2, Extents::new());
         for &(offset, len) in ranges {
             self.check_range(offset, len as u64)?;
-            wanted.push((offset, len.min(room)));
+            self.find_missing(offset, len.min(room), &mut missing);
             room = room.saturating_sub(len);
         }
-        self.limit_memory();
-        let missing = self.missing(&wanted);
-        self.fetch(missing, true).await
+        self.fetch(&mut missing, true).await
     }
 
     fn limit_memory(&mut self) {
@@ -149,15 +153,15 @@ impl<P: Port> Try<P> {
             Mode::Writing => self.this.reads.drop_pieces(),
             Mode::ReadOnly => {
                 self.this.pinned.clear();
-                (self.this.reads, self.this.forgot_reads) = (ReadSet::default(), true);
+                self.this.reads.clear();
+                self.this.forgot_reads = true;
             }
         }
     }
 
-    /// For each page of the ranges, the run of lines to fetch before they can be read.
-    fn missing(&self, ranges: &[(u64, usize)]) -> Vec<Extent> {
-        let mut missing = Vec::with_capacity(ranges.len());
-        for extent in ranges.iter().flat_map(|&(offset, len)| Extent::split(offset, len as u64)) {
+    /// Adds, for each page of the range, the run of lines to fetch before it can be read.
+    fn find_missing(&self, offset: u64, len: usize, missing: &mut Extents) {
+        for extent in Extent::split(offset, len as u64) {
             let (fetched, fetches) = self.this.reads.fetched(extent.page);
             let mask = self.this.writes.unsettled(extent) & !fetched;
             if mask != 0 && !self.this.pinned.contains_key(&extent.page) {
@@ -167,52 +171,77 @@ impl<P: Port> Try<P> {
                     .push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
             }
         }
-        missing
     }
 
-    async fn fetch(&mut self, mut missing: Vec<Extent>, cacheable: bool) -> Result<(), Failure> {
-        while !missing.is_empty() {
-            let later = missing.split_off(missing.len().min(MAX_FETCH_BYTES / PAGE_BYTES));
-            let mut extents = std::mem::replace(&mut missing, later);
-            let wanted = (self.mode() == Mode::ReadOnly).then(|| extents.clone());
-            let questions = match self.mode() {
-                Mode::ReadOnly => {
-                    let stamp = self.stamp(false).await?;
-                    let mut questions = self.plan_from_cache(&mut extents, stamp, cacheable).await?;
-                    questions.extend(self.reads_of(&extents, |_| When::Snapshot(stamp)));
-                    questions
-                }
-                Mode::Writing => {
-                    self.borrow_from_cache(&mut extents).await?;
-                    let skips_turns = extents.len() > MAX_TURNS_IN_A_CROWD && self.shared.is_crowded();
-                    self.reads_of(&extents, |lines| {
-                        self.latest(match self.history.claim(lines) {
-                            Claim::IfContended if skips_turns => Claim::IfStarved,
-                            claim => claim,
-                        })
-                    })
-                }
-            };
-            self.this.reads.reserve(extents.len());
-            let answers = match (self.ask(questions).await, wanted) {
-                (Err(failure), Some(wanted)) if std::mem::take(&mut self.this.misrouted) => {
-                    if !self.await_new_map().await? {
-                        return Err(failure);
-                    }
-                    missing.extend(wanted);
-                    continue;
-                }
-                (answers, _) => answers?,
-            };
-            for question in answers {
+    async fn fetch(&mut self, missing: &mut Extents, cacheable: bool) -> Result<(), Failure> {
+        if missing.len() <= MAX_FETCH_BYTES / PAGE_BYTES {
+            return self.fetch_at_once(missing, cacheable).await;
+        }
+        for extents in missing.chunks(MAX_FETCH_BYTES / PAGE_BYTES) {
+            Box::pin(async { self.fetch_at_once(&mut extents.into(), cacheable).await }).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_at_once(&mut self, extents: &mut Extents, cacheable: bool) -> Result<(), Failure> {
+        if extents.is_empty() {
+            return Ok(());
+        }
+        if self.mode() == Mode::ReadOnly {
+            return self.fetch_snapshot(extents, cacheable).await;
+        }
+        warm(&self.this.questions, 0..extents.len());
+        self.borrow_from_cache(extents).await?;
+        let skips_turns = extents.len() > MAX_TURNS_IN_A_CROWD && self.shared.is_crowded();
+        let questions = std::mem::take(&mut self.this.questions);
+        let when = |lines| {
+            self.latest(match self.history.claim(lines) {
+                Claim::IfContended if skips_turns => Claim::IfStarved,
+                claim => claim,
+            })
+        };
+        self.fetch_and_keep(self.reads_of(extents, when, questions), extents).await
+    }
+
+    async fn fetch_snapshot(&mut self, wanted: &[Extent], cacheable: bool) -> Result<(), Failure> {
+        loop {
+            let (stamp, mut extents) = (self.stamp(false).await?, wanted.into());
+            let questions = self.plan_from_cache(&mut extents, stamp, cacheable).await?;
+            let questions = self.reads_of(&extents, |_| When::Snapshot(stamp), questions);
+            let result = self.fetch_and_keep(questions, &extents).await;
+            if result.is_ok() || !std::mem::take(&mut self.this.misrouted) || !self.await_new_map().await? {
+                return result;
+            }
+        }
+    }
+
+    /// The questions ask for the extents, and perhaps for whole pages besides.
+    async fn fetch_and_keep(
+        &mut self,
+        mut questions: Vec<Question>,
+        extents: &[Extent],
+    ) -> Result<(), Failure> {
+        if !questions.is_empty() {
+            let mut buffer = self.this.reads.lend_buffer();
+            buffer.reserve(extents.iter().map(|extent| usize::from(extent.len) % PAGE_BYTES).sum());
+            let sheet = self.ask_once(Sheet { questions, gathered: Some(buffer) }).await?;
+            let gathered = sheet.gathered.unwrap_or_default();
+            let gathered_bytes = gathered.len();
+            let held = self.this.reads.hold_gathered(gathered, extents.len());
+            self.this.writes.expect(extents.len(), gathered_bytes);
+            questions = sheet.questions;
+            for question in questions.drain(..) {
                 let optional = question.optional;
+                let held = question.gathered.as_ref().map(|gathered| held.skip(gathered.start as usize));
                 match Data::of(question) {
-                    Some(data) => self.keep(data, optional)?,
+                    Some(data) => self.keep(data, held, optional)?,
                     None if optional => {}
                     None => return Err(GARBLED),
                 }
             }
         }
+        recycle(&mut questions);
+        self.this.questions = questions;
         Ok(())
     }
 
@@ -237,15 +266,19 @@ impl<P: Port> Try<P> {
         When::Latest { at_least, age: self.this.caller.age, claim }
     }
 
-    /// As few reads as will fetch the extents.
-    pub(super) fn reads_of(&self, extents: &[Extent], when: impl Fn(Lines) -> When) -> Vec<Question> {
+    /// Adds to `questions` as few reads as will fetch the extents.
+    pub(super) fn reads_of(
+        &self,
+        extents: &[Extent],
+        when: impl Fn(Lines) -> When,
+        mut questions: Vec<Question>,
+    ) -> Vec<Question> {
         let mut sorted: SmallVec<[_; 24]> = extents
             .iter()
             .map(|&extent| (self.this.chart.home_of(extent.page), self.claim_rank(extent), extent))
             .collect();
         sorted.sort_unstable_by_key(|&(home, rank, _)| (home, rank));
         let alike = sorted.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
-        let mut questions = Vec::with_capacity(sorted.len().min(16));
         questions.extend(alike.flat_map(|alike| alike.chunks(MAX_EXTENTS_PER_READ)).map(|group| {
             let (home, _, first) = group[0];
             let extents = group.iter().map(|&(.., extent)| extent).collect();
@@ -258,7 +291,7 @@ impl<P: Port> Try<P> {
         self.history.claim(extent.into()) as u8
     }
 
-    fn keep(&mut self, data: Data, optional: bool) -> Result<(), Failure> {
+    fn keep(&mut self, data: Data, gathered: Option<Held>, optional: bool) -> Result<(), Failure> {
         let span = match data.read.when {
             When::Snapshot(stamp) if !(data.span.from..=data.span.until).contains(&stamp) => {
                 return Err(GARBLED);
@@ -271,9 +304,10 @@ impl<P: Port> Try<P> {
             When::Latest { .. } => data.span,
             When::Peek => return Err(GARBLED),
         };
-        let mut bytes = data.bytes;
+        let mut held = gathered.unwrap_or_else(|| self.this.reads.hold(data.bytes));
         for &extent in &data.read.extents {
-            self.this.reads.insert(extent, bytes.split_to(extent.len.into()), span);
+            self.this.reads.insert(extent, held, span);
+            held = held.skip(extent.len.into());
         }
         Ok(())
     }
@@ -289,6 +323,7 @@ pub fn covering(Lines { page, mask }: Lines) -> Extent {
 pub struct Data {
     pub home: HomeId,
     pub read: Read,
+    /// Empty if they were gathered on the sheet.
     pub bytes: Bytes,
     pub span: Span,
     pub cursor: Option<FeedCursor>,
@@ -302,7 +337,8 @@ impl Data {
             return None;
         };
         let asked_bytes: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
-        (bytes.len() == asked_bytes && span.from <= span.until).then_some(Data {
+        let len = question.gathered.map_or(bytes.len(), |gathered| gathered.len());
+        (len == asked_bytes && span.from <= span.until).then_some(Data {
             home: question.home,
             read,
             bytes,

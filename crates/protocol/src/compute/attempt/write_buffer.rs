@@ -1,47 +1,54 @@
 //! A try's writes, private until it commits.
 //!
 //! A page keeps only the lines that were written, with one bit for each written byte, so many small writes cost no
-//! more than their lines. Ops are packed in three layers: zeroed pages, then bytes, then steps. A step is an add to a
-//! word whose value is not known, or a write to part of such a word: these do not commute, so they keep their order.
+//! more than their lines. All pages' lines lie in one buffer, each page's together and in order; a page that outgrows its
+//! room there moves to the end. Ops are packed in three layers: zeroed pages, then bytes, then [`Steps`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
+use super::page_map::PageMap;
+use super::scratch::{recycle, warm};
+use super::steps::{Steps, WORD, add_to};
 use crate::ops::{Op, OpsBuilder};
-use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo, each_line};
-
-const WORD: usize = 8;
+use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PAGE_BYTES, PageNo, each_line};
 
 #[derive(Default)]
 pub struct WriteBuffer {
-    pages: BTreeMap<PageNo, Page>,
+    pages: PageMap<Entry>,
+    store: Store,
     /// First page to end, neither overlapping nor touching.
     zeroed: BTreeMap<PageNo, PageNo>,
-    /// About how much memory it has taken.
-    pub held_bytes: usize,
+    step_bytes: usize,
 }
 
 #[derive(Default)]
-pub struct Page {
-    /// The lines that have an element in `bytes` and in `written`, in order.
-    lines: LineMask,
+struct Store {
     bytes: Vec<[u8; LINE_BYTES]>,
-    written: SmallVec<[u64; 4]>,
-    /// By word, and within a word in the order in which they were made. No such word is wholly in `written`.
-    steps: Vec<Step>,
+    /// For each of those lines, which of its bytes were written.
+    written: Vec<u64>,
 }
 
-struct Step {
-    word: usize,
-    change: Change,
+/// Empty if the page was zeroed after its last write.
+#[derive(Default)]
+struct Entry {
+    /// The lines that it has in the store.
+    lines: LineMask,
+    /// Where they start there, and how many would fit.
+    first: u32,
+    room: u32,
+    /// No word that has steps is wholly written.
+    steps: Steps,
 }
 
-enum Change {
-    Add(i64),
-    /// These bytes, at this place within the word.
-    Put(usize, SmallVec<[u8; WORD]>),
+/// One page's writes.
+#[derive(Clone, Copy)]
+pub struct Page<'a> {
+    entry: &'a Entry,
+    /// The whole store's.
+    bytes: &'a [[u8; LINE_BYTES]],
+    /// From the page's first line on.
+    written: &'a [u64],
 }
 
 /// Each line that `range` of a page touches, with the bits of the bytes that it covers there.
@@ -65,46 +72,85 @@ pub fn runs(mut bits: u64) -> impl Iterator<Item = Range<usize>> {
 
 impl WriteBuffer {
     pub fn is_empty(&self) -> bool {
-        self.pages.is_empty() && self.zeroed.is_empty()
+        self.pages.len() == 0 && self.zeroed.is_empty()
     }
 
-    pub fn page(&self, page: PageNo) -> Option<&Page> {
-        self.pages.get(&page)
+    /// About how much memory it has taken.
+    pub fn held_bytes(&self) -> usize {
+        self.pages.len() * size_of::<Entry>() + self.store.bytes.len() * (LINE_BYTES + WORD) + self.step_bytes
     }
 
-    pub fn pages(&self) -> impl Iterator<Item = (PageNo, &Page)> {
-        self.pages.iter().map(|(&number, page)| (number, page))
+    pub fn clear(&mut self) {
+        self.pages.clear();
+        recycle(&mut self.store.bytes);
+        recycle(&mut self.store.written);
+        (self.zeroed, self.step_bytes) = Default::default();
+    }
+
+    /// So much may be about to be written.
+    pub fn expect(&self, pages: usize, bytes: usize) {
+        let lines = self.store.bytes.len()..self.store.bytes.len() + bytes / LINE_BYTES;
+        self.pages.expect(pages);
+        warm(&self.store.written, lines.clone());
+        warm(&self.store.bytes, lines);
+    }
+
+    #[inline]
+    pub fn page(&self, page: PageNo) -> Option<Page<'_>> {
+        self.store.page(self.pages.get(page)?)
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = (PageNo, Page<'_>)> {
+        self.pages.iter().filter_map(|(number, entry)| Some((number, self.store.page(entry)?)))
     }
 
     pub fn zeroed(&self) -> impl Iterator<Item = Range<PageNo>> {
         self.zeroed.iter().map(|(&first, &end)| first..end)
     }
 
+    #[inline]
     pub fn is_zeroed(&self, page: PageNo) -> bool {
-        self.zeroed.range(..=page).next_back().is_some_and(|(_, &end)| page < end)
+        !self.zeroed.is_empty() && self.zeroed.range(..=page).next_back().is_some_and(|(_, &end)| page < end)
     }
 
     pub fn write(&mut self, extent: Extent, from: &[u8]) {
-        self.change(extent.page, |page| page.write(extent.bytes().start, from));
+        self.change(extent.page, |entry, store| {
+            let (start, from) = entry.steps.write(extent.bytes().start, from);
+            if !from.is_empty() {
+                store.put(entry, start, from);
+            }
+        });
     }
 
     pub fn add(&mut self, word: Extent, delta: i64) {
-        self.change(word.page, |page| page.add(word.bytes().start, delta));
+        let at = word.bytes().start;
+        self.change(word.page, |entry, store| {
+            let written = store.page(entry).map_or(0, |page| page.written_in(at / LINE_BYTES));
+            if written >> (at % LINE_BYTES) & 0xff == 0xff {
+                add_to(&mut store.bytes.as_flattened_mut()[entry.place(at)..], delta);
+            } else {
+                entry.steps.add(at, delta);
+            }
+        });
     }
 
-    fn change(&mut self, number: PageNo, change: impl FnOnce(&mut Page)) {
-        let page = self.pages.entry(number).or_insert_with(|| {
-            self.held_bytes += size_of::<Page>();
-            Page::default()
-        });
-        self.held_bytes -= page.held_bytes();
-        change(page);
-        self.held_bytes += page.held_bytes();
+    fn change(&mut self, number: PageNo, change: impl FnOnce(&mut Entry, &mut Store)) {
+        let entry = self.pages.get_or_insert_with(number, Entry::default);
+        self.step_bytes -= entry.steps.held_bytes();
+        change(entry, &mut self.store);
+        self.step_bytes += entry.steps.held_bytes();
     }
 
     pub fn zero(&mut self, Range { mut start, mut end }: Range<PageNo>) {
-        while let Some((&number, _)) = self.pages.range(start..end).next() {
-            self.pages.remove(&number);
+        let mut empty = |entry: &mut Entry| {
+            entry.lines = 0;
+            self.step_bytes -= std::mem::take(&mut entry.steps).held_bytes();
+        };
+        if end - start < self.pages.len() as u64 {
+            (start..end).for_each(|page| self.pages.get_mut(page).into_iter().for_each(&mut empty));
+        } else {
+            let inside = self.pages.iter_mut().filter(|(page, _)| (start..end).contains(page));
+            inside.for_each(|(_, entry)| empty(entry));
         }
         while let Some((&first, &last)) =
             self.zeroed.range(..=end).next_back().filter(|(_, last)| **last >= start)
@@ -116,129 +162,113 @@ impl WriteBuffer {
     }
 
     /// The lines that must be read before `extent` can be, since the try's own writes do not settle them.
+    #[inline]
     pub fn unsettled(&self, extent: Extent) -> LineMask {
         if self.is_zeroed(extent.page) {
             return 0;
         }
-        let Some(page) = self.page(extent.page) else { return extent.lines() };
-        let open =
-            by_line(page.widen(extent.bytes())).filter(|&(line, bits)| bits & !page.written_in(line) != 0);
-        open.fold(0, |mask, (line, _)| mask | 1 << line)
+        self.page(extent.page).map_or(extent.lines(), |page| page.unsettled(extent.bytes()))
     }
 }
 
-impl Page {
-    /// The lines that it overwrites some part of.
-    pub fn put_lines(&self) -> LineMask {
-        self.lines
-    }
-
-    pub fn added_lines(&self) -> LineMask {
-        self.steps.iter().fold(0, |mask, step| mask | 1 << (step.word / LINE_BYTES))
-    }
-
-    fn held_bytes(&self) -> usize {
-        self.bytes.len() * (LINE_BYTES + size_of::<u64>()) + self.steps.len() * size_of::<Step>()
-    }
-
+impl Entry {
     fn rank(&self, line: usize) -> usize {
         (self.lines & !(u64::MAX << line)).count_ones() as usize
     }
 
-    /// Where the page's byte `at` is among the kept lines' bytes.
+    /// Where the page's byte `at` is among the store's bytes.
     fn place(&self, at: usize) -> usize {
-        self.rank(at / LINE_BYTES) * LINE_BYTES + at % LINE_BYTES
+        (self.first as usize + self.rank(at / LINE_BYTES)) * LINE_BYTES + at % LINE_BYTES
+    }
+}
+
+impl Store {
+    fn page<'a>(&'a self, entry: &'a Entry) -> Option<Page<'a>> {
+        let written = &self.written[entry.first as usize..];
+        (entry.lines != 0 || entry.steps.len() > 0).then_some(Page { entry, bytes: &self.bytes, written })
     }
 
-    fn written_in(&self, line: usize) -> u64 {
-        if self.lines >> line & 1 == 1 { self.written[self.rank(line)] } else { 0 }
-    }
-
-    /// The indices of the steps on words that start within `range`.
-    fn steps_in(&self, range: Range<usize>) -> Range<usize> {
-        self.steps.partition_point(|step| step.word < range.start)
-            ..self.steps.partition_point(|step| step.word < range.end)
-    }
-
-    fn has_steps(&self, at: usize) -> bool {
-        !self.steps_in(at / WORD * WORD..at + 1).is_empty()
-    }
-
-    /// `range`, with the whole of a word at either end that has steps: a sum needs all of its word.
-    pub fn widen(&self, Range { start, end }: Range<usize>) -> Range<usize> {
-        let start = if self.has_steps(start) { start / WORD * WORD } else { start };
-        start..if self.has_steps(end - 1) { end.next_multiple_of(WORD) } else { end }
-    }
-
-    fn write(&mut self, mut start: usize, mut from: &[u8]) {
-        if !self.steps.is_empty() {
-            let head = (start.next_multiple_of(WORD) - start).min(from.len());
-            if head > 0 && self.has_steps(start) {
-                self.push_step(start / WORD * WORD, Change::Put(start % WORD, from[..head].into()));
-                (start, from) = (start + head, &from[head..]);
-            }
-            let end = start + from.len();
-            let tail = end % WORD;
-            if (1..=from.len()).contains(&tail) && self.has_steps(end - 1) {
-                self.push_step(end - tail, Change::Put(0, from[from.len() - tail..].into()));
-                from = &from[..from.len() - tail];
-            }
-            self.steps.drain(self.steps_in(start..start + from.len()));
+    fn put(&mut self, entry: &mut Entry, start: usize, from: &[u8]) {
+        let (first, end) = (start / LINE_BYTES, (start + from.len()).div_ceil(LINE_BYTES));
+        let lines = entry.lines | (u64::MAX << first) & (u64::MAX >> (64 - end));
+        if lines != entry.lines {
+            self.grow(entry, lines);
         }
-        if !from.is_empty() {
-            self.put(start, from);
+        let place = entry.place(start);
+        for ((_, bits), written) in
+            by_line(start..start + from.len()).zip(&mut self.written[place / LINE_BYTES..])
+        {
+            *written |= bits;
         }
-    }
-
-    fn put(&mut self, start: usize, from: &[u8]) {
-        if self.bytes.is_empty() {
-            self.bytes.reserve_exact((start % LINE_BYTES + from.len()).div_ceil(LINE_BYTES));
-        }
-        for (line, bits) in by_line(start..start + from.len()) {
-            let rank = self.rank(line);
-            if self.lines >> line & 1 == 0 {
-                self.lines |= 1 << line;
-                self.bytes.insert(rank, [0; LINE_BYTES]);
-                self.written.insert(rank, 0);
-            }
-            self.written[rank] |= bits;
-        }
-        let place = self.place(start);
         self.bytes.as_flattened_mut()[place..][..from.len()].copy_from_slice(from);
     }
 
-    fn add(&mut self, word: usize, delta: i64) {
-        if self.written_in(word / LINE_BYTES) >> (word % LINE_BYTES) & 0xff == 0xff {
-            let place = self.place(word);
-            return add_to(&mut self.bytes.as_flattened_mut()[place..], delta);
+    /// Gives the page all of `lines`.
+    fn grow(&mut self, entry: &mut Entry, lines: LineMask) {
+        let (had, needed) = (entry.lines.count_ones() as usize, lines.count_ones());
+        if needed > entry.room {
+            let (first, end) = (entry.first as usize, self.bytes.len());
+            if first + entry.room as usize == end {
+                entry.room = needed;
+            } else {
+                self.bytes.extend_from_within(first..first + had);
+                self.written.extend_from_within(first..first + had);
+                (entry.first, entry.room) =
+                    (end as u32, needed.max(2 * entry.room).min((PAGE_BYTES / LINE_BYTES) as u32));
+            }
+            self.bytes.resize((entry.first + entry.room) as usize, [0; LINE_BYTES]);
+            self.written.resize((entry.first + entry.room) as usize, 0);
         }
-        let steps = self.steps_in(word..word + 1);
-        match self.steps[steps].last_mut() {
-            Some(Step { change: Change::Add(sum), .. }) => *sum = sum.wrapping_add(delta),
-            _ => self.push_step(word, Change::Add(delta)),
+        // From the last line down, so that none is overwritten before it has moved.
+        let old = std::mem::replace(&mut entry.lines, lines);
+        let (mut from, mut to) = (entry.first as usize + had, (entry.first + needed) as usize);
+        let mut rest = lines;
+        while from < to {
+            let line = rest.ilog2();
+            (rest, to) = (rest ^ 1 << line, to - 1);
+            if old >> line & 1 == 1 {
+                from -= 1;
+                (self.bytes[to], self.written[to]) = (self.bytes[from], self.written[from]);
+            } else {
+                self.written[to] = 0;
+            }
         }
     }
+}
 
-    fn push_step(&mut self, word: usize, change: Change) {
-        self.steps.insert(self.steps_in(word..word + 1).end, Step { word, change });
+impl Page<'_> {
+    /// The lines that it overwrites some part of.
+    pub fn put_lines(&self) -> LineMask {
+        self.entry.lines
+    }
+
+    pub fn added_lines(&self) -> LineMask {
+        self.entry.steps.lines()
+    }
+
+    fn written_in(&self, line: usize) -> u64 {
+        if self.entry.lines >> line & 1 == 1 { self.written[self.entry.rank(line)] } else { 0 }
+    }
+
+    pub fn widen(&self, range: Range<usize>) -> Range<usize> {
+        self.entry.steps.widen(range)
+    }
+
+    fn unsettled(&self, range: Range<usize>) -> LineMask {
+        let open = by_line(self.widen(range)).filter(|&(line, bits)| bits & !self.written_in(line) != 0);
+        open.fold(0, |mask, (line, _)| mask | 1 << line)
     }
 
     /// Lays the writes over `bytes`, which hold the page from `start` on, and which [`Page::widen`] leaves as they are.
     pub fn overlay(&self, start: usize, bytes: &mut [u8]) {
-        let range = start..start + bytes.len();
-        for (line, bits) in by_line(range.clone()) {
+        for (line, bits) in by_line(start..start + bytes.len()) {
             for run in runs(bits & self.written_in(line)) {
-                let at = line * LINE_BYTES + run.start - start;
-                bytes[at..][..run.len()].copy_from_slice(&self.bytes[self.rank(line)][run]);
+                let at = line * LINE_BYTES + run.start;
+                let written = &self.bytes.as_flattened()[self.entry.place(at)..][..run.len()];
+                bytes[at - start..][..run.len()].copy_from_slice(written);
             }
         }
-        for step in &self.steps[self.steps_in(range)] {
-            let word = &mut bytes[step.word - start..];
-            match &step.change {
-                Change::Add(delta) => add_to(word, *delta),
-                Change::Put(at, put) => word[*at..][..put.len()].copy_from_slice(put),
-            }
-        }
+        self.entry.steps.overlay(start, bytes);
     }
 
     /// Packs the page's writes, and the fact that its `read` lines were read.
@@ -250,11 +280,11 @@ impl Page {
             if was_read {
                 unsaid &= !lines;
             }
-            let bytes = &self.bytes.as_flattened()[self.place(run.start)..][..run.len()];
+            let bytes = &self.bytes.as_flattened()[self.entry.place(run.start)..][..run.len()];
             ops.push(Op::Write { page, start: run.start as u16, read: was_read, bytes });
         };
         let mut open = 0..0;
-        for (line, &written) in each_line(self.lines).zip(&self.written) {
+        for (line, &written) in each_line(self.entry.lines).zip(self.written) {
             for run in runs(written) {
                 let run = line * LINE_BYTES + run.start..line * LINE_BYTES + run.end;
                 if open.end == run.start {
@@ -267,12 +297,7 @@ impl Page {
         if !open.is_empty() {
             pack_run(open);
         }
-        for Step { word, change } in &self.steps {
-            ops.push(match change {
-                Change::Add(delta) => Op::Add { page, start: *word as u16, delta: *delta },
-                Change::Put(at, bytes) => Op::Write { page, start: (word + at) as u16, read: false, bytes },
-            });
-        }
+        self.entry.steps.pack(page, ops);
         if unsaid != 0 {
             ops.push(Op::Read(Lines { page, mask: unsaid }));
         }
@@ -280,11 +305,6 @@ impl Page {
 
     /// A little more than [`Page::pack`] usually needs.
     pub fn packed_bytes(&self) -> usize {
-        self.bytes.len() * LINE_BYTES + (self.steps.len() + 2) * 2 * WORD
+        self.entry.lines.count_ones() as usize * LINE_BYTES + (self.entry.steps.len() + 2) * 2 * WORD
     }
-}
-
-fn add_to(bytes: &mut [u8], delta: i64) {
-    let word = bytes.first_chunk_mut::<WORD>().expect("a word lies within its line");
-    *word = i64::from_le_bytes(*word).wrapping_add(delta).to_le_bytes();
 }

@@ -16,6 +16,7 @@ use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
 use crate::message::{
     Decision, HomeRequest, Outcome, Participant, Participants, Prepare, Refusal, RequestId, Vote, Witness,
 };
+use crate::ops::Ops;
 use crate::planted::{Bug, planted};
 use crate::time::{Now, Time};
 
@@ -61,6 +62,8 @@ struct Sent<T> {
     caller: Caller,
     id: TryId,
     ballots: Vec<Ballot>,
+    /// What the ops came in, for the caller to use again.
+    buffer: Vec<u8>,
     /// The largest proposal so far.
     time: Time,
     sent_at: Now,
@@ -136,16 +139,16 @@ impl<T> Coordinator<T> {
             return self.complete(unsent.ticket, Err(Failure::Fenced));
         };
         let (mut missing, mut is_needed) = (None, false);
-        for (home, ops) in &unsent.commit.shares {
-            if !self.is_alive(*home) {
-                self.probe(*home);
-                (missing, is_needed) = (Some(*home), is_needed || ops.len_bytes() > 0);
+        for &(home, len_bytes) in &unsent.commit.shares {
+            if !self.is_alive(home) {
+                self.probe(home);
+                (missing, is_needed) = (Some(home), is_needed || len_bytes > 0);
             }
         }
         self.note_stall(unsent.caller, unsent.since);
         let expired = self.has_passed(unsent.deadline);
         let failure = match (missing, self.stamper.stamp_for(first_ask, self.now)) {
-            (None, Some(stamp)) if self.commits.has_room_for(unsent.commit.len_bytes()) => {
+            (None, Some(stamp)) if self.commits.has_room_for(unsent.commit.ops.len()) => {
                 return self.send_prepares(unsent, stamp);
             }
             (None, Some(_)) if expired => Failure::Overloaded,
@@ -162,8 +165,8 @@ impl<T> Coordinator<T> {
     }
 
     fn send_prepares(&mut self, Unsent { ticket, caller, commit, deadline, .. }: Unsent<T>, stamp: Time) {
-        let len_bytes = commit.len_bytes();
-        let Commit { id, read_at, shares, map_version } = commit;
+        let Commit { id, read_at, shares, ops, map_version } = commit;
+        let (len_bytes, mut unsent_ops) = (ops.len(), &ops[..]);
         let last = self.commits.last_key;
         let key = TryKey {
             epoch: caller.epoch,
@@ -184,7 +187,8 @@ impl<T> Coordinator<T> {
             if planted(Bug::OutcomeForgottenEarly) { id.serial } else { self.tries.forget_below(id.witness) };
         let witness = Witness { serial: id.serial, forget_below };
         let mut ballots = Vec::with_capacity(shares.len());
-        for (home, ops) in shares {
+        for (home, len_bytes) in shares {
+            let ops = unsent_ops.split_off(..len_bytes as usize).expect("the shares add up");
             let prepare = Prepare {
                 key,
                 participants: participants.clone(),
@@ -195,7 +199,7 @@ impl<T> Coordinator<T> {
                 direct,
                 size_mib,
                 map_version,
-                ops,
+                ops: Ops::from_packed(ops),
             };
             let sent_on = self.send(home, HomeRequest::Prepare(prepare));
             ballots.push(Ballot { home, sent_on, yes: false, holders: SmallVec::new() });
@@ -210,6 +214,7 @@ impl<T> Coordinator<T> {
             caller,
             id,
             ballots,
+            buffer: if len_bytes < LARGE_BYTES { ops } else { Vec::new() },
             time: stamp,
             sent_at: self.now,
             settle_at,
@@ -271,10 +276,10 @@ impl<T> Coordinator<T> {
         ballot.yes = true;
         sent.time = sent.time.max(proposal);
         if sent.ballots.iter().all(|ballot| ballot.yes) {
-            let time = sent.time;
+            let (time, buffer) = (sent.time, std::mem::take(&mut sent.buffer));
             self.admission.note_commit(self.now.saturating_sub(sent.sent_at));
             self.shared.learn_time(time);
-            self.decide(key, Decision::Commit(time), Ok(Done::Nothing));
+            self.decide(key, Decision::Commit(time), Ok(Done::Committed(buffer)));
         }
     }
 

@@ -163,7 +163,7 @@ impl<T> Coordinator<T> {
                 self.sleepers.insert((deadline, number), ticket);
             }
             Task::Stamp { caller, fresh } => self.await_stamp(ticket, deadline, caller, fresh),
-            Task::Ask(caller, questions) => self.ask(ticket, deadline, caller, questions),
+            Task::Ask(caller, sheet) => self.ask(ticket, deadline, caller, sheet),
             Task::Extend { at, homes, wide } => self.extend_cache(ticket, deadline, at, &homes, wide),
             Task::Commit(caller, commit) => self.commit(ticket, deadline, caller, commit),
         }

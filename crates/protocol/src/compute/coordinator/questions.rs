@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::Coordinator;
 use super::routes::SUSPECT_AFTER;
-use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question};
+use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
 use crate::ids::{GroupId, HomeId};
 use crate::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
 use crate::time::Now;
@@ -28,7 +28,7 @@ pub type Questions<T> = FxHashMap<RequestId, Round<T>>;
 pub struct Round<T> {
     ticket: T,
     caller: Option<Caller>,
-    questions: Vec<Question>,
+    sheet: Sheet,
     unanswered: usize,
     /// When the answers could first be expected.
     due_at: Now,
@@ -37,13 +37,8 @@ pub struct Round<T> {
 }
 
 impl<T> Coordinator<T> {
-    pub(super) fn ask(
-        &mut self,
-        ticket: T,
-        deadline: Now,
-        caller: Option<Caller>,
-        mut questions: Vec<Question>,
-    ) {
+    pub(super) fn ask(&mut self, ticket: T, deadline: Now, caller: Option<Caller>, mut sheet: Sheet) {
+        let questions = &mut sheet.questions;
         assert!((1..=MAX_QUESTIONS).contains(&questions.len()));
         if questions.iter().any(|question| question.home as usize >= self.view.homes.len()) {
             return self.complete(ticket, Err(Failure::Invalid("this cluster has no such home")));
@@ -53,16 +48,16 @@ impl<T> Coordinator<T> {
             if is_watch {
                 self.stand_aside(caller.number);
             }
-            self.note_claims(caller, &questions);
+            self.note_claims(caller, questions);
         }
         let first = self.new_request();
-        for (request, question) in (first..).zip(&mut questions) {
+        for (request, question) in (first..).zip(&mut *questions) {
             question.sent_on = self.send(question.home, question.query.to_request(request));
         }
         let due_at = if is_watch { self.now + WATCH_HELD_FOR } else { self.now };
         let (unanswered, resend_at) = (questions.len(), due_at + FIRST_RESEND);
         self.questions
-            .insert(first, Round { ticket, caller, questions, unanswered, due_at, resend_at, deadline });
+            .insert(first, Round { ticket, caller, sheet, unanswered, due_at, resend_at, deadline });
     }
 
     fn note_claims(&mut self, caller: Caller, questions: &[Question]) {
@@ -77,24 +72,31 @@ impl<T> Coordinator<T> {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, home: HomeId, request: RequestId, answer: HomeReply) {
+    pub(super) fn handle_answer(&mut self, home: HomeId, request: RequestId, mut answer: HomeReply) {
         if matches!(answer, HomeReply::Failed(_, Refusal::WrongHome)) {
             self.beat_now();
         }
         let place = request % MAX_QUESTIONS as u64;
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
-        let question = round.questions.get_mut(place as usize);
+        let question = round.sheet.questions.get_mut(place as usize);
         let Some(question) = question.filter(|question| question.home == home && question.answer.is_none())
         else {
             return;
         };
         let settles_it = matches!(answer, HomeReply::Failed(..)) && !question.optional;
+        if let (HomeReply::Data { bytes, .. }, Some(gathered)) = (&mut answer, &mut round.sheet.gathered)
+            && question.query.is_small_read()
+        {
+            let start = gathered.len();
+            gathered.extend_from_slice(&std::mem::take(bytes));
+            question.gathered = Some(start as u32..gathered.len() as u32);
+        }
         question.answer = Some(answer);
         round.unanswered -= 1;
         if (settles_it || round.unanswered == 0)
             && let Some(round) = self.questions.remove(&(request - place))
         {
-            self.complete(round.ticket, Ok(Done::Answers(round.questions)));
+            self.complete(round.ticket, Ok(Done::Answers(round.sheet)));
         }
     }
 
@@ -106,7 +108,7 @@ impl<T> Coordinator<T> {
             .collect();
         for (first, result) in over {
             let round = rounds.remove(&first).expect("it was just seen");
-            self.complete(round.ticket, result.map(|()| Done::Answers(round.questions)));
+            self.complete(round.ticket, result.map(|()| Done::Answers(round.sheet)));
         }
         self.questions = rounds;
     }
@@ -117,8 +119,9 @@ impl<T> Coordinator<T> {
             return Some(Err(Failure::Fenced));
         }
         let (late_by, expired) = (self.since(round.due_at), self.has_passed(round.deadline));
-        let needed =
-            || round.questions.iter().filter(|question| question.answer.is_none() && !question.optional);
+        let needed = || {
+            round.sheet.questions.iter().filter(|question| question.answer.is_none() && !question.optional)
+        };
         if needed().next().is_none() {
             return (expired || late_by > OPTIONAL_PATIENCE).then_some(Ok(()));
         }
@@ -130,7 +133,7 @@ impl<T> Coordinator<T> {
         if resend {
             round.resend_at = self.now + late_by.min(LONGEST_RESEND);
         }
-        for (request, question) in (first..).zip(&mut round.questions) {
+        for (request, question) in (first..).zip(&mut round.sheet.questions) {
             if question.answer.is_some() || question.optional {
                 continue;
             }
