@@ -12,6 +12,7 @@ mod helpers;
 mod metrics;
 mod roster;
 mod server;
+mod signpost;
 
 use std::path::PathBuf;
 use std::sync::Arc;

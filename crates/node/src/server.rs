@@ -14,6 +14,7 @@ use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
 use crate::metrics::Metrics;
 use crate::roster::Roster;
+use crate::signpost::SignpostFile;
 use crate::{Ending, Error, Options};
 
 /// The longest that a request to stop goes unnoticed.
@@ -34,6 +35,7 @@ pub struct Server {
     helpers: Helpers,
     dir: PathBuf,
     roster: Roster,
+    signpost: SignpostFile,
     metrics: Metrics,
     origin: Instant,
     /// The version of the view whose addresses the endpoint has.
@@ -57,6 +59,8 @@ impl Server {
 
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
         (config.added, config.founded) = (cluster.added.clone(), roster.is_founded());
+        let signpost;
+        (signpost, config.signpost) = SignpostFile::recall(&dir);
         if let Some(bytes) = memory_budget_bytes {
             config.memory_budget_bytes = bytes as usize;
         }
@@ -81,6 +85,7 @@ impl Server {
             helpers: Helpers::start()?,
             dir,
             roster,
+            signpost,
             metrics,
             origin,
             addressed: None,
@@ -127,6 +132,7 @@ impl Server {
         self.node.advance(self.origin.elapsed());
 
         self.roster.follow(self.node.view());
+        self.signpost.follow(self.node.signpost());
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
         let (view, mut endpoint) = (self.node.view(), self.courier.endpoint());

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use crate::disk::{DiskOp, Record};
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::{Layout, NodeInfo};
-use crate::message::Message;
+use crate::message::{Message, Signpost};
 use crate::time::Now;
 use crate::view::View;
 
@@ -20,6 +20,9 @@ pub struct Config {
     /// The root is known to exist, so it is never started afresh. The driver must remember this durably from when
     /// [`View::ordered_at`] is set, before it does that round's writes: the root may then leave all its founders.
     pub founded: bool,
+    /// Where the root was when this node last saw it elsewhere. The driver must remember
+    /// [`Node::signpost`](crate::node::Node::signpost) durably.
+    pub signpost: Option<Signpost>,
     /// Must be fresh at each start: it is what tells this life from the earlier ones.
     pub seed: u64,
     /// For old versions and for the log that lagging followers need, beyond the data itself.
@@ -50,6 +53,7 @@ impl Config {
             layout,
             added: Vec::new(),
             founded: false,
+            signpost: None,
             seed,
             memory_budget_bytes: 256 << 20,
             chunk_bytes: 256 << 10,
@@ -92,6 +96,7 @@ pub(crate) struct Context {
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,
+    pub has_met_contradiction: bool,
     /// The one home whose copy this node is receiving; a copy doubles that group's memory for a while.
     pub receiving: Option<GroupId>,
     /// Each replica's share of the memory budget for its log, and each leader's for old versions.
@@ -120,6 +125,7 @@ impl Context {
             ailment: None,
             disk_low: false,
             disk_behind: false,
+            has_met_contradiction: false,
             receiving: None,
             log_budget_bytes: config.memory_budget_bytes / 16,
             version_budget_bytes: config.memory_budget_bytes / 4,
@@ -138,7 +144,16 @@ impl Context {
     }
 
     pub fn is_founded(&self) -> bool {
-        self.config.founded || self.view.ordered_at > 0
+        self.config.founded || self.view.ordered_at > 0 || self.config.signpost.is_some()
+    }
+
+    pub fn signpost(&self, group: GroupId) -> Option<Signpost> {
+        if group == GroupId::Root { self.config.signpost.clone() } else { self.signpost_by_view(group) }
+    }
+
+    pub fn signpost_by_view(&self, group: GroupId) -> Option<Signpost> {
+        let members = self.view.group(group).filter(|_| self.view_is_fresh)?.members.clone();
+        Some(Signpost { view_version: self.view.version, members })
     }
 
     pub fn failover(&self) -> Now {

@@ -67,9 +67,10 @@ impl View {
         (0..self.nodes.len() as NodeId).filter(|&node| self.duty(node) != Duty::Removed)
     }
 
-    /// One of them. Successive numbers go round them all.
+    /// A node to ask for the root. Successive numbers go round them all, the removed ones too: one of those may be the
+    /// only node that this copy knows of and that still runs.
     pub fn any_node(&self, number: u64) -> Option<NodeId> {
-        self.node_ids().nth(number.checked_rem(self.node_ids().count() as u64)? as usize)
+        Some(number.checked_rem(self.nodes.len() as u64)? as NodeId)
     }
 
     /// The nodes that are neither removed nor on their way out.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
+use crate::message::Stray;
 use crate::orders::{Duty, Order};
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
@@ -220,10 +221,11 @@ impl View {
         std::iter::once((GroupId::Root, &self.root)).chain(homes)
     }
 
-    /// Whether this move of the slot is neither under way, nor done, nor overtaken by a later one.
-    pub fn lacks_move(&self, slot: SlotId, number: u64) -> bool {
-        number > self.moved.get(&slot).map_or(0, |moved| moved.number)
-            && self.moves.get(&slot).is_none_or(|to| to.number != number)
+    /// Whether a home has got further with a move than this view, and no later move has overtaken it. A slot is given
+    /// while its move is under way, but held only once that is done.
+    pub fn lacks_move(&self, &Stray { slot, by_move, is_held }: &Stray) -> bool {
+        by_move > self.moved.get(&slot).map_or(0, |moved| moved.number)
+            && (is_held || self.moves.get(&slot).is_none_or(|to| to.number != by_move))
             && (slot as usize) < self.slots.len()
     }
 

@@ -37,11 +37,19 @@ struct Args {
     /// Group the machines into cells in every run, not only in one of five
     #[arg(long)]
     cells: bool,
+    /// Make every run a storm in which replicas keep moving, while nodes restart with old or empty disks
+    #[arg(long)]
+    upheavals: bool,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let options = Options { trace: args.replay.is_some(), nodes: args.nodes, cells: args.cells };
+    let options = Options {
+        trace: args.replay.is_some(),
+        nodes: args.nodes,
+        cells: args.cells,
+        upheavals: args.upheavals,
+    };
     let passed = match args.replay {
         Some(seed) => replay(seed, options),
         None => search(&args, options),
@@ -76,8 +84,11 @@ fn search(args: &Args, options: Options) -> bool {
     for (seed, failure) in &summary.failures {
         println!("seed {seed} failed: {}", failure.lines().next().unwrap_or_default());
     }
-    let mut missing =
-        if summary.seeds >= SEEDS_FOR_FULL_COVERAGE { summary.coverage.never_seen() } else { Vec::new() };
+    let mut missing = if summary.seeds >= SEEDS_FOR_FULL_COVERAGE && !args.upheavals {
+        summary.coverage.never_seen()
+    } else {
+        Vec::new()
+    };
     // Through cells, followers report to their leader only.
     missing.retain(|&seen| !args.cells || seen != Seen::DirectReport);
     if !missing.is_empty() {

@@ -113,6 +113,14 @@ impl Setup {
         setup
     }
 
+    /// So that one disk may be spoiled. Pairs come often, since their quorums leave the least slack.
+    pub fn draw_spare_copies(&mut self, rng: &mut SmallRng) {
+        if self.layout.replicas < 3 || rng.random_ratio(1, 6) {
+            let layout = Setup::new(rng.random_range(3..=4), self.layout.homes, 2).layout;
+            self.layout = Layout { timing: self.layout.timing.clone(), ..layout };
+        }
+    }
+
     /// Groups the machines into cells, however few they are, in one run of five or if it `must`. The chance is its own,
     /// so that the other runs are not changed by there being such a thing.
     pub fn draw_cells(&mut self, seed: u64, must: bool) {

@@ -73,6 +73,8 @@ impl Uplink {
         if choices.is_empty() {
             choices.extend(view.node_ids());
         }
+        // If all those have gone since, a removed node that still runs knows the way.
+        choices.extend(view.duties.iter().filter(|(_, duty)| **duty == Duty::Removed).map(|(node, _)| node));
         let old_first = std::mem::replace(&mut self.choices, choices).first().copied();
         if old_first != Some(self.choices[0]) {
             old_first

@@ -256,6 +256,9 @@ pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure
     };
     match answers.questions.pop().and_then(|question| question.answer) {
         Some(HomeReply::Outcome(_, outcome)) => Ok(outcome),
+        Some(HomeReply::Failed(_, Refusal::Malformed)) => {
+            Err(Failure::Invalid("no section of this cluster has had this id"))
+        }
         // A refusal is no verdict, and a conflict would read as one.
         _ => Err(Failure::Unavailable(GroupId::Home(id.witness))),
     }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -31,6 +31,7 @@ struct Shelf {
     entries: Mutex<VecDeque<Bytes>>,
     entry_bytes: AtomicUsize,
     pages: AtomicU64,
+    is_contradicted: AtomicBool,
 }
 
 /// Work that may be done on any thread, at any time.
@@ -56,6 +57,7 @@ impl Shelf {
                 self.entry_bytes.fetch_sub(entry.len(), Relaxed);
             }
             self.pages.store(state.pages.count(), Relaxed);
+            self.is_contradicted.store(state.is_contradicted, Relaxed);
         }
         guard
     }
@@ -86,6 +88,11 @@ impl Custody {
     /// How many pages hold bytes, perhaps before the last few entries.
     pub fn pages(&self) -> u64 {
         self.own.as_ref().map_or_else(|| self.shelf.pages.load(Relaxed), |state| state.pages.count())
+    }
+
+    /// See [`State::is_contradicted`]. Like [`Custody::pages`], it may lag.
+    pub fn is_contradicted(&self) -> bool {
+        self.own.as_ref().map_or_else(|| self.shelf.is_contradicted.load(Relaxed), |it| it.is_contradicted)
     }
 
     pub fn apply_later(&mut self, entry: Bytes, chore_bytes: usize) {

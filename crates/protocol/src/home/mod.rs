@@ -100,8 +100,10 @@ impl Home {
     }
 
     pub fn handle_stamp(&mut self, from: NodeId, ask: u64, term: Term, grant: Option<Grant>) {
-        if let Role::Elected(_, stamp) = &mut self.role {
-            stamp.handle_answer(from, ask, term, grant);
+        match &mut self.role {
+            Role::Follower => {}
+            Role::Elected(_, stamp) => stamp.handle_answer(from, ask, term, grant),
+            Role::Leader(leader) => leader.handle_stamp(from, ask, term, grant),
         }
     }
 

@@ -117,6 +117,9 @@ pub struct State {
     pub pages: Pages,
     pub prepared: FxHashMap<TryKey, Prepared>,
     pub books: Books,
+    /// A decision was enacted early, and the log has another: a forced home had lost the first. The writes cannot be
+    /// undone, so this replica has to be rebuilt.
+    pub is_contradicted: bool,
     /// The end of a stream, as far as it has been loaded.
     loading: Vec<u8>,
 }
@@ -129,7 +132,13 @@ impl State {
     pub fn new(home: HomeId, homes: u32) -> State {
         let (ledgers, commits) = Default::default();
         let books = Books { ceiling: Time::ZERO, ledgers, commits, tenures: Tenures::new(home, homes) };
-        State { pages: Pages::default(), prepared: FxHashMap::default(), books, loading: Vec::new() }
+        State {
+            pages: Pages::default(),
+            prepared: FxHashMap::default(),
+            books,
+            is_contradicted: false,
+            loading: Vec::new(),
+        }
     }
 
     /// What a follower does with an entry.
@@ -156,7 +165,7 @@ impl State {
             }
             Command::Decide(key, decision) => {
                 let Some(Prepared { yes, enacted }) = self.prepared.remove(&key) else { return };
-                assert!(enacted.is_none_or(|enacted| enacted == decision), "a try was decided both ways");
+                self.is_contradicted |= enacted.is_some_and(|enacted| enacted != decision);
                 let Decision::Commit(time) = decision else { return };
                 if enacted.is_none() || planted(Bug::AddAppliedTwice) {
                     enact(&mut self.pages, &self.books.tenures, &yes.ops, time, |_: &Pages, _, _| {});
@@ -222,6 +231,10 @@ impl State {
     }
 
     pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
+        if self.is_contradicted {
+            self.pages.close_stream(stream);
+            return Streamed::Overrun;
+        }
         let mut chunks = match self.pages.stream(stream, chunk_bytes) {
             None => return Streamed::Overrun,
             Some((chunks, false)) => return Streamed::More(chunks),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Entry, Members, Position};
-use crate::ids::{GroupId, Term};
+use crate::ids::{GroupId, NodeId, Term};
 
 /// One life of one replica: drawn at random when it starts, so that no disk can repeat it.
 pub type Life = u64;
@@ -98,4 +98,14 @@ pub struct Account {
     pub blank: bool,
     /// Its node knows that the root has served, whatever the disks now hold.
     pub founded: bool,
+    pub signpost: Option<Signpost>,
+    /// From a replica of the root: the version of the view that its log has built.
+    pub view_version: u64,
+}
+
+/// Where a group's replicas were, by a view that its node had from the root itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signpost {
+    pub view_version: u64,
+    pub members: Vec<NodeId>,
 }

@@ -49,6 +49,8 @@ pub struct Node {
     first_version: Option<u64>,
     /// The view version, and whether it was fresh, when the replicas were last matched to it.
     hosted_for: Option<(u64, bool)>,
+    /// The root's first members.
+    founders: Vec<NodeId>,
     root_leader: Option<NodeId>,
     /// Where somebody else last said that the root's leader is.
     root_hint: Option<NodeId>,
@@ -66,6 +68,7 @@ impl Node {
             first_stamp: StampAsk::new(Time::ZERO, &mut cx),
             post: Post::new(&cx),
             first_version: None,
+            founders: cx.view.root.members.clone(),
             cx,
             replicas,
             driver_now: now,
@@ -360,6 +363,7 @@ impl Node {
         for group in hosted.map(|(group, _)| group).collect::<Vec<_>>() {
             self.replicas.entry(group).or_insert_with(|| Replica::start(Stored::blank(group, cx), cx));
         }
+        self.note_root_elsewhere();
     }
 
     fn announce_leaders(&mut self) {
@@ -470,6 +474,11 @@ impl Node {
             root.describe(&mut status);
         }
         status
+    }
+
+    /// Whether a replica's state has ever contradicted its log. Only `holdfast force` can bring that about.
+    pub fn has_met_contradiction(&self) -> bool {
+        self.cx.has_met_contradiction
     }
 
     /// A hash of a home's pages as this node holds them, for comparing replicas.

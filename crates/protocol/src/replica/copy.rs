@@ -53,10 +53,6 @@ impl Outbound {
         let window = if self.next_number == self.parts.len() as u64 { 1 } else { MAX_PARTS_IN_FLIGHT };
         (self.end.is_none() && self.parts.len() < window).then_some(self.pace.next_at)
     }
-
-    pub fn has_ended(&self) -> bool {
-        self.end.is_some()
-    }
 }
 
 pub(super) struct Inbound {
@@ -113,11 +109,23 @@ impl Replica {
         for (follower, mut copy) in std::mem::take(&mut self.outbound) {
             if cx.now < copy.progressed_at + GIVE_UP_AFTER && self.make_parts(&mut copy, cx) {
                 self.send_parts(follower, &mut copy, cx);
+                self.peers.entry(follower).or_default().copied_to = copy.end.map(|end| end.index);
                 self.outbound.insert(follower, copy);
             } else {
                 self.machine.close_stream(copy.copy);
             }
         }
+    }
+
+    /// The entries after this index are still to be taken by a follower that was sent a copy, and that answers.
+    pub(super) fn needed_after_copies(&self, cx: &Context) -> u64 {
+        let needs = self.peers.iter().filter_map(|(&node, peer)| {
+            let copied_to = peer.copied_to?;
+            let answers = peer.follower_heard.is_some_and(|at| cx.now < at + GIVE_UP_AFTER);
+            let progress = self.raft.raft.prs().get(raft_id(node)).filter(|_| answers && self.is_leader())?;
+            Some(progress.matched.max(copied_to)).filter(|&index| index >= self.log().base().index)
+        });
+        needs.min().unwrap_or(u64::MAX)
     }
 
     fn begin_outbound(&mut self, follower: NodeId, cx: &mut Context) {

@@ -3,6 +3,9 @@
 //! Followers stand in the order in which the root lists them, a short stagger apart, so that votes are seldom
 //! split. A leader that has an ailment, or is not the preferred one, hands over to a follower that has been
 //! better off for a while.
+//!
+//! A learner stands too, long after the voters. It may have the best log, and have been a voter without knowing it.
+//! Elected, it only passes its log on.
 
 use std::time::Duration;
 
@@ -97,8 +100,10 @@ impl Replica {
 
     pub(super) fn stands_at(&self, cx: &Context) -> Option<Now> {
         let log = &self.raft.raft.raft_log;
-        let eligible = self.is_confirmed() && self.members.voters.contains(&cx.me());
-        (eligible && !self.is_leader() && log.persisted == log.last_index()).then_some(self.election.stand_at)
+        let eligible = self.is_confirmed() && self.members.all().any(|node| node == cx.me());
+        let deference = cx.failover() * if self.members.voters.contains(&cx.me()) { 0 } else { 3 };
+        (eligible && !self.is_leader() && log.persisted == log.last_index())
+            .then_some(self.election.stand_at + deference)
     }
 
     pub(super) fn advance_election(&mut self, tick: bool, cx: &mut Context) {

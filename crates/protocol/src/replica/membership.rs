@@ -1,6 +1,7 @@
 //! Moving a group's replicas to where the root wants them, one safe step at a time.
 //!
 //! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes and all who stay know it.
+//! A voter that leaves is a learner first, so it keeps its log until the others have committed something without it.
 //! An entry that reconfigures holds the whole configuration, so applying it does not depend on what came before.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
@@ -23,10 +24,15 @@ pub(super) fn decode(data: &[u8]) -> Members {
 }
 
 impl Replica {
-    pub(super) fn advance_membership(&mut self, cx: &Context) {
-        // A view that names this leader is newer than any that an earlier leader acted on.
-        let known_to_root =
-            cx.view.group(self.group).and_then(|group| group.leader) == Some((cx.me(), self.term()));
+    pub(super) fn advance_membership(&mut self, cx: &mut Context) {
+        // A view that names this leader is newer than any that an earlier leader acted on. It must name the members too,
+        // since a node drops the replicas that the view does not give it.
+        let known_to_root = cx.view.group(self.group).is_some_and(|group| {
+            group.leader == Some((cx.me(), self.term()))
+                && group.members.len() == self.members.all().count()
+                && self.members.all().all(|node| group.members.contains(&node))
+        });
+        cx.awaiting_view |= !known_to_root;
         if known_to_root
             && self.raft.raft.lead_transferee.is_none()
             && !self.raft.raft.has_pending_conf()
@@ -70,19 +76,25 @@ impl Replica {
             // Whoever leaves drops its replica. With that, a voter that had missed the newcomers and an old disk would
             // be the former members in full, and would go on without all that was committed since.
             // A leader that is not wanted hands over first, and its successor removes it.
-            voters.remove(voters.iter().position(|&node| !wanted.contains(&node) && node != cx.me())?);
+            let leaver = voters.iter().position(|&node| !wanted.contains(&node) && node != cx.me())?;
+            learners.push(voters.remove(leaver));
         } else {
             return None;
         }
         Some(Members { voters, learners })
     }
 
+    /// Steps down, having told the followers what is committed.
+    pub(super) fn leave_it_to_the_voters(&mut self) {
+        let term = self.term();
+        self.raft.ping();
+        self.raft.raft.become_follower(term, 0);
+    }
+
     pub(super) fn reconfigure(&mut self, members: Members) {
         // A replica can be elected with its own removal in its log, and Raft cannot go on leading without it.
         if self.is_leader() && members.voters.iter().all(|&voter| raft_id(voter) != self.raft.raft.id) {
-            let term = self.term();
-            self.raft.ping();
-            self.raft.raft.become_follower(term, 0);
+            self.leave_it_to_the_voters();
         }
         let old = std::mem::replace(&mut self.members, members.clone());
         let added = members.voters.iter().filter(|node| !old.voters.contains(node));

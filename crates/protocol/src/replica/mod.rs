@@ -2,7 +2,7 @@
 //!
 //! The library decides what is committed and who may lead. Around it:
 //!
-//! - [`recovery`]: after a start, finding out how far the group had got before taking part
+//! - [`recovery`]: after a start, finding out from its peers' [`accounts`] how far the group had got, before taking part
 //! - [`election`]: when to stand, when to step down, and whom to hand over to
 //! - [`membership`]: moving replicas to where the root wants them
 //! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
@@ -10,6 +10,7 @@
 //! The library is never ticked. Its timers are ours, so a seed replays exactly and a closed connection can
 //! cut a timeout short.
 
+mod accounts;
 mod checkpoint;
 mod codec;
 mod copy;
@@ -69,7 +70,7 @@ pub(crate) struct Replica {
     confirmed_batch: u64,
     /// The disk was empty or damaged, and this replica has not been confirmed since.
     blank: bool,
-    /// The operator forced the group on without this replica, so its state belongs to another history.
+    /// The operator forced a group on without what this replica has, so its state belongs to another history.
     pub obsolete: bool,
     peers: BTreeMap<NodeId, PeerState>,
     election: Election,
@@ -103,6 +104,8 @@ struct PeerState {
     well_since: Option<Now>,
     /// It refused a copy, and is not offered another before this.
     copy_after: Now,
+    /// Where the last copy that it was sent ends.
+    copied_to: Option<u64>,
 }
 
 /// One of Raft's outputs, waiting for the disk.
@@ -359,6 +362,11 @@ impl Replica {
         self.install_copy(cx);
         // Applying comes first so that the votes it sends, and the commands it queues, leave in this round.
         self.process_ready(cx);
+        if self.machine.as_home().is_some_and(|home| home.state.is_contradicted()) {
+            tracing::error!(group = %self.group, "a try was decided both ways, as only `holdfast force` should allow");
+            (self.obsolete, cx.has_met_contradiction) = (true, true);
+            return;
+        }
         if self.leading.is_some() {
             let seat = self.seat(cx);
             for data in self.machine.advance(&seat, tick, cx) {
@@ -455,6 +463,11 @@ impl Replica {
     /// Keeps the machine's role in step with Raft's.
     fn sync_role(&mut self, cx: &mut Context) {
         let term = self.term();
+        let is_learner = self.members.learners.contains(&cx.me());
+        if is_learner && self.is_leader() && self.raft.raft.apply_to_current_term() {
+            self.leave_it_to_the_voters();
+            self.wait_for_election(cx);
+        }
         if self.leading.is_some_and(|led| !self.is_leader() || led != term) {
             tracing::info!(group = %self.group, term, "no longer leading");
             self.leading = None;
@@ -475,15 +488,14 @@ impl Replica {
             let matched = self.raft.raft.prs().iter().map(|(_, progress)| progress.matched);
             self.all_hold = matched.min().unwrap_or(0);
         }
-        let mut budget_bytes = cx.log_budget_bytes + self.machine.pages() as usize * PAGE_BYTES / 8;
-        if self.outbound.values().any(Outbound::has_ended) {
-            // Trimming past the copy's end before the follower has flushed it would waste the whole copy.
-            budget_bytes = budget_bytes * 2 + (1 << 20);
-        }
+        let budget_bytes = cx.log_budget_bytes + self.machine.pages() as usize * PAGE_BYTES / 8;
         let limit = self.checkpoint.as_ref().and_then(Checkpoint::end_index).unwrap_or(self.applied());
         let limit = limit.min(self.raft.raft.raft_log.persisted);
-        let unwanted = self.all_hold;
-        self.raft.mut_store().trim(unwanted, limit, budget_bytes);
+        let (unwanted, needed_after) = (self.all_hold, self.needed_after_copies(cx));
+        let log = self.raft.mut_store();
+        log.trim(unwanted, limit.min(needed_after), budget_bytes);
+        // Trimming what follows a copy wastes the whole copy, so that gets more room.
+        log.trim(unwanted, limit, budget_bytes * 2 + (1 << 20));
     }
 
     pub fn status(&self, cx: &Context) -> ReplicaStatus {

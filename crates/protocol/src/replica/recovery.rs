@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use raft::Progress;
 
+use super::accounts::{Finding, may_have_moved_on, weigh};
 use super::codec::raft_id;
-use super::{MAX_APPENDS_IN_FLIGHT, PeerState, Replica, membership, start_raft};
+use super::{MAX_APPENDS_IN_FLIGHT, Machine, PeerState, Replica, membership, start_raft};
 use crate::context::Context;
 use crate::disk::{Entry, Members, Position, Record};
 use crate::ids::{GroupId, NodeId, Peer, Term};
@@ -53,66 +54,6 @@ impl Recovery {
     }
 }
 
-#[derive(Debug, PartialEq, Eq)]
-enum Finding {
-    TooFewAnswers,
-    /// Confirmed peers that overlap every quorum answered, and one of them leads.
-    Led(Position),
-    /// Every voter answered, and those that kept their disks overlap every quorum.
-    AllPresent(Position),
-    /// As above, but the last leader is gone, and what it sent may still be on its way to a voter that has answered.
-    /// That voter's copy and this replica's lost one could then make a quorum. So all must first leave the term.
-    TermStillOpen,
-    TooFewDisks,
-}
-
-/// `accounts` includes the asker's own. `never_served`: the group is known never to have acknowledged anything.
-fn weigh(accounts: &BTreeMap<NodeId, &Account>, never_served: bool, new_term: Option<Term>) -> Finding {
-    let Some(newest) = accounts
-        .values()
-        .filter(|account| !account.members.voters.is_empty())
-        .max_by_key(|account| (generation(account.term), account.applied))
-    else {
-        return Finding::TooFewAnswers;
-    };
-    let voters = &newest.members.voters;
-    let overlapping = voters.len().div_ceil(2);
-    let answers = || voters.iter().filter_map(|voter| accounts.get(voter));
-
-    let confirmed = || answers().filter(|account| account.confirmed);
-    let term = confirmed().map(|account| account.term).max();
-    if let Some(leader) = confirmed().find(|account| account.leads && Some(account.term) == term)
-        && confirmed().count() >= overlapping
-        // These answers need not overlap a quorum of the earlier members, in which an earlier life may have voted.
-        && !leader.members_are_new
-    {
-        return Finding::Led(leader.last);
-    }
-    if answers().count() < voters.len() {
-        Finding::TooFewAnswers
-    } else if never_served || answers().filter(|account| !account.blank).count() >= overlapping {
-        let highest = answers().map(|account| account.term).max().unwrap_or(0);
-        let has_leader = answers().any(|account| account.leads && account.term == highest);
-        let all_left = new_term.is_some_and(|term| answers().all(|account| account.term >= term));
-        if highest == 0 || has_leader || all_left || planted(Bug::RestartLeavesTermOpen) {
-            Finding::AllPresent(answers().map(|account| account.last).max().unwrap_or_default())
-        } else {
-            Finding::TermStillOpen
-        }
-    } else {
-        Finding::TooFewDisks
-    }
-}
-
-/// An empty disk may be that of a node that was removed, with the other answers from before its removal. Only the root can
-/// tell, so a home then waits for the members that it names.
-fn may_have_moved_on(group: GroupId, accounts: &BTreeMap<NodeId, &Account>, cx: &Context) -> bool {
-    let named = cx.view.group(group).filter(|_| cx.view_is_fresh);
-    group != GroupId::Root
-        && accounts.values().any(|account| account.blank)
-        && named.is_none_or(|group| group.members.iter().any(|node| !accounts.contains_key(node)))
-}
-
 /// Answers a probe for a group that this node has no replica of, as an empty disk would. The asker may be waiting for
 /// this very node: one that was removed just before a crash, or that lost its disk and cannot yet reach the root.
 pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
@@ -125,7 +66,13 @@ pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Co
             condition: Condition::default(),
             body: ReplicaBody::Account {
                 round,
-                account: Account { term, blank: true, founded: cx.is_founded(), ..Account::default() },
+                account: Account {
+                    term,
+                    blank: true,
+                    founded: cx.is_founded(),
+                    signpost: cx.signpost(probe.group),
+                    ..Account::default()
+                },
             },
         };
         cx.send(Peer::Node(from), Message::Replica(Box::new(answer)));
@@ -172,6 +119,8 @@ impl Replica {
             confirmed: self.is_confirmed(),
             blank: self.blank,
             founded: cx.is_founded(),
+            signpost: cx.signpost(self.group),
+            view_version: if let Machine::Root(root) = &self.machine { root.version() } else { 0 },
         }
     }
 
@@ -208,7 +157,7 @@ impl Replica {
         let term = accounts.values().map(|account| account.term).max().unwrap_or(0);
         let finding = weigh(&accounts, never_served, recovery.new_term);
         if matches!(finding, Finding::AllPresent(_) | Finding::TermStillOpen)
-            && may_have_moved_on(self.group, &accounts, cx)
+            && may_have_moved_on(self.group, &accounts)
         {
             return;
         }
@@ -250,9 +199,12 @@ impl Replica {
         recovery.round += 1;
         recovery.probe_at = cx.now + PROBE_INTERVAL;
         let (round, term) = (recovery.round, recovery.new_term.unwrap_or(0));
-        let told = recovery.accounts.values().flat_map(|(_, account)| &account.members.voters);
-        let mut peers: Vec<NodeId> =
-            told.chain(&self.members.voters).copied().chain(cx.hosts(self.group)).collect();
+        let accounts = || recovery.accounts.values().map(|(_, account)| account);
+        let told = accounts().flat_map(|account| account.members.all());
+        let own = cx.signpost(self.group);
+        let signposts = accounts().flat_map(|account| &account.signpost).chain(&own);
+        let mut peers: Vec<NodeId> = told.chain(self.members.all()).chain(cx.hosts(self.group)).collect();
+        peers.extend(signposts.flat_map(|signpost| &signpost.members));
         peers.sort_unstable();
         peers.dedup();
         peers.retain(|&peer| peer != cx.me());
@@ -298,70 +250,5 @@ impl Replica {
         self.write_state(cx);
         self.process_ready(cx);
         self.begin_standing(true, cx);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn account(index: u64, confirmed: bool, leads: bool, blank: bool) -> Account {
-        let members = Members { voters: vec![0, 1, 2], learners: Vec::new() };
-        Account {
-            term: 3,
-            last: Position { term: 3, index },
-            members,
-            leads,
-            confirmed,
-            blank,
-            ..Account::default()
-        }
-    }
-
-    fn finding(accounts: &[Account], never_served: bool) -> Finding {
-        weigh(&(0..).zip(accounts).collect(), never_served, Some(3))
-    }
-
-    #[test]
-    fn one_peer_is_not_enough_even_if_it_leads() {
-        let accounts = [account(1, false, false, false), account(9, true, true, false)];
-        assert_eq!(finding(&accounts, false), Finding::TooFewAnswers);
-    }
-
-    #[test]
-    fn half_of_four_voters_are_not_enough_while_three_could_still_elect() {
-        let members = Members { voters: vec![0, 1, 2, 3], learners: Vec::new() };
-        let found = |members_are_new| {
-            let accounts = [
-                account(1, false, false, false),
-                account(9, true, true, false),
-                account(9, true, false, false),
-            ];
-            finding(&accounts.map(|it| Account { members: members.clone(), members_are_new, ..it }), false)
-        };
-        assert_eq!(found(true), Finding::TooFewAnswers);
-        assert_eq!(found(false), Finding::Led(Position { term: 3, index: 9 }));
-    }
-
-    #[test]
-    fn after_a_power_loss_the_best_log_is_the_floor() {
-        let accounts = [4, 9, 7].map(|index| account(index, false, false, false));
-        assert_eq!(finding(&accounts, false), Finding::AllPresent(Position { term: 3, index: 9 }));
-    }
-
-    #[test]
-    fn without_a_leader_every_voter_must_first_leave_its_term() {
-        let accounts = [4, 9, 7].map(|index| account(index, true, false, false));
-        for new_term in [None, Some(4)] {
-            assert_eq!(weigh(&(0..).zip(&accounts).collect(), false, new_term), Finding::TermStillOpen);
-        }
-    }
-
-    #[test]
-    fn two_empty_disks_block_the_group_unless_it_never_served() {
-        let accounts =
-            [account(0, false, false, true), account(0, false, false, true), account(5, true, true, false)];
-        assert_eq!(finding(&accounts, false), Finding::TooFewDisks);
-        assert_eq!(finding(&accounts, true), Finding::AllPresent(Position { term: 3, index: 5 }));
     }
 }

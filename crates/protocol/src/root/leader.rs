@@ -46,6 +46,8 @@ pub(super) struct Leader {
     /// The view version of each compute node that waits for an epoch.
     joining: BTreeMap<u64, u64>,
     elected_at: Now,
+    /// For each group, a version of the view that has its last [`Change::Led`].
+    led_by: BTreeMap<GroupId, u64>,
     steward: Steward,
     /// Each home's last mark, and when it last moved or was fully up to date.
     settled_below: BTreeMap<HomeId, (Time, Now)>,
@@ -69,6 +71,7 @@ impl Leader {
             members: BTreeMap::new(),
             joining: BTreeMap::new(),
             elected_at: cx.now,
+            led_by: state.view.groups().map(|(group, _)| (group, state.view.version)).collect(),
             steward: Steward::new(cx),
             settled_below: BTreeMap::new(),
             readers: Readers::default(),
@@ -121,6 +124,9 @@ impl Leader {
             Command::Ceiling(_) if self.issued.is_none() => self.issued = Some(self.start),
             Command::Change(change) => {
                 self.pending.retain(|pending| pending != change);
+                if let Change::Led { group, .. } = change {
+                    self.led_by.insert(*group, state.view.version);
+                }
                 if let (Change::Moved { since, .. }, Some(issued)) = (change, &mut self.issued) {
                     *issued = since.stamp_count().max(*issued);
                 }
@@ -238,7 +244,9 @@ impl Leader {
                 continue;
             }
             self.steward.hear_group(group, behind, cx);
-            if known.leader != Some((node, term)) || known.members != members {
+            // A report that was overtaken must not bring back the former members.
+            let is_recent = self.led_by.get(&group).is_some_and(|&version| report.view_version >= version);
+            if known.leader != Some((node, term)) || is_recent && known.members != members {
                 self.propose(Change::Led { group, leader: node, term, members });
             }
             if let GroupId::Home(home) = group {

@@ -108,6 +108,10 @@ impl Root {
         self.leader.as_ref().is_some_and(Leader::is_serving)
     }
 
+    pub fn version(&self) -> u64 {
+        self.state.view.version
+    }
+
     pub fn is_wild(&self, time: Time) -> bool {
         time.is_wild_beside(Time::of_stamp(self.state.ceiling))
     }

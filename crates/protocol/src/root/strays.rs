@@ -26,7 +26,7 @@ impl Strays {
         let all = self.0.iter().flat_map(|(&home, strays)| strays.iter().map(move |stray| (home, stray)));
         // A home's own view may have been behind.
         let (home, stray) = all
-            .filter(|(_, stray)| view.lacks_move(stray.slot, stray.by_move))
+            .filter(|(_, stray)| view.lacks_move(stray))
             .max_by_key(|(_, stray)| (stray.by_move, stray.is_held))?;
         Some(Change::Found { slot: stray.slot, home, since: latest })
     }

@@ -46,6 +46,8 @@ pub struct Options {
     pub nodes: Option<u32>,
     /// In every run, not only in some.
     pub cells: bool,
+    /// Every run is a storm in which replicas keep moving, and nodes restart with spoiled disks meanwhile.
+    pub upheavals: bool,
 }
 
 #[derive(Debug, Default)]
@@ -63,12 +65,16 @@ pub struct Run {
 pub fn run(seed: u64, options: Options) -> Run {
     let mut rng = SmallRng::seed_from_u64(seed);
     let regime = match rng.random_range(0..100) {
+        _ if options.upheavals => Regime::Storm,
         0..3 => Regime::Calm,
         3..25 => Regime::OneAtATime,
         25..90 => Regime::Storm,
         _ => Regime::Reckless,
     };
     let (mut setup, mut load) = (Setup::draw(&mut rng, regime, options.nodes), Load::draw(&mut rng));
+    if options.upheavals && options.nodes.is_none() {
+        setup.draw_spare_copies(&mut rng);
+    }
     setup.draw_cells(seed, options.cells);
     if regime == Regime::OneAtATime {
         load.dawdling = load.dawdling.min(200 * MILLI);
@@ -78,7 +84,13 @@ pub fn run(seed: u64, options: Options) -> Run {
     // With two replicas, shrinking could leave the root no spare copy for the disks that are spoiled.
     world.operator = Operator::draw(seed).filter(|_| regime == Regime::Storm && setup.layout.replicas != 2);
     world.trace.text = options.trace.then(|| format!("seed {seed}: {regime:?}\n{setup:?}\n{load:?}\n"));
-    let result = catch_unwind(AssertUnwindSafe(|| Runner::new(&mut world, regime, load).run()));
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        let mut runner = Runner::new(&mut world, regime, load);
+        if options.upheavals {
+            runner.faults.extend(vec![Fault::Upheaval; runner.faults.len()]);
+        }
+        runner.run()
+    }));
     let (slowest, failure) = match result {
         Ok(slowest) => (slowest, None),
         Err(panic) => {

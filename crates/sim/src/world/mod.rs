@@ -28,6 +28,7 @@ use std::collections::BinaryHeap;
 use std::rc::Rc;
 
 use holdfast_protocol::disk::DiskEvent;
+use holdfast_protocol::message::Signpost;
 use holdfast_protocol::node::Node;
 use holdfast_protocol::{Message, NodeId, Peer, message};
 use rand::rngs::SmallRng;
@@ -94,12 +95,13 @@ struct Machine {
     refuses: bool,
     /// How many nodes its directory's roster tells of, if it has one.
     roster: Option<usize>,
+    signpost: Option<Signpost>,
 }
 
 impl Machine {
     fn new(setup: &Setup, rng: &mut SmallRng) -> Machine {
         let (process, drive) = (Process::new(setup, rng), Drive::new(rng.random(), setup.disk_latency));
-        Machine { process, node: None, drive, refuses: true, roster: None }
+        Machine { process, node: None, drive, refuses: true, roster: None, signpost: None }
     }
 }
 
@@ -307,7 +309,7 @@ impl World {
 
     fn node_round(&mut self, id: NodeId, clock: Clock, inbox: Vec<Input>) -> (Vec<(Peer, Message)>, Micros) {
         let now = clock.read(self.now);
-        let Machine { node, roster, .. } = &mut self.machines[id as usize];
+        let Machine { node, roster, signpost, .. } = &mut self.machines[id as usize];
         let node = node.as_mut().expect("it is up");
         for input in inbox {
             match input {
@@ -325,6 +327,10 @@ impl World {
         }
         node.advance(now);
         *roster = (node.view().ordered_at > 0).then(|| node.view().nodes.len()).max(*roster);
+        if signpost.as_ref() != node.signpost() {
+            *signpost = node.signpost().cloned();
+        }
+        assert!(self.wiretap.tolerant || !node.has_met_contradiction(), "a try was decided both ways");
         let (messages, wake_at) = (node.drain_messages().collect(), clock.reaches(node.next_wake()));
         let nodes = node.view().nodes.len();
         // Chores may be left undone.

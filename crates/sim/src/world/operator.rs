@@ -60,6 +60,22 @@ impl World {
         }
     }
 
+    /// As many take their place: nodes that were removed before, or new ones.
+    pub fn order_replacement(&mut self, leaving: &[NodeId]) {
+        let Some(view) = self.view().cloned() else { return };
+        let is_out =
+            |node: &usize| !view.duty(*node as NodeId).stays() && !leaving.contains(&(*node as NodeId));
+        let mut joining: Vec<_> =
+            (0..view.nodes.len()).filter(is_out).map(|node| view.nodes[node].clone()).collect();
+        let new = (view.nodes.len()..MAX_ADDED + self.setup.layout.nodes.len()).map(added_node);
+        joining.extend(new.take(leaving.len()));
+        joining.drain(..self.rng.random_range(0..=joining.len().saturating_sub(leaving.len())));
+        joining.truncate(leaving.len());
+        if let Ok(steps) = view.resize(self.setup.layout.replicas, &joining, &leaving[..joining.len()]) {
+            self.order(&view, steps);
+        }
+    }
+
     /// A new node starts as soon as any view lists it.
     pub(super) fn start_added(&mut self, nodes: usize) {
         while self.machines.len() < nodes {
@@ -68,7 +84,7 @@ impl World {
         }
     }
 
-    fn order(&mut self, view: &View, steps: Vec<Step>) {
+    pub fn order(&mut self, view: &View, steps: Vec<Step>) {
         let Some(&from) = self.computes().first().filter(|_| !steps.is_empty()) else { return };
         self.say(format_args!("*** the operator orders {steps:?}"));
         let message = Message::ToRoot(RootRequest::Order(view.order(steps)));
@@ -82,10 +98,12 @@ impl World {
         let (first, roster) = (self.setup.layout.nodes.len(), self.machines[config.id as usize].roster);
         config.added = (first..roster.unwrap_or(0).max(config.id as usize + 1)).map(added_node).collect();
         config.founded = roster.is_some() || !config.added.is_empty();
+        config.signpost.clone_from(&self.machines[config.id as usize].signpost);
     }
 
     pub fn lose_roster(&mut self, node: NodeId) {
-        self.machines[node as usize].roster = None;
+        let machine = &mut self.machines[node as usize];
+        (machine.roster, machine.signpost) = (None, None);
     }
 
     /// A node cannot dial one whose address it has not learnt.

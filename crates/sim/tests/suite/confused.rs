@@ -1,12 +1,13 @@
 //! A program that has the cluster's key may write what it likes. But nonsense from it must not stop the others.
 
-use holdfast_protocol::compute::Mode;
+use holdfast_protocol::compute::{self, Failure, Mode};
+use holdfast_protocol::ids::TryId;
 use holdfast_protocol::message::{
-    Decision, FeedCursor, HomeRequest, Participant, Prepare, RootReply, RootRequest, Shipment,
+    Decision, FeedCursor, HomeRequest, Outcome, Participant, Prepare, RootReply, RootRequest, Shipment,
 };
 use holdfast_protocol::{GroupId, Message, Peer, Time};
 use holdfast_sim::world::{Death, Letter};
-use holdfast_sim::{MILLI, SECOND, World};
+use holdfast_sim::{MILLI, SECOND, World, load};
 
 use crate::stage::*;
 
@@ -130,4 +131,31 @@ fn a_compute_node_cannot_end_the_epoch_of_another() {
     (1..=2).for_each(|epoch| tell_all(&mut world, a, &Message::ToRoot(RootRequest::Leave(epoch))));
     world.run_for(SECOND);
     assert!(world.view().is_some_and(|view| view.is_fenced(1) && !view.is_fenced(2)));
+}
+
+#[test]
+fn an_id_of_an_epoch_that_has_not_begun_is_refused_and_leaves_no_record() {
+    let (mut world, a, _) = stage();
+    let id = TryId { epoch: 3, witness: 0, serial: 0 };
+    let ask = async move |mut program| compute::outcome(&mut program, id).await;
+    assert!(matches!(world.perform(a, ask), Err(Failure::Invalid(_))));
+
+    // The same id, once it is real.
+    let newcomer = world.attach();
+    world.perform(newcomer, async |program| load::join(&program).await);
+    let mut attempt = write_both(&mut world, newcomer);
+    assert_eq!(world.perform(newcomer, async move |_| (attempt.id(), attempt.commit().await)), (id, Ok(())));
+}
+
+#[test]
+fn an_id_of_an_epoch_that_its_witness_has_not_heard_of_is_answered() {
+    let (mut world, a, _) = stage();
+    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Pulse(_))));
+    let newcomer = world.attach();
+    world.perform(newcomer, async |program| load::join(&program).await);
+    let id = TryId { epoch: 3, witness: 1, serial: 0 };
+    let job = world.spawn(a, async move |mut program| compute::outcome(&mut program, id).await);
+    world.run_for(200 * MILLI);
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Ok(Outcome::Aborted));
 }

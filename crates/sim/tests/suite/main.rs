@@ -3,6 +3,7 @@
 mod confused;
 mod golden;
 mod grey;
+mod members;
 mod moves;
 mod orders;
 #[cfg(debug_assertions)]

@@ -137,3 +137,29 @@ fn a_root_that_is_forced_on_without_a_move_finds_the_slot() {
         write(&mut world, newcomer, Y, 3);
     }
 }
+
+#[test]
+fn a_slot_arrives_though_the_root_and_its_old_home_are_forced_on_in_mid_move() {
+    // The root and home 0 are on nodes 0 to 2, and home 1 on nodes 3 to 5.
+    let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    write(&mut world, a, X, 1);
+    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 });
+    world.intercept(|letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. })));
+    world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+    world.run_for(SECOND);
+    world.kill(Peer::Node(2), Death::Killed);
+    world.stop_intercepting();
+    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 1)));
+    write(&mut world, a, X, 2);
+    lose_all_power(&mut world);
+    (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    start_all(&mut world, 0..6);
+    for _ in 0..5 {
+        world.run_for(SECOND);
+        world.force_a_lost_group();
+    }
+    await_whole(&mut world);
+    world.demand_agreement(10 * SECOND);
+    let newcomer = world.attach();
+    assert_eq!(read(&mut world, newcomer, [X]), Ok([2]));
+}

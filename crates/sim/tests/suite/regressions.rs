@@ -1,11 +1,13 @@
 //! Bugs that random runs reach too seldom, staged on purpose. `journal/bugs-simulator.md` tells their stories.
 
+use holdfast_protocol::compute::Mode;
 use holdfast_protocol::disk::Members;
 use holdfast_protocol::message::{ReplicaBody, decode};
 use holdfast_protocol::status::Standing;
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
+use holdfast_storage::MemoryDisk;
 
 use crate::stage::*;
 
@@ -126,4 +128,70 @@ fn nor_do_an_old_disk_and_a_follower_that_missed_its_own_removal() {
         _ => false,
     });
     blocks_until_the_newcomers_are_heard(world);
+}
+
+#[test]
+fn a_program_that_slept_through_a_move_finds_the_root_through_a_removed_node() {
+    for cells in [0, 1] {
+        let mut setup = Setup::new(3, 1, 3);
+        setup.layout.cells = cells;
+        let (mut world, _, sleeper) = stage_with(setup);
+        resize(&mut world, 1, &[0]);
+        await_removal(&mut world, &[0]);
+        world.run_for(SECOND);
+        world.pause(sleeper);
+        resize(&mut world, 3, &[1, 2, 3]);
+        await_removal(&mut world, &[1, 2, 3]);
+        world.run_for(SECOND);
+        (1..4).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+        world.resume(sleeper);
+        write(&mut world, sleeper, X, 1);
+    }
+}
+
+#[test]
+fn a_follower_that_took_a_copy_is_left_the_entries_that_follow_it() {
+    let (mut world, a, _) = stage_with(Setup { memory_budget_bytes: 8 << 10, ..Setup::new(3, 1, 3) });
+    world.spawn(a, async |program| {
+        while run(&program, Mode::Writing, async |attempt| attempt.write(X, &[1; 1024])).await.is_ok() {
+            program.sleep(3 * MILLI).await;
+        }
+    });
+    world.kill(Peer::Node(2), Death::Killed);
+    world.run_for(SECOND);
+    // While it installs the copy, the others log more than their budget.
+    world.drive(2).latency = 30 * MILLI;
+    world.start(2);
+    assert!(world.run_until(3 * SECOND, World::is_whole), "{}", world.describe());
+}
+
+#[test]
+fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
+    // Home 0 is on nodes 0 to 2, and home 1 on nodes 3 to 5.
+    let (mut world, a, b) = stage_with(Setup::new(6, 2, 3));
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    // Only the leader of home 0 learns of the commit, and it is cut off before it can log that.
+    let links = world.isolate(&[Peer::Node(0)]);
+    world.kill(a, Death::Killed);
+    world.stop_intercepting().iter().for_each(|decision| world.deliver(decision));
+    for node in 3..6 {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+        world.drive(node).disk = MemoryDisk::new(1);
+    }
+    world.mend(&links);
+    world.intercept(|letter| {
+        matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(0))
+            && [letter.from, letter.to].contains(&Peer::Node(0))
+    });
+    start_all(&mut world, 3..6);
+    world.run_for(5 * SECOND);
+    world.force_a_lost_group();
+    world.run_for(5 * SECOND);
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+
+    world.stop_intercepting();
+    await_whole(&mut world);
+    world.demand_agreement(10 * SECOND);
 }

@@ -21,6 +21,16 @@ fn hundreds_of_seeds_pass_and_cover_every_kind_of_event() {
 }
 
 #[test]
+fn seeds_full_of_upheavals_pass() {
+    let summary = run_all(0..SEEDS / 2, threads(), 3, Options { upheavals: true, ..Options::default() });
+    assert!(
+        summary.failures.is_empty(),
+        "replay these with `holdfast-sim --upheavals --replay`: {:#?}",
+        summary.failures
+    );
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let mut hashes = Vec::new();
     for seed in SEEDS..SEEDS + 20 {

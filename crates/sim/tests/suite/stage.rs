@@ -4,6 +4,7 @@
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, Vote};
+use holdfast_protocol::orders::Duty;
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter, Program, raft_kind};
@@ -51,6 +52,16 @@ pub fn lose_all_power(world: &mut World) {
 
 pub fn start_all(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
     nodes.into_iter().for_each(|node| world.start(node));
+}
+
+pub fn resize(world: &mut World, joining: usize, leaving: &[NodeId]) {
+    let view = world.view().unwrap().clone();
+    world.order_resize(&view, joining, leaving);
+}
+
+pub fn await_removal(world: &mut World, nodes: &[NodeId]) {
+    let is_done = |world: &World| nodes.iter().all(|&node| world.view().unwrap().duty(node) == Duty::Removed);
+    assert!(world.run_until(60 * SECOND, is_done), "{}", world.describe());
 }
 
 pub async fn get(attempt: &mut Try<Program>, at: u64) -> Result<u64, Failure> {

@@ -10,6 +10,7 @@ mod moves;
 mod reads;
 mod second_look;
 mod settle;
+mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,7 @@ use self::commits::Open;
 use self::moves::Departure;
 pub use self::moves::SLOT_STREAM;
 use self::reads::Waiting;
+use self::strangers::Strangers;
 use super::claims::{Claims, Waiter};
 use super::feed::Feed;
 use super::locks::Locks;
@@ -67,6 +69,7 @@ pub struct Leader {
     witnessed: FxHashMap<(Epoch, u64), TryKey>,
     /// Who asked for the outcome of which id, while the answer is on its way through the log.
     askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
+    strangers: Strangers,
     /// When the last [`Command::Age`] was logged, by both clocks.
     aged_at: (Now, Time),
     departure: Option<Departure>,
@@ -106,6 +109,7 @@ impl Leader {
             orders_pruned_below: 0,
             witnessed: FxHashMap::default(),
             askers: BTreeMap::new(),
+            strangers: Strangers::default(),
             aged_at: (cx.now, Time::ZERO),
             departure: None,
             shipments: 0,
@@ -252,6 +256,7 @@ impl Leader {
             self.settle_overdue(state, cx);
             self.age(cx);
         }
+        self.answer_strangers(state, cx);
         self.take_second_look(state, cx);
         self.advance_moves(tick, state, cx);
         self.serve_waiting(state, cx);

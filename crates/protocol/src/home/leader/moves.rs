@@ -132,11 +132,14 @@ impl Leader {
         });
     }
 
-    /// Returns false if the stream has overrun or is stuck, and a new shipment is needed.
+    /// Returns false if the stream has overrun, is stuck or is no longer wanted.
     fn ship(&mut self, it: &mut Departure, state: &mut State, cx: &mut Context) -> bool {
         if it.parts.is_empty() {
             it.progressed_at = cx.now;
-        } else if cx.now > it.progressed_at + START_OVER_AFTER {
+        }
+        // A forced root may have found the slot elsewhere.
+        let is_called_off = cx.view.moves.get(&it.slot).is_none_or(|to| to.number != it.shipment.by_move);
+        if is_called_off || cx.now > it.progressed_at + START_OVER_AFTER {
             state.pages.close_stream(SLOT_STREAM);
             self.waiting.stir_all();
             return false;
@@ -321,7 +324,7 @@ pub(super) fn strays(state: &State, cx: &Context) -> Vec<Stray> {
         Tenure::Given { by_move, .. } => Some(Stray { slot, by_move, is_held: false }),
         Tenure::Never | Tenure::Arriving { .. } => None,
     });
-    strays.filter(|stray| cx.view.lacks_move(stray.slot, stray.by_move)).collect()
+    strays.filter(|stray| cx.view.lacks_move(stray)).collect()
 }
 
 /// A home sends one slot at a time, so its stream needs only this one name.

@@ -163,6 +163,9 @@ impl Leader {
         if let (None, Some(outcome)) = (open, enacted.or(state.books.ledgers.outcome(epoch, serial))) {
             return self.reply(asker.0, HomeReply::Outcome(asker.1, outcome), cx);
         }
+        if open.is_none() && epoch >= cx.view.next_epoch {
+            return self.strangers.push(asker, id);
+        }
         let askers = self.askers.entry((epoch, serial)).or_default();
         let is_first = askers.is_empty();
         if !askers.contains(&asker) && askers.len() < MAX_ASKERS_OF_ONE_TRY {

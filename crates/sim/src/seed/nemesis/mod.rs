@@ -1,6 +1,7 @@
 //! Draws faults, inflicts them, and later lifts them.
 
 mod plots;
+mod upheaval;
 
 use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, RootReply};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
@@ -52,6 +53,9 @@ pub enum Fault {
     DoubleVote,
     StaleWriter,
     Ageing,
+    /// See [`upheaval`]. Only in runs that ask for it.
+    #[strum(disabled)]
+    Upheaval,
 }
 
 impl Fault {
@@ -278,6 +282,10 @@ impl Nemesis {
             }
             Fault::Ageing => {
                 compute.into_iter().for_each(|compute| self.age(world, compute));
+                None
+            }
+            Fault::Upheaval => {
+                self.upheaval(world);
                 None
             }
             Fault::LastWords => {

@@ -81,7 +81,7 @@ pub(super) fn cut_from_nodes(world: &mut World, side: &[NodeId]) -> Vec<(Peer, P
 
 impl Nemesis {
     /// Keeps the load busy for a while.
-    fn hustle(&mut self, world: &mut World, duration: Micros) {
+    pub(super) fn hustle(&mut self, world: &mut World, duration: Micros) {
         for _ in 0..3 {
             world.rouse();
             self.wait(world, duration / 3);
@@ -201,7 +201,7 @@ impl Nemesis {
         }
     }
 
-    fn restart_spoiled(&mut self, world: &mut World, fault: Fault, node: NodeId) {
+    pub(super) fn restart_spoiled(&mut self, world: &mut World, fault: Fault, node: NodeId) {
         let death = draw_death(world);
         if let Some(remedy) = self.spoil(world, fault, node, death) {
             self.remedies.push((world.now() + spread(&mut world.rng, MILLI, 100 * MILLI), remedy));
@@ -209,6 +209,6 @@ impl Nemesis {
     }
 }
 
-fn members_of(world: &World, group: GroupId) -> Vec<NodeId> {
+pub(super) fn members_of(world: &World, group: GroupId) -> Vec<NodeId> {
     world.view().and_then(|view| view.group(group)).map(|group| group.members.clone()).unwrap_or_default()
 }

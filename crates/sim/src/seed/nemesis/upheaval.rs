@@ -1,0 +1,98 @@
+//! Restarts and spoiled disks in the middle of a move of replicas.
+//!
+//! Every bug that lost data needed several of these at once, and an ordinary storm lines them up in one seed of 100,000.
+
+use holdfast_protocol::message::ReplicaBody;
+use holdfast_protocol::{Message, NodeId, Peer};
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::plots::{cut_from_nodes, members_of};
+use super::{Fault, Nemesis, Remedy, draw_death, pick_group};
+use crate::world::Letter;
+use crate::{MILLI, SECOND, World, spread};
+
+const ABSENCES: [Fault; 6] = [
+    Fault::NodeDies,
+    Fault::NodePauses,
+    Fault::NodeIsCutOff,
+    Fault::NodeIsCutFromNodes,
+    Fault::NodeCannotHear,
+    Fault::NodeCannotSend,
+];
+
+impl Nemesis {
+    pub(super) fn upheaval(&mut self, world: &mut World) {
+        if world.rng.random_ratio(3, 4) {
+            self.lift_all(world);
+            world.run_until(3 * SECOND, World::is_whole);
+        }
+        self.look_at_health(world);
+        let group = pick_group(world);
+        let mut former = members_of(world, group);
+        former.shuffle(&mut world.rng);
+        let Some(&first) = former.first() else { return };
+        let mut old_disks: Vec<_> = world.nodes().map(|node| (node, world.drive(node).disk.copy())).collect();
+        let count = world.rng.random_range(1..=former.len());
+        world.order_replacement(&former[..count]);
+
+        // Each step is a chance for some member to fall behind, and for the disks to be copied.
+        let mut laggards = Vec::new();
+        let (steps, mut seen) = (world.rng.random_range(1..=4 * count + 1), 0);
+        for _ in 0..steps {
+            if world.rng.random_ratio(1, steps as u32) {
+                let laggard = *members_of(world, group).choose(&mut world.rng).unwrap_or(&first);
+                laggards.extend(cut_from_nodes(world, &[laggard]));
+            }
+            if world.rng.random_ratio(1, 8) {
+                old_disks = world.nodes().map(|node| (node, world.drive(node).disk.copy())).collect();
+            }
+            let change = move |letter: &Letter| {
+                let Message::Replica(it) = &letter.message else { return None };
+                let ReplicaBody::Raft(raft) = &it.body else { return None };
+                let entry = raft.entries.iter().rfind(|entry| entry.reconfigures && it.group == group)?;
+                Some(entry.at.index).filter(|&index| index > seen)
+            };
+            world.rouse();
+            let letter = world.run_until_sent(SECOND, move |letter| change(letter).is_some());
+            seen = letter.as_ref().and_then(change).unwrap_or(seen);
+        }
+        let round_trip = 4 * (world.setup.latency + world.setup.disk_latency);
+        let delay = world.rng.random_range(0..round_trip);
+        self.wait(world, delay);
+        if world.rng.random() {
+            let laggard = *members_of(world, group).choose(&mut world.rng).unwrap_or(&first);
+            laggards.extend(cut_from_nodes(world, &[laggard]));
+        }
+        let busy = spread(&mut world.rng, MILLI, 2 * SECOND);
+        self.hustle(world, busy);
+
+        let forgetful = match world.leader(group).filter(|_| world.rng.random()) {
+            Some(leader) => leader,
+            None => former[world.rng.random_range(0..former.len())],
+        };
+        self.old_disks = old_disks.into_iter().filter(|&(node, _)| node == forgetful).collect();
+        let fault = if world.rng.random_ratio(3, 4) { Fault::OldDisk } else { Fault::EmptyDisk };
+        self.restart_spoiled(world, fault, forgetful);
+        self.favour_the_former(world, &former);
+        world.mend(&laggards);
+        let busy = spread(&mut world.rng, 100 * MILLI, 3 * SECOND);
+        self.hustle(world, busy);
+    }
+
+    /// Restarts some nodes, and takes away some that know better than the `former` members.
+    fn favour_the_former(&mut self, world: &mut World, former: &[NodeId]) {
+        let [restarts, absences] = [(); 2].map(|()| [0.0, 0.5, 1.0][world.rng.random_range(0..3)]);
+        for node in world.nodes().filter(|&node| world.is_up(Peer::Node(node))).collect::<Vec<_>>() {
+            if !former.contains(&node) && world.rng.random_bool(absences) {
+                let fault = ABSENCES[world.rng.random_range(0..ABSENCES.len())];
+                self.inflict(world, fault, Some(Peer::Node(node)));
+            } else if world.rng.random_bool(restarts) {
+                let death = draw_death(world);
+                world.kill(Peer::Node(node), death);
+                let at = world.now() + spread(&mut world.rng, MILLI, 300 * MILLI);
+                self.remedies.push((at, Remedy::Start(node)));
+            }
+        }
+    }
+}
