@@ -8,6 +8,7 @@ pub mod network;
 pub mod probe;
 pub mod shim;
 pub mod status;
+pub mod tunnel;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};

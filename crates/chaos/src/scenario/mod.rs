@@ -11,12 +11,13 @@ mod processes;
 mod trial;
 
 use std::fmt;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
-use crate::lab::Host;
+use crate::lab::{Host, tunnel};
 use crate::run::Args;
 pub use trial::Trial;
 
@@ -88,6 +89,8 @@ pub enum Scenario {
     IncomingLoss,
     /// Lose 10% or 20% of the packets from a leader, and none to it
     OutgoingLoss,
+    /// Every host's packets are held up for 100 to 240 ms, most of the time: nobody may be replaced
+    LatePackets,
     /// Every disk stalls for 0.6 s every few seconds, each at its own moments
     ErraticDisks,
     /// Add a node, then drain and remove a leader; sometimes a node is paused meanwhile
@@ -139,6 +142,7 @@ impl Scenario {
         };
         ensure!(args.nodes >= least_nodes, "{self} needs --nodes {least_nodes}");
         ensure!(!self.needs_cells() || args.cells > 0, "{self} needs cells: try --nodes 9 --cells 3");
+        ensure!(self != Scenario::LatePackets || Path::new(tunnel::DEVICE).exists(), "{self} needs {}", tunnel::DEVICE);
         let counts_on_placement = matches!(self, Scenario::NewestAway | Scenario::LoseMajority);
         ensure!(
             !counts_on_placement || args.repair_after() >= Duration::from_secs(20),
@@ -183,6 +187,7 @@ impl Trial<'_, '_> {
             Scenario::PacketLoss => self.lose_packets(any_leader, networks::Way::Both),
             Scenario::IncomingLoss => self.lose_packets(any_leader, networks::Way::In),
             Scenario::OutgoingLoss => self.lose_packets(any_leader, networks::Way::Out),
+            Scenario::LatePackets => self.delay_packets(),
             Scenario::ErraticDisks => self.erratic_disks(),
             Scenario::SlowDisk => self.slow_disk(any_leader),
             Scenario::DiskHiccup => self.disk_hiccup(),

@@ -1,11 +1,13 @@
-//! Cuts and loss. They are silent: nobody's connection is closed.
+//! Cuts, loss and delay. They are silent: nobody's connection is closed.
 
 use anyhow::Result;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use super::trial::{SILENCE, Trial, names};
+use super::trial::{A_WHILE, SILENCE, Trial, names};
 use crate::lab::Host;
+use crate::lab::tunnel::Tunnel;
 use crate::lab::network::{self, Direction};
 
 /// Which packets are lost, as the first side of a cut sees it.
@@ -86,6 +88,19 @@ impl Trial<'_, '_> {
         network::drop_packets(&way.between(&[node], &self.all_but(&[node])).1, percent)?;
         self.hold(SILENCE)?;
         self.heal_network()
+    }
+
+    /// No leader is worse off than its followers, so none may be replaced. The machines are past their load, so no time
+    /// bound is promised.
+    pub(super) fn delay_packets(&mut self) -> Result<()> {
+        let terms = self.await_quiet()?;
+        self.with_outage(None, |trial| {
+            let tunnel = Tunnel::open(SmallRng::from_rng(&mut trial.rng))?;
+            trial.hold(SILENCE * 2)?;
+            trial.require_effect(tunnel.close()?, "packets held up");
+            trial.hold(A_WHILE)
+        })?;
+        self.require_terms(&terms)
     }
 
     fn heal_network(&mut self) -> Result<()> {

@@ -17,6 +17,15 @@ const HOUR_S: i64 = 3600;
 
 impl Trial<'_, '_> {
     pub(super) fn calm(&mut self) -> Result<()> {
+        let terms = self.await_quiet()?;
+        self.fault.to = now();
+        self.say("full load");
+        self.hold(SILENCE)?;
+        self.require_terms(&terms)
+    }
+
+    /// Returns every group's term, once no more hand-overs are to come.
+    pub(super) fn await_quiet(&mut self) -> Result<Vec<u64>> {
         // Leaders may still be moving back after the last fault, some only after a probation of several seconds.
         let mut mover = self.lab.mover()?;
         poll(PATIENCE, || Ok(mover.has_preferred_leaders().then_some(())))?
@@ -27,9 +36,10 @@ impl Trial<'_, '_> {
             let before = std::mem::replace(&mut terms, self.lab.await_whole(|_| true)?.terms());
             Ok((before == terms).then_some(()))
         })?;
-        self.fault.to = now();
-        self.say("full load");
-        self.hold(SILENCE)?;
+        Ok(terms)
+    }
+
+    pub(super) fn require_terms(&mut self, terms: &[u64]) -> Result<()> {
         let after = self.lab.await_whole(|_| true)?.terms();
         if after != terms {
             let explanation =

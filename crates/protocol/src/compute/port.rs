@@ -68,6 +68,8 @@ pub(super) struct Caller {
     pub epoch: Epoch,
     pub age: Age,
     pub role: Role,
+    /// The section's last try lost a line to another section, and not to a failover or a moving slot.
+    pub was_beaten: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -72,9 +72,9 @@ impl History {
         }
     }
 
-    /// After a loss. `is_crowded`: many of this compute node's tries lose.
-    pub fn consider_claims(&mut self, is_crowded: bool) {
-        self.claims |= !is_crowded || self.failed_tries >= LOSSES_BEFORE_CLAIMS_IN_A_CROWD;
+    /// After a loss. `holds_back`: many of this compute node's tries lose, or this one lost to no other section.
+    pub fn consider_claims(&mut self, holds_back: bool) {
+        self.claims |= !holds_back || self.failed_tries >= LOSSES_BEFORE_CLAIMS_IN_A_CROWD;
     }
 
     /// How long to wait before the next try.

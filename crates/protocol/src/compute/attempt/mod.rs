@@ -128,7 +128,7 @@ impl Progress {
         // Even before any time is known, there must be room for another section to precede this one.
         let age = age.unwrap_or(Age { born: shared.latest().max(Time::of_stamp(1)), tie_break });
         Progress {
-            caller: Caller { number, epoch: chart.epoch, age, role },
+            caller: Caller { number, epoch: chart.epoch, age, role, was_beaten: false },
             chart,
             state: State::Open,
             id: None,
@@ -316,6 +316,7 @@ impl<P: Port> Try<P> {
     /// Waits for an epoch if the compute node has none.
     pub async fn retry(&mut self) -> Result<(), Failure> {
         let (age, mode) = (self.this.caller.age, self.mode());
+        let mut was_beaten = false;
         if self.has_committed() || self.this.woken {
             (self.history, self.began) = (History::default(), self.port.now());
         } else {
@@ -323,7 +324,8 @@ impl<P: Port> Try<P> {
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
-            self.history.consider_claims(self.shared.is_crowded());
+            was_beaten = lost_at.is_some();
+            self.history.consider_claims(self.shared.is_crowded() || !was_beaten);
         }
         self.last_home = self.touched_home();
         self.fail(Failure::Conflict(None));
@@ -336,6 +338,7 @@ impl<P: Port> Try<P> {
         let joined = if self.shared.epoch().is_none() { port::joined(&mut self.port).await } else { Ok(()) };
         let age = (self.history.failed_tries > 0).then_some(age);
         self.this = Progress::new(&self.shared, mode, age, self.this.take_scratch());
+        self.this.caller.was_beaten = was_beaten;
         joined.map_err(|failure| self.fail(failure))
     }
 

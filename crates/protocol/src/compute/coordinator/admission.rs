@@ -27,8 +27,8 @@ pub struct Admission<T> {
     mean_commit: Duration,
     /// The tries whose turns have not lapsed, oldest first.
     admitted: VecDeque<(TryNo, Now)>,
-    /// At most one request for each open section.
-    queue: VecDeque<(Caller, T, Request)>,
+    /// At most one request for each open section, with when it came.
+    queue: VecDeque<(Now, Caller, T, Request)>,
 }
 
 impl<T> Admission<T> {
@@ -61,7 +61,7 @@ impl<T> Coordinator<T> {
         } else if caller.role == Role::Retry || (self.admission.is_idle() && self.has_room()) {
             self.let_in(caller, ticket, request);
         } else {
-            self.admission.queue.push_back((caller, ticket, request));
+            self.admission.queue.push_back((self.now, caller, ticket, request));
         }
     }
 
@@ -81,7 +81,8 @@ impl<T> Coordinator<T> {
             self.admission.first_in_flight += usize::from(caller.role == Role::FirstTry);
             self.admission.in_flight += 1;
             let Admission { limit, queue, mean_commit, .. } = &mut self.admission;
-            limit.note_try(caller.role == Role::Retry, !queue.is_empty(), *mean_commit);
+            let wait = queue.front().map(|(since, ..)| self.now.saturating_sub(*since));
+            limit.note_try(caller.was_beaten, wait, *mean_commit);
             self.admission.admitted.push_back((caller.number, self.now));
         }
         self.start(ticket, request);
@@ -96,7 +97,7 @@ impl<T> Coordinator<T> {
 
     pub(super) fn admit_waiting(&mut self) {
         while self.has_room()
-            && let Some((caller, ticket, request)) = self.admission.queue.pop_front()
+            && let Some((_, caller, ticket, request)) = self.admission.queue.pop_front()
         {
             self.let_in(caller, ticket, request);
         }
@@ -112,11 +113,11 @@ impl<T> Coordinator<T> {
             self.leave_flight(number);
         }
         if self.admission.queue.iter().any(|(.., request)| self.has_passed(request.deadline)) {
-            for (caller, ticket, request) in std::mem::take(&mut self.admission.queue) {
+            for (since, caller, ticket, request) in std::mem::take(&mut self.admission.queue) {
                 if self.has_passed(request.deadline) {
                     self.complete(ticket, Err(Failure::Overloaded));
                 } else {
-                    self.admission.queue.push_back((caller, ticket, request));
+                    self.admission.queue.push_back((since, caller, ticket, request));
                 }
             }
         }

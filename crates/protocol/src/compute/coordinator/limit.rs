@@ -3,7 +3,10 @@
 //! Too few leave a distant cluster idle. Too many lose to each other, and their retries form convoys at the homes. No one
 //! number suits both, since it depends on how many other compute nodes there are and on how hot the data is. What the
 //! tries can tell is how often they lose, so the limit rises while it keeps sections waiting and few lose, and falls when
-//! many do.
+//! many do. Only a loss to another section counts: fewer tries would not prevent those to a failover or a moving slot.
+//!
+//! All coordinators see much the same share of losses, so that alone would let their limits drift apart, and the sections
+//! of the one with the lowest wait for seconds. So the longer its sections wait, the more losses a coordinator accepts.
 
 use std::time::Duration;
 
@@ -17,6 +20,13 @@ const LARGEST_RISE: usize = USUAL / STEP_PART;
 /// Between these shares of retries among all tries, the rate hardly depends on the limit.
 const FEW_RETRIES_PERCENT: usize = 8;
 const MANY_RETRIES_PERCENT: usize = 12;
+/// For each step by which sections wait longer than is usual, one more try in a hundred may be a retry.
+const USUAL_WAIT: Duration = Duration::from_millis(200);
+const WAIT_PER_PERCENT: Duration = Duration::from_millis(40);
+/// On data so hot that still more lose, more tries would only lower the rate, and lengthen the wait.
+const MOST_EXTRA_PERCENT: usize = 12;
+/// While sections wait long, a low limit must not take seconds to gather each sample.
+const HURRIED_SAMPLE: usize = 64;
 /// Commits this slow are queueing somewhere, and not far from being settled as overdue.
 const SWAMPED_COMMIT: Duration = Duration::from_millis(120);
 
@@ -46,12 +56,14 @@ impl Limit {
         }
     }
 
-    pub fn note_try(&mut self, is_retry: bool, others_wait: bool, mean_commit: Duration) {
+    /// `wait`: for how long the next in the queue has been there.
+    pub fn note_try(&mut self, is_retry: bool, wait: Option<Duration>, mean_commit: Duration) {
         self.sample.tries += 1;
         self.sample.retries += usize::from(is_retry);
-        self.sample.others_waited |= others_wait;
+        self.sample.others_waited |= wait.is_some();
+        let overdue = wait.unwrap_or_default().saturating_sub(USUAL_WAIT);
         // A step shows only once the tries that were in flight have ended.
-        if self.sample.tries < self.tries.max(USUAL) {
+        if self.sample.tries < self.tries.max(if overdue.is_zero() { USUAL } else { HURRIED_SAMPLE }) {
             return;
         }
         let Sample { tries, retries, others_waited } = std::mem::take(&mut self.sample);
@@ -61,11 +73,12 @@ impl Limit {
             return;
         }
         let is_swamped = mean_commit > SWAMPED_COMMIT && self.tries >= USUAL;
-        if percent >= MANY_RETRIES_PERCENT {
+        let extra_percent = (overdue.div_duration_f32(WAIT_PER_PERCENT) as usize).min(MOST_EXTRA_PERCENT);
+        if percent >= MANY_RETRIES_PERCENT + extra_percent {
             self.tries = (self.tries - step).max(LOWEST);
         } else if is_swamped {
             self.tries = (self.tries - step).max(USUAL);
-        } else if !self.is_crowded && others_waited {
+        } else if percent < FEW_RETRIES_PERCENT + extra_percent && others_waited {
             self.tries = (self.tries + step.min(LARGEST_RISE)).min(HIGHEST);
         }
     }
@@ -86,7 +99,7 @@ mod tests {
     fn rest(mut limit: Limit, tries_per_percent: usize, others_wait: bool, commit_ms: u64) -> Limit {
         for turn in 0..100_000 {
             let is_retry = turn * 37 % 100 < limit.tries / tries_per_percent;
-            limit.note_try(is_retry, others_wait, Duration::from_millis(commit_ms));
+            limit.note_try(is_retry, others_wait.then_some(Duration::ZERO), Duration::from_millis(commit_ms));
         }
         limit
     }
@@ -104,6 +117,16 @@ mod tests {
         assert_eq!(rest(Limit::new(None), 1000, false, 10).tries, USUAL);
         assert_eq!(rest(rest(Limit::new(None), 1000, true, 10), 1000, true, 200).tries, USUAL);
         assert_eq!(rest(Limit::new(Some(7)), 1000, true, 10).tries, 7);
+    }
+
+    #[test]
+    fn a_coordinator_that_others_have_squeezed_gets_its_share_back() {
+        // One try in ten loses whatever this one does. It has 625 sections, and a try takes 60 ms.
+        let mut limit = rest(Limit::new(None), 1, true, 10);
+        let wait = |limit: &Limit| Duration::from_millis(60) * 625 / limit.tries as u32;
+        assert!(wait(&limit) > Duration::from_secs(2));
+        (0..1500).for_each(|turn| limit.note_try(turn % 10 == 0, Some(wait(&limit)), Duration::ZERO));
+        assert!(wait(&limit) < Duration::from_millis(400));
     }
 
     #[test]
