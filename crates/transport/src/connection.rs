@@ -89,10 +89,7 @@ pub struct Connection {
     pub in_flight: bool,
     /// While the other machine does not answer: since when, and how much it had acknowledged then.
     silence: Option<(Instant, u64)>,
-    /// The totals at the last [`Connection::take_segments`].
-    segments: socket::Segments,
-    /// How many lost segments it has told of in all.
-    lost: u32,
+    losses: socket::Losses,
 }
 
 impl Connection {
@@ -109,8 +106,7 @@ impl Connection {
             writable: true,
             in_flight: false,
             silence: None,
-            segments: Default::default(),
-            lost: 0,
+            losses: Default::default(),
         }
     }
 
@@ -205,13 +201,8 @@ impl Connection {
     }
 
     /// How many segments were sent since the last call, and how many are newly known to have been lost.
-    /// A repeat counts only one call later, when the other end has had time to say that it was needless.
     pub fn take_segments(&mut self) -> (u32, u32) {
-        let now = socket::delivery(&self.stream).segments;
-        let before = std::mem::replace(&mut self.segments, now);
-        let lost = (before.repeated.wrapping_sub(now.needless).wrapping_sub(self.lost) as i32).max(0) as u32;
-        self.lost = self.lost.wrapping_add(lost);
-        (now.sent.wrapping_sub(before.sent), lost)
+        self.losses.take(socket::delivery(&self.stream).segments)
     }
 
     /// For how long the other machine has been seen not to answer. Asks the kernel, so call it sparingly.

@@ -89,6 +89,36 @@ pub struct Segments {
     pub repeated: u32,
     /// Repeats that the other end says it already had: the first copy was late, not lost.
     pub needless: u32,
+    /// The bytes that have been sent at least once, and those of them that are acknowledged.
+    pub sent_bytes: u64,
+    pub acked_bytes: u64,
+}
+
+/// Tells lost segments from late ones, however late.
+///
+/// The other end reports a needless repeat before it acknowledges anything that was sent after that repeat. So repeats
+/// count as losses only once such later bytes are acknowledged.
+#[derive(Default)]
+pub struct Losses {
+    sent: u32,
+    /// The totals as of the repeats that are to be judged next.
+    awaited: Segments,
+    /// How many losses have been told of in all.
+    told: u32,
+}
+
+impl Losses {
+    /// How many segments were sent since the last call, and how many are newly known to have been lost.
+    pub fn take(&mut self, now: Segments) -> (u32, u32) {
+        let mut lost = 0;
+        // The handshake may count as one acknowledged byte.
+        if now.acked_bytes > self.awaited.sent_bytes + 1 {
+            let repeated = std::mem::replace(&mut self.awaited, now).repeated;
+            lost = (repeated.wrapping_sub(now.needless).wrapping_sub(self.told) as i32).max(0) as u32;
+            self.told = self.told.wrapping_add(lost);
+        }
+        (now.sent.wrapping_sub(std::mem::replace(&mut self.sent, now.sent)), lost)
+    }
 }
 
 /// The start of Linux's `struct tcp_info`, which the C libraries declare only in part.
@@ -108,7 +138,9 @@ struct TcpInfo {
     notsent_bytes: u32,
     _least_rtt_and_data_in: [u32; 2],
     data_segs_out: u32,
-    _rates_and_totals: [u64; 7],
+    _rates_and_totals: [u64; 5],
+    bytes_sent: u64,
+    bytes_retrans: u64,
     dsack_dups: u32,
 }
 
@@ -134,6 +166,8 @@ pub fn delivery(stream: &TcpStream) -> Delivery {
             sent: info.data_segs_out,
             repeated: info.total_retrans,
             needless: info.dsack_dups,
+            sent_bytes: info.bytes_sent.saturating_sub(info.bytes_retrans),
+            acked_bytes: info.bytes_acked,
         },
     }
 }
@@ -148,5 +182,23 @@ pub fn raise_file_limit() -> usize {
         libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
         let raised = libc::rlimit { rlim_cur: limit.rlim_max.min(ENOUGH).max(limit.rlim_cur), ..limit };
         (if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised } else { limit }).rlim_cur as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Three segments are repeated, nothing is heard for five samples, and then all is acknowledged.
+    fn losses_with(needless: u32) -> u32 {
+        let waiting = Segments { sent: 9, repeated: 3, needless: 0, sent_bytes: 900, acked_bytes: 500 };
+        let heard = Segments { sent: 10, needless, sent_bytes: 1000, acked_bytes: 1000, ..waiting };
+        let mut losses = Losses::default();
+        [waiting; 5].into_iter().chain([heard; 2]).map(|now| losses.take(now).1).sum()
+    }
+
+    #[test]
+    fn a_repeat_is_a_loss_only_if_the_first_copy_never_came() {
+        assert_eq!([0, 1, 3].map(losses_with), [3, 2, 0]);
     }
 }

@@ -142,7 +142,11 @@ impl Scenario {
         };
         ensure!(args.nodes >= least_nodes, "{self} needs --nodes {least_nodes}");
         ensure!(!self.needs_cells() || args.cells > 0, "{self} needs cells: try --nodes 9 --cells 3");
-        ensure!(self != Scenario::LatePackets || Path::new(tunnel::DEVICE).exists(), "{self} needs {}", tunnel::DEVICE);
+        ensure!(
+            self != Scenario::LatePackets || Path::new(tunnel::DEVICE).exists(),
+            "{self} needs {}",
+            tunnel::DEVICE
+        );
         let counts_on_placement = matches!(self, Scenario::NewestAway | Scenario::LoseMajority);
         ensure!(
             !counts_on_placement || args.repair_after() >= Duration::from_secs(20),

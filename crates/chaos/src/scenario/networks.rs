@@ -1,14 +1,14 @@
 //! Cuts, loss and delay. They are silent: nobody's connection is closed.
 
 use anyhow::Result;
-use rand::{Rng, SeedableRng};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use super::trial::{A_WHILE, SILENCE, Trial, names};
 use crate::lab::Host;
-use crate::lab::tunnel::Tunnel;
 use crate::lab::network::{self, Direction};
+use crate::lab::tunnel::Tunnel;
 
 /// Which packets are lost, as the first side of a cut sees it.
 #[derive(Clone, Copy)]

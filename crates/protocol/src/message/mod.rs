@@ -52,6 +52,8 @@ pub enum Message {
     Parcel(Parcel),
     /// From a node that cannot reach the home's leader: the receiver sends this to the home's replicas.
     PassOn(HomeId, HomeRequest),
+    /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.
+    Losing(u8),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -5,6 +5,7 @@
 //! that the others are no better before it wants to leave. `journal/grey-failures.md` has the measurements.
 //!
 //! The network is judged by the packets that were really lost. A busy processor causes delays, and needless repeats.
+//! Only a packet's sender can tell that it was lost, so it tells the other end.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,6 +28,9 @@ const BAD_ONE_IN: u32 = 25;
 const SUSPECT_SAMPLES: u32 = 2;
 const LOSSY_SAMPLES: u32 = 4;
 
+/// What the other end said of a link holds this long: its next word has to cross that link.
+const HEARSAY_LIFE: Duration = Duration::from_millis(500);
+
 /// The packets that carried data to another node during one [`LinkSample::INTERVAL`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkSample {
@@ -40,11 +44,20 @@ impl LinkSample {
     pub const INTERVAL: Duration = Duration::from_millis(100);
 }
 
-/// One bit for each sample, the latest lowest.
 #[derive(Default)]
 struct Link {
+    /// One bit for each sample, the latest lowest.
     busy: u32,
     bad: u32,
+    /// How many bad samples the other end has had, and when it said so.
+    hearsay: Option<(u32, Now)>,
+}
+
+impl Link {
+    /// In the worse direction.
+    fn bad_samples(&self) -> u32 {
+        self.bad.count_ones().max(self.hearsay.map_or(0, |(samples, _)| samples))
+    }
 }
 
 /// Whose fault the lost packets are.
@@ -86,12 +99,23 @@ impl Health {
         cx.strained = true;
     }
 
-    /// Both ends of a link see its losses. The one to blame is the one that has them on most of its links.
+    pub fn note_losing(&mut self, node: NodeId, bad_samples: u8, now: Now) {
+        self.links.entry(node).and_modify(|link| link.hearsay = Some((bad_samples.into(), now)));
+    }
+
+    /// The nodes to which this one is losing packets, each with its bad samples.
+    pub fn losing(&self) -> impl Iterator<Item = (NodeId, u8)> {
+        let bad = self.links.iter().map(|(&node, link)| (node, link.bad.count_ones()));
+        bad.filter(|&(_, samples)| samples >= SUSPECT_SAMPLES).map(|(node, samples)| (node, samples as u8))
+    }
+
+    /// Both ends of a link know of its losses. The one to blame is the one that has them on most of its links.
     pub fn note_links(&mut self, samples: impl Iterator<Item = LinkSample>, now: Now) {
         let older = |bits: u32| (bits << 1) & ((1 << SAMPLES) - 1);
-        self.links
-            .values_mut()
-            .for_each(|link| *link = Link { busy: older(link.busy), bad: older(link.bad) });
+        for link in self.links.values_mut() {
+            (link.busy, link.bad) = (older(link.busy), older(link.bad));
+            link.hearsay.take_if(|(_, at)| now > *at + HEARSAY_LIFE);
+        }
         for LinkSample { node, sent, sent_again } in samples.filter(|sample| sample.sent > 0) {
             let link = self.links.entry(node).or_default();
             link.busy |= 1;
@@ -112,7 +136,7 @@ impl Health {
     /// Whether most of the links that had this many busy samples had this many bad ones.
     fn verdict(&self, samples: u32) -> Verdict {
         let judged = || self.links.values().filter(|link| link.busy.count_ones() >= samples);
-        match judged().filter(|link| link.bad.count_ones() >= samples).count() {
+        match judged().filter(|link| link.bad_samples() >= samples).count() {
             bad if bad * 2 <= judged().count() => Verdict::Sound,
             1 => Verdict::EitherEnd,
             _ => Verdict::Ours,

@@ -134,6 +134,9 @@ impl Node {
                 self.root_hint = hint.or(self.root_hint);
             }
             (_, Message::Parcel(parcel)) => self.handle_parcel(from, &parcel),
+            (Peer::Node(node), Message::Losing(samples)) => {
+                self.health.note_losing(node, samples, self.cx.now)
+            }
             (_, Message::AskStatus { with_view }) => {
                 self.cx.send(from, Message::Status(Box::new(self.status(with_view))));
             }
@@ -265,6 +268,9 @@ impl Node {
     pub fn handle_link_samples(&mut self, now: Now, samples: impl Iterator<Item = LinkSample>) {
         self.set_clock(now);
         self.health.note_links(samples, self.cx.now);
+        for (node, bad_samples) in self.health.losing() {
+            self.cx.send(Peer::Node(node), Message::Losing(bad_samples));
+        }
     }
 
     pub fn handle_disk(&mut self, now: Now, event: DiskEvent) {

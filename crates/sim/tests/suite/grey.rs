@@ -34,12 +34,14 @@ fn keep_busy(world: &mut World, peer: Peer) {
 
 /// Tells every node that its links to and from the `lossy` ones repeat a fifth of their packets.
 fn lose_packets(world: &mut World, lossy: &[NodeId], duration: Micros) {
+    lose_packets_on(world, |from, to| lossy.contains(&from) || lossy.contains(&to), duration);
+}
+
+fn lose_packets_on(world: &mut World, is_lossy: impl Fn(NodeId, NodeId) -> bool, duration: Micros) {
     for _ in 0..duration / (100 * MILLI) {
         for me in world.nodes() {
-            let sample = |node| {
-                let is_lossy = lossy.contains(&me) || lossy.contains(&node);
-                LinkSample { node, sent: 50, sent_again: if is_lossy { 10 } else { 0 } }
-            };
+            let sample =
+                |node| LinkSample { node, sent: 50, sent_again: if is_lossy(me, node) { 10 } else { 0 } };
             world.report_links(me, world.nodes().filter(|&node| node != me).map(sample));
         }
         world.run_for(100 * MILLI);
@@ -57,6 +59,14 @@ fn a_lossy_leader_hands_over_and_gets_its_place_back_when_it_is_well() {
     assert_eq!(terms(&world), before);
     lose_packets(&mut world, &[], 10 * SECOND);
     assert!(world.has_preferred_leaders());
+}
+
+#[test]
+fn a_leader_learns_from_the_others_that_it_misses_their_packets() {
+    let (mut world, ..) = stage();
+    world.run_for(SECOND);
+    lose_packets_on(&mut world, |_, to| to == 0, SECOND);
+    assert!(world.replicas().into_keys().all(|group| world.leader(group).is_some_and(|leader| leader != 0)));
 }
 
 #[test]
