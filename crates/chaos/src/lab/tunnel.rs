@@ -103,7 +103,8 @@ fn carry(mut device: File, is_closing: &AtomicBool, mut rng: SmallRng) -> u64 {
             room -= 1;
         }
         for queue in held.values_mut() {
-            while let Some((_, packet)) = queue.pop_front_if(|(due, _)| *due <= now) {
+            let ready = queue.iter().take_while(|(due, _)| *due <= now).count();
+            for (_, packet) in queue.drain(..ready) {
                 // Only what is no packet of the lab's can be refused.
                 let _ = device.write(&packet);
                 room += 1;
