@@ -86,6 +86,10 @@ impl Ops {
         true
     }
 
+    pub fn packed(&self) -> &[u8] {
+        &self.0
+    }
+
     pub fn len_bytes(&self) -> usize {
         self.0.len()
     }

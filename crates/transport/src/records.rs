@@ -13,6 +13,9 @@ const HEADER_BYTES: usize = 5;
 const MAX_PLAIN_BYTES: usize = 1 << 14;
 const MAX_SEALED_BYTES: usize = MAX_PLAIN_BYTES + 256;
 const TAG_BYTES: usize = 16;
+/// glibc leaves longer copies to an instruction that crawls on AMD's processors if the target lies just past the
+/// source within a page, as it does behind a record's header.
+const COPY_BYTES: usize = 1 << 10;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
 /// A KeyUpdate that asks for none in return.
@@ -55,7 +58,7 @@ impl Key {
         let header = [APPLICATION_DATA, 3, 3, high, low];
         out.extend_from_slice(&header);
         let body = out.len();
-        out.extend_from_slice(plain);
+        plain.chunks(COPY_BYTES).for_each(|part| out.extend_from_slice(part));
         out.push(kind);
         let nonce = self.next_nonce();
         let tag = self.aead.seal_in_place_separate_tag(nonce, Aad::from(header), &mut out[body..]);

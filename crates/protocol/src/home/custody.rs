@@ -52,10 +52,8 @@ impl Shelf {
         let mut guard = lock(&self.state);
         if let Some(state) = guard.as_mut() {
             let entries = std::mem::take(&mut *lock(&self.entries));
-            for entry in entries {
-                state.apply_entry(&entry);
-                self.entry_bytes.fetch_sub(entry.len(), Relaxed);
-            }
+            state.apply_entries(entries.iter());
+            self.entry_bytes.fetch_sub(entries.iter().map(Bytes::len).sum(), Relaxed);
             self.pages.store(state.pages.count(), Relaxed);
             self.is_contradicted.store(state.is_contradicted, Relaxed);
         }

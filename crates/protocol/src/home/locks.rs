@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
 use super::pages::keys_in;
+use super::warming::warm;
 use crate::ops::{Op, Ops};
 use crate::space::{Extent, LineMask, Lines, PageNo};
 use crate::time::Time;
@@ -26,6 +27,12 @@ pub enum Access {
         validate: bool,
     },
     Zero(Range<PageNo>),
+}
+
+impl Access {
+    pub fn page(self) -> Option<PageNo> {
+        if let Access::Lines { lines, .. } = self { Some(lines.page) } else { None }
+    }
 }
 
 pub fn accesses(ops: &Ops) -> impl Iterator<Item = Access> {
@@ -58,6 +65,10 @@ pub struct Locks {
 }
 
 impl Locks {
+    pub fn warm(&self, page: PageNo) {
+        self.holds.get(&page).into_iter().for_each(warm);
+    }
+
     pub fn blocks(&self, lines: Lines, mode: Mode) -> bool {
         self.overlapping(lines).any(|(held, _)| held != mode || mode == Mode::Write)
     }

@@ -15,6 +15,7 @@ mod pages;
 mod state;
 mod tenure;
 mod versions;
+mod warming;
 
 use bytes::Bytes;
 
@@ -35,8 +36,6 @@ pub(crate) struct Home {
     id: HomeId,
     pub state: Custody,
     role: Role,
-    /// The entry that is being applied; kept for its capacity.
-    commands: Vec<Command>,
 }
 
 enum Role {
@@ -48,22 +47,14 @@ enum Role {
 
 impl Home {
     pub fn new(id: HomeId, homes: u32) -> Home {
-        Home { id, state: Custody::new(State::new(id, homes)), role: Role::Follower, commands: Vec::new() }
+        Home { id, state: Custody::new(State::new(id, homes)), role: Role::Follower }
     }
 
     pub fn apply(&mut self, data: &Bytes, cx: &mut Context) {
-        let Role::Leader(leader) = &mut self.role else {
-            return self.state.apply_later(data.clone(), cx.config.chore_bytes());
-        };
-        let state = self.state.get();
-        self.commands.extend(Command::decode_all(data));
-        for command in &self.commands {
-            // A leader enacts a try when its decision arrives, a round trip after this.
-            if let Command::Prepare(yes) = command {
-                state.warm(&yes.ops, |extent| leader.warm(extent));
-            }
+        match &mut self.role {
+            Role::Leader(leader) => leader.apply_entry(data, self.state.get(), cx),
+            _ => self.state.apply_later(data.clone(), cx.config.chore_bytes()),
         }
-        self.commands.drain(..).for_each(|command| leader.apply(command, state, cx));
     }
 
     /// This replica has flushed the entry, in the entry's term: tells the coordinators that asked.
@@ -95,7 +86,7 @@ impl Home {
 
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Context) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.handle_request(from, request, self.state.get(), cx);
+            leader.receive(from, request, self.state.get(), cx);
         }
     }
 
@@ -113,8 +104,9 @@ impl Home {
         }
     }
 
-    pub fn handle_link_down(&mut self, peer: Peer, cx: &Context) {
+    pub fn handle_link_down(&mut self, peer: Peer, cx: &mut Context) {
         if let Role::Leader(leader) = &mut self.role {
+            leader.empty_inbox(self.state.get(), cx);
             leader.hurry_tries_of(peer, cx);
         }
     }

@@ -12,21 +12,19 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::warming::warm;
 use crate::ids::SlotId;
 use crate::message::encode;
 use crate::ops::as_bytes;
 use crate::planted::{Bug, planted};
 use crate::replica::StreamId;
-use crate::space::{Extent, LINE_BYTES, PAGE_BYTES, PageNo, slot_of};
+use crate::space::{Extent, PAGE_BYTES, PageNo, slot_of};
 use crate::time::Time;
 
 /// A stream whose reader is this far behind is given up, to be tried again.
 const MAX_BACKLOG_BYTES: usize = 96 << 20;
 /// Patches are cut into chunks of about this size.
 const PATCH_CHUNK_BYTES: usize = 256 << 10;
-
-/// Beyond these, the processor sees the pattern by itself.
-const WARMED_LINES: usize = 8;
 
 static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
@@ -106,7 +104,11 @@ impl Pages {
 
     /// Starts to fetch the extent's first lines into the processor's cache.
     pub fn warm(&self, extent: Extent) {
-        self.read(extent).iter().step_by(LINE_BYTES).take(WARMED_LINES).for_each(prefetch);
+        warm(self.read(extent));
+    }
+
+    pub fn warm_record(&self, page: PageNo) {
+        self.map.get(&page).into_iter().for_each(warm);
     }
 
     /// No byte of the page has changed since.
@@ -206,19 +208,6 @@ impl Pages {
         let held = self.map.iter().filter_map(|(page, content)| Some((page, content.bytes.as_ref()?)));
         held.fold(0, |sum, page| sum.wrapping_add(rustc_hash::FxBuildHasher.hash_one(page)))
     }
-}
-
-/// A hint to the processor. A home's data is far larger than any cache, and waiting for it is most of a node's work.
-#[inline]
-pub fn prefetch<T>(value: &T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch changes nothing, and every x86-64 processor has the instruction.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(value).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
 }
 
 /// The keys of `map` that lie in `range`, in order, found by walking whichever of the two is smaller.

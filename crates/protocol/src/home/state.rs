@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::outcomes::{Commits, Ledgers};
 use super::pages::{Pages, Piece};
 use super::tenure::{Tenure, Tenures};
+use super::warming::{MAX_WARMED_BYTES, warm};
 use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
 use crate::message::{Decision, Malformed, Participants, Settled, Shipment, Witness, decode, encode};
 use crate::ops::{Op, Ops};
@@ -141,17 +142,21 @@ impl State {
         }
     }
 
-    /// What a follower does with an entry.
-    pub fn apply_entry(&mut self, data: &[u8]) {
-        let commands: Vec<Command> = Command::decode_all(data).collect();
-        for command in &commands {
-            if let Command::Decide(key, _) = command
-                && let Some(prepared) = self.prepared.get(key)
-            {
-                self.warm(&prepared.yes.ops, |_| {});
-            }
+    /// What a follower does with its entries.
+    pub fn apply_entries<'a>(&mut self, entries: impl Iterator<Item = &'a Bytes>) {
+        let (mut commands, mut decided, mut written) = (Vec::new(), Vec::new(), Vec::new());
+        for entry in entries {
+            entry.chunks(MAX_WARMED_BYTES).take(64).for_each(warm);
+            commands.extend(Command::decode_all(entry));
+            decided.extend(commands.iter().filter_map(|command| match command {
+                Command::Decide(key, _) => Some(*key),
+                _ => None,
+            }));
+            self.warm_tries(&decided, &mut written);
+            written.drain(..).for_each(|extent| self.pages.warm(extent));
+            commands.drain(..).for_each(|command| self.apply(command));
+            decided.clear();
         }
-        commands.into_iter().for_each(|command| self.apply(command));
     }
 
     pub fn apply(&mut self, command: Command) {
@@ -206,17 +211,6 @@ impl State {
         for page in self.pages.held_in(0..PageNo::MAX) {
             if self.books.tenures.slot_of(page) == slot {
                 self.pages.write(page, 0, &[], Time::ZERO);
-            }
-        }
-    }
-
-    /// Has the processor fetch what a try will write, so that the misses of a whole entry overlap.
-    pub fn warm(&self, ops: &Ops, mut also: impl FnMut(Extent)) {
-        for op in ops.iter() {
-            if let Op::Write { page, start, bytes, .. } = op {
-                let extent = Extent { page, start, len: bytes.len() as u16 };
-                self.pages.warm(extent);
-                also(extent);
             }
         }
     }

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::pages::{Pages, prefetch};
+use super::pages::Pages;
 use super::state::add_to;
+use super::warming::warm;
 use crate::message::Readers;
 use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo, each_line};
 use crate::time::Time;
@@ -154,7 +155,7 @@ impl Versions {
 
     pub fn warm(&self, extent: Extent) {
         if let Some(times) = self.histories.get(&extent.page).and_then(|history| history.lines.as_ref()) {
-            prefetch(&times[extent.bytes().start / LINE_BYTES]);
+            warm(&times[extent.bytes().start / LINE_BYTES]);
         }
     }
 

@@ -83,9 +83,11 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
-            // Most fields are one-byte varints, for which a call to memcpy is the main cost.
-            [byte] => self.0.push(*byte),
+        match *bytes {
+            // Most fields are short varints, for which a call to memcpy is the main cost.
+            [a] => self.0.push(a),
+            [a, b] => self.0.extend_from_slice(&[a, b]),
+            [a, b, c] => self.0.extend_from_slice(&[a, b, c]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

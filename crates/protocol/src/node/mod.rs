@@ -257,7 +257,7 @@ impl Node {
         for replica in self.replicas.values_mut() {
             match (peer, &mut replica.machine) {
                 (Peer::Node(node), _) => replica.handle_link_down(node, &self.cx),
-                (Peer::Compute(_), Machine::Home(home)) => home.handle_link_down(peer, &self.cx),
+                (Peer::Compute(_), Machine::Home(home)) => home.handle_link_down(peer, &mut self.cx),
                 (Peer::Compute(_), Machine::Root(_)) => {}
             }
         }

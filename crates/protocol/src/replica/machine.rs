@@ -21,11 +21,14 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn push(&mut self, command: &impl Serialize) {
+    /// Returns whether the command has filled its entry.
+    pub fn push(&mut self, command: &impl Serialize) -> bool {
         encode(command, &mut self.open);
-        if self.open.len() >= ENTRY_BYTES {
+        let is_full = self.open.len() >= ENTRY_BYTES;
+        if is_full {
             self.closed.push(std::mem::take(&mut self.open).into());
         }
+        is_full
     }
 
     /// Makes sure that the entry which the next command joins begins with `marker`.

@@ -58,7 +58,7 @@ impl Leader {
         for (&key, prepared) in &state.prepared {
             self.witnessed.extend(prepared.yes.witness.map(|witness| ((key.epoch, witness.serial), key)));
             if let Some(decision) = prepared.enacted {
-                self.batch.push(&Command::Decide(key, decision));
+                self.batch.push(Command::Decide(key, decision));
                 continue;
             }
             let mut open = Open { settle_at: cx.now, ..Open::new(&prepared.yes, None, cx.now) };
@@ -186,7 +186,7 @@ impl Leader {
             Peer::Compute(coordinator)
                 if direct && !self.seat.reconfiguring && self.seat.voters.len() > 1 =>
             {
-                self.batch.begin_with(&Command::HasReports);
+                self.batch.mark_reports();
                 Some(Box::new(Report { coordinator, voters: self.seat.voters.clone() }))
             }
             _ => None,
@@ -195,7 +195,7 @@ impl Leader {
         let yes = Yes { key, proposal, participants, witness, report, ops };
         let patience = cx.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
         self.open.insert(key, Open::new(&yes, Some(from), cx.now + patience));
-        self.batch.push(&Command::Prepare(yes));
+        self.batch.push(Command::Prepare(yes));
     }
 
     /// The yes is durable at a majority.
@@ -208,7 +208,7 @@ impl Leader {
     pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State) {
         if let Some(open) = self.open.get_mut(&key).filter(|open| !open.decided) {
             open.decided = true;
-            self.batch.push(&Command::Decide(key, decision));
+            self.batch.push(Command::Decide(key, decision));
             // An abort need not wait for its yes to be applied, by when its own retry may have met its locks.
             if decision == Decision::Abort {
                 let (ops, proposal) = (std::mem::take(&mut open.ops), open.proposal);

@@ -6,11 +6,13 @@
 
 mod backups;
 mod commits;
+mod inbox;
 mod moves;
 mod reads;
 mod second_look;
 mod settle;
 mod strangers;
+mod unapplied;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,10 +20,12 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use self::commits::Open;
+use self::inbox::Inbox;
 use self::moves::Departure;
 pub use self::moves::SLOT_STREAM;
 use self::reads::Waiting;
 use self::strangers::Strangers;
+use self::unapplied::Unapplied;
 use super::claims::{Claims, Waiter};
 use super::feed::Feed;
 use super::locks::Locks;
@@ -33,8 +37,7 @@ use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
 use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, Way};
 use crate::planted::{Bug, planted};
-use crate::replica::{Batch, Seat};
-use crate::space::Extent;
+use crate::replica::Seat;
 use crate::status::ReplicaStatus;
 use crate::time::{Now, Time};
 
@@ -49,7 +52,8 @@ pub struct Leader {
     clock: Time,
     /// The highest ceiling in the log, applied or not.
     logged_ceiling: Time,
-    batch: Batch,
+    inbox: Inbox,
+    batch: Unapplied,
     versions: Versions,
     locks: Locks,
     claims: Claims,
@@ -96,7 +100,8 @@ impl Leader {
             seat: Seat { reconfiguring: true, ..Seat::default() },
             clock: stamp,
             logged_ceiling: state.books.ceiling,
-            batch: Batch::default(),
+            inbox: Inbox::default(),
+            batch: Unapplied::default(),
             versions: Versions::new(stamp, cx.version_budget_bytes),
             locks: Locks::default(),
             claims: Claims::default(),
@@ -134,7 +139,7 @@ impl Leader {
         if planted(Bug::NoCeiling) { self.clock } else { self.clock.min(state.books.ceiling) }
     }
 
-    pub fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
+    fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
         match request {
             HomeRequest::Inquire { .. }
             | HomeRequest::Testimony { .. }
@@ -170,7 +175,7 @@ impl Leader {
             }
             HomeRequest::Load { from, slot, shipment, part, bytes } => {
                 if !self.seat.out_of_room && (slot as usize) < state.books.tenures.slot_count() {
-                    self.batch.push(&Command::Load { from, slot, shipment, part, bytes });
+                    self.batch.push(Command::Load { from, slot, shipment, part, bytes });
                 }
             }
             HomeRequest::Loaded { shipment, parts } => self.handle_loaded(from, shipment, parts, cx),
@@ -180,7 +185,7 @@ impl Leader {
         }
     }
 
-    pub fn apply(&mut self, command: Command, state: &mut State, cx: &mut Context) {
+    fn apply(&mut self, command: Command, state: &mut State, cx: &mut Context) {
         match &command {
             Command::Prepare(yes) => self.vote_yes(yes, cx),
             &Command::Decide(key, decision) => self.apply_decision(key, decision, state, cx),
@@ -218,12 +223,8 @@ impl Leader {
         self.versions.set_readers(&pulse.readers, cx.version_budget_bytes, &state.pages);
         if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.batch
-                .push(&Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
+                .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
         }
-    }
-
-    pub fn warm(&self, extent: Extent) {
-        self.versions.warm(extent);
     }
 
     pub fn has_long_readers(&self) -> bool {
@@ -250,6 +251,7 @@ impl Leader {
 
     pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Context) -> Vec<Bytes> {
         self.seat.clone_from(seat);
+        self.empty_inbox(state, cx);
         if tick {
             self.claims.lapse(cx.now, |waiter| self.waiting.holds(waiter));
             self.expire_waiting(state, cx);
@@ -264,7 +266,7 @@ impl Leader {
         let step = cx.config.ceiling_step;
         if self.clock.stamp_count() + step / 2 >= self.logged_ceiling.stamp_count() {
             self.logged_ceiling = Time::of_stamp(self.clock.stamp_count() + step);
-            self.batch.push(&Command::Ceiling(self.logged_ceiling));
+            self.batch.push(Command::Ceiling(self.logged_ceiling));
         }
         self.batch.take(seat)
     }
@@ -272,7 +274,7 @@ impl Leader {
     fn age(&mut self, cx: &Context) {
         if cx.now >= self.aged_at.0 + cx.config.age_step {
             let (live, next_epoch) = (cx.view.computes.keys().copied().collect(), cx.view.next_epoch);
-            self.batch.push(&Command::Age { live, next_epoch, sweep_below: self.aged_at.1 });
+            self.batch.push(Command::Age { live, next_epoch, sweep_below: self.aged_at.1 });
             self.aged_at = (cx.now, self.clock);
             self.orders.retain(|&epoch, _| !cx.view.is_fenced(epoch));
             self.orders_pruned_below = next_epoch;

@@ -211,7 +211,7 @@ impl Leader {
             unreachable!("only this leader gives the slot away")
         };
         let tenure = Tenure::Given { by_move: it.shipment.by_move, from, since, kept: true };
-        self.batch.push(&Command::Tenure(it.slot, tenure));
+        self.batch.push(Command::Tenure(it.slot, tenure));
         self.giving = Some((it.slot, tenure));
         state.pages.close_stream(SLOT_STREAM);
         it.phase = Phase::Giving;
@@ -255,7 +255,7 @@ impl Leader {
             {
                 self.clock = self.clock.max(moved.since);
                 self.batch
-                    .push(&Command::Tenure(slot, Tenure::Held { by_move: moved.number, since: moved.since }));
+                    .push(Command::Tenure(slot, Tenure::Held { by_move: moved.number, since: moved.since }));
             }
         }
     }
@@ -280,7 +280,7 @@ impl Leader {
                 && self.taken.insert((slot, by_move))
             {
                 self.clock = self.clock.max(since);
-                self.batch.push(&Command::Tenure(slot, tenure));
+                self.batch.push(Command::Tenure(slot, tenure));
             }
         }
     }
@@ -302,7 +302,7 @@ impl Leader {
                 && cx.view.slots[slot as usize] != self.home
                 && cx.view.moved.get(&slot).is_some_and(|moved| moved.number >= by_move)
             {
-                self.batch.push(&Command::Purge { slot, by_move });
+                self.batch.push(Command::Purge { slot, by_move });
             }
         }
     }

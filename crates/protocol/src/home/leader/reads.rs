@@ -94,10 +94,9 @@ impl Leader {
     pub(super) fn serve_fresh_reads(&mut self, state: &State, cx: &mut Context) {
         let mut reads = std::mem::take(&mut self.fresh_reads);
         let extents = reads.iter().flat_map(|(_, read)| &read.extents);
-        for &extent in extents.filter(|extent| extent.is_valid()) {
-            state.pages.warm(extent);
-            self.versions.warm(extent);
-        }
+        let extents = extents.copied().filter(|extent| extent.is_valid());
+        extents.clone().for_each(|extent| state.pages.warm(extent));
+        extents.for_each(|extent| self.versions.warm(extent));
         for (waiter, read) in reads.drain(..) {
             self.handle_read(waiter, HomeRequest::Read(waiter.1, read), state, cx);
         }

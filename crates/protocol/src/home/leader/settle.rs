@@ -173,7 +173,7 @@ impl Leader {
         }
         match open {
             Some((key, true)) => self.settle(key, state, cx),
-            None if is_first => self.batch.push(&Command::Close { epoch, serial }),
+            None if is_first => self.batch.push(Command::Close { epoch, serial }),
             _ => {}
         }
     }

@@ -1,0 +1,85 @@
+//! Working in batches: a round's requests wait here, so that the memory that they need is [fetched](crate::home::warming) together.
+//!
+//! They are then handled in the order in which they came, so to the protocol this is only a slow network.
+
+use bytes::Bytes;
+
+use super::Leader;
+use crate::context::Context;
+use crate::home::locks::{Access, accesses};
+use crate::home::state::{Command, State};
+use crate::home::warming::warm;
+use crate::ids::{Peer, TryKey};
+use crate::message::HomeRequest;
+use crate::space::{Extent, PageNo};
+
+/// Enough to overlap their misses, and few enough for what they fetch to stay in the cache.
+const MAX_WAITING_REQUESTS: usize = 128;
+
+/// The lists after the first are empty between batches, and kept for their capacity.
+#[derive(Default)]
+pub(super) struct Inbox {
+    requests: Vec<(Peer, HomeRequest)>,
+    commands: Vec<Command>,
+    decided: Vec<TryKey>,
+    written: Vec<Extent>,
+    validated: Vec<PageNo>,
+}
+
+impl Leader {
+    pub fn receive(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
+        self.inbox.requests.push((from, request));
+        if self.inbox.requests.len() == MAX_WAITING_REQUESTS {
+            self.empty_inbox(state, cx);
+        }
+    }
+
+    pub fn empty_inbox(&mut self, state: &mut State, cx: &mut Context) {
+        self.warm_requests(state);
+        let mut requests = std::mem::take(&mut self.inbox.requests);
+        for (from, request) in requests.drain(..) {
+            self.handle_request(from, request, state, cx);
+        }
+        self.inbox.requests = requests;
+    }
+
+    fn warm_requests(&mut self, state: &State) {
+        let Inbox { requests, decided, written, validated, .. } = &mut self.inbox;
+        for (_, request) in requests {
+            match request {
+                HomeRequest::Decide(key, _) => decided.push(*key),
+                HomeRequest::Prepare(prepare) => {
+                    validated.extend(accesses(&prepare.ops).filter_map(Access::page))
+                }
+                _ => {}
+            }
+        }
+        decided.iter().filter_map(|key| self.open.get(key)).for_each(warm);
+        state.warm_tries(decided, written);
+        validated.drain(..).for_each(|page| state.pages.warm_record(page));
+        written.iter().for_each(|extent| self.locks.warm(extent.page));
+        written.iter().for_each(|&extent| state.pages.warm(extent));
+        written.drain(..).for_each(|extent| self.versions.warm(extent));
+        decided.clear();
+    }
+
+    pub fn apply_entry(&mut self, data: &Bytes, state: &mut State, cx: &mut Context) {
+        let mut commands = std::mem::take(&mut self.inbox.commands);
+        commands.extend(self.batch.of_entry(data));
+        for command in &commands {
+            match command {
+                Command::Prepare(yes) => self.open.get(&yes.key).into_iter().for_each(warm),
+                Command::Decide(key, _) => state.prepared.get(key).into_iter().for_each(warm),
+                _ => {}
+            }
+        }
+        for command in &commands {
+            if let Command::Decide(key, _) = command {
+                // Freeing the ops writes to their start.
+                state.prepared.get(key).and_then(|it| it.yes.ops.packed().first()).into_iter().for_each(warm);
+            }
+        }
+        commands.drain(..).for_each(|command| self.apply(command, state, cx));
+        self.inbox.commands = commands;
+    }
+}

@@ -1,0 +1,62 @@
+//! The commands that a leader has logged and not yet applied.
+//!
+//! While it leads, the entries that commit are exactly those that it made, in order. So it keeps their commands, and
+//! need not decode and copy again what it has encoded.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::home::state::Command;
+use crate::replica::{Batch, Seat};
+
+/// Bounded as the uncommitted log is: by the tries that are open, until a leader without a majority steps down.
+#[derive(Default)]
+pub(super) struct Unapplied {
+    batch: Batch,
+    commands: VecDeque<Command>,
+    /// How many of the commands each entry holds, and how many are in none yet.
+    counts: VecDeque<usize>,
+    open_count: usize,
+    /// The entries that were handed to the log.
+    entries: VecDeque<Bytes>,
+}
+
+impl Unapplied {
+    pub fn push(&mut self, command: Command) {
+        let ends_entry = self.batch.push(&command);
+        self.commands.push_back(command);
+        self.open_count += 1;
+        if ends_entry {
+            self.counts.push_back(std::mem::take(&mut self.open_count));
+        }
+    }
+
+    /// The next command is a prepare that wants reports.
+    pub fn mark_reports(&mut self) {
+        self.batch.begin_with(&Command::HasReports);
+    }
+
+    /// The entries to append.
+    pub fn take(&mut self, seat: &Seat) -> Vec<Bytes> {
+        let entries = self.batch.take(seat);
+        if !entries.is_empty() && self.open_count > 0 {
+            self.counts.push_back(std::mem::take(&mut self.open_count));
+        }
+        self.entries.extend(entries.iter().cloned());
+        entries
+    }
+
+    /// The commands of an entry that has committed.
+    pub fn of_entry(&mut self, data: &Bytes) -> impl Iterator<Item = Command> {
+        // The replica adds empty entries of its own.
+        let count = if data.is_empty() {
+            0
+        } else {
+            let is_next = self.entries.pop_front().is_some_and(|own| std::ptr::eq(&own[..], &data[..]));
+            assert!(is_next, "a leader applies only its own entries, in order");
+            self.counts.pop_front().expect("each entry has a count")
+        };
+        self.commands.drain(..count)
+    }
+}
