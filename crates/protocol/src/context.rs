@@ -44,7 +44,7 @@ pub struct Config {
 impl Config {
     /// How much of its log a follower applies at a time.
     pub(crate) fn chore_bytes(&self) -> usize {
-        self.chunk_bytes / 4
+        self.chunk_bytes * 2
     }
 
     pub fn new(id: NodeId, layout: Layout, seed: u64) -> Config {

@@ -48,19 +48,25 @@ impl Op<'_> {
     }
 }
 
-/// A packed list of [`Op`]s.
+/// A packed list of [`Op`]s. A follower leaves the bytes where they lie, in the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Ops(Arc<[u8]>);
+pub struct Ops<B = Arc<[u8]>>(B);
 
-impl Serialize for Ops {
+impl<B: AsRef<[u8]>> Serialize for Ops<B> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.packed())
     }
 }
 
-impl<'de> Deserialize<'de> for Ops {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Ops, D::Error> {
+impl<'de, B: From<&'de [u8]>> Deserialize<'de> for Ops<B> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Ops<B>, D::Error> {
         <&[u8]>::deserialize(deserializer).map(|bytes| Ops(bytes.into()))
+    }
+}
+
+impl From<Ops<&[u8]>> for Ops {
+    fn from(ops: Ops<&[u8]>) -> Ops {
+        Ops::from_packed(ops.0)
     }
 }
 
@@ -69,15 +75,21 @@ impl Ops {
     pub fn from_packed(packed: &[u8]) -> Ops {
         Ops(packed.into())
     }
+}
+
+impl<B: AsRef<[u8]>> Ops<B> {
+    pub fn borrowed(&self) -> Ops<&[u8]> {
+        Ops(self.packed())
+    }
 
     /// Stops at the first op that does not decode; [`Ops::is_valid`] tells whether there is one.
     pub fn iter(&self) -> impl Iterator<Item = Op<'_>> + Clone {
-        let mut rest = &self.0[..];
+        let mut rest = self.packed();
         std::iter::from_fn(move || take_op(&mut rest))
     }
 
     pub fn is_valid(&self) -> bool {
-        let mut rest = &self.0[..];
+        let mut rest = self.packed();
         while !rest.is_empty() {
             if !take_op(&mut rest).is_some_and(|op| op.is_valid()) {
                 return false;
@@ -87,11 +99,11 @@ impl Ops {
     }
 
     pub fn packed(&self) -> &[u8] {
-        &self.0
+        self.0.as_ref()
     }
 
     pub fn len_bytes(&self) -> usize {
-        self.0.len()
+        self.packed().len()
     }
 }
 

@@ -3,18 +3,25 @@
 //! Nothing waits for a follower to apply its entries, and that is much of a node's work. So a follower only stacks
 //! them on the shelf, and the driver is offered a [`Chore`] once there are enough. Whoever needs the state applies what
 //! is left first. The protocol therefore sees the same state whenever chores are run, and if they never are.
+//!
+//! A checkpoint's chunks are made on the shelf too, all but the last: only that one must match a place in the log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 
+use super::follower::apply_entries;
 use super::state::State;
+use crate::replica::{StreamId, Streamed};
 
 /// With this many chores' worth on the shelf, the node's own thread applies it.
-const MAX_CHORES_BEHIND: usize = 32;
+const MAX_CHORES_BEHIND: usize = 8;
+/// With this many of a stream's chunks asked for, a chore is offered. With the most, the node's own thread makes them.
+const CHUNKS_PER_CHORE: usize = 4;
+const MAX_CHUNKS_BEHIND: usize = 16;
 
 pub struct Custody {
     /// None while the state is on the shelf.
@@ -22,6 +29,7 @@ pub struct Custody {
     shelf: Arc<Shelf>,
     /// Stacked since the last chore was offered.
     unoffered_bytes: usize,
+    unoffered_chunks: usize,
 }
 
 #[derive(Default)]
@@ -32,6 +40,18 @@ struct Shelf {
     entry_bytes: AtomicUsize,
     pages: AtomicU64,
     is_contradicted: AtomicBool,
+    errands: Mutex<BTreeMap<StreamId, Errand>>,
+}
+
+/// The chunks of a stream that chores are to make, and have made.
+#[derive(Default)]
+struct Errand {
+    chunk_bytes: usize,
+    wanted: usize,
+    /// Added to only while the state is locked, which keeps them in order.
+    made: Vec<Bytes>,
+    /// The walk has ended, or the stream has overrun.
+    is_over: bool,
 }
 
 /// Work that may be done on any thread, at any time.
@@ -39,7 +59,15 @@ pub struct Chore(Arc<Shelf>);
 
 impl Chore {
     pub fn run(self) {
-        drop(self.0.catch_up());
+        let mut guard = self.0.catch_up();
+        let Some(state) = guard.as_mut() else { return };
+        while let Some((stream, chunk_bytes)) = self.0.next_errand() {
+            let (chunks, is_over) = state.pages.stream(stream, chunk_bytes).unwrap_or((Vec::new(), true));
+            let mut errands = lock(&self.0.errands);
+            let errand = errands.get_mut(&stream).expect("an errand ends only while the state is away");
+            errand.made.extend(chunks);
+            (errand.wanted, errand.is_over) = (errand.wanted - 1, is_over);
+        }
     }
 }
 
@@ -48,11 +76,17 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Shelf {
+    fn next_errand(&self) -> Option<(StreamId, usize)> {
+        let errands = lock(&self.errands);
+        let (&stream, errand) = errands.iter().find(|(_, errand)| errand.wanted > 0 && !errand.is_over)?;
+        Some((stream, errand.chunk_bytes))
+    }
+
     fn catch_up(&self) -> MutexGuard<'_, Option<Box<State>>> {
         let mut guard = lock(&self.state);
         if let Some(state) = guard.as_mut() {
             let entries = std::mem::take(&mut *lock(&self.entries));
-            state.apply_entries(entries.iter());
+            apply_entries(state, entries.iter());
             self.entry_bytes.fetch_sub(entries.iter().map(Bytes::len).sum(), Relaxed);
             self.pages.store(state.pages.count(), Relaxed);
             self.is_contradicted.store(state.is_contradicted, Relaxed);
@@ -63,7 +97,7 @@ impl Shelf {
 
 impl Custody {
     pub fn new(state: State) -> Custody {
-        Custody { own: Some(Box::new(state)), shelf: Arc::default(), unoffered_bytes: 0 }
+        Custody { own: Some(Box::new(state)), shelf: Arc::default(), unoffered_bytes: 0, unoffered_chunks: 0 }
     }
 
     /// The state, with every entry applied.
@@ -106,9 +140,39 @@ impl Custody {
         }
     }
 
+    /// Asks for a stream's next chunk, and returns those that are ready.
+    pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
+        if self.own.is_none() {
+            let mut errands = lock(&self.shelf.errands);
+            let errand = errands.entry(stream).or_insert_with(|| Errand { chunk_bytes, ..Errand::default() });
+            if !errand.is_over && errand.wanted < MAX_CHUNKS_BEHIND {
+                errand.wanted += 1;
+                self.unoffered_chunks += 1;
+                return Streamed::More(std::mem::take(&mut errand.made));
+            }
+        }
+        let streamed = self.get().stream(stream, chunk_bytes);
+        let mut errands = lock(&self.shelf.errands);
+        let made =
+            errands.get_mut(&stream).map(|errand| std::mem::take(&mut errand.made)).unwrap_or_default();
+        if !matches!(streamed, Streamed::More(_)) {
+            errands.remove(&stream);
+        }
+        match streamed {
+            Streamed::More(chunks) => Streamed::More([made, chunks].concat()),
+            Streamed::Last(chunks) => Streamed::Last([made, chunks].concat()),
+            Streamed::Overrun => Streamed::Overrun,
+        }
+    }
+
+    pub fn close_stream(&mut self, stream: StreamId) {
+        self.get().pages.close_stream(stream);
+        lock(&self.shelf.errands).remove(&stream);
+    }
+
     pub fn offer(&mut self, chore_bytes: usize) -> Option<Chore> {
-        (self.unoffered_bytes >= chore_bytes).then(|| {
-            self.unoffered_bytes = 0;
+        (self.unoffered_bytes >= chore_bytes || self.unoffered_chunks >= CHUNKS_PER_CHORE).then(|| {
+            (self.unoffered_bytes, self.unoffered_chunks) = (0, 0);
             Chore(self.shelf.clone())
         })
     }
@@ -128,7 +192,7 @@ mod tests {
         let helper = std::thread::spawn(move || offered.into_iter().for_each(Chore::run));
         for number in 1..50_000 {
             let mut entry = Vec::new();
-            encode(&Command::Ceiling(Time(number)), &mut entry);
+            encode(&<Command>::Ceiling(Time(number)), &mut entry);
             custody.apply_later(entry.into(), 16);
             custody.offer(16).into_iter().for_each(|chore| chores.send(chore).unwrap());
             match number % 101 {

@@ -2,12 +2,13 @@
 //!
 //! Every replica keeps the [`state`], which is all that the log builds: [`pages`], prepared tries and
 //! [`outcomes`]. The [`leader`] adds what can be rebuilt or done without after a failover: line
-//! [`versions`], [`locks`], [`claims`] and the [`feed`] for caches. So a follower does little more than copy
+//! [`versions`], [`locks`], [`claims`] and the [`feed`] for caches. So a [`follower`] does little more than copy
 //! bytes, and [`custody`] lets another thread do that.
 
 mod claims;
 mod custody;
 mod feed;
+mod follower;
 mod leader;
 mod locks;
 mod outcomes;

@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 use super::outcomes::{Commits, Ledgers};
 use super::pages::{Pages, Piece};
 use super::tenure::{Tenure, Tenures};
-use super::warming::{MAX_WARMED_BYTES, warm};
 use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
 use crate::message::{Decision, Malformed, Participants, Settled, Shipment, Witness, decode, encode};
 use crate::ops::{Op, Ops};
@@ -18,10 +17,10 @@ use crate::space::{Extent, PageNo};
 use crate::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Command {
+pub enum Command<O = Ops> {
     /// Begins an entry in which some prepare wants reports, so that no other entry need be searched.
     HasReports,
-    Prepare(Yes),
+    Prepare(Yes<O>),
     Decide(TryKey, Decision),
     /// The try with this id, which is not prepared, never may be.
     Close {
@@ -57,13 +56,13 @@ pub enum Command {
 
 /// A logged yes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Yes {
+pub struct Yes<O = Ops> {
     pub key: TryKey,
     pub proposal: Time,
     pub participants: Participants,
     pub witness: Option<Witness>,
     pub report: Option<Box<Report>>,
-    pub ops: Ops,
+    pub ops: O,
 }
 
 /// Asks the voters to tell the coordinator when they have flushed a yes.
@@ -73,8 +72,8 @@ pub struct Report {
     pub voters: SmallVec<[NodeId; 6]>,
 }
 
-impl Command {
-    pub fn decode_all(mut data: &[u8]) -> impl Iterator<Item = Command> {
+impl<'a> Command<Ops<&'a [u8]>> {
+    pub fn decode_all(mut data: &'a [u8]) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let command;
             (command, data) =
@@ -83,7 +82,7 @@ impl Command {
         })
     }
 
-    pub fn reports(data: &[u8]) -> impl Iterator<Item = (TryKey, Time, Box<Report>)> {
+    pub fn reports(data: &'a [u8]) -> impl Iterator<Item = (TryKey, Time, Box<Report>)> {
         // A command's first byte is its variant's number.
         let data = if data.first() == Some(&0) { data } else { &[] };
         Command::decode_all(data).filter_map(|command| match command {
@@ -111,6 +110,24 @@ pub struct Books {
     pub ledgers: Ledgers,
     pub commits: Commits,
     pub tenures: Tenures,
+}
+
+impl Books {
+    pub fn note_prepare<O>(&mut self, yes: &Yes<O>) {
+        if let Some(witness) = yes.witness {
+            self.ledgers.forget_below(yes.key.epoch, witness.forget_below);
+        }
+    }
+
+    /// Returns a commit's ops and time.
+    pub fn note_decision<O>(&mut self, yes: Yes<O>, decision: Decision) -> Option<(O, Time)> {
+        let Decision::Commit(time) = decision else { return None };
+        if let Some(witness) = yes.witness {
+            self.ledgers.commit(yes.key.epoch, witness.serial);
+        }
+        self.commits.record(yes.key, time, yes.participants);
+        Some((yes.ops, time))
+    }
 }
 
 #[derive(Debug)]
@@ -142,43 +159,17 @@ impl State {
         }
     }
 
-    /// What a follower does with its entries.
-    pub fn apply_entries<'a>(&mut self, entries: impl Iterator<Item = &'a Bytes>) {
-        let (mut commands, mut decided, mut written) = (Vec::new(), Vec::new(), Vec::new());
-        for entry in entries {
-            entry.chunks(MAX_WARMED_BYTES).take(64).for_each(warm);
-            commands.extend(Command::decode_all(entry));
-            decided.extend(commands.iter().filter_map(|command| match command {
-                Command::Decide(key, _) => Some(*key),
-                _ => None,
-            }));
-            self.warm_tries(&decided, &mut written);
-            written.drain(..).for_each(|extent| self.pages.warm(extent));
-            commands.drain(..).for_each(|command| self.apply(command));
-            decided.clear();
-        }
-    }
-
-    pub fn apply(&mut self, command: Command) {
+    pub fn apply<O: Into<Ops>>(&mut self, command: Command<O>) {
         match command {
             Command::HasReports => {}
             Command::Prepare(yes) => {
-                if let Some(witness) = yes.witness {
-                    self.books.ledgers.forget_below(yes.key.epoch, witness.forget_below);
-                }
-                self.prepared.insert(yes.key, Prepared { yes, enacted: None });
+                self.books.note_prepare(&yes);
+                self.keep(yes);
             }
             Command::Decide(key, decision) => {
-                let Some(Prepared { yes, enacted }) = self.prepared.remove(&key) else { return };
-                self.is_contradicted |= enacted.is_some_and(|enacted| enacted != decision);
-                let Decision::Commit(time) = decision else { return };
-                if enacted.is_none() || planted(Bug::AddAppliedTwice) {
-                    enact(&mut self.pages, &self.books.tenures, &yes.ops, time, |_: &Pages, _, _| {});
+                if let Some((ops, time)) = self.conclude(key, decision) {
+                    self.enact(ops.borrowed(), time);
                 }
-                if let Some(witness) = yes.witness {
-                    self.books.ledgers.commit(key.epoch, witness.serial);
-                }
-                self.books.commits.record(key, time, yes.participants);
             }
             Command::Close { epoch, serial } => self.books.ledgers.close(epoch, serial),
             Command::Ceiling(ceiling) => self.books.ceiling = self.books.ceiling.max(ceiling),
@@ -207,6 +198,23 @@ impl State {
         }
     }
 
+    pub fn keep<O: Into<Ops>>(&mut self, yes: Yes<O>) {
+        let Yes { key, proposal, participants, witness, report, ops } = yes;
+        let yes = Yes { key, proposal, participants, witness, report, ops: ops.into() };
+        self.prepared.insert(key, Prepared { yes, enacted: None });
+    }
+
+    /// Does all that a logged decision asks for but the writes. Returns those that are still to be made.
+    pub fn conclude(&mut self, key: TryKey, decision: Decision) -> Option<(Ops, Time)> {
+        let Prepared { yes, enacted } = self.prepared.remove(&key)?;
+        self.is_contradicted |= enacted.is_some_and(|enacted| enacted != decision);
+        self.books.note_decision(yes, decision).filter(|_| enacted.is_none() || planted(Bug::AddAppliedTwice))
+    }
+
+    pub fn enact(&mut self, ops: Ops<&[u8]>, time: Time) {
+        enact(&mut self.pages, &self.books.tenures, ops, time, |_: &Pages, _, _| {});
+    }
+
     fn clear(&mut self, slot: SlotId) {
         for page in self.pages.held_in(0..PageNo::MAX) {
             if self.books.tenures.slot_of(page) == slot {
@@ -219,7 +227,7 @@ impl State {
     pub fn enact_early(&mut self, key: TryKey, decision: Decision, observer: impl Observer) -> bool {
         let Some(prepared) = self.prepared.get_mut(&key) else { return false };
         if let (None, Decision::Commit(time)) = (prepared.enacted.replace(decision), decision) {
-            enact(&mut self.pages, &self.books.tenures, &prepared.yes.ops, time, observer);
+            enact(&mut self.pages, &self.books.tenures, prepared.yes.ops.borrowed(), time, observer);
         }
         true
     }
@@ -269,7 +277,7 @@ impl State {
     }
 }
 
-fn enact(pages: &mut Pages, tenures: &Tenures, ops: &Ops, time: Time, mut observer: impl Observer) {
+fn enact(pages: &mut Pages, tenures: &Tenures, ops: Ops<&[u8]>, time: Time, mut observer: impl Observer) {
     for op in ops.iter() {
         match op {
             Op::Read(_) => {}

@@ -7,7 +7,8 @@
 
 use super::state::State;
 use crate::ids::TryKey;
-use crate::ops::Op;
+use crate::ops::{Op, Ops};
+use crate::prefetch::prefetch;
 use crate::space::{Extent, LINE_BYTES};
 
 /// Beyond this, the processor sees the pattern by itself.
@@ -20,25 +21,24 @@ pub fn warm<T: ?Sized>(value: &T) {
     let end = start.wrapping_add(size_of_val(value).min(MAX_WARMED_BYTES));
     let mut line = start.wrapping_sub(start.addr() % LINE_BYTES);
     while line < end {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch changes nothing, whatever its address, and every x86-64 processor has the instruction.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(line.cast());
-        }
+        prefetch(line);
         line = line.wrapping_add(LINE_BYTES);
     }
 }
 
+pub fn written<B: AsRef<[u8]>>(ops: &Ops<B>) -> impl Iterator<Item = Extent> {
+    ops.iter().filter_map(|op| match op {
+        Op::Write { page, start, bytes, .. } => Some(Extent { page, start, len: bytes.len() as u16 }),
+        _ => None,
+    })
+}
+
 impl State {
-    /// Fetches these tries' records and ops, and adds what they write to `written`.
-    pub fn warm_tries(&self, keys: &[TryKey], written: &mut Vec<Extent>) {
+    /// Fetches these tries' records and ops, and adds what they write to `extents`.
+    pub fn warm_tries(&self, keys: &[TryKey], extents: &mut Vec<Extent>) {
         let tries = keys.iter().filter_map(|key| self.prepared.get(key));
         tries.clone().for_each(warm);
         tries.clone().for_each(|prepared| warm(prepared.yes.ops.packed()));
-        for op in tries.flat_map(|prepared| prepared.yes.ops.iter()) {
-            if let Op::Write { page, start, bytes, .. } = op {
-                written.push(Extent { page, start, len: bytes.len() as u16 });
-            }
-        }
+        tries.for_each(|prepared| extents.extend(written(&prepared.yes.ops)));
     }
 }

@@ -160,14 +160,14 @@ impl Machine {
 
     pub fn close_stream(&mut self, stream: StreamId) {
         if let Machine::Home(home) = self {
-            home.state.get().pages.close_stream(stream);
+            home.state.close_stream(stream);
         }
     }
 
     pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
         match self {
             Machine::Root(root) => Streamed::Last(vec![root.save()]),
-            Machine::Home(home) => home.state.get().stream(stream, chunk_bytes),
+            Machine::Home(home) => home.state.stream(stream, chunk_bytes),
         }
     }
 

@@ -34,7 +34,7 @@ impl Unapplied {
 
     /// The next command is a prepare that wants reports.
     pub fn mark_reports(&mut self) {
-        self.batch.begin_with(&Command::HasReports);
+        self.batch.begin_with(&<Command>::HasReports);
     }
 
     /// The entries to append.

@@ -1,0 +1,85 @@
+//! Applying many entries at once, as a follower does.
+//!
+//! The result is that of [`State::apply`] on each command. But most tries are prepared and decided within the same run of
+//! entries, and those never enter the state: their writes go from the log straight into the pages, a batch at a time.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::state::{Command, State};
+use super::warming::{MAX_WARMED_BYTES, warm, written};
+use crate::ops::Ops;
+use crate::space::Extent;
+use crate::time::Time;
+
+/// Enough to overlap their misses.
+const MAX_DUE_COMMITS: usize = 32;
+
+/// A committed try's ops.
+enum Source<'a> {
+    Log(Ops<&'a [u8]>),
+    /// It was prepared in an earlier run.
+    Kept(Ops),
+}
+
+impl Source<'_> {
+    fn ops(&self) -> Ops<&[u8]> {
+        match self {
+            Source::Log(ops) => ops.borrowed(),
+            Source::Kept(ops) => ops.borrowed(),
+        }
+    }
+}
+
+/// The commits whose writes are still to be made, in the log's order.
+#[derive(Default)]
+struct Due<'a> {
+    commits: Vec<(Source<'a>, Time)>,
+    /// Kept for its capacity.
+    extents: Vec<Extent>,
+}
+
+impl Due<'_> {
+    fn enact(&mut self, state: &mut State) {
+        self.commits.iter().for_each(|(source, _)| warm(source.ops().packed()));
+        self.commits.iter().for_each(|(source, _)| self.extents.extend(written(&source.ops())));
+        self.extents.drain(..).for_each(|extent| state.pages.warm(extent));
+        self.commits.drain(..).for_each(|(source, time)| state.enact(source.ops(), time));
+    }
+}
+
+pub fn apply_entries<'a>(state: &mut State, entries: impl Iterator<Item = &'a Bytes>) {
+    let (mut undecided, mut due) = (FxHashMap::default(), Due::default());
+    for command in entries.inspect(|entry| warm_entry(entry)).flat_map(|entry| Command::decode_all(entry)) {
+        match command {
+            Command::Prepare(yes) => {
+                state.books.note_prepare(&yes);
+                undecided.insert(yes.key, yes);
+            }
+            Command::Decide(key, decision) => {
+                due.commits.extend(match undecided.remove(&key) {
+                    Some(yes) => {
+                        state.books.note_decision(yes, decision).map(|(ops, at)| (Source::Log(ops), at))
+                    }
+                    None => state.conclude(key, decision).map(|(ops, at)| (Source::Kept(ops), at)),
+                });
+                if due.commits.len() == MAX_DUE_COMMITS {
+                    due.enact(state);
+                }
+            }
+            // None of the others looks at the prepared tries.
+            other => {
+                due.enact(state);
+                state.apply(other);
+            }
+        }
+    }
+    due.enact(state);
+    undecided.into_values().for_each(|yes| state.keep(yes));
+}
+
+/// Decoding hops from one command to the next, which the processor cannot foresee.
+fn warm_entry(entry: &[u8]) {
+    const MAX_PARTS: usize = 64;
+    entry.chunks(MAX_WARMED_BYTES).take(MAX_PARTS).for_each(warm);
+}
