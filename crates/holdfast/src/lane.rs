@@ -84,10 +84,10 @@ impl Lane {
             refusals: Mutex::default(),
             counters: Mutex::default(),
         });
-        let its_lane = lane.clone();
+        let (its_lane, pacer) = (lane.clone(), Pacer::new(&cluster.layout));
         let thread = thread::Builder::new().name("holdfast-lane".into()).spawn(move || {
             let _abort = AbortOnPanic;
-            its_lane.run(endpoint, coordinator);
+            its_lane.run(endpoint, pacer, coordinator);
         });
         let thread =
             thread.map_err(|error| Error::Unavailable(format!("cannot start an I/O thread: {error}")))?;
@@ -95,9 +95,8 @@ impl Lane {
         Ok(lane)
     }
 
-    fn run(&self, mut endpoint: Endpoint, mut coordinator: Coordinator<Arc<Mailbox>>) {
+    fn run(&self, mut endpoint: Endpoint, mut pacer: Pacer, mut coordinator: Coordinator<Arc<Mailbox>>) {
         let (mut letters, mut view_version) = (Vec::new(), 0);
-        let mut pacer = Pacer::default();
         loop {
             let closed = {
                 let mut inbox = lock(&self.inbox);
@@ -127,7 +126,7 @@ impl Lane {
                 return;
             }
             if self.load() > FEW_SECTIONS {
-                pacer.pause(&mut endpoint);
+                pacer.pause(&endpoint);
             }
             self.listen(&mut endpoint, &mut coordinator);
         }

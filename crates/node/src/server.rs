@@ -9,7 +9,6 @@ use holdfast_protocol::node::{Config, LinkSample, Node, Restore};
 use holdfast_storage::{Identity, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
-use crate::courier::Courier;
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
 use crate::metrics::Metrics;
@@ -28,7 +27,8 @@ const EVENTS_PER_CLOCK_READING: usize = 32;
 
 pub struct Server {
     node: Node,
-    courier: Courier,
+    endpoint: Endpoint,
+    pacer: Pacer,
     /// One round's; kept for its capacity.
     events: Vec<Event>,
     disk: DiskThreads,
@@ -79,7 +79,8 @@ impl Server {
         tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, "listening");
         Ok(Server {
             node,
-            courier: Courier::start(endpoint)?,
+            endpoint,
+            pacer: Pacer::new(&cluster.layout),
             events: Vec::new(),
             disk,
             helpers: Helpers::start()?,
@@ -102,18 +103,17 @@ impl Server {
     pub fn serve(mut self, stop: &AtomicBool) -> Result<Ending, Error> {
         let dir = self.dir.clone();
         let failed = |cause| Error::Storage { dir: dir.clone(), cause };
-        let (mut counters_logged, mut pacer) = (Instant::now(), Pacer::default());
+        let mut counters_logged = Instant::now();
         while !stop.load(Ordering::Relaxed) && !self.node.wants_restart() {
             self.round().map_err(failed)?;
-            pacer.pause(&mut self.courier.unflushed());
+            self.pacer.pause(&self.endpoint);
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
                 counters_logged = Instant::now();
                 self.metrics.log();
             }
         }
         // Closed links tell the peers to elect other leaders without waiting for a timeout.
-        self.courier.flush();
-        drop(self.courier);
+        drop(self.endpoint);
         self.disk.stop().map_err(failed)?;
         self.metrics.log();
         tracing::info!("stopped");
@@ -127,7 +127,7 @@ impl Server {
         }
         if woke >= self.links_sampled_at + LinkSample::INTERVAL {
             self.links_sampled_at = woke;
-            self.node.handle_link_samples(self.origin.elapsed(), self.courier.endpoint().sample_links());
+            self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
         }
         self.node.advance(self.origin.elapsed());
 
@@ -135,15 +135,16 @@ impl Server {
         self.signpost.follow(self.node.signpost());
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
-        let (view, mut endpoint) = (self.node.view(), self.courier.endpoint());
+        let (view, endpoint) = (self.node.view(), &mut self.endpoint);
         if self.addressed.replace(view.version) != Some(view.version) {
             endpoint.set_nodes(&view.nodes);
         }
         self.node.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
-        self.courier.dispatch(&mut endpoint);
+        endpoint.flush();
         self.node.drain_chores().for_each(|(rank, chore)| self.helpers.assign(rank, chore));
 
         let took = self.origin.elapsed() - woke;
+        self.node.note_round(took);
         self.metrics.note_round(took, self.disk.unflushed_bytes(), endpoint.counters());
         Ok(())
     }
@@ -153,11 +154,11 @@ impl Server {
         let wait = self.node.next_wake().saturating_sub(self.origin.elapsed()).min(LONGEST_WAIT);
         if self.disk.is_swamped() {
             // To its peers the node is now cut off, so they go on without it.
-            self.courier.flush();
+            self.endpoint.flush();
             std::thread::sleep(wait.min(SWAMPED_WAIT));
             return self.origin.elapsed();
         }
-        self.courier.exchange(wait, &mut self.events);
+        self.endpoint.poll(wait, |event| self.events.push(event));
         let (woke, mut now) = (self.origin.elapsed(), Now::ZERO);
         for (count, event) in self.events.drain(..).enumerate() {
             if count % EVENTS_PER_CLOCK_READING == 0 {

@@ -3,11 +3,14 @@
 //! A loop that runs as fast as it can sends nearly empty packets until it is out of CPU, and a packet costs the kernel
 //! and the network far more than the messages in it. So a loop has an allowance of packets a second, and sleeps off what
 //! it overdraws while the next round's messages pile up. A light load never waits, and the more peers a busy loop has,
-//! the longer its rounds.
+//! the longer its rounds. A round has a cost of its own too, in waking the threads at both ends, so a busy loop with one
+//! peer is paced as if it had several.
 
 use std::time::{Duration, Instant};
 
-use crate::Endpoint;
+use holdfast_protocol::layout::Layout;
+
+use crate::{Counters, Endpoint};
 
 /// How much unused allowance is kept.
 const BURST: Duration = Duration::from_millis(20);
@@ -15,41 +18,55 @@ const BURST: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(8);
 /// A shorter sleep costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
-const DEFAULT_PACKETS_PER_S: u32 = 12_000;
+const PACKETS_PER_CORE_S: u32 = 3_000;
+/// One thread cannot make use of more.
+const MOST_CORES: usize = 8;
+/// A round counts as at least this many packets...
+const PACKETS_PER_ROUND: u32 = 8;
+/// ...unless its loop sends under a megabyte a second. Then latency matters more.
+const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 
 #[derive(Debug)]
 pub struct Pacer {
     per_packet: Duration,
-    packets_sent: u64,
+    spans_machines: bool,
+    counted: Counters,
     /// When the packets sent so far are paid for.
     paid_at: Instant,
 }
 
-impl Default for Pacer {
-    /// `HOLDFAST_PACKETS_PER_S` changes the allowance; 0 lifts it.
-    fn default() -> Pacer {
+impl Pacer {
+    /// The allowance follows the machine's cores. `HOLDFAST_PACKETS_PER_S` sets it instead, and 0 lifts it.
+    pub fn new(layout: &Layout) -> Pacer {
         let setting = std::env::var("HOLDFAST_PACKETS_PER_S").ok().and_then(|value| value.parse().ok());
-        let allowance = setting.unwrap_or(DEFAULT_PACKETS_PER_S);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_CORES);
+        let allowance = setting.unwrap_or(PACKETS_PER_CORE_S * cores as u32);
         Pacer {
             per_packet: Duration::from_secs(1).checked_div(allowance).unwrap_or_default(),
-            packets_sent: 0,
+            spans_machines: layout.machine_count() > 1,
+            counted: Counters::default(),
             paid_at: Instant::now(),
         }
     }
-}
 
-impl Pacer {
-    /// Call at the end of each round. Flushes before it sleeps.
-    pub fn pause(&mut self, endpoint: &mut Endpoint) {
-        let (now, packets_sent) = (Instant::now(), endpoint.counters().packets_sent);
-        let new = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
-        // With few peers, rounds fill their packets unaided, and a pause only adds latency.
-        let new = if endpoint.has_many_peers() { new } else { 0 };
-        let owed = self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + self.per_packet * new as u32;
+    /// Call at the end of each round, after the flush.
+    pub fn pause(&mut self, endpoint: &Endpoint) {
+        let before = std::mem::replace(&mut self.counted, endpoint.counters());
+        // Among a few processes of one machine, packets are cheap and a pause only adds latency.
+        if !self.spans_machines && !endpoint.has_many_peers() {
+            return;
+        }
+        let packets = self.counted.packets_sent - before.packets_sent;
+        let cost = self.cost(packets as u32, (self.counted.bytes_sent - before.bytes_sent) as u32);
+        let now = Instant::now();
+        let owed = self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + cost;
         self.paid_at = owed.min(now + LONGEST_PAUSE);
         if self.paid_at >= now + SHORTEST_PAUSE {
-            endpoint.flush();
-            std::thread::sleep(self.paid_at.saturating_duration_since(Instant::now()));
+            std::thread::sleep(self.paid_at - now);
         }
+    }
+
+    fn cost(&self, packets: u32, bytes: u32) -> Duration {
+        (self.per_packet * PACKETS_PER_ROUND).min(TIME_PER_BYTE * bytes).max(self.per_packet * packets)
     }
 }

@@ -25,6 +25,8 @@ struct Link {
     offer: Offer,
     heartbeat_at: Now,
     letters: Vec<u8>,
+    /// How much the last parcel held. The next is given room for more, so that it seldom has to grow.
+    last_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -91,6 +93,9 @@ impl Links {
 
     pub fn post(&mut self, to: Peer, label: Label, body: Body) {
         let link = self.links.entry(to).or_default();
+        if link.letters.is_empty() {
+            link.letters.reserve(PARCEL_BYTES.min(link.last_bytes * 2));
+        }
         label.write(body, &mut link.letters);
         if link.letters.len() >= PARCEL_BYTES {
             self.closed.push((to, std::mem::take(&mut link.letters)));
@@ -112,7 +117,7 @@ impl Links {
         self.links.retain(|&to, link| {
             let is_watched = link.watched || now < link.watched_until;
             if !link.letters.is_empty() || (is_watched && now >= link.heartbeat_at) {
-                link.heartbeat_at = now + self.heartbeat;
+                (link.heartbeat_at, link.last_bytes) = (now + self.heartbeat, link.letters.len());
                 let letters = std::mem::take(&mut link.letters);
                 out.push((to, parcel(link, letters)));
             }

@@ -8,18 +8,21 @@
 //!
 //! - [`links`]: the parcels' heartbeats, which say within a third of a second that a way is blocked
 //! - [`router`]: a node's part. It takes the other corner of the grid, a detour, or in the end a direct link
+//! - [`laggards`]: which corners are so slow that the other is the better way
 //! - [`uplink`]: a compute node's part. It talks to one node only, and takes another when that fails it
 //! - [`relay`]: one gateway of each cell merges the cell's stamps, beats and reports for the root
 //!
 //! All of it may lose, delay and reorder messages, as any network may, and can do nothing worse.
 
 mod grid;
+mod laggards;
 mod links;
 mod relay;
 mod router;
 mod uplink;
 
 pub use self::grid::Grid;
+pub(crate) use self::laggards::Lag;
 pub(crate) use self::relay::Relay;
 pub(crate) use self::router::Router;
 pub(crate) use self::uplink::Uplink;

@@ -1,7 +1,7 @@
 //! A node's part in carrying letters: its own, its compute nodes', and as a gateway everybody's.
 //!
 //! The usual way is the sender's gateway, the corner in its cell, the receiver's gateway, and the receiver. Each node on
-//! it looks only at its own links. If the first corner is down it takes the other. If the next node is down it hands the
+//! it looks only at its own links. If the first corner is down, or lags, it takes the other. If the next node is down it hands the
 //! letter to any neighbour, which sends it straight to its address; with no neighbour left, to any node that it hears,
 //! and with none it sends the letter there itself. A node
 //! whose gateway is down acts as its own. Letters keep their order for as long as no link changes.
@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::grid::{Grid, Place};
+use super::laggards::Laggards;
 use super::links::Links;
 use crate::ids::{NodeId, Peer};
 use crate::layout::Layout;
@@ -36,6 +37,9 @@ pub struct Router {
     /// The gateways of this machine's cell and column.
     neighbours: Vec<NodeId>,
     links: Links,
+    laggards: Laggards,
+    /// The next node towards each address, and whether that is a detour. Worked out afresh after each tick.
+    ways: FxHashMap<NodeId, (NodeId, bool)>,
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
     gateway: Option<NodeId>,
     reaches_most: bool,
@@ -65,6 +69,8 @@ impl Router {
             neighbours: Vec::new(),
             grid,
             links: Links::new(&layout.timing),
+            laggards: Laggards::default(),
+            ways: FxHashMap::default(),
             gateway: None,
             reaches_most: true,
             addresses: FxHashMap::default(),
@@ -94,6 +100,7 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
+        self.ways.clear();
         let own = self.own_gateway;
         own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
         self.gateway = own.filter(|&own| self.links.offer(Peer::Node(own), now).is_some_and(|it| it.gateway));
@@ -110,6 +117,8 @@ impl Router {
             self.addresses.retain(|_, (_, at)| now < *at + KEEP_ADDRESSES_FOR);
             self.contacts.retain(|_, at| now < *at + KEEP_CONTACTS_FOR);
             self.down_until.retain(|_, until| now < *until);
+            let lag = |&node: &NodeId| Some((self.links.offer(Peer::Node(node), now)?.lag_us, node));
+            self.laggards.review(self.neighbours.iter().filter_map(lag).collect(), now);
         }
     }
 
@@ -163,34 +172,40 @@ impl Router {
         next.map(|next| self.links.post(next, label, body)).is_some()
     }
 
-    fn next_node(&self, to: NodeId, detoured: &mut bool, now: Now) -> NodeId {
+    fn next_node(&mut self, to: NodeId, detoured: &mut bool, now: Now) -> NodeId {
         if *detoured {
             return to;
         }
         if let Some(gateway) = self.gateway {
             return gateway;
         }
-        let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else { return to };
+        let next;
+        (next, *detoured) = self.ways.get(&to).copied().unwrap_or_else(|| {
+            let way = self.find_way(to, now);
+            self.ways.insert(to, way);
+            way
+        });
+        next
+    }
+
+    fn find_way(&self, to: NodeId, now: Now) -> (NodeId, bool) {
+        let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else { return (to, false) };
         let is_up = |node: &NodeId| self.is_up(*node, now);
         let usual = if here == there {
             Some(to).filter(is_up)
         } else if self.grid.are_in_line(here, there) {
             Some(self.grid.gateway(there)).filter(is_up)
         } else {
-            self.grid.corners(here, there).map(|corner| self.grid.gateway(corner)).find(is_up)
+            let corners = self.grid.corners(here, there).map(|corner| self.grid.gateway(corner));
+            corners.filter(is_up).min_by_key(|&corner| self.laggards.contains(corner))
         };
-        usual.unwrap_or_else(|| {
-            *detoured = true;
-            // Always the same neighbour for one address, which keeps the order and makes few new connections.
-            let (first, second) = self.neighbours.split_at(to as usize % self.neighbours.len().max(1));
-            second
-                .iter()
-                .chain(first)
-                .copied()
-                .find(is_up)
-                .or_else(|| self.links.any_node_up(now))
-                .unwrap_or(to)
-        })
+        if let Some(next) = usual {
+            return (next, false);
+        }
+        // Always the same neighbour for one address, which keeps the order and makes few new connections.
+        let (first, second) = self.neighbours.split_at(to as usize % self.neighbours.len().max(1));
+        let neighbour = second.iter().chain(first).copied().find(is_up);
+        (neighbour.or_else(|| self.links.any_node_up(now)).unwrap_or(to), true)
     }
 
     pub fn handle_link_down(&mut self, peer: Peer, now: Now) {

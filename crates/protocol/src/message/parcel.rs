@@ -6,7 +6,12 @@ use serde::{Deserialize, Serialize};
 use super::{Message, decode, encode};
 use crate::ids::{NodeId, Peer};
 
-const LENGTH_BYTES: usize = 4;
+/// A letter starts with a word of four bytes: the length of its body, and these flags above that.
+const FROM_COMPUTE: u32 = 1 << 28;
+const ADDRESSED: u32 = 1 << 29;
+const TO_COMPUTE: u32 = 1 << 30;
+const DETOURED: u32 = 1 << 31;
+const LENGTH_MASK: u32 = FROM_COMPUTE - 1;
 
 /// Also a link's heartbeat, with or without letters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +21,7 @@ pub struct Parcel {
     /// The sender relies on this link, and wants heartbeats back.
     pub watches: bool,
     pub offer: Offer,
-    /// Each letter's [`Label`], the length of its body in four bytes, and the body.
+    /// Each letter's length, [`Label`] and body. A gateway reads a million labels a second, so they are laid out by hand.
     pub letters: Bytes,
 }
 
@@ -27,10 +32,12 @@ pub struct Offer {
     pub gateway: bool,
     /// It is gathering for its cell, and the root answers it.
     pub relay: bool,
+    /// About how long a letter waits there for the round under way, in microseconds.
+    pub lag_us: u32,
 }
 
 /// A node, or a compute node by way of the node that it is attached to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
     pub node: NodeId,
     pub compute: Option<u64>,
@@ -44,9 +51,29 @@ impl Address {
     pub fn peer(self) -> Peer {
         self.compute.map_or(Peer::Node(self.node), Peer::Compute)
     }
+
+    #[inline]
+    fn write(self, letters: &mut Vec<u8>) {
+        letters.extend_from_slice(&self.node.to_le_bytes()[..3]);
+        self.compute.into_iter().for_each(|compute| letters.extend_from_slice(&compute.to_le_bytes()));
+    }
+
+    #[inline]
+    fn read(rest: &mut &[u8], is_compute: bool) -> Option<Address> {
+        let [low, middle, high] = take(rest)?;
+        let compute = if is_compute { Some(u64::from_le_bytes(take(rest)?)) } else { None };
+        Some(Address { node: NodeId::from_le_bytes([low, middle, high, 0]), compute })
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[inline]
+fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+    let (bytes, after) = rest.split_first_chunk()?;
+    *rest = after;
+    Some(*bytes)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     /// For a compute node, filled in by the node that it hands the letter to.
     pub from: Address,
@@ -75,29 +102,41 @@ impl Label {
     }
 
     /// Appends a letter with this label.
+    #[inline]
     pub fn write(&self, body: Body, letters: &mut Vec<u8>) {
-        encode(self, letters);
-        letters.extend_from_slice(&[0; LENGTH_BYTES]);
+        let word_at = letters.len();
+        letters.extend_from_slice(&[0; 4]);
+        self.from.write(letters);
+        self.to.into_iter().for_each(|to| to.write(letters));
         let start = letters.len();
         match body {
             Body::Message(message) => encode(message, letters),
             Body::Sealed(bytes) => letters.extend_from_slice(bytes),
         }
-        let len = (letters.len() - start) as u32;
-        letters[start - LENGTH_BYTES..start].copy_from_slice(&len.to_le_bytes());
+        let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
+        let word = (letters.len() - start) as u32
+            | flag(self.from.compute.is_some(), FROM_COMPUTE)
+            | flag(self.to.is_some(), ADDRESSED)
+            | flag(self.to.is_some_and(|to| to.compute.is_some()), TO_COMPUTE)
+            | flag(self.detoured, DETOURED);
+        letters[word_at..word_at + 4].copy_from_slice(&word.to_le_bytes());
     }
 }
 
 impl Parcel {
     /// The labels and bodies, up to the first that is malformed.
+    #[inline]
     pub fn letters(&self) -> impl Iterator<Item = (Label, &[u8])> {
         let mut rest = &self.letters[..];
         std::iter::from_fn(move || {
-            let (label, after) = decode(rest).ok()?;
-            let (len, after) = after.split_first_chunk::<LENGTH_BYTES>()?;
-            let body;
-            (body, rest) = after.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-            Some((label, body))
+            let word = u32::from_le_bytes(take(&mut rest)?);
+            let from = Address::read(&mut rest, word & FROM_COMPUTE != 0)?;
+            let to = match word & ADDRESSED {
+                0 => None,
+                _ => Some(Address::read(&mut rest, word & TO_COMPUTE != 0)?),
+            };
+            let body = rest.split_off(..(word & LENGTH_MASK) as usize)?;
+            Some((Label { from, to, detoured: word & DETOURED != 0 }, body))
         })
     }
 }

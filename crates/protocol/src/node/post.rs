@@ -1,7 +1,9 @@
 //! A node's dealings with the [cells](crate::cells), in a cluster that has them.
 
+use std::time::Duration;
+
 use super::Node;
-use crate::cells::{Relay, Router};
+use crate::cells::{Lag, Relay, Router};
 use crate::context::Context;
 use crate::ids::{NodeId, Peer};
 use crate::message::{Address, Body, Contents, Label, Message, Offer, Parcel, Pulse, Report, RootRequest};
@@ -10,6 +12,7 @@ use crate::time::Now;
 pub(super) struct Post {
     pub router: Router,
     pub relay: Relay,
+    lag: Lag,
 }
 
 impl Post {
@@ -17,6 +20,7 @@ impl Post {
         Some(Post {
             router: Router::new(cx.me(), &cx.config.layout, &cx.view, cx.now)?,
             relay: Relay::default(),
+            lag: Lag::default(),
         })
     }
 
@@ -30,6 +34,11 @@ impl Post {
 }
 
 impl Node {
+    /// How long the driver took over the last round, if it can tell.
+    pub fn note_round(&mut self, took: Duration) {
+        self.post.iter_mut().for_each(|post| post.lag.note_round(took, self.cx.now));
+    }
+
     pub(super) fn handle_parcel(&mut self, sender: Peer, parcel: &Parcel) {
         let now = self.cx.now;
         self.post.iter_mut().for_each(|post| post.router.hear(sender, parcel, now));
@@ -63,7 +72,7 @@ impl Node {
 
     /// Turns the round's messages into letters, and those into parcels.
     pub(super) fn send_parcels(&mut self) {
-        let Some(Post { router, relay }) = &mut self.post else { return };
+        let Some(Post { router, relay, lag }) = &mut self.post else { return };
         let cx = &mut self.cx;
         for (leader, to, reply) in relay.replies.drain(..) {
             router.forward(
@@ -80,7 +89,11 @@ impl Node {
             false if self.root_leader == Some(cx.me()) => Now::ZERO,
             false => cx.config.layout.timing.link_silence(),
         };
-        let offer = Offer { gateway: cx.now < self.root_heard_at + patience, relay: relay.is_answered(cx) };
+        let offer = Offer {
+            gateway: cx.now < self.root_heard_at + patience,
+            relay: relay.is_answered(cx),
+            lag_us: lag.as_micros(),
+        };
         router.send(offer, cx.now, &mut cx.messages);
     }
 }

@@ -326,6 +326,9 @@ impl World {
             }
         }
         node.advance(now);
+        // Rounds take no time here, so the nodes take turns at saying that they lag, and letters change their ways.
+        let lags = (u64::from(id) + now.as_secs() / 3).is_multiple_of(16);
+        node.note_round(std::time::Duration::from_millis(if lags { 5 } else { 0 }));
         *roster = (node.view().ordered_at > 0).then(|| node.view().nodes.len()).max(*roster);
         if signpost.as_ref() != node.signpost() {
             *signpost = node.signpost().cloned();

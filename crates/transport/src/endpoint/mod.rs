@@ -258,17 +258,8 @@ impl Endpoint {
 
     /// Flushes, waits up to `timeout` for something to happen, and passes what did to `deliver`.
     /// May return early with nothing.
-    pub fn poll(&mut self, timeout: impl Into<Option<Duration>>, deliver: impl FnMut(Event)) {
+    pub fn poll(&mut self, timeout: impl Into<Option<Duration>>, mut deliver: impl FnMut(Event)) {
         self.flush();
-        self.receive(timeout, deliver);
-    }
-
-    pub fn has_unflushed(&self) -> bool {
-        !self.unflushed.is_empty()
-    }
-
-    /// [`Endpoint::poll`] without the flush. It does not wait while anything is unflushed.
-    pub fn receive(&mut self, timeout: impl Into<Option<Duration>>, mut deliver: impl FnMut(Event)) {
         let timeout = [timeout.into(), self.longest_wait()].into_iter().flatten().min();
         match self.poll.poll(&mut self.events, timeout) {
             // A signal came, or the process was paused. Sockets must be heard before any timer is believed.

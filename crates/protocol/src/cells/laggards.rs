@@ -1,0 +1,77 @@
+//! Which neighbours are too slow to be used as corners.
+//!
+//! A section's letters pass some thirty gateways, so nearly every section would wait for the slowest machine. Two corners
+//! lead to each address, and a gateway says in its parcels how long its rounds are. Going round one that lags also takes
+//! work off it. Each change of way may reorder a few prepares, whose tries then run again, so changes are kept rare.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::NodeId;
+use crate::time::Now;
+
+/// No less than this is worth going round.
+const LEAST_LAG_US: u32 = 500;
+/// A laggard's rounds are this many times as long as the median's.
+const TIMES_MEDIAN: u32 = 2;
+/// Once spared it may not lag any more, and only time can show whether that is why.
+const SPARE_FOR: Duration = Duration::from_secs(30);
+/// A node's lag is a mean over about this long.
+const MEAN_OVER: Duration = Duration::from_secs(1);
+
+/// How long a node's rounds are, each counted by the time that it took, as a letter meets them.
+#[derive(Debug, Default)]
+pub struct Lag {
+    mean_s: f32,
+    noted_at: Now,
+}
+
+impl Lag {
+    pub fn note_round(&mut self, took: Duration, now: Now) {
+        let since = now.saturating_sub(std::mem::replace(&mut self.noted_at, now));
+        self.mean_s += (took.as_secs_f32() - self.mean_s) * since.div_duration_f32(MEAN_OVER).min(1.0);
+    }
+
+    pub fn as_micros(&self) -> u32 {
+        (self.mean_s * 1e6) as u32
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Laggards {
+    spared_until: BTreeMap<NodeId, Now>,
+}
+
+impl Laggards {
+    /// Takes the lag of each neighbour that is up, in microseconds.
+    pub fn review(&mut self, mut lags: Vec<(u32, NodeId)>, now: Now) {
+        lags.sort_unstable();
+        let median = lags.get(lags.len() / 2).map_or(0, |&(lag, _)| lag);
+        let bar = median.saturating_mul(TIMES_MEDIAN).max(LEAST_LAG_US);
+        let lagging = lags.iter().filter(|&&(lag, _)| lag > bar);
+        self.spared_until.extend(lagging.map(|&(_, node)| (node, now + SPARE_FOR)));
+        self.spared_until.retain(|_, until| now < *until);
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.spared_until.contains_key(&node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_neighbour_far_behind_the_rest_is_spared_and_then_for_a_while() {
+        let (mut laggards, at) = (Laggards::default(), Now::from_secs);
+        laggards.review(vec![(5000, 1), (4000, 2), (6000, 3)], at(0));
+        laggards.review(vec![(10, 1), (10, 2), (400, 3)], at(1));
+        assert!(!(1..=3).any(|node| laggards.contains(node)));
+        laggards.review(vec![(400, 1), (500, 2), (3000, 3)], at(2));
+        laggards.review(vec![(400, 1), (500, 2), (400, 3)], at(20));
+        assert!(laggards.contains(3) && !laggards.contains(2));
+        laggards.review(vec![(400, 1), (500, 2), (400, 3)], at(40));
+        assert!(!laggards.contains(3));
+    }
+}
