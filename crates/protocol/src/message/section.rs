@@ -156,6 +156,8 @@ pub enum HomeReply {
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.
 pub const CLAIM_LAPSE: std::time::Duration = std::time::Duration::from_millis(600);
+/// The unit of [`Prepare::patience`]. A try gets one for each MiB.
+pub const PATIENCE_STEP: std::time::Duration = std::time::Duration::from_millis(25);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
@@ -269,8 +271,9 @@ pub struct Prepare {
     pub witness: Option<Witness>,
     /// Each voter also reports `Held` to the coordinator, which saves half a round trip.
     pub direct: bool,
-    /// The try's size over all participants, in whole MiB: a large try is given longer to arrive.
-    pub size_mib: u8,
+    /// How many [`PATIENCE_STEP`]s longer than usual its prepares may take to arrive everywhere, because it is large or
+    /// the cluster is slow. Settling it sooner would abort it.
+    pub patience: u8,
     /// The version of the map by which the try was split among its homes.
     pub map_version: u64,
     pub ops: Ops,

@@ -2,7 +2,8 @@
 //!
 //! When a new piece's span does not meet the try's, the try moves up to the later of the two: the homes confirm that what
 //! it has read still holds then, or it fails before the program sees the new bytes. The same round trip moves up the
-//! pieces that were prefetched and are still unread, and those that have changed are simply dropped.
+//! pieces that were prefetched and are still unread, and those that have changed are dropped. If the program then reads one
+//! of those, all are fetched again together.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -80,7 +81,8 @@ impl<P: Port> Try<P> {
                 _ => None,
             };
             if question.optional {
-                lines.into_iter().for_each(|lines| self.this.reads.confirm_unread(lines, until));
+                lines.iter().for_each(|&lines| self.this.reads.confirm_unread(lines, until));
+                self.this.dropped.extend(lines.into_iter().filter(|_| until.is_none()));
             } else {
                 self.this.reads.confirm_read(&lines, until.ok_or(GARBLED)?);
             }

@@ -37,7 +37,7 @@ use super::port::{
 use super::shared::Chart;
 use crate::ids::{Age, HomeId, TryId};
 use crate::message::{HomeReply, Refusal};
-use crate::space::{Extent, OFFSET_LIMIT, PAGE_BYTES, PageNo};
+use crate::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use crate::time::{Now, Time};
 
 /// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
@@ -85,6 +85,8 @@ struct Progress {
     questions: Vec<Question>,
     /// A read-only try's whole pages, as of its stamp. Empty once the try is over.
     pinned: FxHashMap<PageNo, Bytes>,
+    /// Prefetched lines that were let go unread, because they could not be confirmed.
+    dropped: Vec<Lines>,
     /// A read-only try has let go of some of what it read.
     forgot_reads: bool,
     /// Fetches by a writing try that the cache could have served.
@@ -137,6 +139,7 @@ impl Progress {
             writes,
             questions,
             pinned: FxHashMap::default(),
+            dropped: Vec::new(),
             forgot_reads: false,
             cacheable_fetches: 0,
             extensions: 0,

@@ -118,6 +118,7 @@ impl<P: Port> Try<P> {
             while !self.read_at_hand(offset, into)? {
                 let mut missing = Extents::new();
                 self.find_missing(offset, into.len(), &mut missing);
+                self.add_dropped(&mut missing);
                 let step = match missing.is_empty() {
                     false => self.fetch(&mut missing, cacheable).await,
                     true => self.move_up().await,
@@ -169,6 +170,18 @@ impl<P: Port> Try<P> {
                 let whole = fetches == FETCHES_BEFORE_WHOLE_PAGE && self.history.failed_tries == 0;
                 missing
                     .push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
+            }
+        }
+    }
+
+    /// One by one, each would take a round trip to fetch and another to move up, which drops yet others.
+    fn add_dropped(&mut self, missing: &mut Extents) {
+        let is_wanted = |lines: &Lines, wanted: &[Extent]| wanted.iter().any(|it| it.page == lines.page);
+        if self.this.dropped.iter().any(|lines| is_wanted(lines, missing)) {
+            let (mut dropped, wanted) = (std::mem::take(&mut self.this.dropped), missing.clone());
+            dropped.retain(|lines| !is_wanted(lines, &wanted));
+            for extent in dropped.into_iter().map(covering) {
+                self.find_missing(extent.offset(), extent.len.into(), missing);
             }
         }
     }

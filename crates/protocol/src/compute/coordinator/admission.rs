@@ -3,28 +3,19 @@
 //! Beyond what the cluster can serve, more tries at once only conflict more. So a section's first try waits its turn,
 //! first come first served, before its first read. A retry goes straight in, since it has a place in line at the homes.
 //! A try stops counting when it ends or its turn lapses, so slow, stuck and idle ones hold nobody up for long.
-//! The lapse grows with the time that commits take: a fixed one would lift the limit just when the cluster is swamped.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use super::Coordinator;
 use super::limit::Limit;
 use crate::compute::port::{Caller, Failure, Request, Role, TryNo};
 use crate::time::Now;
 
-const SHORTEST_LAPSE: Duration = Duration::from_millis(100);
-const LONGEST_LAPSE: Duration = Duration::from_millis(500);
-const COMMITS_PER_LAPSE: u32 = 8;
-/// How many commits the moving mean remembers, roughly.
-const COMMITS_IN_MEAN: u32 = 64;
-
 pub struct Admission<T> {
     in_flight: usize,
     /// Those among them that are first tries.
     first_in_flight: usize,
     pub limit: Limit,
-    mean_commit: Duration,
     /// The tries whose turns have not lapsed, oldest first.
     admitted: VecDeque<(TryNo, Now)>,
     /// At most one request for each open section, with when it came.
@@ -37,15 +28,9 @@ impl<T> Admission<T> {
             in_flight: 0,
             first_in_flight: 0,
             limit: Limit::new(fixed_limit),
-            mean_commit: Duration::ZERO,
             admitted: VecDeque::new(),
             queue: VecDeque::new(),
         }
-    }
-
-    pub fn note_commit(&mut self, took: Duration) {
-        self.mean_commit =
-            (self.mean_commit * (COMMITS_IN_MEAN - 1) + took.min(LONGEST_LAPSE)) / COMMITS_IN_MEAN;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -80,9 +65,9 @@ impl<T> Coordinator<T> {
             open.in_flight = Some(caller.role);
             self.admission.first_in_flight += usize::from(caller.role == Role::FirstTry);
             self.admission.in_flight += 1;
-            let Admission { limit, queue, mean_commit, .. } = &mut self.admission;
+            let Admission { limit, queue, in_flight, .. } = &mut self.admission;
             let wait = queue.front().map(|(since, ..)| self.now.saturating_sub(*since));
-            limit.note_try(caller.was_beaten, wait, *mean_commit);
+            limit.note_try(caller.was_beaten, *in_flight, wait, self.patience.lag());
             self.admission.admitted.push_back((caller.number, self.now));
         }
         self.start(ticket, request);
@@ -105,7 +90,7 @@ impl<T> Coordinator<T> {
 
     pub(super) fn sweep_admission(&mut self) {
         self.shared.set_crowded(self.admission.limit.is_crowded);
-        let lapse = (self.admission.mean_commit * COMMITS_PER_LAPSE).clamp(SHORTEST_LAPSE, LONGEST_LAPSE);
+        let lapse = self.patience.turn();
         while let Some(&(number, at)) = self.admission.admitted.front()
             && self.since(at) >= lapse
         {

@@ -9,12 +9,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::routes::SUSPECT_AFTER;
 use super::{Coordinator, Direct};
 use crate::compute::port::{Caller, Commit, Done, Failure};
 use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
 use crate::message::{
-    Decision, HomeRequest, Outcome, Participant, Participants, Prepare, Refusal, RequestId, Vote, Witness,
+    Decision, HomeRequest, Outcome, PATIENCE_STEP, Participant, Participants, Prepare, Refusal, RequestId,
+    Vote, Witness,
 };
 use crate::ops::Ops;
 use crate::planted::{Bug, planted};
@@ -22,7 +22,6 @@ use crate::time::{Now, Time};
 
 /// With no more commits than this under way, latency matters more than the number of messages.
 const LIGHT_LOAD: usize = 4;
-const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
 /// How much longer each MiB of a try is given to reach the disks.
 const PATIENCE_PER_MIB: Duration = Duration::from_millis(100);
 /// How long to wait for a witness that the try does not otherwise need. The next try picks another.
@@ -175,7 +174,8 @@ impl<T> Coordinator<T> {
         self.commits.last_key = key;
         let participants: Participants =
             shares.iter().map(|&(home, _)| Participant { home, term: self.routes.get(home).term }).collect();
-        let size_mib = (len_bytes >> 20) as u8;
+        let (size_mib, settle) = ((len_bytes >> 20) as u8, self.config.layout.timing.settle());
+        let lag_steps = self.patience.steps_before_settling(settle);
         self.commits.large.extend((len_bytes >= LARGE_BYTES).then_some((key, len_bytes, self.now)));
         let direct = match self.config.direct {
             // Through cells, followers seldom know the way to a compute node.
@@ -197,7 +197,7 @@ impl<T> Coordinator<T> {
                 age: caller.age,
                 witness: (home == id.witness).then_some(witness),
                 direct,
-                size_mib,
+                patience: size_mib + lag_steps,
                 map_version,
                 ops: Ops::from_packed(ops),
             };
@@ -208,7 +208,7 @@ impl<T> Coordinator<T> {
             open.claims.retain(|home| ballots.iter().all(|ballot| ballot.home != *home));
         }
         let settle_at =
-            self.now + self.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
+            self.now + settle + PATIENCE_STEP * u32::from(lag_steps) + PATIENCE_PER_MIB * u32::from(size_mib);
         let sent = Sent {
             ticket,
             caller,
@@ -277,7 +277,7 @@ impl<T> Coordinator<T> {
         sent.time = sent.time.max(proposal);
         if sent.ballots.iter().all(|ballot| ballot.yes) {
             let (time, buffer) = (sent.time, std::mem::take(&mut sent.buffer));
-            self.admission.note_commit(self.now.saturating_sub(sent.sent_at));
+            self.patience.note_commit(self.now.saturating_sub(sent.sent_at));
             self.shared.learn_time(time);
             self.decide(key, Decision::Commit(time), Ok(Done::Committed(buffer)));
         }
@@ -285,6 +285,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn handle_outcome(&mut self, request: RequestId, outcome: Outcome) {
         let Some(&key) = self.commits.settling.get(&request) else { return };
+        if let Some(sent) = self.commits.sent.get(&key) {
+            self.patience.note_commit(self.since(sent.sent_at));
+        }
         match outcome {
             // Whoever settled it knows the time, and has told the participants.
             Outcome::Committed => self.finish(key, Ok(Done::Nothing)),
@@ -354,7 +357,7 @@ impl<T> Coordinator<T> {
 
     /// Asks the witness if a vote is overdue or may be lost. Votes still count meanwhile.
     fn chase_commit(&mut self, key: TryKey, sent: &mut Sent<T>) {
-        let is_late = self.since(sent.sent_at) > SUSPECT_AFTER;
+        let is_late = self.since(sent.sent_at) > self.patience.suspect_after();
         let mut may_be_lost = !self.is_current(sent.caller);
         for ballot in sent.ballots.iter().filter(|ballot| !ballot.yes) {
             may_be_lost |= ballot.sent_on != Some(self.routes.get(ballot.home).generation);
@@ -374,7 +377,7 @@ impl<T> Coordinator<T> {
             let request = sent.asked.map_or_else(|| self.new_request(), |(request, _)| request);
             self.commits.settling.insert(request, key);
             sent.asked = Some((request, self.send(witness, HomeRequest::AskOutcome(request, sent.id))));
-            sent.settle_at = self.now + ASK_WITNESS_EVERY;
+            sent.settle_at = self.now + self.patience.ask_witness_again();
         }
     }
 }

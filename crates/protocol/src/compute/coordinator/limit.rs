@@ -22,10 +22,12 @@ const FEW_RETRIES_PERCENT: usize = 8;
 const MANY_RETRIES_PERCENT: usize = 12;
 /// For each step by which sections wait longer than is usual, one more try in a hundred may be a retry.
 const USUAL_WAIT: Duration = Duration::from_millis(200);
+/// While the tries themselves are slow, a section is better off in the queue than running several times.
+const LAGS_IN_USUAL_WAIT: u32 = 8;
 const WAIT_PER_PERCENT: Duration = Duration::from_millis(40);
 /// On data so hot that still more lose, more tries would only lower the rate, and lengthen the wait.
 const MOST_EXTRA_PERCENT: usize = 12;
-/// While sections wait long, a low limit must not take seconds to gather each sample.
+/// While sections wait long or the cluster is swamped, a sample must not take seconds to gather.
 const HURRIED_SAMPLE: usize = 64;
 /// Commits this slow are queueing somewhere, and not far from being settled as overdue.
 const SWAMPED_COMMIT: Duration = Duration::from_millis(120);
@@ -43,6 +45,7 @@ pub struct Limit {
 struct Sample {
     tries: usize,
     retries: usize,
+    most_in_flight: usize,
     others_waited: bool,
 }
 
@@ -57,26 +60,30 @@ impl Limit {
     }
 
     /// `wait`: for how long the next in the queue has been there.
-    pub fn note_try(&mut self, is_retry: bool, wait: Option<Duration>, mean_commit: Duration) {
+    pub fn note_try(&mut self, is_retry: bool, in_flight: usize, wait: Option<Duration>, lag: Duration) {
         self.sample.tries += 1;
         self.sample.retries += usize::from(is_retry);
         self.sample.others_waited |= wait.is_some();
-        let overdue = wait.unwrap_or_default().saturating_sub(USUAL_WAIT);
+        self.sample.most_in_flight = self.sample.most_in_flight.max(in_flight);
+        let overdue = wait.unwrap_or_default().saturating_sub(USUAL_WAIT.max(lag * LAGS_IN_USUAL_WAIT));
+        let is_swamped = lag > SWAMPED_COMMIT;
+        let least_sample = if is_swamped || !overdue.is_zero() { HURRIED_SAMPLE } else { USUAL };
         // A step shows only once the tries that were in flight have ended.
-        if self.sample.tries < self.tries.max(if overdue.is_zero() { USUAL } else { HURRIED_SAMPLE }) {
+        if self.sample.tries < self.sample.most_in_flight.max(least_sample) {
             return;
         }
-        let Sample { tries, retries, others_waited } = std::mem::take(&mut self.sample);
+        let Sample { tries, retries, most_in_flight, others_waited } = std::mem::take(&mut self.sample);
         let (percent, step) = (retries * 100 / tries, self.tries / STEP_PART);
         self.is_crowded = percent >= FEW_RETRIES_PERCENT;
         if !self.adapts {
             return;
         }
-        let is_swamped = mean_commit > SWAMPED_COMMIT && self.tries >= USUAL;
         let extra_percent = (overdue.div_duration_f32(WAIT_PER_PERCENT) as usize).min(MOST_EXTRA_PERCENT);
         if percent >= MANY_RETRIES_PERCENT + extra_percent {
-            self.tries = (self.tries - step).max(LOWEST);
-        } else if is_swamped {
+            // A limit that nobody reaches has no effect, and a swamped cluster cannot wait for it to come down.
+            let from = if is_swamped { self.tries.min(most_in_flight) } else { self.tries };
+            self.tries = (from - from / STEP_PART).max(LOWEST);
+        } else if is_swamped && self.tries >= USUAL {
             self.tries = (self.tries - step).max(USUAL);
         } else if percent < FEW_RETRIES_PERCENT + extra_percent && others_waited {
             self.tries = (self.tries + step.min(LARGEST_RISE)).min(HIGHEST);
@@ -99,7 +106,12 @@ mod tests {
     fn rest(mut limit: Limit, tries_per_percent: usize, others_wait: bool, commit_ms: u64) -> Limit {
         for turn in 0..100_000 {
             let is_retry = turn * 37 % 100 < limit.tries / tries_per_percent;
-            limit.note_try(is_retry, others_wait.then_some(Duration::ZERO), Duration::from_millis(commit_ms));
+            limit.note_try(
+                is_retry,
+                limit.tries,
+                others_wait.then_some(Duration::ZERO),
+                Duration::from_millis(commit_ms),
+            );
         }
         limit
     }
@@ -125,8 +137,16 @@ mod tests {
         let mut limit = rest(Limit::new(None), 1, true, 10);
         let wait = |limit: &Limit| Duration::from_millis(60) * 625 / limit.tries as u32;
         assert!(wait(&limit) > Duration::from_secs(2));
-        (0..1500).for_each(|turn| limit.note_try(turn % 10 == 0, Some(wait(&limit)), Duration::ZERO));
+        (0..1500)
+            .for_each(|turn| limit.note_try(turn % 10 == 0, limit.tries, Some(wait(&limit)), Duration::ZERO));
         assert!(wait(&limit) < Duration::from_millis(400));
+    }
+
+    #[test]
+    fn in_a_swamped_cluster_it_soon_falls_below_the_tries_that_there_are() {
+        let mut limit = Limit::new(None);
+        (0..200).for_each(|turn| limit.note_try(turn % 4 == 0, 100, None, Duration::from_millis(400)));
+        assert!(limit.tries < 100);
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod limit;
 mod membership;
 mod notices;
 mod open_tries;
+mod patience;
 mod questions;
 mod routes;
 mod stamper;
@@ -28,6 +29,7 @@ use self::commits::Commits;
 use self::membership::Membership;
 use self::notices::Notices;
 use self::open_tries::OpenTries;
+use self::patience::Patience;
 use self::questions::Questions;
 use self::routes::Routes;
 use self::stamper::Stamper;
@@ -101,6 +103,7 @@ pub struct Coordinator<T> {
     uplink: Option<Uplink>,
     tries: OpenTries,
     admission: Admission<T>,
+    patience: Patience,
     questions: Questions<T>,
     commits: Commits<T>,
     notices: Notices<T>,
@@ -126,6 +129,7 @@ impl<T> Coordinator<T> {
             routes: Routes::new(view.homes.len()),
             tries: OpenTries::default(),
             admission: Admission::new(config.tries_in_flight),
+            patience: Patience::default(),
             questions: Questions::default(),
             commits: Commits::new(),
             notices: Notices::new(),

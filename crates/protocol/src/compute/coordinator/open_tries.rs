@@ -22,7 +22,6 @@ const MAX_OLDER_READERS: usize = 256;
 const KEEP_OUTCOMES_FOR: Duration = Duration::from_secs(150);
 /// A try that has been open for longer no longer keeps its witness from forgetting.
 const NAMED_TRY_LIFE: Duration = Duration::from_secs(3600);
-const STALLED_AFTER: Duration = Duration::from_millis(300);
 const MARK_EVERY: Duration = Duration::from_secs(10);
 
 /// The present epoch's tries that the coordinator has heard of, and that have not ended.
@@ -111,7 +110,7 @@ impl<T> Coordinator<T> {
     /// The try has been waiting for a group that is silent. Others may well reach that group, or not need it, and
     /// must not be kept waiting too. Returns whether it has waited too long, and has stood aside.
     pub(super) fn note_stall(&mut self, caller: Caller, since: Now) -> bool {
-        let is_stalled = self.has_passed(since + STALLED_AFTER);
+        let is_stalled = self.has_passed(since + self.patience.stalled_after());
         if is_stalled {
             self.admission.limit.note_stall();
             self.stand_aside(caller.number);

@@ -8,16 +8,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::Coordinator;
-use super::routes::SUSPECT_AFTER;
 use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
 use crate::ids::{GroupId, HomeId};
 use crate::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
 use crate::time::Now;
 
-const FIRST_RESEND: Duration = Duration::from_millis(400);
 const LONGEST_RESEND: Duration = Duration::from_secs(2);
-/// How long optional questions may keep their caller waiting.
-const OPTIONAL_PATIENCE: Duration = Duration::from_millis(60);
 /// A home sits on a watch for about this long.
 const WATCH_HELD_FOR: Duration = Duration::from_millis(1100);
 
@@ -32,7 +28,8 @@ pub struct Round<T> {
     unanswered: usize,
     /// When the answers could first be expected.
     due_at: Now,
-    resend_at: Now,
+    /// Set once they have been sent again.
+    resend_at: Option<Now>,
     deadline: Now,
 }
 
@@ -55,7 +52,7 @@ impl<T> Coordinator<T> {
             question.sent_on = self.send(question.home, question.query.to_request(request));
         }
         let due_at = if is_watch { self.now + WATCH_HELD_FOR } else { self.now };
-        let (unanswered, resend_at) = (questions.len(), due_at + FIRST_RESEND);
+        let (unanswered, resend_at) = (questions.len(), None);
         self.questions
             .insert(first, Round { ticket, caller, sheet, unanswered, due_at, resend_at, deadline });
     }
@@ -123,15 +120,15 @@ impl<T> Coordinator<T> {
             round.sheet.questions.iter().filter(|question| question.answer.is_none() && !question.optional)
         };
         if needed().next().is_none() {
-            return (expired || late_by > OPTIONAL_PATIENCE).then_some(Ok(()));
+            return (expired || late_by > self.patience.for_optional()).then_some(Ok(()));
         }
         if expired {
             let culprit = needed().min_by_key(|question| self.is_alive(question.home))?;
             return Some(Err(Failure::Unavailable(GroupId::Home(culprit.home))));
         }
-        let resend = round.resend_at <= self.now;
+        let resend = round.resend_at.unwrap_or(round.due_at + self.patience.first_resend()) <= self.now;
         if resend {
-            round.resend_at = self.now + late_by.min(LONGEST_RESEND);
+            round.resend_at = Some(self.now + late_by.min(LONGEST_RESEND));
         }
         for (request, question) in (first..).zip(&mut round.sheet.questions) {
             if question.answer.is_some() || question.optional {
@@ -140,7 +137,7 @@ impl<T> Coordinator<T> {
             if resend || question.sent_on != Some(self.routes.get(question.home).generation) {
                 question.sent_on = self.send(question.home, question.query.to_request(request));
             }
-            if late_by > SUSPECT_AFTER {
+            if late_by > self.patience.suspect_after() {
                 self.probe(question.home);
             }
             if round

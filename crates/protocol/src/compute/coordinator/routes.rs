@@ -12,11 +12,6 @@ use crate::ids::{GroupId, HomeId, NodeId, Peer, Term, TryKey};
 use crate::message::{Decision, HomeRequest, Message};
 use crate::time::Now;
 
-/// A request that is unanswered for this long raises the question of who leads.
-pub const SUSPECT_AFTER: Duration = Duration::from_millis(100);
-const PROBE_EVERY: Duration = Duration::from_millis(40);
-/// A leader counts as alive for this long after its last word.
-const ALIVE_FOR: Duration = Duration::from_millis(400);
 /// After this long without a word any leader is believed, since the operator may have started the group anew.
 const TERM_FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// Decisions kept for a home's next leader, which otherwise has to settle those tries before it unlocks.
@@ -76,17 +71,17 @@ impl<T> Coordinator<T> {
 
     pub(super) fn is_alive(&self, home: HomeId) -> bool {
         let route = self.routes.get(home);
-        route.leader.is_some() && route.heard_at.is_some_and(|at| self.since(at) < ALIVE_FOR)
+        route.leader.is_some() && route.heard_at.is_some_and(|at| self.since(at) < self.patience.alive_for())
     }
 
     pub(super) fn probe(&mut self, home: HomeId) {
         self.routes.get_mut(home).sought_since.get_or_insert(self.now);
-        if self.routes.get(home).probed_at.is_some_and(|at| self.since(at) < PROBE_EVERY) {
+        if self.routes.get(home).probed_at.is_some_and(|at| self.since(at) < self.patience.probe_every()) {
             return;
         }
         let route = self.routes.get_mut(home);
         route.probed_at = Some(self.now);
-        if route.sought_since.is_some_and(|since| since + ALIVE_FOR <= self.now) {
+        if route.sought_since.is_some_and(|since| since + self.patience.alive_for() <= self.now) {
             self.shared.set_reachable(home, false);
         }
         let hosts = self.view.homes[home as usize].hosts();

@@ -16,7 +16,6 @@ use crate::time::{Now, Time};
 
 /// A try must commit with a stamp this young, so that a fenced compute node cannot use one that it had before.
 const STAMP_LIFE: Duration = Duration::from_secs(1);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(60);
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 32;
 
@@ -152,7 +151,7 @@ impl<T> Coordinator<T> {
         if !has_room && !stamper.asks.is_empty() && self.now < stamper.ask_again_at {
             return;
         }
-        stamper.ask_again_at = self.now + ASK_AGAIN_AFTER;
+        stamper.ask_again_at = self.now + self.patience.ask_for_stamp_again();
         if stamper.asks.len() >= MAX_OPEN_ASKS {
             stamper.asks.pop_front();
         }

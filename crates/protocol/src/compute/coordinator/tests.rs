@@ -235,7 +235,7 @@ fn large_tries_take_turns_and_small_ones_pass() {
         prepares
             .iter()
             .filter(|prepare| prepare.key.order > 1 && prepare.witness.is_some())
-            .map(|prepare| prepare.size_mib)
+            .map(|prepare| prepare.patience)
             .collect::<Vec<_>>()
     };
     assert_eq!(sizes_after(1), [20, 0]);

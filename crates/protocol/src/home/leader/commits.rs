@@ -10,14 +10,12 @@ use crate::home::pages::Pages;
 use crate::home::state::{Command, Report, State, Yes};
 use crate::home::tenure::Tenure;
 use crate::ids::{Peer, TryKey};
-use crate::message::{Decision, HomeReply, Outcome, Prepare, Refusal, Vote};
+use crate::message::{Decision, HomeReply, Outcome, PATIENCE_STEP, Prepare, Refusal, Vote};
 use crate::ops::Ops;
 use crate::planted::{Bug, planted};
 use crate::space::{Lines, PAGE_BYTES};
 use crate::time::{Now, Time};
 
-/// A large try's prepares take a while to arrive everywhere, and settling it sooner would abort it.
-const PATIENCE_PER_MIB: Duration = Duration::from_millis(25);
 /// The witness settles first, so that usually only one participant does.
 const WITNESS_HEAD_START: Duration = Duration::from_millis(100);
 
@@ -170,7 +168,7 @@ impl Leader {
     }
 
     fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Context) {
-        let Prepare { key, participants, witness, direct, size_mib, ops, .. } = prepare;
+        let Prepare { key, participants, witness, direct, patience, ops, .. } = prepare;
         for access in accesses(&ops) {
             match &access {
                 Access::Lines { mode: Mode::Read, .. } => {}
@@ -193,8 +191,8 @@ impl Leader {
         };
         self.witnessed.extend(witness.map(|witness| ((key.epoch, witness.serial), key)));
         let yes = Yes { key, proposal, participants, witness, report, ops };
-        let patience = cx.config.layout.timing.settle() + PATIENCE_PER_MIB * u32::from(size_mib);
-        self.open.insert(key, Open::new(&yes, Some(from), cx.now + patience));
+        let settle_at = cx.now + cx.config.layout.timing.settle() + PATIENCE_STEP * u32::from(patience);
+        self.open.insert(key, Open::new(&yes, Some(from), settle_at));
         self.batch.push(Command::Prepare(yes));
     }
 

@@ -1,0 +1,81 @@
+//! How long a coordinator waits for an answer before it does something about it.
+//!
+//! Whatever it does costs messages or aborts a try. With fixed times, a cluster that is slow because it is swamped would
+//! get more of both just when it can least afford them, and stay swamped. So each time grows with the *lag*: how long
+//! commits have lately taken. Commits wait for no other section, so the lag tells of the machines and not of contention.
+
+use std::time::Duration;
+
+use crate::message::PATIENCE_STEP;
+
+/// How many commits the moving mean remembers, roughly.
+const COMMITS_IN_MEAN: u32 = 64;
+const LONGEST_LAG: Duration = Duration::from_secs(1);
+/// Also how much longer the locks of a silent compute node may last.
+const MOST_EXTRA_BEFORE_SETTLING: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Patience {
+    lag: Duration,
+}
+
+impl Patience {
+    pub fn note_commit(&mut self, took: Duration) {
+        self.lag = (self.lag * (COMMITS_IN_MEAN - 1) + took.min(LONGEST_LAG)) / COMMITS_IN_MEAN;
+    }
+
+    pub fn lag(&self) -> Duration {
+        self.lag
+    }
+
+    fn lags(&self, count: u32, least_ms: u64) -> Duration {
+        (self.lag * count).max(Duration::from_millis(least_ms))
+    }
+
+    /// A request that is unanswered for this long raises the question of who leads.
+    pub fn suspect_after(&self) -> Duration {
+        self.lags(3, 100)
+    }
+
+    pub fn probe_every(&self) -> Duration {
+        self.lags(2, 40)
+    }
+
+    /// A leader counts as alive for this long after its last word.
+    pub fn alive_for(&self) -> Duration {
+        self.lags(6, 400)
+    }
+
+    /// A try that has waited this long for a silent group stands aside.
+    pub fn stalled_after(&self) -> Duration {
+        self.lags(4, 300)
+    }
+
+    pub fn first_resend(&self) -> Duration {
+        self.lags(4, 400)
+    }
+
+    /// How long optional questions may keep their caller waiting.
+    pub fn for_optional(&self) -> Duration {
+        self.lags(3, 60)
+    }
+
+    pub fn ask_for_stamp_again(&self) -> Duration {
+        self.lags(1, 60)
+    }
+
+    pub fn ask_witness_again(&self) -> Duration {
+        self.lags(2, 200)
+    }
+
+    /// A try counts as in flight for this long at most.
+    pub fn turn(&self) -> Duration {
+        self.lags(8, 100)
+    }
+
+    /// How many [`PATIENCE_STEP`]s later than `usual` a try is to be settled.
+    pub fn steps_before_settling(&self, usual: Duration) -> u8 {
+        let extra = (self.lag * 6).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
+        extra.div_duration_f32(PATIENCE_STEP) as u8
+    }
+}
