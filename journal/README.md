@@ -44,6 +44,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## Bugs, by what found them
 - [bugs-simulator](bugs-simulator.md): the simulator, among them the ones that lost data
+- [bugs-members](bugs-members.md): restarts and old disks in the middle of a move of replicas
 - [bugs-chaos](bugs-chaos.md): fault runs on real processes
 - [bugs-review](bugs-review.md): a review of the server side
 - [bugs-real-machines](bugs-real-machines.md): runs on many machines

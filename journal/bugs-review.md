@@ -13,7 +13,7 @@ help commit entries in the old term. Then node 2 woke and won, by the old three,
 with an empty entry, which carries the news of its commit, so whoever can still win has heard. Until that entry is committed,
 a restarted replica needs an answer from every voter. The test is of that rule alone; the whole story is not staged.
 
-**Left open, on paper.** In a group of *two*, which has three members while a replica moves, the removed member is not asked, and it and the
+**Left open then, and [since closed](bugs-members.md).** In a group of *two*, which has three members while a replica moves, the removed member is not asked, and it and the
 restarted one were a quorum. It takes an old disk at that very moment. Groups of three or more do not have the gap.
 
 ## A waking node stalled its leaders
@@ -33,10 +33,13 @@ A program with the cluster's key may write anything, but these hurt the others.
 | a commit at a time before the proposal | not seen alone: it shares a test with the first | ignored, and the try is settled |
 | a participant that does not exist | by the code, the try could never be settled | refused |
 | a piece of a moving slot | it was logged, and then crashed whichever replica applied it | only nodes may send those, or testify |
+| a question about an id whose epoch has not begun | each left a record that never aged, and the real try of that id was refused later | the witness gets a stamp, and refuses the id if a view that new still lacks the epoch |
 | another's epoch to leave | the other was fenced | ignored |
 
 Compute nodes are still trusted. One that invents a plausible time can cause a stale read until that report, about 0.1 s, and one that
-lies about a decision breaks atomicity.
+lies about a decision breaks atomicity. We weighed two ways to close the first, on paper. A home could wait for the root's word before it follows
+a time, which adds a round trip to nearly every read. Or the root could sign its stamps, with a key that the programs lack, and they all hold the one
+cluster file. Neither is worth it while the same program may overwrite every byte.
 
 ## A forced root that had missed a move
 The slot stayed blocked for ever. Homes now report the moves that the map lacks, and the root gives the slot to the home that had it last (`root/strays.rs`).
@@ -49,4 +52,4 @@ Both were fixed against their seeds, and have no staged test.
 
 ## Read, and found sound
 Unlocking at an abort, the second look, applying committed entries before the local flush (against checkpoints, copies and restarts), and each step
-of a move under a failover of either home or the root. One thing grows without a bound: each id of a future epoch that a program asks about leaves a small record.
+of a move under a failover of either home or the root.

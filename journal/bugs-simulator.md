@@ -26,8 +26,7 @@ Then node 0 came back with a disk from before the move. One empty disk and two t
 knew of, so they went on without node 3, which had the commits. Our argument had counted empty disks as accidents, but a move makes one on purpose.
 Now nobody is removed until all who stay know of the newcomers. And a home that finds an empty disk among its members waits for those that
 a fresh view names, which covers a removed node that never heard of its removal. Each rule has a staged test in `regressions.rs`, which read
-stale data before. A tombstone in place of the dropped replica would cover the root too (see "Open"); we weighed it on paper only, since storage
-has no notion of a group without a replica.
+stale data before. The root was not covered: see below.
 
 ## Crashes and deadlocks
 
@@ -43,6 +42,10 @@ has no notion of a group without a replica.
 | With cells, a compute node was fenced over and over: 3 seeds in 8,000 | Each new epoch sent it back through the same dead gateways, which took longer than a (shortened) fence | It keeps a gateway that works |
 | After `holdfast force`, reads of moved slots hung | The forced home had lost its record of their arrival | It catches up with the root's map; a stuck shipment starts over |
 | After `holdfast force`, some lines stayed locked for ever | The home had lost a decision that the others had forgotten, and they kept silent as if to a deposed leader | It asks so that they answer |
+| After `holdfast force`, a node panicked with "a try was decided both ways": 1 seed in 100,000 | A leader had enacted a commit and was deposed before it logged that. The forced home had lost its yes, so the next leader logged an abort | The writes cannot be undone, so that replica is dropped and copied anew. The simulator still fails if it happens with no `force`. We weighed presuming a yes, but that commits tries that were refused |
+| After `holdfast force` of the root and a home, a slot never arrived: 2 seeds in 100,000 | Both were back in the middle of a move that the new home had finished, and it takes no parts for a slot that it holds | It reports such a slot as a stray, and the old home gives up a move that the view no longer lists |
+| A program never found a root that had moved: 2 seeds in 100,000 | It had slept while every node that it knew was replaced. One that was removed earlier still ran and knew the way, but removed nodes were never asked. We had suspected the root's kept replicas, which had no part in it | Removed nodes are asked too, and with cells are tried last as gateways |
+| A follower took copy after copy under load: 1 or 2 seeds in 100,000 | The leader kept extra log only while the copy was open. In the round in which it closed, the entries after its end were trimmed, before one was sent. It took budgets of a few KiB to show, but any backlog over the budget would do it | They are kept until the follower has them, up to twice the budget |
 
 ## Broken time bounds and needless failures
 
@@ -55,34 +58,27 @@ has no notion of a group without a replica.
 | Sections took 2.1 s with a leader whose flushes took about 0.3 s | Too quick to count as unfit, yet Raft offers only locally flushed entries | Committed entries are applied at once. Slowest under a slow disk since: 0.94 s |
 | A deaf leader cost 1.25 s before anyone stood | After it stepped down, its followers still waited out a whole timeout | It stands at once, and they take that as its word that it no longer leads |
 | A long read-only section failed with no fault at all | A new group elected its second choice, which handed over 2 s later, and the old versions were gone | A new group waits for its first choice; handing back waits up to a minute for long readers |
+| The same, 1 seed in 40,000 | The first choice's election was cut short by a third replica that was still starting, and the second attempt went by chance | A new group keeps its order in every attempt |
 | A read-only section failed while two slots moved | One move made the stamps leap past the other's cut before the map showed it | The reader waits for the map |
 
 **The root's former members could be revived, and that lost data** (seed 9015487 at `b4eb8fe`; 1 in 100,000). The rule that waits for a fresh view serves
 only homes. Every node of a root of three was replaced while node 2 was dead. Node 3 dropped its replica, all lost power, node 2 came back unaware, and node 0 came back
 with a disk from before. Those three went on as the root, and its view made the newcomers drop the home's data. We first thought of a tombstone that names the successors;
-but the replica's own log is one, and the root's is small. A node now keeps it for good. The seed passes since; there is no staged test of it yet.
+but the replica's own log is one, and the root's is small. A node now keeps it for good. Staged as `the_former_members_of_the_root_are_not_revived`. That was [not the end of it](bugs-members.md).
 
 ## Open
 
-**A group of two replicas can stay leaderless when one returns with an old disk just after a repair** (1 seed in 100,000). The only
-up-to-date log was on the member that the repair had just removed, which does not stand for election. It blocks, and answers nothing wrong.
-It has not been seen with three replicas or more.
-
-**A program may never find a root that has moved.** With a root of one replica it kept asking the removed node alone (seed 9099650), and with five, the five former
-members (seed 9061905 at `79090b2`). The second passes one commit earlier, and we have not ruled out that keeping the root's replica causes it.
-
-**A follower may not catch up under load with very little memory** (seeds 7058262 and 7069187 at `746cc9e`, with budgets of 8 and 11 KiB). It took
-27 and 91 copies in 30 s, and was behind at the end. Seeds 9005368 (13 KiB) and 9023963 (7 KiB) at `79090b2` end alike. The groups went on serving.
-
-**A node may panic after `holdfast force`** (seed 7080528 at `746cc9e`), with "a try was decided both ways". A forced home had lost its yes, so the others aborted
-a try that one replica had already enacted. The loss was accepted, but the crash is not part of it. We have not tried whether a restart cures it.
+Nothing that we know of. [bugs-members.md](bugs-members.md) has the bugs that came after these in moves of replicas, and what remains assumed.
 
 ## Where the test was wrong
 
 Later, when settling learned to go round a cut link, none of the 500 seeds in `make test` had a commit left unanswered any more, which the test demands to have seen.
 It now runs those and 1,000 more.
 
-Each was corrected while the simulator was being written, to what the contract says and no further.
+The restart that ends a run of `--upheavals` at first demanded the impossible in 24 of 4,000 seeds. It wiped the only running node that the cluster file listed, which
+had been removed, and then wanted a new program to find the cluster by that file. The fault stays, and such a program now gets a current file.
+
+Each of the following was corrected while the simulator was being written, to what the contract says and no further.
 
 - It held read-only conflicts against homes with a few KiB for old versions. They are now excused only in such runs.
 - It spoiled a disk before the cluster had ever been whole. At first every disk is empty, so that is a second bad disk. (Reading

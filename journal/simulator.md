@@ -23,6 +23,7 @@ Only sockets, threads and clocks are replaced.
   A run of 1,000 seeds or more also fails if some kind of event never happened.
 
       cargo run --profile sim -p holdfast-sim -- --seeds 100000
+      cargo run --profile sim -p holdfast-sim -- --seeds 20000 --upheavals    # see bugs-members.md
       cargo run --profile sim -p holdfast-sim -- --replay 42 | less
 
 ## Random faults were not enough
@@ -62,7 +63,7 @@ Each bug is one `planted(Bug::…)` in the real code, and constant `false` in a 
 
 Seeds 0 to 99,999, at about commit a866598: 362 simulated hours, 1.6 billion messages and 15 million committed sections, in 517 s on 20 threads of
 a busy machine (44 ms of CPU a seed). No wrong answer. Four seeds failed: three stalls of 5 s, since fixed, and one group of two replicas that
-stays blocked ([still open](bugs-simulator.md#open)). In the seeds that passed, the slowest section under a single fault took 1.98 s, which is no
+stayed blocked ([fixed later](bugs-members.md)). In the seeds that passed, the slowest section under a single fault took 1.98 s, which is no
 margin at all; for 13 of the 19 kinds of fault it was under 1.1 s. Two earlier runs, of 50,000 and 60,000 seeds, each found new bugs, so this
 one should be repeated after every change to the protocol. One seed with `--nodes 1000` took 20 s and 580 MB, and passed.
 

@@ -16,6 +16,8 @@ use crate::ids::NodeId;
 use crate::time::Now;
 
 const STAGGER: Duration = Duration::from_millis(40);
+/// A new group is in no hurry, and would have to hand over if it elected another than its first choice.
+const NEW_GROUP_STAGGERS: u32 = 10;
 const HEARTBEATS_PER_FAILOVER: u32 = 10;
 /// Followers otherwise never talk to each other, and would start an election with stale ballots.
 const GREETING_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,13 +64,15 @@ impl Replica {
     /// Somebody is standing, maybe this replica: gives that election time to finish.
     pub(super) fn wait_for_election(&mut self, cx: &mut Context) {
         let patience = STAGGER * 3 * (self.election.attempts.min(8) + 1);
-        self.election.stand_at = cx.now + patience + patience.mul_f64((cx.random() % 100) as f64 / 200.0);
+        let deference =
+            if self.last().index == 0 { self.stagger(cx) * NEW_GROUP_STAGGERS } else { Duration::ZERO };
+        self.election.stand_at =
+            cx.now + deference + patience + patience.mul_f64((cx.random() % 100) as f64 / 200.0);
     }
 
     pub(super) fn begin_standing(&mut self, leaderless: bool, cx: &Context) {
         let wait = if leaderless && !self.has_live_leader(cx) { Duration::ZERO } else { cx.failover() };
-        // A new group is in no hurry, and would have to hand over if it elected another than its first choice.
-        let staggers = if self.last().index == 0 { 10 } else { 2 };
+        let staggers = if self.last().index == 0 { NEW_GROUP_STAGGERS } else { 2 };
         self.election.stand_at = cx.now + wait + self.stagger(cx) * staggers;
     }
 

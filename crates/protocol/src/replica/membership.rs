@@ -54,6 +54,14 @@ impl Replica {
         voters.chain(&self.members.learners).copied().collect()
     }
 
+    /// From a leader: whether a candidate may count votes by other members than these. With its disk far behind, a leader
+    /// can have announced a change that it has not yet applied.
+    pub(super) fn members_are_new(&self) -> bool {
+        let raft = &self.raft.raft;
+        let is_announced = raft.has_pending_conf() && raft.raft_log.committed >= raft.pending_conf_index;
+        self.is_leader() && (is_announced || self.applied() < self.members_known_at)
+    }
+
     /// Whether the voter has the entry that carries the news of the last change, or this term's first if that is later.
     fn knows_members(&self, node: NodeId) -> bool {
         let matched = self.raft.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);

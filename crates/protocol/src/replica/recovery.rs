@@ -115,7 +115,7 @@ impl Replica {
             applied: self.applied(),
             members: self.members.clone(),
             leads: self.leading.is_some(),
-            members_are_new: self.is_leader() && self.applied() < self.members_known_at,
+            members_are_new: self.members_are_new(),
             confirmed: self.is_confirmed(),
             blank: self.blank,
             founded: cx.is_founded(),

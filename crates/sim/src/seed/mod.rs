@@ -288,6 +288,11 @@ impl<'a> Runner<'a> {
         assert!(finished, "no progress: some thread never finished\n{}", self.world.describe());
 
         self.demand_service();
+        if self.faults.contains(&Fault::Upheaval) {
+            self.nemesis.restart_the_rest(self.world);
+            self.demand_whole();
+            self.demand_service();
+        }
         true
     }
 

@@ -94,7 +94,11 @@ impl World {
         let process = Process::new(&self.setup, &mut self.rng);
         let cache = Arc::new(Cache::new(self.setup.layout.homes, self.setup.cache_bytes));
         let local_node = self.setup.shares_machines.then(|| number as u32 % self.nodes().end);
-        let config = Config { local_node, ..Config::new(self.setup.layout.clone(), format!("c{number}")) };
+        let config = Config {
+            local_node,
+            added: self.filed.clone(),
+            ..Config::new(self.setup.layout.clone(), format!("c{number}"))
+        };
         let coordinator = Coordinator::new(config, cache, process.clock.read(self.now));
         let (shared, books) = (coordinator.shared(), self.books.clone());
         let program = Program { desk: Rc::default(), shared, books, process: number as u16 };

@@ -28,6 +28,7 @@ use std::collections::BinaryHeap;
 use std::rc::Rc;
 
 use holdfast_protocol::disk::DiskEvent;
+use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::message::Signpost;
 use holdfast_protocol::node::Node;
 use holdfast_protocol::{Message, NodeId, Peer, message};
@@ -61,6 +62,8 @@ type Filter = Box<dyn FnMut(&Letter) -> bool>;
 pub struct World {
     pub mover: Option<Mover>,
     pub operator: Option<Operator>,
+    /// The added nodes that a new program's cluster file lists.
+    filed: Vec<NodeInfo>,
     pub setup: Setup,
     pub rng: SmallRng,
     pub network: Network,
@@ -171,6 +174,7 @@ impl World {
             ambushed: None,
             mover: None,
             operator: None,
+            filed: Vec::new(),
         };
         world.nodes().for_each(|node| world.start(node));
         world

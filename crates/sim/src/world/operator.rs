@@ -1,6 +1,6 @@
 //! An operator who adds, drains, replaces and restarts nodes in the middle of a storm.
 //!
-//! No cluster file is ever updated, save that a new node's lists the nodes up to itself.
+//! No cluster file is updated unless it must be, save that a new node's lists the nodes up to itself.
 
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::message::RootRequest;
@@ -99,6 +99,14 @@ impl World {
         config.added = (first..roster.unwrap_or(0).max(config.id as usize + 1)).map(added_node).collect();
         config.founded = roster.is_some() || !config.added.is_empty();
         config.signpost.clone_from(&self.machines[config.id as usize].signpost);
+    }
+
+    /// Programs get a new cluster file if theirs lists no node that is still part of the cluster.
+    pub fn renew_a_useless_cluster_file(&mut self) {
+        let (first, Some(view)) = (self.setup.layout.nodes.len(), self.view()) else { return };
+        if view.node_ids().all(|node| node as usize >= first) {
+            self.filed = view.nodes[first..].to_vec();
+        }
     }
 
     pub fn lose_roster(&mut self, node: NodeId) {

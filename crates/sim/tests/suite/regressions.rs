@@ -195,3 +195,14 @@ fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
     await_whole(&mut world);
     world.demand_agreement(10 * SECOND);
 }
+
+#[test]
+fn a_new_group_elects_its_first_choice_though_the_first_election_fails() {
+    let mut world = World::new(Setup::new(3, 1, 3), 1);
+    world.intercept(|letter| is_raft(letter, "vote"));
+    assert!(world.run_until_sent(SECOND, |letter| is_raft(letter, "vote")).is_some());
+    world.run_for(10 * MILLI);
+    world.stop_intercepting();
+    await_whole(&mut world);
+    assert!(world.has_preferred_leaders());
+}

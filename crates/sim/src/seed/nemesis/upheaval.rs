@@ -21,6 +21,10 @@ const ABSENCES: [Fault; 6] = [
     Fault::NodeCannotSend,
 ];
 
+fn draw_amnesia(world: &mut World) -> Fault {
+    if world.rng.random_ratio(3, 4) { Fault::OldDisk } else { Fault::EmptyDisk }
+}
+
 impl Nemesis {
     pub(super) fn upheaval(&mut self, world: &mut World) {
         if world.rng.random_ratio(3, 4) {
@@ -72,12 +76,28 @@ impl Nemesis {
             None => former[world.rng.random_range(0..former.len())],
         };
         self.old_disks = old_disks.into_iter().filter(|&(node, _)| node == forgetful).collect();
-        let fault = if world.rng.random_ratio(3, 4) { Fault::OldDisk } else { Fault::EmptyDisk };
+        let fault = draw_amnesia(world);
         self.restart_spoiled(world, fault, forgetful);
         self.favour_the_former(world, &former);
         world.mend(&laggards);
         let busy = spread(&mut world.rng, 100 * MILLI, 3 * SECOND);
         self.hustle(world, busy);
+    }
+
+    /// The removed nodes have gone for good, and the rest must manage without them, even with one more spoiled disk.
+    pub fn restart_the_rest(&mut self, world: &mut World) {
+        self.look_at_health(world);
+        let rest: Vec<_> = world.nodes().filter(|&node| world.is_up(Peer::Node(node))).collect();
+        let forgetful = rest[world.rng.random_range(0..rest.len())];
+        if forgetful == 0 {
+            // It may be the last node that the cluster file lists, and it is about to forget the way to the others.
+            world.renew_a_useless_cluster_file();
+        }
+        self.old_disks.retain(|&(node, _)| node == forgetful);
+        let (fault, death) = (draw_amnesia(world), draw_death(world));
+        self.spoil(world, fault, forgetful, death);
+        rest.iter().for_each(|&node| world.kill(Peer::Node(node), death));
+        rest.iter().for_each(|&node| world.start(node));
     }
 
     /// Restarts some nodes, and takes away some that know better than the `former` members.
