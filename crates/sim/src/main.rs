@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use holdfast_sim::seed::{Options, run, run_all};
+use holdfast_sim::seed::{Options, Regime, run, run_all};
 use holdfast_sim::{MILLI, SECOND, Seen};
 
 /// A run of at least this many seeds fails if some kind of event never happened in it.
@@ -34,6 +34,9 @@ struct Args {
     /// Simulate this many nodes instead of a handful
     #[arg(long, value_parser = clap::value_parser!(u32).range(5..))]
     nodes: Option<u32>,
+    /// Give every run this regime
+    #[arg(long, conflicts_with = "upheavals")]
+    regime: Option<Regime>,
     /// Group the machines into cells in every run, not only in one of five
     #[arg(long)]
     cells: bool,
@@ -46,6 +49,7 @@ fn main() -> ExitCode {
     let args = Args::parse();
     let options = Options {
         trace: args.replay.is_some(),
+        regime: args.regime,
         nodes: args.nodes,
         cells: args.cells,
         upheavals: args.upheavals,
@@ -84,7 +88,8 @@ fn search(args: &Args, options: Options) -> bool {
     for (seed, failure) in &summary.failures {
         println!("seed {seed} failed: {}", failure.lines().next().unwrap_or_default());
     }
-    let mut missing = if summary.seeds >= SEEDS_FOR_FULL_COVERAGE && !args.upheavals {
+    let mut missing = if summary.seeds >= SEEDS_FOR_FULL_COVERAGE && !args.upheavals && args.regime.is_none()
+    {
         summary.coverage.never_seen()
     } else {
         Vec::new()

@@ -27,7 +27,7 @@ use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
 /// With no fault left, the cluster must be whole within this, and then every thread must finish within this.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Regime {
     /// No faults: nothing may fail but by a conflict.
     Calm,
@@ -42,6 +42,8 @@ pub enum Regime {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     pub trace: bool,
+    /// Instead of the one that the seed draws.
+    pub regime: Option<Regime>,
     /// Instead of a small cluster.
     pub nodes: Option<u32>,
     /// In every run, not only in some.
@@ -71,6 +73,7 @@ pub fn run(seed: u64, options: Options) -> Run {
         25..90 => Regime::Storm,
         _ => Regime::Reckless,
     };
+    let regime = options.regime.unwrap_or(regime);
     let (mut setup, mut load) = (Setup::draw(&mut rng, regime, options.nodes), Load::draw(&mut rng));
     if options.upheavals && options.nodes.is_none() {
         setup.draw_spare_copies(&mut rng);
