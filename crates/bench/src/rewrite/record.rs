@@ -8,8 +8,6 @@
 //! 256 bytes and none of them compress.
 
 use bytemuck::{Pod, Zeroable};
-use rand::{RngCore, SeedableRng};
-use rand_xoshiro::SplitMix64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const RECORD_BYTES: usize = 256;
@@ -90,11 +88,17 @@ impl Sealed {
     }
 
     fn compute_checksum(&self, number: u64) -> u64 {
-        xxh3_64_with_seed(&bytemuck::bytes_of(self)[..RECORD_BYTES - 8], number)
+        // Up to 240 bytes the hash takes a much shorter way.
+        xxh3_64_with_seed(bytemuck::bytes_of(&self.masked), number ^ self.nonce)
     }
 }
 
-fn mask(words: [u64; 30], nonce: u64) -> [u64; 30] {
-    let mut stream = SplitMix64::seed_from_u64(nonce);
-    words.map(|word| word ^ stream.next_u64())
+/// The stream is wyrand's: one multiplication for each word.
+fn mask(mut words: [u64; 30], mut state: u64) -> [u64; 30] {
+    for word in &mut words {
+        state = state.wrapping_add(0x2d35_8dcc_aa6c_78a5);
+        let product = u128::from(state) * u128::from(state ^ 0x8bb8_4b93_962e_acc9);
+        *word ^= product as u64 ^ (product >> 64) as u64;
+    }
+    words
 }
