@@ -16,26 +16,35 @@ use std::time::{Duration, Instant};
 use holdfast_protocol::compute::{
     Cache, Completion, Config, Coordinator, Note, Port, Request, Scratch, Shared,
 };
+use holdfast_protocol::prefetch::prefetch_to_write;
 use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
+use crate::wait::expect_many_sleepers;
 use crate::{Error, Result};
 
 /// With no more open sections than this, a pause would gather nothing.
 const FEW_SECTIONS: usize = 4;
+/// With this many, the kernel's table of sleepers needs enlarging.
+const MANY_SECTIONS: usize = 64;
+
+/// Keeps what many threads write off the cache lines of what they only read.
+#[derive(Default)]
+#[repr(align(128))]
+struct Apart<T>(T);
 
 pub(crate) struct Lane {
     pub(crate) shared: Arc<Shared>,
     /// How many ports there are: about one for each open section.
-    ports: AtomicUsize,
+    ports: Apart<AtomicUsize>,
     timeout_us: Arc<AtomicU64>,
     origin: Instant,
-    inbox: Mutex<Inbox>,
+    inbox: Apart<Mutex<Inbox>>,
     waker: holdfast_transport::Waker,
     thread: Mutex<Option<JoinHandle<()>>>,
     /// The nodes that have turned this process away.
     refusals: Mutex<BTreeMap<NodeId, Refusal>>,
-    counters: Mutex<Counters>,
+    counters: Apart<Mutex<Counters>>,
 }
 
 /// Holds at most a request and a few notes for each section.
@@ -75,14 +84,14 @@ impl Lane {
         let coordinator = Coordinator::new(config, cache, Now::ZERO);
         let lane = Arc::new(Lane {
             shared: coordinator.shared(),
-            ports: AtomicUsize::new(0),
+            ports: Apart::default(),
             timeout_us,
             origin: Instant::now(),
-            inbox: Mutex::default(),
+            inbox: Apart::default(),
             waker: endpoint.waker(),
             thread: Mutex::default(),
             refusals: Mutex::default(),
-            counters: Mutex::default(),
+            counters: Apart::default(),
         });
         let (its_lane, pacer) = (lane.clone(), Pacer::new(&cluster.layout));
         let thread = thread::Builder::new().name("holdfast-lane".into()).spawn(move || {
@@ -97,20 +106,17 @@ impl Lane {
 
     fn run(&self, mut endpoint: Endpoint, mut pacer: Pacer, mut coordinator: Coordinator<Arc<Mailbox>>) {
         let (mut letters, mut view_version) = (Vec::new(), 0);
+        let mut has_been_crowded = false;
+        let (mut completions, mut wakers) = (Vec::new(), Vec::new());
         loop {
             let closed = {
-                let mut inbox = lock(&self.inbox);
+                let mut inbox = lock(&self.inbox.0);
                 std::mem::swap(&mut inbox.letters, &mut letters);
                 inbox.asleep = false;
                 inbox.closed
             };
             let now = self.origin.elapsed();
-            for letter in letters.drain(..) {
-                match letter {
-                    Letter::Request(mailbox, request) => coordinator.submit(now, mailbox, request),
-                    Letter::Note(note) => coordinator.tell(now, note),
-                }
-            }
+            submit(&mut letters, &mut coordinator, now);
             if closed {
                 coordinator.leave();
             }
@@ -120,13 +126,18 @@ impl Lane {
             }
             coordinator.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
             endpoint.flush();
-            *lock(&self.counters) = endpoint.counters();
-            coordinator.drain_completions().for_each(|(mailbox, completion)| deliver(&mailbox, completion));
+            *lock(&self.counters.0) = endpoint.counters();
+            completions.extend(coordinator.drain_completions());
+            deliver(&mut completions, &mut wakers);
+            wakers.drain(..).for_each(Waker::wake);
             if closed {
                 return;
             }
             if self.load() > FEW_SECTIONS {
                 pacer.pause(&endpoint);
+            }
+            if self.load() > MANY_SECTIONS && !std::mem::replace(&mut has_been_crowded, true) {
+                expect_many_sleepers();
             }
             self.listen(&mut endpoint, &mut coordinator);
         }
@@ -134,7 +145,7 @@ impl Lane {
 
     fn listen(&self, endpoint: &mut Endpoint, coordinator: &mut Coordinator<Arc<Mailbox>>) {
         let may_sleep = {
-            let mut inbox = lock(&self.inbox);
+            let mut inbox = lock(&self.inbox.0);
             inbox.asleep = inbox.letters.is_empty() && !inbox.closed;
             inbox.asleep
         };
@@ -146,7 +157,7 @@ impl Lane {
         let mut woke_at = None;
         endpoint.poll(timeout, |event| {
             let now = *woke_at.get_or_insert_with(|| {
-                lock(&self.inbox).asleep = false;
+                lock(&self.inbox.0).asleep = false;
                 self.origin.elapsed()
             });
             match event {
@@ -158,7 +169,7 @@ impl Lane {
     }
 
     fn post(&self, letter: Letter, urgent: bool) {
-        let mut inbox = lock(&self.inbox);
+        let mut inbox = lock(&self.inbox.0);
         inbox.letters.push(letter);
         if urgent && std::mem::take(&mut inbox.asleep) {
             drop(inbox);
@@ -168,7 +179,7 @@ impl Lane {
 
     /// Leaves the cluster, and ends the thread.
     pub(crate) fn stop(&self) {
-        lock(&self.inbox).closed = true;
+        lock(&self.inbox.0).closed = true;
         self.waker.wake();
         // A task that the lane itself woke and dropped may have held the last of the space.
         if let Some(thread) =
@@ -179,7 +190,7 @@ impl Lane {
     }
 
     pub(crate) fn load(&self) -> usize {
-        self.ports.load(Relaxed)
+        self.ports.0.load(Relaxed)
     }
 
     pub(crate) fn refusals(&self) -> BTreeMap<NodeId, Refusal> {
@@ -187,16 +198,33 @@ impl Lane {
     }
 
     pub(crate) fn counters(&self) -> Counters {
-        *lock(&self.counters)
+        *lock(&self.counters.0)
     }
 }
 
-fn deliver(mailbox: &Mailbox, completion: Completion) {
-    let mut delivery = lock(mailbox);
-    delivery.completion = Some(completion);
-    let waker = delivery.waker.take();
-    drop(delivery);
-    waker.into_iter().for_each(Waker::wake);
+fn submit(letters: &mut Vec<Letter>, coordinator: &mut Coordinator<Arc<Mailbox>>, now: Now) {
+    let mut letters = letters.drain(..);
+    while let Some(letter) = letters.next() {
+        if let Some(Letter::Request(_, next)) = letters.as_slice().first() {
+            next.warm();
+        }
+        match letter {
+            Letter::Request(mailbox, request) => coordinator.submit(now, mailbox, request),
+            Letter::Note(note) => coordinator.tell(now, note),
+        }
+    }
+}
+
+/// Adds the wakers of those who wait for the completions.
+fn deliver(completions: &mut Vec<(Arc<Mailbox>, Completion)>, wakers: &mut Vec<Waker>) {
+    for (mailbox, _) in &*completions {
+        prefetch_to_write(Arc::as_ptr(mailbox).cast(), size_of::<Mailbox>());
+    }
+    for (mailbox, completion) in completions.drain(..) {
+        let mut delivery = lock(&mailbox);
+        delivery.completion = Some(completion);
+        wakers.extend(delivery.waker.take().inspect(|waker| prefetch_to_write(waker.data().cast(), 1)));
+    }
 }
 
 /// Without its lane, every section would wait for ever.
@@ -227,7 +255,7 @@ pub(crate) struct LanePort {
 
 impl LanePort {
     pub(crate) fn new(lane: &Arc<Lane>) -> LanePort {
-        lane.ports.fetch_add(1, Relaxed);
+        lane.ports.0.fetch_add(1, Relaxed);
         LanePort {
             lane: lane.clone(),
             mailbox: SPARE_MAILBOX.try_with(Cell::take).ok().flatten(),
@@ -242,7 +270,7 @@ impl LanePort {
 
 impl Drop for LanePort {
     fn drop(&mut self) {
-        self.lane.ports.fetch_sub(1, Relaxed);
+        self.lane.ports.0.fetch_sub(1, Relaxed);
         let _ = SPARE_MAILBOX.try_with(|spare| spare.set(self.mailbox.take()));
     }
 }

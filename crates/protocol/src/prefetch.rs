@@ -12,3 +12,26 @@ pub fn prefetch<T>(place: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = place;
 }
+
+/// Takes these bytes from whichever core had them last.
+#[inline]
+pub fn prefetch_to_write(start: *const u8, len_bytes: usize) {
+    for place in (0..len_bytes).step_by(crate::space::LINE_BYTES).map(|at| start.wrapping_add(at)) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above. A processor that does not know the instruction skips it.
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) place, options(nostack, readonly, preserves_flags));
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        let _ = place;
+    }
+}
+
+/// These places of the buffer are about to be written. They may lie in its spare capacity.
+#[inline]
+pub fn warm<T>(buffer: &Vec<T>, places: std::ops::Range<usize>) {
+    /// Beyond this the processor sees the pattern by itself.
+    const MAX_BYTES: usize = 6 << 10;
+    let bytes = places.end.min(buffer.capacity()).saturating_sub(places.start) * size_of::<T>();
+    prefetch_to_write(buffer.as_ptr().wrapping_add(places.start).cast(), bytes.min(MAX_BYTES));
+}

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::Scratch;
 use crate::ids::{Age, Epoch, GroupId, HomeId, TryId};
 use crate::message::{HomeReply, HomeRequest, Outcome, Period, Read, Refusal, RequestId};
+use crate::prefetch::warm;
 use crate::space::{Lines, PAGE_BYTES, PageNo};
 use crate::time::{Now, Time};
 
@@ -85,6 +86,17 @@ pub struct Request {
     pub(super) task: Task,
 }
 
+impl Request {
+    /// Has the processor fetch what the coordinator will need of it, which another core has just written.
+    pub fn warm(&self) {
+        match &self.task {
+            Task::Ask(_, sheet) => warm(&sheet.questions, 0..sheet.questions.len()),
+            Task::Commit(_, commit) => warm(&commit.ops, 0..commit.ops.len()),
+            _ => {}
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) enum Task {
     /// Waits until the compute node has an epoch.
@@ -117,6 +129,19 @@ pub(super) struct Sheet {
     /// If there is one, the bytes of [small](Query::is_small_read) reads are moved into it, so that the try gets them in
     /// one piece and frees nothing that another thread allocated.
     pub gathered: Option<Vec<u8>>,
+    pub expected_bytes: usize,
+}
+
+impl Sheet {
+    pub fn new(questions: Vec<Question>) -> Sheet {
+        Sheet { questions, gathered: None, expected_bytes: 0 }
+    }
+
+    /// The answers are about to be written.
+    pub fn warm(&self) {
+        warm(&self.questions, 0..self.questions.len());
+        self.gathered.iter().for_each(|gathered| warm(gathered, 0..self.expected_bytes));
+    }
 }
 
 #[derive(Debug)]
@@ -252,7 +277,7 @@ pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
 /// Asks a try's witness for its outcome, which settles the try if it is open.
 pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure> {
     let questions = vec![Question::new(id.witness, Query::Outcome(id))];
-    let task = Task::Ask(None, Sheet { questions, gathered: None });
+    let task = Task::Ask(None, Sheet::new(questions));
     let Done::Answers(mut answers) = call(port, deadline(port), task).await? else {
         unreachable!("questions are answered with answers")
     };

@@ -37,6 +37,7 @@ use super::port::{
 use super::shared::Chart;
 use crate::ids::{Age, HomeId, TryId};
 use crate::message::{HomeReply, Refusal};
+use crate::prefetch::warm;
 use crate::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use crate::time::{Now, Time};
 
@@ -378,7 +379,7 @@ impl<P: Port> Try<P> {
         let mut answered = Vec::new();
         while !questions.is_empty() {
             let later = questions.split_off(questions.len().min(MAX_QUESTIONS));
-            let sheet = Sheet { questions: std::mem::replace(&mut questions, later), gathered: None };
+            let sheet = Sheet::new(std::mem::replace(&mut questions, later));
             answered.append(&mut self.ask_once(sheet).await?.questions);
         }
         Ok(answered)
@@ -389,7 +390,7 @@ impl<P: Port> Try<P> {
         let Done::Answers(sheet) = self.call(Task::Ask(Some(self.this.caller), sheet)).await? else {
             unreachable!("questions were asked")
         };
-        scratch::warm(&sheet.questions, 0..sheet.questions.len());
+        warm(&sheet.questions, 0..sheet.questions.len());
         for question in sheet.questions.iter().filter(|question| !question.optional) {
             if let Some(HomeReply::Failed(_, refusal)) = question.answer {
                 self.this.misrouted = refusal == Refusal::WrongHome;

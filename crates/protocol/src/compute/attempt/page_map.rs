@@ -5,7 +5,8 @@
 
 use rustc_hash::FxHashMap;
 
-use super::scratch::{recycle, warm};
+use super::scratch::recycle;
+use crate::prefetch::warm;
 use crate::space::PageNo;
 
 const MOST_UNINDEXED: usize = 32;

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::page_map::PageMap;
-use super::scratch::{recycle, warm};
+use super::scratch::recycle;
 use super::write_buffer::runs;
+use crate::prefetch::warm;
 use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo};
 use crate::time::{Span, Time};
 

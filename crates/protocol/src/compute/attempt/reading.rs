@@ -9,11 +9,12 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::read_set::{ALWAYS, Held};
-use super::scratch::{recycle, warm};
+use super::scratch::recycle;
 use super::{Mode, Progress, Try};
 use crate::compute::port::{self, Failure, Port, Query, Question, Sheet, Task};
 use crate::ids::HomeId;
 use crate::message::{Claim, FeedCursor, HomeReply, Read, When};
+use crate::prefetch::warm;
 use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
 use crate::time::Span;
 
@@ -236,8 +237,9 @@ impl<P: Port> Try<P> {
     ) -> Result<(), Failure> {
         if !questions.is_empty() {
             let mut buffer = self.this.reads.lend_buffer();
-            buffer.reserve(extents.iter().map(|extent| usize::from(extent.len) % PAGE_BYTES).sum());
-            let sheet = self.ask_once(Sheet { questions, gathered: Some(buffer) }).await?;
+            let expected_bytes = extents.iter().map(|extent| usize::from(extent.len) % PAGE_BYTES).sum();
+            buffer.reserve(expected_bytes);
+            let sheet = self.ask_once(Sheet { questions, gathered: Some(buffer), expected_bytes }).await?;
             let gathered = sheet.gathered.unwrap_or_default();
             let gathered_bytes = gathered.len();
             let held = self.this.reads.hold_gathered(gathered, extents.len());

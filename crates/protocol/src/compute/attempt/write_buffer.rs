@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::page_map::PageMap;
-use super::scratch::{recycle, warm};
+use super::scratch::recycle;
 use super::steps::{Steps, WORD, add_to};
 use crate::ops::{Op, OpsBuilder};
+use crate::prefetch::warm;
 use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PAGE_BYTES, PageNo, each_line};
 
 #[derive(Default)]

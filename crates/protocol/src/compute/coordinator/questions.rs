@@ -75,6 +75,9 @@ impl<T> Coordinator<T> {
         }
         let place = request % MAX_QUESTIONS as u64;
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
+        if round.unanswered == round.sheet.questions.len() {
+            round.sheet.warm();
+        }
         let question = round.sheet.questions.get_mut(place as usize);
         let Some(question) = question.filter(|question| question.home == home && question.answer.is_none())
         else {
