@@ -161,6 +161,7 @@ fn run_log(
             }
             metrics.note_flush(began.elapsed());
             marked = false;
+            std::thread::sleep(log.brake().saturating_sub(began.elapsed()));
         }
     }
 }
@@ -178,7 +179,7 @@ fn run_keeper(mut keeper: Keeper, nudges: &Receiver<()>, answers: &Answers) -> R
     let origin = Instant::now();
     loop {
         keeper.tend(origin.elapsed())?.into_iter().for_each(|event| answers.send(Ok(event)));
-        if nudges.recv_timeout(Keeper::PERIOD) == Err(RecvTimeoutError::Disconnected) {
+        if nudges.recv_timeout(keeper.patience()) == Err(RecvTimeoutError::Disconnected) {
             return Ok(());
         }
     }

@@ -127,6 +127,7 @@ impl Server {
         }
         if woke >= self.links_sampled_at + LinkSample::INTERVAL {
             self.links_sampled_at = woke;
+            self.metrics.note_largest_home(self.node.largest_home_bytes());
             self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
         }
         self.node.advance(self.origin.elapsed());

@@ -3,16 +3,22 @@
 //! A checkpoint rewrites a group's whole data, so a long log is cheaper: it may grow to four times the data,
 //! if that fits. The reserve has room for one more checkpoint and for the base that names it, so the log can
 //! never take the room that is needed to trim it.
+//!
+//! [Neighbours](crate::neighbours) all make the same sums from each other's notes. They have one reserve between them,
+//! use it in turn, and divide what is left for logs in proportion to their wishes.
 
 use holdfast_protocol::GroupId;
 
 use crate::ledger::{Base, Ledger};
+use crate::neighbours::Note;
 
 const LOG_BYTES_PER_DATA_BYTE: u64 = 4;
 /// Segments are small next to the limit, since the log is trimmed in whole segments.
 const SEGMENTS_PER_LIMIT: u64 = 32;
 /// However full the disk, the log may have this many of the smallest segments.
 const LEAST_SEGMENTS: u64 = 4;
+/// The protocol's pace. It only decides how early a log that is short of room is slowed down.
+const CHECKPOINT_BYTES_PER_S: u128 = 400 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -52,34 +58,62 @@ pub(crate) struct Budget {
     pub limit_bytes: u64,
     /// The size for new segments.
     pub segment_bytes: u64,
+    pub note: Note,
+    /// The neighbours' checkpoints and this node's do not all fit at once.
+    pub takes_turns: bool,
     /// The slack that suits this disk's size.
     slack_bytes: u64,
     reserve_bytes: u64,
     least_log_bytes: u64,
     /// What is free, or taken by a checkpoint out of the reserve.
     room_bytes: u64,
+    /// The same, less what the neighbours have taken.
+    own_room_bytes: u64,
+    /// This node's next checkpoint, and those that it may have to wait for.
+    queued_checkpoint_bytes: u64,
+    /// What the log could grow to before the disk counts as nearly full.
+    most_log_bytes: u64,
 }
 
 impl Budget {
-    pub fn new(config: &Config, ledger: &Ledger, free_bytes: u64) -> Budget {
+    pub fn new(config: &Config, ledger: &Ledger, free_bytes: u64, neighbours: &[Note]) -> Budget {
         let bases = || ledger.catalogue.0.values();
-        let capacity = free_bytes + ledger.log_bytes() + ledger.checkpoint_bytes.values().sum::<u64>();
+        let theirs = |part: fn(&Note) -> u64| neighbours.iter().map(part).sum::<u64>();
+        let passing_bytes = ledger.unnamed_checkpoint_bytes();
+        let held_bytes = ledger.log_bytes() + ledger.checkpoint_bytes.values().sum::<u64>() - passing_bytes;
+        let room_bytes = free_bytes + passing_bytes + theirs(|note| note.passing_bytes);
+        let capacity = room_bytes + held_bytes + theirs(|note| note.held_bytes);
         let slack_bytes = (capacity / 32).clamp(config.min_segment_bytes, 2 * config.max_segment_bytes);
 
         // Checkpoints lag while data is being loaded. But groups are alike, and none can have grown by more
         // than it has logged.
-        let largest =
-            bases().map(|base| ledger.bytes_of(base)).fold(ledger.failed_checkpoint_bytes, u64::max);
+        let heard_of = ledger.largest_group_bytes.max(ledger.failed_checkpoint_bytes);
+        let largest = bases().map(|base| ledger.bytes_of(base)).fold(heard_of, u64::max);
         let at_most = |base: &Base| ledger.bytes_of(base) + base.logged_bytes;
         let data_bytes: u64 = bases().map(|base| at_most(base).min(largest)).sum();
-        let next_checkpoint =
+        let next_checkpoint_bytes =
             bases().map(at_most).max().unwrap_or(0).min(largest + largest / 2 + slack_bytes);
-        let reserve_bytes = next_checkpoint + slack_bytes;
-
         let following = (LOG_BYTES_PER_DATA_BYTE * data_bytes).max(config.least_limit_bytes);
-        let fitting = capacity.saturating_sub(data_bytes + reserve_bytes + 3 * slack_bytes);
+        let wished_log_bytes = config.log_limit_bytes.unwrap_or(following).clamp(1, capacity.max(1));
+        let note = Note {
+            held_bytes,
+            passing_bytes,
+            data_bytes,
+            next_checkpoint_bytes,
+            wished_log_bytes,
+            urgency: 0,
+        };
+
+        let next_checkpoints = || neighbours.iter().chain([&note]).map(|note| note.next_checkpoint_bytes);
+        let reserve_bytes = next_checkpoints().max().unwrap_or(0) + slack_bytes;
+        let unused = capacity.saturating_sub(data_bytes + theirs(|note| note.data_bytes) + 3 * slack_bytes);
+        let all_wishes = wished_log_bytes + theirs(|note| note.wished_log_bytes);
+        let takes_turns =
+            !neighbours.is_empty() && unused < all_wishes + next_checkpoints().sum::<u64>() + slack_bytes;
+        let share = wished_log_bytes as f64 / all_wishes as f64;
+        let fitting = (unused.saturating_sub(reserve_bytes) as f64 * share) as u64;
         let least_log_bytes = LEAST_SEGMENTS * config.min_segment_bytes;
-        let limit_bytes = config.log_limit_bytes.unwrap_or(following).min(fitting).max(least_log_bytes);
+        let limit_bytes = wished_log_bytes.min(fitting).max(least_log_bytes);
 
         let segment_bytes = (limit_bytes / SEGMENTS_PER_LIMIT).min(ledger.log_bytes() / 2);
         let segment_bytes = segment_bytes.clamp(config.min_segment_bytes, config.max_segment_bytes);
@@ -89,7 +123,16 @@ impl Budget {
             slack_bytes,
             reserve_bytes,
             least_log_bytes,
-            room_bytes: free_bytes + ledger.unnamed_checkpoint_bytes(),
+            note,
+            takes_turns,
+            room_bytes,
+            own_room_bytes: free_bytes + passing_bytes,
+            queued_checkpoint_bytes: if takes_turns {
+                next_checkpoints().sum()
+            } else {
+                next_checkpoint_bytes
+            },
+            most_log_bytes: fitting + (slack_bytes as f64 * share) as u64,
         }
     }
 
@@ -105,20 +148,49 @@ impl Budget {
         self.room_bytes + ledger.spare_bytes() < self.reserve_bytes + margin
     }
 
+    /// Whether the data and the reserve leave any room for a log.
+    pub fn fits_a_log(&self) -> bool {
+        self.limit_bytes > self.least_log_bytes
+    }
+
+    /// The rate at which this log's room would last until a checkpoint that is due is written. It falls as the room
+    /// goes, so writers that outrun the checkpoints are slowed down instead of being refused.
+    pub fn brake_bytes_per_s(&self, ledger: &Ledger) -> u64 {
+        let left_bytes = self.most_log_bytes.saturating_sub(ledger.log_bytes() - ledger.spare_bytes());
+        let rate =
+            u128::from(left_bytes) * CHECKPOINT_BYTES_PER_S / u128::from(self.queued_checkpoint_bytes.max(1));
+        rate.try_into().unwrap_or(u64::MAX)
+    }
+
+    /// Whether the group's checkpoint would fit if it began now.
+    pub fn has_room_for(&self, ledger: &Ledger, group: GroupId) -> bool {
+        ledger.bytes_of(&ledger.catalogue.0[&group]) <= self.own_room_bytes
+    }
+
+    pub fn urgency(&self, ledger: &Ledger) -> u64 {
+        ledger.catalogue.oldest().map_or(0, |(_, base)| ledger.age_bytes(base.place) * 100 / self.limit_bytes)
+    }
+
+    /// A checkpoint that is small beside the slack, such as the root's, need not wait.
+    pub fn needs_turn(&self, ledger: &Ledger, group: GroupId) -> bool {
+        let base = &ledger.catalogue.0[&group];
+        self.takes_turns && ledger.bytes_of(base) + base.logged_bytes > self.slack_bytes / 16
+    }
+
     /// The group to checkpoint now, if any: always the one with the oldest base.
     ///
     /// Each base is due when three quarters of the limit lie after it, which leaves time to write the
-    /// checkpoint. Bases that would fall due together are brought forward, one even step apart.
+    /// checkpoint, or half if it must wait for its turn. Bases that would fall due together are brought forward, one even step apart.
     pub fn checkpoint_due(&self, ledger: &Ledger, log_is_stuck: bool) -> Option<GroupId> {
         let (group, base) = ledger.catalogue.oldest()?;
         let frees_nothing = base.place.segment >= ledger.written.back()?.number;
-        if frees_nothing || ledger.bytes_of(&base) > self.room_bytes {
+        if frees_nothing {
             return None;
         }
         let mut ages: Vec<u64> =
             ledger.catalogue.0.values().map(|base| ledger.age_bytes(base.place)).collect();
         ages.sort_unstable();
-        let due_age = self.limit_bytes / 4 * 3;
+        let due_age = self.limit_bytes / 4 * if self.takes_turns { 2 } else { 3 };
         let step = due_age / ages.len() as u64;
         let due = ages.iter().rev().zip(0..).any(|(age, ahead)| age + ahead * step >= due_age);
         (due || log_is_stuck).then_some(group)

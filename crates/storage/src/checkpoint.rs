@@ -13,6 +13,7 @@ use crate::error::{Doing, Result, unless_full};
 use crate::frame::{Header, Kind, Reader};
 use crate::ledger::SharedLedger;
 use crate::names::{Directory, Name};
+use crate::neighbours::Note;
 
 /// Small chunks are gathered until they fill this many blocks.
 const WRITE_BLOCKS: u64 = 64;
@@ -126,6 +127,10 @@ impl Checkpoints {
         let mut ledger = self.ledger.lock();
         ledger.checkpoint_bytes.insert(file, *written_bytes);
         ledger.usage.checkpoint_written_bytes += whole as u64;
+        // The neighbours see the room go at once, and must know as soon that it will come back.
+        let note = Note { passing_bytes: ledger.unnamed_checkpoint_bytes(), ..ledger.note };
+        drop(ledger);
+        self.directory.disk.neighbours().inspect(|neighbours| neighbours.post(note));
         Ok(())
     }
 }

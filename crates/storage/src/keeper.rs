@@ -13,6 +13,8 @@ use crate::buffer::Buffer;
 use crate::error::{Doing, Result, unless_full};
 use crate::ledger::{Ledger, Place, Segment, SharedLedger, Waiting};
 use crate::names::{Directory, Name, SegmentNumber};
+use crate::neighbours::Note;
+use crate::sharing::{LOOK_FOR_TURN_EVERY, Sharing};
 
 const SPARE_SEGMENTS: usize = 2;
 /// Writing a new segment beforehand saves each of its flushes a file system commit, but doubles the bytes
@@ -22,6 +24,8 @@ const PREWRITE_STEP_BYTES: u64 = 256 << 10;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A checkpoint that is under way is probably the one that was asked for.
 const ASK_AGAIN_WHILE_WRITING: Duration = Duration::from_secs(20);
+/// While a checkpoint is about to free room, writers are kept waiting for this long before they are refused.
+const TRIMMING_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
     directory: Directory,
@@ -29,8 +33,11 @@ pub struct Keeper {
     config: Config,
     first_own_segment: SegmentNumber,
     low: bool,
+    stuck_since: Option<Now>,
     /// The base that was last asked to be replaced, and when.
     asked: Option<(Place, Now)>,
+    sharing: Sharing,
+    takes_turns: bool,
 }
 
 enum Chore {
@@ -46,26 +53,61 @@ impl Keeper {
 
     pub(crate) fn new(directory: Directory, ledger: SharedLedger, config: Config) -> Keeper {
         let first_own_segment = ledger.lock().next_number;
-        Keeper { directory, ledger, config, first_own_segment, low: false, asked: None }
+        Keeper {
+            directory,
+            ledger,
+            config,
+            first_own_segment,
+            low: false,
+            stuck_since: None,
+            asked: None,
+            sharing: Sharing::default(),
+            takes_turns: false,
+        }
+    }
+
+    /// The period, or less while it waits for a neighbour.
+    pub fn patience(&self) -> Duration {
+        if self.sharing.awaits_turn() { LOOK_FOR_TURN_EVERY } else { Keeper::PERIOD }
     }
 
     /// Does all that is due. Batches that were waiting may be able to go on afterwards.
     pub fn tend(&mut self, now: Now) -> Result<Vec<DiskEvent>> {
         let mut full = false;
         loop {
-            let free_bytes = self.directory.disk.free_bytes().doing("measure", "the disk")?;
+            let free_bytes = self.measure(now)?;
             let shared = self.ledger.clone();
             let mut ledger = shared.lock();
-            let budget = Budget::new(&self.config, &ledger, free_bytes);
+            let budget = Budget::new(&self.config, &ledger, free_bytes, &self.sharing.notes);
+            if !std::mem::replace(&mut self.takes_turns, budget.takes_turns) && budget.takes_turns {
+                // The notes may be old, and from now on that matters.
+                continue;
+            }
             let Some(chore) = self.next_chore(&mut ledger, &budget, full) else {
                 ledger.untended = false;
                 ledger.usage.free_bytes = free_bytes;
                 ledger.usage.log_limit_bytes = budget.limit_bytes;
-                return Ok(self.review(&ledger, &budget, now));
+                let events = self.review(&mut ledger, &budget, now);
+                let urgency = if self.sharing.awaits_turn() { budget.urgency(&ledger) } else { 0 };
+                let note = Note { urgency, ..budget.note };
+                ledger.note = note;
+                drop(ledger);
+                self.directory.disk.neighbours().inspect(|neighbours| neighbours.post(note));
+                return Ok(events);
             };
             drop(ledger);
             full |= !self.perform(chore)?;
         }
+    }
+
+    /// The free room. If a neighbour deletes a checkpoint meanwhile, its note no longer counts that, so this must.
+    fn measure(&mut self, now: Now) -> Result<u64> {
+        let disk = &self.directory.disk;
+        let free_bytes = || disk.free_bytes().doing("measure", "the disk");
+        let before = free_bytes()?;
+        let has_read =
+            disk.neighbours().is_some_and(|it| self.sharing.read_notes(it, self.takes_turns, before, now));
+        Ok(if has_read { before.max(free_bytes()?) } else { before })
     }
 
     /// Picks the most urgent chore, and takes what it will use up out of the ledger.
@@ -160,10 +202,20 @@ impl Keeper {
     }
 
     /// Says what the protocol should hear, now that nothing is left to do.
-    fn review(&mut self, ledger: &Ledger, budget: &Budget, now: Now) -> Vec<DiskEvent> {
+    fn review(&mut self, ledger: &mut Ledger, budget: &Budget, now: Now) -> Vec<DiskEvent> {
         let mut events = Vec::new();
         let stuck = ledger.spare.is_empty() || ledger.waiting == Some(Waiting::ForRoom);
-        let low = stuck || budget.is_low(ledger, self.low);
+        self.stuck_since = stuck.then(|| self.stuck_since.unwrap_or(now));
+        let due = budget.checkpoint_due(ledger, stuck);
+        let fitting = due.filter(|&group| budget.has_room_for(ledger, group));
+        // Room that logs have overshot into is about to come back, and writers need only wait.
+        let is_trimming = fitting.is_some()
+            || self.sharing.notes.iter().chain([&budget.note]).any(|it| it.passing_bytes + it.urgency > 0);
+        let will_pass = is_trimming && budget.fits_a_log() && !self.low;
+        let low = match self.stuck_since {
+            Some(since) => !will_pass || now >= since + TRIMMING_PATIENCE,
+            None => !will_pass && budget.is_low(ledger, self.low),
+        };
         if std::mem::replace(&mut self.low, low) != low {
             let free_bytes = ledger.usage.free_bytes;
             match low {
@@ -172,20 +224,34 @@ impl Keeper {
             }
             events.push(DiskEvent::Room { low });
         }
-        let due = budget.checkpoint_due(ledger, stuck).filter(|group| self.may_ask(ledger, *group, now));
-        events.extend(due.map(|group| DiskEvent::CheckpointWanted { group }));
+        ledger.brake_bytes_per_s = (due.is_some() && !low).then(|| budget.brake_bytes_per_s(ledger));
+        events.extend(
+            self.ask(ledger, budget, fitting, now).map(|group| DiskEvent::CheckpointWanted { group }),
+        );
         events
     }
 
-    fn may_ask(&mut self, ledger: &Ledger, group: GroupId, now: Now) -> bool {
-        let place = ledger.catalogue.0[&group].place;
-        let patience =
-            if ledger.unnamed_checkpoint_bytes() > 0 { ASK_AGAIN_WHILE_WRITING } else { ASK_AGAIN };
-        let too_soon = self.asked.is_some_and(|(asked, when)| asked == place && now < when + patience);
-        if !too_soon {
-            self.asked = Some((place, now));
+    /// The group whose checkpoint is due, unless it was only just asked for, or it is a neighbour's turn.
+    fn ask(&mut self, ledger: &Ledger, budget: &Budget, due: Option<GroupId>, now: Now) -> Option<GroupId> {
+        let is_writing = ledger.unnamed_checkpoint_bytes() > 0;
+        let patience = if is_writing { ASK_AGAIN_WHILE_WRITING } else { ASK_AGAIN };
+        let oldest = ledger.catalogue.oldest().map(|(_, base)| base.place);
+        let is_over =
+            self.asked.take_if(|(place, when)| Some(*place) != oldest || now >= *when + patience).is_some();
+        let neighbours = self.directory.disk.neighbours();
+        if let Some(neighbours) =
+            neighbours.filter(|_| !is_writing && self.asked.is_none() && (is_over || due.is_none()))
+        {
+            self.sharing.end_turn(neighbours);
         }
-        !too_soon
+        let group = due.filter(|_| self.asked.is_none())?;
+        if neighbours.is_some_and(|it| {
+            budget.needs_turn(ledger, group) && !self.sharing.ask_for_turn(it, budget.urgency(ledger), now)
+        }) {
+            return None;
+        }
+        self.asked = oldest.map(|place| (place, now));
+        Some(group)
     }
 }
 

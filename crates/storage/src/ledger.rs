@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::names::SegmentNumber;
+use crate::neighbours::Note;
 
 pub(crate) type SharedLedger = Arc<Mutex<Ledger>>;
 
@@ -96,12 +97,18 @@ pub(crate) struct Ledger {
     pub obsolete: Vec<FileId>,
     /// How far a checkpoint had got when the disk filled, if none has been sealed since.
     pub failed_checkpoint_bytes: u64,
+    /// The largest group's data in memory, if the node says.
+    pub largest_group_bytes: u64,
     /// The mean size of the flushes in the last segment that was filled.
     pub mean_flush_bytes: u64,
     pub waiting: Option<Waiting>,
     /// The keeper may have work.
     pub untended: bool,
     pub usage: Usage,
+    /// What the neighbours were last told.
+    pub note: Note,
+    /// Set while the log would otherwise use up its room before the checkpoint that trims it is written.
+    pub brake_bytes_per_s: Option<u64>,
 }
 
 impl Ledger {
@@ -148,11 +155,16 @@ pub struct Usage {
     pub free_bytes: u64,
 }
 
-/// Reads a running storage's [`Usage`] from any thread.
+/// A running storage's figures, for any thread.
 #[derive(Clone)]
 pub struct Meter(pub(crate) SharedLedger);
 
 impl Meter {
+    /// Tells the budget of data that has yet to show in a checkpoint.
+    pub fn note_largest_group(&self, bytes: u64) {
+        self.0.lock().largest_group_bytes = bytes;
+    }
+
     pub fn usage(&self) -> Usage {
         let ledger = self.0.lock();
         let checkpoint_bytes = ledger.checkpoint_bytes.values().sum();

@@ -22,8 +22,10 @@ mod keeper;
 mod ledger;
 mod log;
 mod names;
+mod neighbours;
 mod replay;
 mod scan;
+mod sharing;
 mod storage;
 
 pub use budget::Config;
@@ -35,4 +37,5 @@ pub use inspect::{Condition, GroupReport, Report, inspect};
 pub use keeper::Keeper;
 pub use ledger::{Meter, Usage};
 pub use log::Log;
+pub use neighbours::Neighbours;
 pub use storage::Storage;

@@ -4,6 +4,7 @@
 //! until the one before it is flushed, so any later header proves that an unreadable frame was not merely torn.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use holdfast_protocol::disk::{DiskEvent, Record};
 use holdfast_protocol::planted::{Bug, planted};
@@ -20,6 +21,8 @@ use crate::names::{Directory, Name};
 const FULL_FLUSH_BYTES: usize = 4 << 20;
 /// The keeper looks at the log at least this often for each segment.
 const TENDINGS_PER_SEGMENT: u64 = 4;
+/// Short enough that the disk does not pass for a stuck one.
+const LONGEST_BRAKE: Duration = Duration::from_millis(100);
 
 pub struct Log {
     directory: Directory,
@@ -95,6 +98,13 @@ impl Log {
         self.ledger.lock().untended
     }
 
+    /// How long the flush that was just made should have taken at least, for the log's room to last.
+    pub fn brake(&self) -> Duration {
+        let rate = self.ledger.lock().brake_bytes_per_s;
+        let Some(rate) = rate.filter(|_| !self.queue_frees_room()) else { return Duration::ZERO };
+        Duration::from_nanos(self.frame.len() as u64 * 1_000_000_000 / rate.max(1)).min(LONGEST_BRAKE)
+    }
+
     /// Makes one group flush. `None`: nothing is queued, or the batches must wait for the keeper or for room.
     pub fn flush(&mut self) -> Result<Option<DiskEvent>> {
         while !self.is_idle() {
@@ -143,9 +153,12 @@ impl Log {
     }
 
     fn wait_for_segment(&mut self) -> Option<DiskEvent> {
+        self.wait(Waiting::ForSegment { frees_room: self.queue_frees_room() })
+    }
+
+    fn queue_frees_room(&self) -> bool {
         let frees = |record: &Record| matches!(record, Record::Base { .. } | Record::Drop { .. });
-        let frees_room = self.queue.iter().flat_map(|(_, records)| records).any(frees);
-        self.wait(Waiting::ForSegment { frees_room })
+        self.queue.iter().flat_map(|(_, records)| records).any(frees)
     }
 
     fn wait(&mut self, waiting: Waiting) -> Option<DiskEvent> {

@@ -5,11 +5,12 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use holdfast_testbed::Cluster;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::directories::node_command;
 use crate::load::Load;
-use crate::{NODES, cluster, wait_until};
+use crate::{NODES, cluster, files, wait_until};
 
 /// Gives this thread and its children mounts of their own, which go away with them.
 fn may_mount() -> bool {
@@ -32,8 +33,8 @@ fn shell(script: &str, path: &Path) -> String {
 struct Mount(PathBuf);
 
 impl Mount {
-    fn in_memory(dir: PathBuf) -> Mount {
-        shell(r#"mkdir -p "$0"; mount -t tmpfs -o size=48m tmpfs "$0""#, &dir);
+    fn in_memory(dir: PathBuf, size_mib: u32) -> Mount {
+        shell(&format!(r#"mkdir -p "$0"; mount -t tmpfs -o size={size_mib}m tmpfs "$0""#), &dir);
         Mount(dir)
     }
 
@@ -69,7 +70,7 @@ fn full_disks_refuse_writes_and_recover_by_themselves() {
         return;
     }
     let mut cluster = cluster();
-    let mounts: Vec<_> = (0..NODES).map(|node| Mount::in_memory(cluster.dir(node))).collect();
+    let mounts: Vec<_> = (0..NODES).map(|node| Mount::in_memory(cluster.dir(node), 48)).collect();
     cluster.start_all();
     cluster.wait_healthy();
     let load = Load::start(&cluster);
@@ -95,6 +96,36 @@ fn full_disks_refuse_writes_and_recover_by_themselves() {
     cluster.kill_all();
     cluster.start_all();
     load.finish(&mut cluster);
+}
+
+/// Each node holds one home of a sixth of the disk, so their three checkpoints do not fit at once.
+#[test]
+fn nodes_that_share_a_disk_of_twice_their_data_never_run_short() {
+    if !may_mount() {
+        return;
+    }
+    let mut cluster = Cluster::create(NODES, 1, |_| {});
+    let folder = cluster.folder().to_owned();
+    let description = fs::read(cluster.cluster_file()).unwrap();
+    let _mount = Mount::in_memory(folder.clone(), 6 * 96);
+    fs::write(cluster.cluster_file(), description).unwrap();
+    cluster.start_all();
+    cluster.wait_healthy();
+
+    let is_gone = |path: &PathBuf| !path.exists();
+    let mut bench = Command::new(holdfast_testbed::binary());
+    bench.args("bench rewrite --data 96MiB --whole-pages --threads 8 --rate 1000 --seconds 4".split(' '));
+    bench.arg("--cluster").arg(cluster.cluster_file());
+    // Until every node has replaced a checkpoint of all the data.
+    let mut whole: Vec<PathBuf> = Vec::new();
+    while whole.is_empty() || !whole.iter().all(is_gone) {
+        let output = bench.output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        (0..NODES).for_each(|node| assert!(!cluster.log(node).contains("room"), "{}", cluster.log(node)));
+        if whole.is_empty() {
+            whole = (0..NODES).flat_map(|node| files(&cluster.dir(node), "checkpoint")).collect();
+        }
+    }
 }
 
 #[test]

@@ -487,6 +487,15 @@ impl Node {
         self.cx.has_met_contradiction
     }
 
+    /// What the largest of this node's checkpoints would take now, at least.
+    pub fn largest_home_bytes(&self) -> u64 {
+        let pages = self.replicas.values().map(|replica| match &replica.machine {
+            Machine::Home(home) => home.state.pages(),
+            Machine::Root(_) => 0,
+        });
+        pages.max().unwrap_or(0) * crate::space::PAGE_BYTES as u64
+    }
+
     /// A hash of a home's pages as this node holds them, for comparing replicas.
     pub fn digest(&self, home: HomeId) -> Option<u64> {
         match &self.replicas.get(&GroupId::Home(home))?.machine {

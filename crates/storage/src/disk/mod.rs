@@ -11,6 +11,8 @@ use std::io;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 
+use crate::Neighbours;
+
 pub trait Disk: Send + Sync {
     /// Offsets and lengths are multiples of this, and writing one block cannot harm another.
     fn block_bytes(&self) -> u64;
@@ -23,6 +25,10 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     fn flush_names(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+    /// `None` if no other node can be on this disk.
+    fn neighbours(&self) -> Option<&Neighbours> {
+        None
+    }
 }
 
 /// Buffers start at a multiple of 4 KiB in memory.

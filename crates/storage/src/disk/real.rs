@@ -13,6 +13,7 @@ use rustix::fs::{Advice, FallocateFlags, FlockOperation, OFlags};
 use rustix::io::Errno;
 
 use super::{Disk, File};
+use crate::Neighbours;
 use crate::error::{Doing, Error, Result};
 
 /// No common device has a larger physical sector.
@@ -27,6 +28,7 @@ pub struct RealDisk {
     /// Holds the lock.
     directory: fs::File,
     writable: bool,
+    neighbours: Option<Neighbours>,
 }
 
 impl RealDisk {
@@ -51,7 +53,10 @@ impl RealDisk {
         let began = Instant::now();
         loop {
             match rustix::fs::flock(&directory, FlockOperation::NonBlockingLockExclusive) {
-                Ok(()) => return Ok(RealDisk { path: path.to_owned(), directory, writable }),
+                Ok(()) => {
+                    let neighbours = Neighbours::of(path);
+                    return Ok(RealDisk { path: path.to_owned(), directory, writable, neighbours });
+                }
                 Err(Errno::WOULDBLOCK) if began.elapsed() > LOCK_PATIENCE => return Err(Error::InUse),
                 Err(Errno::WOULDBLOCK) => std::thread::sleep(Duration::from_millis(10)),
                 Err(cause) => return Err(io::Error::from(cause)).doing("lock", path.display()),
@@ -109,6 +114,10 @@ impl Disk for RealDisk {
         let room = rustix::fs::fstatvfs(&self.directory)?;
         // A file system that reports no size at all has no limit.
         Ok(if room.f_blocks == 0 { 1 << 50 } else { room.f_bavail * room.f_frsize })
+    }
+
+    fn neighbours(&self) -> Option<&Neighbours> {
+        self.neighbours.as_ref()
     }
 }
 
