@@ -33,6 +33,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## Operating
 - [status](status.md): telling the truth when the root is down
 - [placement](placement.md): growing, shrinking and restarting under load
+- [shared-disks](shared-disks.md): several nodes on one small disk
 - [backup](backup.md): one moment of a space that is being written
 
 ## Knowing that it is right

@@ -12,3 +12,9 @@ number. Files from an earlier life are now deleted rather than recycled, which e
 **Two clusters picked the same port.** The test of a hanging disk failed before its fault, since a node could not listen. Local
 clusters took ports that were free at that moment, and one that started late or restarted could find them taken by another.
 With 17 clusters at once that is not rare. Ports are now reserved for the life of the process that picked them (`admin/src/local.rs`).
+
+**Three nodes on one small disk filled it.** Found on real machines; see [shared-disks](shared-disks.md).
+
+**Five tests of the transport needed root.** They drop packets with a socket filter, which recent kernels allow on TCP only with
+`CAP_NET_ADMIN`. Found by running `make test` as an ordinary user on a fresh Debian. Without that right they now run themselves again in a
+user and network namespace of their own.

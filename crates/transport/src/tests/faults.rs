@@ -1,9 +1,11 @@
-//! Cuts and packet loss, made by a filter on the receiving sockets, which needs no privileges.
+//! Cuts and packet loss, made by a filter on the receiving sockets.
 
+use std::process::{Command, Output};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use holdfast_protocol::Peer;
-use socket2::SockFilter;
+use socket2::{Domain, SockFilter, Socket, Type};
 
 use super::{Process, cluster, deliver, numbered, run, run_for};
 use crate::Event;
@@ -22,6 +24,28 @@ impl Process {
         ];
         self.endpoint.sockets().for_each(|socket| socket.attach_filter(&program).unwrap());
     }
+}
+
+/// Recent kernels let only a network's administrator filter TCP. Anybody else has all these tests run, once, in a
+/// network of their own, and each of them passes only if all did.
+fn ran_in_namespace() -> bool {
+    const INSIDE: &str = "HOLDFAST_TEST_IN_NAMESPACE";
+    static RUN: OnceLock<Output> = OnceLock::new();
+    let accept_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, u32::MAX)];
+    let may_filter =
+        Socket::new(Domain::IPV4, Type::STREAM, None).unwrap().attach_filter(&accept_all).is_ok();
+    if may_filter || std::env::var_os(INSIDE).is_some() {
+        return false;
+    }
+    let run = RUN.get_or_init(|| {
+        let script = r#"PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && exec "$0" tests::faults::"#;
+        let mut command = Command::new("unshare");
+        command.args(["--user", "--map-root-user", "--net", "sh", "-c", script]).env(INSIDE, "1");
+        command.arg(std::env::current_exe().unwrap()).output().expect("run `scripts/need namespaces`")
+    });
+    let [out, err] = [&run.stdout, &run.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(run.status.success() && out.contains("... ok"), "{out}{err}");
+    true
 }
 
 fn linked_nodes() -> [Process; 2] {
@@ -59,16 +83,25 @@ fn cut_and_heal(losses: [u32; 2]) {
 
 #[test]
 fn a_cut_link_is_given_up_silently_and_made_again() {
+    if ran_in_namespace() {
+        return;
+    }
     cut_and_heal([100, 100]);
 }
 
 #[test]
 fn so_is_a_link_that_is_cut_one_way() {
+    if ran_in_namespace() {
+        return;
+    }
     cut_and_heal([0, 100]);
 }
 
 #[test]
 fn a_connection_that_alone_is_dead_is_replaced_without_a_death_report() {
+    if ran_in_namespace() {
+        return;
+    }
     let [mut low, mut high] = linked_nodes();
     high.lose(100);
     high.endpoint.sockets().next().unwrap().detach_filter().unwrap();
@@ -80,6 +113,9 @@ fn a_connection_that_alone_is_dead_is_replaced_without_a_death_report() {
 
 #[test]
 fn ten_percent_packet_loss_loses_no_message() {
+    if ran_in_namespace() {
+        return;
+    }
     let [mut low, mut high] = linked_nodes();
     low.lose(10);
     high.lose(10);
@@ -94,6 +130,9 @@ fn ten_percent_packet_loss_loses_no_message() {
 
 #[test]
 fn messages_for_a_silent_machine_do_not_pile_up() {
+    if ran_in_namespace() {
+        return;
+    }
     let cluster = cluster(1);
     let (node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
     node.lose(100);
