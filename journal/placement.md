@@ -71,5 +71,9 @@ each, all verified. The rates follow the machine's load more than the operation.
 | restart all four (the load ran for the first 23 s) | 31.5 s | 15,979 | 468 ms |
 
 Most of a restart is catching up: in the seconds that a node needs to read its disk, the leaders trim their logs past it,
-and it is copied whole. Keeping the log for a node that is known to be restarting is the next thing to try. A thousand
-nodes one at a time would take hours; whole machines or domains at a time are not built.
+and it is copied whole. Keeping the log for a node that is known to be restarting is the next thing to try.
+
+**Waves.** A thousand nodes one at a time would take hours. So the root restarts nodes together that share no group, which keeps every
+group's one spare replica as before. With cells a wave stays in one cell, since two gateways elsewhere may be both corners of a route. A
+wave is no larger than the number of nodes that have had their turn, so a release that does not start still stops at one node, and at most an eighth of
+the cluster. In the simulator 64 nodes took 13 waves and 29 s, or 12 waves and 24 s in eight cells. It has not been run on real machines.

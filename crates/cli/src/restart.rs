@@ -13,10 +13,11 @@ Examples:
   holdfast restart --cluster cluster.toml --id 2,5
   holdfast restart --cluster cluster.toml --cancel";
 
-/// Restart the nodes one at a time, while programs go on
+/// Restart the nodes in turn, while programs go on
 ///
 /// Each hands over what it leads, and then runs its program file anew, with the same command line and process id:
-/// so replace the file first to upgrade. The next goes only when every replica has caught up.
+/// so replace the file first to upgrade. The next goes only when every replica has caught up. In a large cluster, up to
+/// an eighth of the nodes go together if they share no group.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -46,12 +47,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     operator.order(|view, status| wish(&args.ids, view, status))?;
     args.watching.watch(&mut operator, "Done: no node is left to restart.", |_, survey, status| {
         let view = &survey.view;
-        let now = restarting(view).find_map(|node| match view.duty(node) {
-            Duty::Resting => Some(format!("node {node} hands over")),
-            Duty::Restarting { .. } => Some(format!("node {node} restarts")),
-            _ => None,
-        });
-        let (left, now) = (restarting(view).count(), now.unwrap_or("waiting until all are caught up".into()));
+        let away: Vec<NodeId> =
+            restarting(view).filter(|&node| view.duty(node) != Duty::DueToRestart).collect();
+        let now = match away[..] {
+            [] => "waiting until all are caught up".into(),
+            [node] => format!("it is node {node}'s turn"),
+            [node, ..] => format!("it is the turn of node {node} and {} more", away.len() - 1),
+        };
+        let left = restarting(view).count();
         Ok((left > 0 || !status.healthy).then(|| format!("{left} left: {now}{}", hindrance(status))))
     })
 }

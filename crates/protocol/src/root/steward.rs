@@ -1,8 +1,9 @@
 //! The root leader's care of the nodes: who is heard from, what to move next, and whose turn it is to restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::cells::Grid;
 use crate::context::Context;
 use crate::ids::{GroupId, NodeId};
 use crate::message::BEAT_INTERVAL;
@@ -14,6 +15,8 @@ use crate::view::{Change, View};
 const STEADY_AFTER: Duration = Duration::from_secs(2);
 /// How long to rest when there was nothing to do. Finding that out takes a walk over every home.
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The others must carry the load of those that restart.
+const NODES_PER_RESTARTING_NODE: usize = 8;
 
 /// What a group's leader has been saying.
 #[derive(Debug)]
@@ -27,6 +30,7 @@ struct Health {
 #[derive(Debug)]
 pub(super) struct Steward {
     planner: Planner,
+    grid: Option<Grid>,
     elected_at: Now,
     plan_at: Now,
     /// Each node has been heard without a break from then until then.
@@ -40,6 +44,7 @@ impl Steward {
     pub fn new(cx: &Context) -> Steward {
         Steward {
             planner: Planner::new(&cx.config.layout),
+            grid: Grid::of(&cx.config.layout),
             elected_at: cx.now,
             // By then every node that is up has reported.
             plan_at: cx.now + cx.failover(),
@@ -85,41 +90,62 @@ impl Steward {
         }
         let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(|node| self.presence(node, cx)).collect();
         let is_whole = |group| self.health(group, cx).is_some_and(|health| health.behind.is_empty());
-        let change = self.planner.next_step(view, &presence, &is_whole).or_else(|| {
-            let (node, duty) = self.next_turn(view, cx)?;
-            Some(Change::Ordered(view.order(vec![Step::Assign(node, duty)])))
-        });
+        let change = self
+            .planner
+            .next_step(view, &presence, &is_whole)
+            .or_else(|| Some(Change::Ordered(view.order(self.next_turn(view, cx)?))));
         if change.is_none() {
             self.plan_at = cx.now + IDLE_INTERVAL;
         }
         change
     }
 
-    /// The next step of a restart. The last one, back to serving, is taken by the node's new life.
-    fn next_turn(&self, view: &View, cx: &Context) -> Option<(NodeId, Duty)> {
-        let restarting = view.duties.iter().filter(|(_, duty)| duty.restarts());
-        let (&node, &duty) = restarting.min_by_key(|(_, duty)| **duty == Duty::DueToRestart)?;
-        match duty {
-            Duty::DueToRestart => {
-                // A leader takes a while to notice that the node before this one has a new life to catch up.
-                let is_sound = |health: &Health| {
-                    health.behind.is_empty()
-                        && health.until >= health.since.max(self.ordered.1) + cx.failover()
-                };
-                let mut groups = view.groups();
-                groups
-                    .all(|(id, group)| !group.is_moving() && self.health(id, cx).is_some_and(is_sound))
-                    .then_some((node, Duty::Resting))
-            }
-            Duty::Resting => {
-                let can_spare = |health: &Health| health.behind.iter().all(|&behind| behind == node);
-                let spares = view.groups().all(|(id, group)| {
-                    let leads = group.leader.is_some_and(|(leader, _)| leader == node);
-                    (!leads || group.wanted == [node]) && self.health(id, cx).is_some_and(can_spare)
-                });
-                spares.then_some((node, Duty::Restarting { since: view.version + 1 }))
-            }
-            _ => None,
+    /// The next step of a restart. The last one, back to serving, is taken by each node's new life.
+    fn next_turn(&self, view: &View, cx: &Context) -> Option<Vec<Step>> {
+        let with =
+            |wanted| view.duties.iter().filter(move |(_, duty)| **duty == wanted).map(|(&node, _)| node);
+        if view.duties.values().any(|duty| matches!(duty, Duty::Restarting { .. })) {
+            return None;
         }
+        if with(Duty::Resting).next().is_some() {
+            // Replicas may have moved since the wave was picked.
+            let wave = self.wave(with(Duty::Resting), view);
+            let can_spare = |health: &Health| health.behind.iter().all(|behind| wave.contains(behind));
+            let spares = view.groups().all(|(id, group)| {
+                let leads = |&node: &NodeId| group.leader.is_some_and(|(leader, _)| leader == node);
+                wave.iter().all(|node| !leads(node) || group.wanted == [*node])
+                    && self.health(id, cx).is_some_and(can_spare)
+            });
+            let restarting = Duty::Restarting { since: view.version + 1 };
+            let step =
+                |node| Step::Assign(node, if wave.contains(&node) { restarting } else { Duty::DueToRestart });
+            return spares.then(|| with(Duty::Resting).map(step).collect());
+        }
+        // A leader takes a while to notice that the nodes before these have a new life to catch up.
+        let is_sound = |health: &Health| {
+            health.behind.is_empty() && health.until >= health.since.max(self.ordered.1) + cx.failover()
+        };
+        with(Duty::DueToRestart).next()?;
+        let are_sound =
+            view.groups().all(|(id, group)| !group.is_moving() && self.health(id, cx).is_some_and(is_sound));
+        let step = |node| Step::Assign(node, Duty::Resting);
+        are_sound.then(|| self.wave(with(Duty::DueToRestart), view).into_iter().map(step).collect())
+    }
+
+    /// The first of these nodes, and those that may be away with it. They share no group, and are in one cell, so that
+    /// each parcel keeps a corner. They are no more than have had their turn, so a bad release stops at one node.
+    fn wave(&self, nodes: impl Iterator<Item = NodeId>, view: &View) -> Vec<NodeId> {
+        let done = view.staying().filter(|&node| view.duty(node) == Duty::Serving).count();
+        let most = done.min(view.staying().count() / NODES_PER_RESTARTING_NODE).max(1);
+        let cell = |node| self.grid.as_ref().and_then(|grid| Some(grid.cell_of(grid.place_of(node)?)));
+        let (mut wave, mut needed) = (Vec::new(), BTreeSet::new());
+        for node in nodes {
+            if wave.len() < most && !needed.contains(&node) && wave.iter().all(|&it| cell(it) == cell(node)) {
+                wave.push(node);
+                let groups = view.groups().filter(|(_, group)| group.hosts().any(|host| host == node));
+                needed.extend(groups.flat_map(|(_, group)| group.hosts()));
+            }
+        }
+        wave
     }
 }

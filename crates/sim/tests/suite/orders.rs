@@ -1,5 +1,7 @@
 //! The operator's orders, at the moments that chance seldom finds.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use holdfast_protocol::orders::Duty;
 use holdfast_protocol::{GroupId, Peer};
 use holdfast_sim::world::Death;
@@ -39,6 +41,44 @@ fn founders_that_have_all_left_do_not_start_a_second_root() {
     assert_eq!(read(&mut world, late, [X, Y]), Ok([7, 8]));
 }
 
+fn assert_one_away_at_most(world: &World) {
+    for (group, replicas) in world.replicas() {
+        let members = replicas[0].1.members.voters.len();
+        let confirmed = replicas.iter().filter(|(_, it)| it.standing.is_confirmed()).count();
+        assert!(confirmed + 1 >= members, "two replicas of {group} are away\n{}", world.describe());
+    }
+}
+
+#[test]
+fn nodes_that_share_no_group_restart_together_after_one_has_come_back() {
+    for cells in [0, 8] {
+        let mut setup = Setup::new(64, 64, 3);
+        setup.layout.cells = cells;
+        let (mut world, a, _) = stage_with(setup);
+        write(&mut world, a, X, 7);
+        let (view, began) = (world.view().unwrap().clone(), world.now());
+        world.order_restart(&view);
+        let mut waves = BTreeMap::<u64, BTreeSet<_>>::new();
+        let is_done = world.run_until(120 * SECOND, |world| {
+            assert_one_away_at_most(world);
+            for (&node, &duty) in &world.view().unwrap().duties {
+                if let Duty::Restarting { since } = duty {
+                    waves.entry(since).or_default().insert(node);
+                }
+            }
+            world.coverage[Seen::RestartedInTurn] == 64 && world.view().unwrap().duties.is_empty()
+        });
+        let sizes: Vec<usize> = waves.values().map(BTreeSet::len).collect();
+        println!("{cells} cells: {} ms, waves of {sizes:?}", (world.now() - began) / 1000);
+        assert!(
+            is_done && sizes.starts_with(&[1, 1]) && sizes.len() <= 20,
+            "{sizes:?}\n{}",
+            world.describe()
+        );
+        assert_eq!(read(&mut world, a, [X]), Ok([7]));
+    }
+}
+
 #[test]
 fn a_restart_waits_while_any_replica_is_away() {
     let (mut world, ..) = stage();
@@ -50,11 +90,7 @@ fn a_restart_waits_while_any_replica_is_away() {
 
     world.start(4);
     let is_done = world.run_until(60 * SECOND, |world| {
-        for (group, replicas) in world.replicas() {
-            let members = replicas[0].1.members.voters.len();
-            let confirmed = replicas.iter().filter(|(_, it)| it.standing.is_confirmed()).count();
-            assert!(confirmed + 1 >= members, "two replicas of {group} are away\n{}", world.describe());
-        }
+        assert_one_away_at_most(world);
         world.view().unwrap().duties.is_empty()
     });
     assert!(is_done && world.coverage[Seen::RestartedInTurn] == 5, "{}", world.describe());
