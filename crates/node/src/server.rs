@@ -29,8 +29,6 @@ pub struct Server {
     node: Node,
     endpoint: Endpoint,
     pacer: Pacer,
-    /// One round's; kept for its capacity.
-    events: Vec<Event>,
     disk: DiskThreads,
     helpers: Helpers,
     dir: PathBuf,
@@ -81,7 +79,6 @@ impl Server {
             node,
             endpoint,
             pacer: Pacer::new(&cluster.layout),
-            events: Vec::new(),
             disk,
             helpers: Helpers::start()?,
             dir,
@@ -159,12 +156,13 @@ impl Server {
             std::thread::sleep(wait.min(SWAMPED_WAIT));
             return self.origin.elapsed();
         }
-        self.endpoint.poll(wait, |event| self.events.push(event));
-        let (woke, mut now) = (self.origin.elapsed(), Now::ZERO);
-        for (count, event) in self.events.drain(..).enumerate() {
+        let (mut woke, mut now, mut count) = (None, Now::ZERO, 0);
+        self.endpoint.poll(wait, |event| {
             if count % EVENTS_PER_CLOCK_READING == 0 {
                 now = self.origin.elapsed();
+                woke.get_or_insert(now);
             }
+            count += 1;
             match event {
                 Event::Message(from, message) => self.node.handle_message(now, from, message),
                 Event::LinkDown(peer) => self.node.handle_link_down(now, peer),
@@ -174,7 +172,7 @@ impl Server {
                 }
                 Event::Denied(..) => {}
             }
-        }
-        woke
+        });
+        woke.unwrap_or_else(|| self.origin.elapsed())
     }
 }

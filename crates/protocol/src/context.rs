@@ -164,6 +164,7 @@ impl Context {
         self.rng.random()
     }
 
+    #[inline]
     pub fn send(&mut self, to: Peer, message: Message) {
         if to == Peer::Node(self.me()) {
             self.loopback.push(message);

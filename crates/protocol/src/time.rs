@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A monotonic reading of the local clock, from any origin. No answer's correctness depends on it.
 pub type Now = std::time::Duration;
@@ -12,8 +12,23 @@ const TIE_BREAK_BITS: u32 = 16;
 const MAX_LEAP: u64 = 1 << 36;
 
 /// A place in the serial order: a stamp that the root has issued, then a tie-break.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Time(#[serde(with = "postcard::fixint::le")] pub u64);
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Time(pub u64);
+
+// A time is encoded as eight bytes, little-endian. Only a float's bits are copied in one piece rather than bytewise.
+impl Serialize for Time {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_f64(f64::from_bits(self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Time {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Time, D::Error> {
+        f64::deserialize(deserializer).map(|bits| Time(bits.to_bits()))
+    }
+}
 
 impl Time {
     pub const ZERO: Time = Time(0);

@@ -153,8 +153,11 @@ impl Claims {
         front
     }
 
-    pub fn pages_in(&self, range: std::ops::Range<PageNo>) -> Vec<PageNo> {
-        keys_in(&self.queues, range)
+    /// Locks on these pages were freed.
+    pub fn stir(&mut self, pages: std::ops::Range<PageNo>) {
+        if pages.end - pages.start > 1 || self.queues.contains_key(&pages.start) {
+            self.stirred.extend(keys_in(&self.queues, pages));
+        }
     }
 
     /// Notes whose claims a section's are, once it has some.

@@ -25,6 +25,7 @@ use self::custody::Custody;
 use self::leader::Leader;
 pub(crate) use self::outcomes::AGE_STEP;
 use self::state::{Command, State};
+use self::versions::History;
 use crate::context::Context;
 use crate::ids::{GroupId, HomeId, NodeId, Peer, Term};
 use crate::message::{Grant, HomeReply, HomeRequest, Led, Message, Pulse};
@@ -73,7 +74,9 @@ impl Home {
     }
 
     pub fn follow(&mut self) {
-        self.state.get().pages.close_stream(leader::SLOT_STREAM);
+        let pages = &mut self.state.get().pages;
+        pages.close_stream(leader::SLOT_STREAM);
+        pages.histories().for_each(|history| *history = History::default());
         self.role = Role::Follower;
     }
 
@@ -85,6 +88,7 @@ impl Home {
         matches!(&self.role, Role::Leader(leader) if leader.has_long_readers())
     }
 
+    #[inline]
     pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Context) {
         if let Role::Leader(leader) = &mut self.role {
             leader.receive(from, request, self.state.get(), cx);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::warming::warm;
+use super::versions::History;
 use crate::ids::SlotId;
 use crate::message::encode;
 use crate::ops::as_bytes;
@@ -28,11 +28,25 @@ const PATCH_CHUNK_BYTES: usize = 256 << 10;
 
 static ZEROES: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
+/// All that is kept for each page lies in this one record, since each record is a cache miss.
 #[derive(Debug)]
-struct Page {
+pub struct Page {
     /// None once the page is zeroed: it then only remembers when.
     bytes: Option<Box<[u8; PAGE_BYTES]>>,
-    written_at: Time,
+    /// No byte of the page has changed since.
+    pub written_at: Time,
+    /// Empty except in a leader, and no part of the replicated state.
+    pub history: History,
+}
+
+impl Page {
+    fn untouched_since(written_at: Time) -> Page {
+        Page { bytes: None, written_at, history: History::default() }
+    }
+
+    pub fn read(&self, extent: Extent) -> &[u8] {
+        &self.bytes.as_deref().unwrap_or(&ZEROES)[extent.bytes()]
+    }
 }
 
 /// One item of a stream.
@@ -82,14 +96,21 @@ impl Stream {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Pages {
     map: FxHashMap<PageNo, Page>,
     /// Pages that hold bytes.
     count: u64,
-    /// No page that is missing from the map has changed since.
-    pub absent_since: Time,
+    /// Stands for every page that is missing from the map.
+    absent: Page,
     streams: Vec<Stream>,
+}
+
+impl Default for Pages {
+    fn default() -> Pages {
+        let absent = Page::untouched_since(Time::ZERO);
+        Pages { map: FxHashMap::default(), count: 0, absent, streams: Vec::new() }
+    }
 }
 
 impl Pages {
@@ -97,27 +118,26 @@ impl Pages {
         self.count
     }
 
+    #[inline]
+    pub fn get(&self, page: PageNo) -> &Page {
+        self.map.get(&page).unwrap_or(&self.absent)
+    }
+
     pub fn read(&self, extent: Extent) -> &[u8] {
-        let bytes = self.map.get(&extent.page).and_then(|page| page.bytes.as_deref());
-        &bytes.unwrap_or(&ZEROES)[extent.bytes()]
+        self.get(extent.page).read(extent)
     }
 
-    /// Starts to fetch the extent's first lines into the processor's cache.
-    pub fn warm(&self, extent: Extent) {
-        warm(self.read(extent));
+    /// No page that is not [known](Pages::known) has changed since.
+    pub fn absent_since(&self) -> Time {
+        self.absent.written_at
     }
 
-    pub fn warm_record(&self, page: PageNo) {
-        self.map.get(&page).into_iter().for_each(warm);
+    pub fn set_absent_since(&mut self, time: Time) {
+        self.absent.written_at = time;
     }
 
-    /// No byte of the page has changed since.
-    pub fn written_at(&self, page: PageNo) -> Time {
-        self.map.get(&page).map_or(self.absent_since, |page| page.written_at)
-    }
-
-    pub fn is_known(&self, page: PageNo) -> bool {
-        self.map.contains_key(&page)
+    pub fn histories(&mut self) -> impl Iterator<Item = &mut History> {
+        self.map.values_mut().map(|page| &mut page.history)
     }
 
     /// Those that hold bytes, and those that were zeroed since `absent_since`, each with the time of its last write.
@@ -134,9 +154,23 @@ impl Pages {
 
     /// With no bytes, zeroes the whole page and frees its memory.
     pub fn write(&mut self, page_no: PageNo, start: u16, bytes: &[u8], time: Time) {
+        self.write_after(page_no, start, bytes, time, |_| {});
+    }
+
+    /// Shows the page to `look` first.
+    #[inline]
+    pub fn write_after(
+        &mut self,
+        page_no: PageNo,
+        start: u16,
+        bytes: &[u8],
+        time: Time,
+        look: impl FnOnce(&mut Page),
+    ) {
         let entry = self.map.entry(page_no);
         let is_new = matches!(entry, Entry::Vacant(_));
-        let page = entry.or_insert(Page { bytes: None, written_at: self.absent_since });
+        let page = entry.or_insert_with(|| Page::untouched_since(self.absent.written_at));
+        look(page);
         // Adds are decided out of order.
         page.written_at = page.written_at.max(time);
         if bytes.is_empty() {
@@ -157,9 +191,9 @@ impl Pages {
             return;
         }
         self.map.retain(|_, page| {
-            let keep = page.bytes.is_some() || page.written_at >= time;
+            let keep = page.bytes.is_some() || page.written_at >= time || page.history.has_undos();
             if !keep {
-                self.absent_since = self.absent_since.max(page.written_at);
+                self.absent.written_at = self.absent.written_at.max(page.written_at);
             }
             keep
         });

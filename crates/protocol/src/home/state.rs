@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::outcomes::{Commits, Ledgers};
 use super::pages::{Pages, Piece};
 use super::tenure::{Tenure, Tenures};
+use super::versions::Versions;
 use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
 use crate::message::{Decision, Malformed, Participants, Settled, Shipment, Witness, decode, encode};
 use crate::ops::{Op, Ops};
@@ -142,10 +143,6 @@ pub struct State {
     loading: Vec<u8>,
 }
 
-/// Told of each change just before it is made: the bytes, and the amount if it is an add.
-pub trait Observer: FnMut(&Pages, Extent, Option<i64>) {}
-impl<F: FnMut(&Pages, Extent, Option<i64>)> Observer for F {}
-
 impl State {
     pub fn new(home: HomeId, homes: u32) -> State {
         let (ledgers, commits) = Default::default();
@@ -212,7 +209,7 @@ impl State {
     }
 
     pub fn enact(&mut self, ops: Ops<&[u8]>, time: Time) {
-        enact(&mut self.pages, &self.books.tenures, ops, time, |_: &Pages, _, _| {});
+        enact(&mut self.pages, &self.books.tenures, ops, time, None);
     }
 
     fn clear(&mut self, slot: SlotId) {
@@ -224,10 +221,10 @@ impl State {
     }
 
     /// Enacts a decision ahead of the log. Returns false if the try's yes is not applied yet.
-    pub fn enact_early(&mut self, key: TryKey, decision: Decision, observer: impl Observer) -> bool {
+    pub fn enact_early(&mut self, key: TryKey, decision: Decision, versions: &mut Versions) -> bool {
         let Some(prepared) = self.prepared.get_mut(&key) else { return false };
         if let (None, Decision::Commit(time)) = (prepared.enacted.replace(decision), decision) {
-            enact(&mut self.pages, &self.books.tenures, prepared.yes.ops.borrowed(), time, observer);
+            enact(&mut self.pages, &self.books.tenures, prepared.yes.ops.borrowed(), time, Some(versions));
         }
         true
     }
@@ -244,7 +241,7 @@ impl State {
         };
         self.pages.close_stream(stream);
         let mut rest = Vec::new();
-        encode(&(self.pages.absent_since, &self.books, &self.prepared), &mut rest);
+        encode(&(self.pages.absent_since(), &self.books, &self.prepared), &mut rest);
         // An empty part marks the end.
         for part in rest.chunks(chunk_bytes).chain([&[][..]]) {
             let mut chunk = Vec::new();
@@ -268,7 +265,9 @@ impl State {
                 }
                 Piece::Rest([]) => {
                     let rest = std::mem::take(&mut self.loading);
-                    (self.pages.absent_since, self.books, self.prepared) = decode(&rest)?.0;
+                    let absent_since;
+                    (absent_since, self.books, self.prepared) = decode(&rest)?.0;
+                    self.pages.set_absent_since(absent_since);
                 }
                 Piece::Rest(part) => self.loading.extend_from_slice(part),
             }
@@ -277,29 +276,33 @@ impl State {
     }
 }
 
-fn enact(pages: &mut Pages, tenures: &Tenures, ops: Ops<&[u8]>, time: Time, mut observer: impl Observer) {
+fn enact(
+    pages: &mut Pages,
+    tenures: &Tenures,
+    ops: Ops<&[u8]>,
+    time: Time,
+    mut versions: Option<&mut Versions>,
+) {
+    let mut write = |pages: &mut Pages, extent: Extent, bytes: &[u8], added| match &mut versions {
+        Some(versions) => versions.write(pages, extent, bytes, added, time),
+        None => pages.write(extent.page, extent.start, bytes, time),
+    };
     for op in ops.iter() {
         match op {
             Op::Read(_) => {}
             Op::Write { page, start, bytes, .. } => {
-                observer(pages, Extent { page, start, len: bytes.len() as u16 }, None);
-                pages.write(page, start, bytes, time);
+                write(pages, Extent { page, start, len: bytes.len() as u16 }, bytes, None);
             }
             Op::Add { page, start, delta } => {
-                let extent = Extent { page, start, len: 8 };
-                observer(pages, extent, Some(delta));
-                let mut sum = [0; 8];
+                let (extent, mut sum) = (Extent { page, start, len: 8 }, [0; 8]);
                 sum.copy_from_slice(pages.read(extent));
                 add_to(&mut sum, delta);
-                pages.write(page, start, &sum, time);
+                write(pages, extent, &sum, Some(delta));
             }
             Op::Zero { first, count } => {
-                for page in
-                    pages.held_in(first..first + count).into_iter().filter(|&page| tenures.holds(page))
-                {
-                    observer(pages, Extent::whole(page), None);
-                    pages.write(page, 0, &[], time);
-                }
+                let held =
+                    pages.held_in(first..first + count).into_iter().filter(|&page| tenures.holds(page));
+                held.for_each(|page| write(pages, Extent::whole(page), &[], None));
             }
         }
     }

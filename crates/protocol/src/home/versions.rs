@@ -8,18 +8,52 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::pages::Pages;
+use super::pages::{Page, Pages};
 use super::state::add_to;
-use super::warming::warm;
 use crate::message::Readers;
-use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo, each_line};
+use crate::space::{Extent, LINE_BYTES, LineMask, PageNo, each_line};
 use crate::time::Time;
 
-struct History {
+/// A page's part of the versions. It lies in the page's record.
+#[derive(Debug, Default)]
+pub struct History {
     /// None while every line has the page's own time.
     lines: Option<Box<[Time; 64]>>,
-    /// The number of the page's newest undo record.
+    /// The number of the page's newest undo record, or 0.
     last_undo: u64,
+}
+
+impl History {
+    pub fn has_undos(&self) -> bool {
+        self.last_undo != 0
+    }
+
+    /// The time of the extent's first line, if it has one of its own.
+    pub fn first_line(&self, extent: Extent) -> Option<&Time> {
+        Some(&self.lines.as_ref()?[extent.bytes().start / LINE_BYTES])
+    }
+}
+
+impl Page {
+    /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves a cache miss.
+    #[inline]
+    pub fn changed_at(&self, lines: LineMask, early_enough: Time) -> Time {
+        match &self.history.lines {
+            Some(times) if self.written_at > early_enough => {
+                each_line(lines).map(|line| times[line]).max().unwrap_or_default()
+            }
+            _ => self.written_at,
+        }
+    }
+
+    /// The lines that may have changed after `time`.
+    pub fn changed_lines(&self, time: Time) -> LineMask {
+        match &self.history.lines {
+            _ if self.written_at <= time => 0,
+            Some(times) => (0..64).fold(0, |mask, line| mask | u64::from(times[line] > time) << line),
+            None => LineMask::MAX,
+        }
+    }
 }
 
 struct Undo {
@@ -103,7 +137,6 @@ struct Image {
 }
 
 pub struct Versions {
-    histories: FxHashMap<PageNo, History>,
     /// In the order in which the changes were made; the front one has the number `first_undo`.
     undos: VecDeque<Undo>,
     first_undo: u64,
@@ -127,10 +160,9 @@ fn line_extent(page: PageNo, line: usize) -> Extent {
 }
 
 impl Versions {
-    /// Nothing that was enacted so far has a time after `start`.
+    /// Nothing that was enacted so far has a time after `start`, and the pages have no histories.
     pub fn new(start: Time, budget_bytes: usize) -> Versions {
         Versions {
-            histories: FxHashMap::default(),
             undos: VecDeque::new(),
             first_undo: 1,
             overwritten: Overwritten::default(),
@@ -153,40 +185,17 @@ impl Versions {
         self.horizon
     }
 
-    pub fn warm(&self, extent: Extent) {
-        if let Some(times) = self.histories.get(&extent.page).and_then(|history| history.lines.as_ref()) {
-            warm(&times[extent.bytes().start / LINE_BYTES]);
-        }
-    }
-
-    /// None of these lines has changed since. Exact unless it is at most `early_enough`, which saves two cache misses.
-    pub fn changed_at(&self, lines: Lines, early_enough: Time, pages: &Pages) -> Time {
-        let written_at = pages.written_at(lines.page);
-        if written_at <= early_enough {
-            return written_at;
-        }
-        match self.histories.get(&lines.page).and_then(|history| history.lines.as_ref()) {
-            Some(times) => each_line(lines.mask).map(|line| times[line]).max().unwrap_or_default(),
-            None => written_at,
-        }
-    }
-
-    /// The page's lines that may have changed after `time`.
-    pub fn changed_lines(&self, page: PageNo, time: Time, pages: &Pages) -> LineMask {
-        if pages.written_at(page) <= time {
-            return 0;
-        }
-        match self.histories.get(&page).and_then(|history| history.lines.as_ref()) {
-            Some(times) => (0..64).fold(0, |mask, line| mask | u64::from(times[line] > time) << line),
-            None => LineMask::MAX,
-        }
-    }
-
-    /// Records a change that is about to be made.
-    pub fn record(&mut self, pages: &Pages, extent: Extent, added: Option<i64>, time: Time) {
+    /// Makes a change and records it. With no bytes, the page is zeroed. An add gives its amount, and the sum as bytes.
+    pub fn write(&mut self, pages: &mut Pages, extent: Extent, bytes: &[u8], added: Option<i64>, time: Time) {
         self.trim(pages);
-        let previous_time = pages.written_at(extent.page);
-        let history = self.histories.entry(extent.page).or_insert(History { lines: None, last_undo: 0 });
+        pages.write_after(extent.page, extent.start, bytes, time, |page| {
+            self.record(page, extent, added, time)
+        });
+    }
+
+    #[inline]
+    fn record(&mut self, page: &mut Page, extent: Extent, added: Option<i64>, time: Time) {
+        let (previous_time, history) = (page.written_at, &mut page.history);
         if extent.lines() == u64::MAX {
             history.lines = None;
         } else {
@@ -195,12 +204,14 @@ impl Versions {
         }
         let previous = std::mem::replace(&mut history.last_undo, self.first_undo + self.undos.len() as u64);
         let change =
-            added.map_or_else(|| Change::Overwrote(self.overwritten.push(pages.read(extent))), Change::Added);
+            added.map_or_else(|| Change::Overwrote(self.overwritten.push(page.read(extent))), Change::Added);
         let undo = Undo { extent, time, change, previous, previous_time };
         self.undo_bytes += undo.size_bytes();
         self.undos.push_back(undo);
 
-        if let (Some(delta), Some(images)) = (added, self.images.get_mut(&extent.page)) {
+        if let Some(delta) = added
+            && let Some(images) = self.images.get_mut(&extent.page)
+        {
             // An add that was in doubt for long can fall before a reader that is already pinned.
             let (line, at) = (extent.bytes().start / LINE_BYTES, extent.bytes().start % LINE_BYTES);
             let later =
@@ -231,7 +242,7 @@ impl Versions {
     /// These whole lines, with every recorded change after `stamp` undone.
     fn rewind(&self, lines: Extent, stamp: Time, pages: &Pages) -> Vec<u8> {
         let mut bytes = pages.read(lines).to_vec();
-        let mut number = self.histories.get(&lines.page).map_or(0, |history| history.last_undo);
+        let mut number = pages.get(lines.page).history.last_undo;
         while let Some(undo) = number.checked_sub(self.first_undo).and_then(|at| self.undos.get(at as usize))
         {
             if undo.time > stamp {
@@ -316,9 +327,10 @@ impl Versions {
         self.image_count_at_purge = self.image_count;
     }
 
-    /// Drops the histories of the pages that the home has swept away.
-    pub fn sweep(&mut self, pages: &Pages) {
-        self.histories.retain(|&page, history| pages.is_known(page) || history.last_undo >= self.first_undo);
+    /// Lets a sweep take the zeroed pages whose undo records are all gone.
+    pub fn prepare_sweep(&self, pages: &mut Pages) {
+        let expired = pages.histories().filter(|history| history.last_undo < self.first_undo);
+        expired.for_each(|history| history.last_undo = 0);
     }
 }
 
@@ -351,8 +363,7 @@ mod tests {
                     let added = adding.then(|| rng.random());
                     let mut bytes = pages.read(extent).to_vec();
                     change(&mut bytes, time, added);
-                    versions.record(&pages, extent, added, time);
-                    pages.write(1, extent.start, &bytes, time);
+                    versions.write(&mut pages, extent, &bytes, added, time);
                     changes.push((time, extent, added));
                     open.retain(|_| rng.random_bool(0.97));
                     let horizon = Time(step * 10 + rng.random_range(0..9));

@@ -61,11 +61,13 @@ pub enum Message {
 pub struct Malformed(#[from] postcard::Error);
 
 /// Appends `value`'s encoding to `out`.
+#[inline]
 pub fn encode<T: Serialize>(value: &T, out: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(out)).expect("every protocol type can be encoded");
 }
 
 /// Decodes one value from the front of `bytes`, and returns the rest.
+#[inline]
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     Ok(postcard::take_from_bytes(bytes)?)
 }

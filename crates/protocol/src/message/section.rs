@@ -231,7 +231,13 @@ impl Participants {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
             let participant;
-            (participant, rest) = super::decode(rest).ok()?;
+            (participant, rest) = match *rest {
+                // A number below 128 is encoded as itself.
+                [home @ ..128, term @ ..128, ref rest @ ..] => {
+                    (Participant { home: home.into(), term: term.into() }, rest)
+                }
+                _ => super::decode(rest).ok()?,
+            };
             Some(participant)
         })
     }

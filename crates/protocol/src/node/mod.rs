@@ -94,6 +94,7 @@ impl Node {
         }
     }
 
+    #[inline]
     pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
         self.set_clock(now);
         self.dispatch(from, message);
@@ -149,6 +150,7 @@ impl Node {
         }
     }
 
+    #[inline]
     fn handle_home_request(&mut self, from: Peer, home: HomeId, request: HomeRequest) {
         match self.replicas.get_mut(&GroupId::Home(home)).map(|replica| &mut replica.machine) {
             Some(Machine::Home(home)) if home.is_serving() => {

@@ -10,6 +10,7 @@ use super::reads::Blocked;
 use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::State;
+use crate::home::warming::warm;
 use crate::ids::SlotId;
 use crate::message::{HomeReply, Period, Read, Refusal, RequestId, When};
 use crate::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo};
@@ -35,14 +36,14 @@ impl Leader {
     ) -> Result<HomeReply, Blocked> {
         self.reach(stamp, state)?;
         let (pages, tenures) = (&state.pages, &state.books.tenures);
-        if pages.absent_since > stamp {
+        if pages.absent_since() > stamp {
             return Err(Blocked::Refused(Refusal::Stale));
         }
         let held_from = |slot| self.held_from(u64::from(slot) * PAGES_PER_RUN, stamp, state, cx).ok();
         let held: Vec<(SlotId, Time)> =
             (0..tenures.slot_count() as SlotId).filter_map(|slot| Some((slot, held_from(slot)?))).collect();
         let slots: Vec<SlotId> = held.iter().map(|&(slot, _)| slot).collect();
-        let vague = held.iter().filter(|(_, from)| since <= pages.absent_since.max(*from));
+        let vague = held.iter().filter(|(_, from)| since <= pages.absent_since().max(*from));
         let vague = vague.map(|&(slot, _)| slot).collect();
 
         let written = pages.known().filter(|&(_, time)| time > since).map(|(page, _)| page);
@@ -75,7 +76,7 @@ impl Leader {
             self.holds_until(Extent::whole(page).into(), stamp, Time::MAX)?;
             let mask = match since <= self.held_from(page, stamp, state, cx)? {
                 true => LineMask::MAX,
-                false => self.versions.changed_lines(page, since, &state.pages),
+                false => state.pages.get(page).changed_lines(since),
             };
             masks.push(mask);
             read.extents.extend(Lines { page, mask }.extents());
@@ -84,7 +85,7 @@ impl Leader {
                 break;
             }
         }
-        read.extents.iter().for_each(|&extent| state.pages.warm(extent));
+        read.extents.iter().for_each(|&extent| warm(state.pages.read(extent)));
         let HomeReply::Data { request, bytes, .. } = self.read(waiter, &read, false, state, cx)? else {
             unreachable!("a read is answered with data")
         };

@@ -6,7 +6,6 @@ use super::Leader;
 use super::settle::Settling;
 use crate::context::Context;
 use crate::home::locks::{Access, Mode, accesses};
-use crate::home::pages::Pages;
 use crate::home::state::{Command, Report, State, Yes};
 use crate::home::tenure::Tenure;
 use crate::ids::{Peer, TryKey};
@@ -158,7 +157,8 @@ impl Leader {
         } else if mode != Mode::Read && self.seat.out_of_room {
             Err(Refusal::NoSpace)
         } else if self.locks.blocks(lines, mode)
-            || (validate && self.versions.changed_at(lines, prepare.read_at, &state.pages) > prepare.read_at)
+            || (validate
+                && state.pages.get(lines.page).changed_at(lines.mask, prepare.read_at) > prepare.read_at)
             || self.claims.refuses(lines, mode, prepare.age, cx.now)
         {
             Err(Refusal::Conflict(lines.offset()))
@@ -222,8 +222,7 @@ impl Leader {
             Decision::Commit(time) => time,
             Decision::Abort => Time::ZERO,
         };
-        let record = |pages: &Pages, extent, added| self.versions.record(pages, extent, added, time);
-        if !state.enact_early(key, decision, record) {
+        if !state.enact_early(key, decision, &mut self.versions) {
             return;
         }
         let Some(open) = self.open.remove(&key) else { return };

@@ -12,6 +12,7 @@ use crate::home::warming::warm;
 use crate::ids::{Peer, TryKey};
 use crate::message::HomeRequest;
 use crate::space::{Extent, PageNo};
+use crate::time::Time;
 
 /// Enough to overlap their misses, and few enough for what they fetch to stay in the cache.
 const MAX_WAITING_REQUESTS: usize = 128;
@@ -27,6 +28,7 @@ pub(super) struct Inbox {
 }
 
 impl Leader {
+    #[inline]
     pub fn receive(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
         self.inbox.requests.push((from, request));
         if self.inbox.requests.len() == MAX_WAITING_REQUESTS {
@@ -35,15 +37,22 @@ impl Leader {
     }
 
     pub fn empty_inbox(&mut self, state: &mut State, cx: &mut Context) {
-        self.warm_requests(state);
+        if self.inbox.requests.is_empty() {
+            return;
+        }
+        let per_decision = self.warm_requests(state);
         let mut requests = std::mem::take(&mut self.inbox.requests);
         for (from, request) in requests.drain(..) {
+            if matches!(request, HomeRequest::Decide(..)) {
+                self.lookahead.step(per_decision);
+            }
             self.handle_request(from, request, state, cx);
         }
         self.inbox.requests = requests;
     }
 
-    fn warm_requests(&mut self, state: &State) {
+    /// Returns about how many extents each decision will write.
+    fn warm_requests(&mut self, state: &State) -> usize {
         let Inbox { requests, decided, written, validated, .. } = &mut self.inbox;
         for (_, request) in requests {
             match request {
@@ -56,11 +65,12 @@ impl Leader {
         }
         decided.iter().filter_map(|key| self.open.get(key)).for_each(warm);
         state.warm_tries(decided, written);
-        validated.drain(..).for_each(|page| state.pages.warm_record(page));
+        validated.drain(..).for_each(|page| warm(state.pages.get(page)));
         written.iter().for_each(|extent| self.locks.warm(extent.page));
-        written.iter().for_each(|&extent| state.pages.warm(extent));
-        written.drain(..).for_each(|extent| self.versions.warm(extent));
+        let per_decision = written.len().div_ceil(decided.len().max(1));
+        self.lookahead.begin(written.drain(..), Time::ZERO, &state.pages);
         decided.clear();
+        per_decision
     }
 
     pub fn apply_entry(&mut self, data: &Bytes, state: &mut State, cx: &mut Context) {

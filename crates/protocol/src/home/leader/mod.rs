@@ -33,6 +33,7 @@ use super::locks::Locks;
 use super::state::{Command, State};
 use super::tenure::Tenure;
 use super::versions::Versions;
+use super::warming::Lookahead;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
 use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, Way};
@@ -53,6 +54,7 @@ pub struct Leader {
     /// The highest ceiling in the log, applied or not.
     logged_ceiling: Time,
     inbox: Inbox,
+    lookahead: Lookahead,
     batch: Unapplied,
     versions: Versions,
     locks: Locks,
@@ -101,6 +103,7 @@ impl Leader {
             clock: stamp,
             logged_ceiling: state.books.ceiling,
             inbox: Inbox::default(),
+            lookahead: Lookahead::default(),
             batch: Unapplied::default(),
             versions: Versions::new(stamp, cx.version_budget_bytes),
             locks: Locks::default(),
@@ -130,6 +133,7 @@ impl Leader {
         leader
     }
 
+    #[inline]
     fn reply(&self, to: Peer, reply: HomeReply, cx: &mut Context) {
         cx.send(to, Message::FromHome(self.home, reply));
     }
@@ -209,8 +213,8 @@ impl Leader {
                 self.acknowledge_load(from, slot, state, cx);
             }
             Command::Age { .. } => {
+                self.versions.prepare_sweep(&mut state.pages);
                 state.apply(command);
-                self.versions.sweep(&state.pages);
             }
             _ => state.apply(command),
         }

@@ -93,11 +93,14 @@ impl Leader {
 
     pub(super) fn serve_fresh_reads(&mut self, state: &State, cx: &mut Context) {
         let mut reads = std::mem::take(&mut self.fresh_reads);
-        let extents = reads.iter().flat_map(|(_, read)| &read.extents);
-        let extents = extents.copied().filter(|extent| extent.is_valid());
-        extents.clone().for_each(|extent| state.pages.warm(extent));
-        extents.for_each(|extent| self.versions.warm(extent));
+        let extents = reads.iter().flat_map(|(_, read)| &read.extents).copied();
+        self.lookahead.begin(
+            extents.filter(|extent| extent.is_valid()),
+            self.versions.horizon(),
+            &state.pages,
+        );
         for (waiter, read) in reads.drain(..) {
+            self.lookahead.step(read.extents.len());
             self.handle_read(waiter, HomeRequest::Read(waiter.1, read), state, cx);
         }
         self.fresh_reads = reads;
@@ -227,11 +230,11 @@ impl Leader {
 
         let (mut bytes, mut is_current) = (Vec::with_capacity(len), true);
         for &extent in &read.extents {
-            let changed_at =
-                self.versions.changed_at(extent.into(), time.min(self.versions.horizon()), &state.pages);
+            let page = state.pages.get(extent.page);
+            let changed_at = page.changed_at(extent.lines(), time.min(self.versions.horizon()));
             if changed_at <= time || is_latest {
                 span.from = span.from.max(changed_at);
-                bytes.extend_from_slice(state.pages.read(extent));
+                bytes.extend_from_slice(page.read(extent));
             } else if self.versions.read_past(extent, time, &state.pages, &mut bytes) {
                 is_current = false;
             } else {
@@ -311,7 +314,7 @@ impl Leader {
             if read_at < self.answers_for(lines.page, true, state, cx)?.from {
                 return Err(Blocked::Refused(Refusal::Stale));
             }
-            if self.versions.changed_at(lines, read_at, &state.pages) > read_at {
+            if state.pages.get(lines.page).changed_at(lines.mask, read_at) > read_at {
                 return Err(Blocked::Refused(Refusal::Conflict(lines.offset())));
             }
         }
@@ -342,8 +345,7 @@ impl Leader {
             Access::Lines { lines, .. } => lines.page..lines.page + 1,
             Access::Zero(range) => range,
         };
-        let contended = self.claims.pages_in(pages.clone());
-        self.claims.stirred.extend(contended);
+        self.claims.stir(pages.clone());
         self.waiting.stir_pages(pages);
     }
 
