@@ -93,6 +93,9 @@ pub(crate) struct Context {
     pub strained: bool,
     pub lossy: bool,
     pub ailment: Option<Ailment>,
+    /// How long the rounds are, in a cluster with cells, and when a home was last given up because of that.
+    pub lag_us: u32,
+    pub relieved_at: Now,
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,
@@ -123,6 +126,8 @@ impl Context {
             strained: false,
             lossy: false,
             ailment: None,
+            lag_us: 0,
+            relieved_at: Now::ZERO,
             disk_low: false,
             disk_behind: false,
             has_met_contradiction: false,

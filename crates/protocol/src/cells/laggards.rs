@@ -18,6 +18,8 @@ const TIMES_MEDIAN: u32 = 2;
 const SPARE_FOR: Duration = Duration::from_secs(30);
 /// A node's lag is a mean over about this long.
 const MEAN_OVER: Duration = Duration::from_secs(1);
+/// A longer round is a stall, which says nothing of the next.
+const LONGEST_ROUND: Duration = Duration::from_millis(20);
 
 /// How long a node's rounds are, each counted by the time that it took, as a letter meets them.
 #[derive(Debug, Default)]
@@ -29,7 +31,8 @@ pub struct Lag {
 impl Lag {
     pub fn note_round(&mut self, took: Duration, now: Now) {
         let since = now.saturating_sub(std::mem::replace(&mut self.noted_at, now));
-        self.mean_s += (took.as_secs_f32() - self.mean_s) * since.div_duration_f32(MEAN_OVER).min(1.0);
+        self.mean_s += (took.min(LONGEST_ROUND).as_secs_f32() - self.mean_s)
+            * since.div_duration_f32(MEAN_OVER).min(1.0);
     }
 
     pub fn as_micros(&self) -> u32 {

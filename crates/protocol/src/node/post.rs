@@ -36,7 +36,10 @@ impl Post {
 impl Node {
     /// How long the driver took over the last round, if it can tell.
     pub fn note_round(&mut self, took: Duration) {
-        self.post.iter_mut().for_each(|post| post.lag.note_round(took, self.cx.now));
+        if let Some(Post { lag, .. }) = &mut self.post {
+            lag.note_round(took, self.cx.now);
+            self.cx.lag_us = lag.as_micros();
+        }
     }
 
     pub(super) fn handle_parcel(&mut self, sender: Peer, parcel: &Parcel) {
@@ -72,7 +75,7 @@ impl Node {
 
     /// Turns the round's messages into letters, and those into parcels.
     pub(super) fn send_parcels(&mut self) {
-        let Some(Post { router, relay, lag }) = &mut self.post else { return };
+        let Some(Post { router, relay, .. }) = &mut self.post else { return };
         let cx = &mut self.cx;
         for (leader, to, reply) in relay.replies.drain(..) {
             router.forward(
@@ -92,7 +95,7 @@ impl Node {
         let offer = Offer {
             gateway: cx.now < self.root_heard_at + patience,
             relay: relay.is_answered(cx),
-            lag_us: lag.as_micros(),
+            lag_us: cx.lag_us,
         };
         router.send(offer, cx.now, &mut cx.messages);
     }

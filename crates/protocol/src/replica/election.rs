@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use super::codec::raft_id;
-use super::{Replica, Seat};
+use super::{PeerState, Replica, Seat};
 use crate::context::{Ailment, Context};
 use crate::ids::NodeId;
 use crate::time::Now;
@@ -166,9 +166,9 @@ impl Replica {
             self.raft.raft.abort_leader_transfer();
         }
         if since_hand_over >= HAND_OVER_INTERVAL
-            && let Some(successor) = self.successor(cx)
+            && let Some(successor) = self.successor(cx).or_else(|| self.seek_relief(cx))
         {
-            tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, "handing over");
+            tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, cx.lag_us, "handing over");
             self.election.handed_over_at = Some(cx.now);
             self.raft.transfer_leader(raft_id(successor));
         }
@@ -210,14 +210,8 @@ impl Replica {
             None if stays && self.machine.has_long_readers() => READERS_PROBATION,
             None => PROBATION,
         };
-        let candidates = || {
-            let nodes = wanted.iter().take(if stays { 1 } else { usize::MAX }).copied();
-            nodes
-                .filter(|&node| {
-                    node != cx.me() && self.members.voters.contains(&node) && self.is_in_step(node, cx)
-                })
-                .filter_map(|node| Some((node, self.peers.get(&node)?)))
-        };
+        let candidates =
+            || self.able_followers(cx).filter(|(node, _)| !stays || wanted.first() == Some(node));
         let has_lasted = |since: Option<Now>| since.is_some_and(|since| cx.now >= since + probation);
         let well = candidates().find(|(_, peer)| has_lasted(peer.well_since));
         let tolerable = || {
@@ -229,6 +223,15 @@ impl Replica {
             })
         };
         well.or_else(tolerable).map(|(node, _)| node)
+    }
+
+    /// The followers that are wanted and could take over at once, in the root's order.
+    pub(super) fn able_followers(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &PeerState)> {
+        let is_able = |node: &NodeId| {
+            *node != cx.me() && self.members.voters.contains(node) && self.is_in_step(*node, cx)
+        };
+        let able = cx.wanted(self.group).iter().copied().filter(is_able);
+        able.filter_map(|node| Some((node, self.peers.get(&node)?)))
     }
 
     /// Whether this leader hears from `node`, and it keeps up with the log.
