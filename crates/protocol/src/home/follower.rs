@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::state::{Command, State};
-use super::warming::{Lookahead, MAX_WARMED_BYTES, warm, written};
+use super::warming::{MAX_WARMED_BYTES, warm, written};
 use crate::ops::Ops;
 use crate::space::Extent;
 use crate::time::Time;
@@ -37,19 +37,15 @@ struct Due<'a> {
     commits: Vec<(Source<'a>, Time)>,
     /// Kept for its capacity.
     extents: Vec<Extent>,
-    lookahead: Lookahead,
 }
 
 impl Due<'_> {
     fn enact(&mut self, state: &mut State) {
         self.commits.iter().for_each(|(source, _)| warm(source.ops().packed()));
         self.commits.iter().for_each(|(source, _)| self.extents.extend(written(&source.ops())));
-        let per_commit = self.extents.len().div_ceil(self.commits.len().max(1));
-        self.lookahead.begin(self.extents.drain(..), Time::MAX, &state.pages);
-        for (source, time) in self.commits.drain(..) {
-            self.lookahead.step(per_commit);
-            state.enact(source.ops(), time);
-        }
+        state.pages.warm(self.extents.iter().copied(), Time::MAX);
+        self.extents.clear();
+        self.commits.drain(..).for_each(|(source, time)| state.enact(source.ops(), time));
     }
 }
 

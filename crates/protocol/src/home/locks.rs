@@ -1,9 +1,10 @@
 //! The locks of a home's prepared tries, by line. Reads share with reads, and adds with adds.
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::pages::keys_in;
 use super::warming::warm;
@@ -111,12 +112,19 @@ impl Locks {
             Access::Zero(range) => return self.zeroes.push((range, proposal)),
             Access::Lines { lines, mode, .. } => (lines, mode),
         };
-        let holds = self.holds.entry(page).or_default();
+        let sole = || Hold { mode, mask, proposals: SmallVec::from_buf_and_len([proposal; 2], 1) };
+        let holds = match self.holds.entry(page) {
+            Entry::Vacant(vacant) => {
+                vacant.insert(SmallVec::from_buf([sole()]));
+                return;
+            }
+            Entry::Occupied(occupied) => occupied.into_mut(),
+        };
         match holds.iter_mut().find(|hold| (hold.mode, hold.mask) == (mode, mask)) {
             Some(hold) => {
                 hold.proposals.insert(hold.proposals.partition_point(|&held| held <= proposal), proposal)
             }
-            None => holds.push(Hold { mode, mask, proposals: smallvec![proposal] }),
+            None => holds.push(sole()),
         }
     }
 
@@ -129,16 +137,15 @@ impl Locks {
                 self.zeroes.swap_remove(at);
             }
             Access::Lines { lines, mode, .. } => {
-                let holds = self.holds.get_mut(&lines.page).expect(HELD);
+                let Entry::Occupied(mut page) = self.holds.entry(lines.page) else { panic!("{HELD}") };
+                let holds = page.get_mut();
                 let at =
                     holds.iter().position(|hold| (hold.mode, hold.mask) == (*mode, lines.mask)).expect(HELD);
-                let proposals = &mut holds[at].proposals;
-                proposals.remove(proposals.binary_search(&proposal).expect(HELD));
-                if proposals.is_empty() {
-                    holds.swap_remove(at);
-                }
-                if holds.is_empty() {
-                    self.holds.remove(&lines.page);
+                let nth = holds[at].proposals.binary_search(&proposal).expect(HELD);
+                match (holds.len(), holds[at].proposals.len()) {
+                    (1, 1) => drop(page.remove()),
+                    (_, 1) => drop(holds.swap_remove(at)),
+                    _ => _ = holds[at].proposals.remove(nth),
                 }
             }
         }

@@ -10,7 +10,6 @@ use super::reads::Blocked;
 use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::State;
-use crate::home::warming::warm;
 use crate::ids::SlotId;
 use crate::message::{HomeReply, Period, Read, Refusal, RequestId, When};
 use crate::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo};
@@ -85,7 +84,7 @@ impl Leader {
                 break;
             }
         }
-        read.extents.iter().for_each(|&extent| warm(state.pages.read(extent)));
+        state.pages.warm(read.extents.iter().copied(), Time::MAX);
         let HomeReply::Data { request, bytes, .. } = self.read(waiter, &read, false, state, cx)? else {
             unreachable!("a read is answered with data")
         };

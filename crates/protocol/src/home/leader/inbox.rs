@@ -40,19 +40,15 @@ impl Leader {
         if self.inbox.requests.is_empty() {
             return;
         }
-        let per_decision = self.warm_requests(state);
+        self.warm_requests(state);
         let mut requests = std::mem::take(&mut self.inbox.requests);
         for (from, request) in requests.drain(..) {
-            if matches!(request, HomeRequest::Decide(..)) {
-                self.lookahead.step(per_decision);
-            }
             self.handle_request(from, request, state, cx);
         }
         self.inbox.requests = requests;
     }
 
-    /// Returns about how many extents each decision will write.
-    fn warm_requests(&mut self, state: &State) -> usize {
+    fn warm_requests(&mut self, state: &State) {
         let Inbox { requests, decided, written, validated, .. } = &mut self.inbox;
         for (_, request) in requests {
             match request {
@@ -65,12 +61,11 @@ impl Leader {
         }
         decided.iter().filter_map(|key| self.open.get(key)).for_each(warm);
         state.warm_tries(decided, written);
-        validated.drain(..).for_each(|page| warm(state.pages.get(page)));
+        validated.drain(..).for_each(|page| state.pages.warm_record(page));
         written.iter().for_each(|extent| self.locks.warm(extent.page));
-        let per_decision = written.len().div_ceil(decided.len().max(1));
-        self.lookahead.begin(written.drain(..), Time::ZERO, &state.pages);
+        state.pages.warm(written.iter().copied(), Time::ZERO);
+        written.clear();
         decided.clear();
-        per_decision
     }
 
     pub fn apply_entry(&mut self, data: &Bytes, state: &mut State, cx: &mut Context) {

@@ -33,7 +33,6 @@ use super::locks::Locks;
 use super::state::{Command, State};
 use super::tenure::Tenure;
 use super::versions::Versions;
-use super::warming::Lookahead;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
 use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, Way};
@@ -54,7 +53,6 @@ pub struct Leader {
     /// The highest ceiling in the log, applied or not.
     logged_ceiling: Time,
     inbox: Inbox,
-    lookahead: Lookahead,
     batch: Unapplied,
     versions: Versions,
     locks: Locks,
@@ -103,7 +101,6 @@ impl Leader {
             clock: stamp,
             logged_ceiling: state.books.ceiling,
             inbox: Inbox::default(),
-            lookahead: Lookahead::default(),
             batch: Unapplied::default(),
             versions: Versions::new(stamp, cx.version_budget_bytes),
             locks: Locks::default(),

@@ -94,13 +94,8 @@ impl Leader {
     pub(super) fn serve_fresh_reads(&mut self, state: &State, cx: &mut Context) {
         let mut reads = std::mem::take(&mut self.fresh_reads);
         let extents = reads.iter().flat_map(|(_, read)| &read.extents).copied();
-        self.lookahead.begin(
-            extents.filter(|extent| extent.is_valid()),
-            self.versions.horizon(),
-            &state.pages,
-        );
+        state.pages.warm(extents.filter(|extent| extent.is_valid()), self.versions.horizon());
         for (waiter, read) in reads.drain(..) {
-            self.lookahead.step(read.extents.len());
             self.handle_read(waiter, HomeRequest::Read(waiter.1, read), state, cx);
         }
         self.fresh_reads = reads;
