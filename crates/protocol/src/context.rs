@@ -108,6 +108,8 @@ pub(crate) struct Context {
     /// The number of the batch that `records` will become.
     pub batch: u64,
     pub records: Vec<Record>,
+    /// The entries of all the batches so far.
+    pub logged_bytes: u64,
     pub disk_ops: Vec<DiskOp>,
     pub messages: Vec<(Peer, Message)>,
     /// Messages from this node to itself.
@@ -136,6 +138,7 @@ impl Context {
             version_budget_bytes: config.memory_budget_bytes / 4,
             batch: 1,
             records: Vec::new(),
+            logged_bytes: 0,
             disk_ops: Vec::new(),
             messages: Vec::new(),
             loopback: Vec::new(),

@@ -98,6 +98,8 @@ pub enum DiskEvent {
     /// The log is near its limit, and this group's base is the oldest. May be repeated.
     CheckpointWanted {
         group: GroupId,
+        /// Unless this is set, the checkpoint need only be written a little faster than the log.
+        is_urgent: bool,
     },
     /// The disk is nearly full, or has room again.
     Room {

@@ -17,7 +17,9 @@ const LOG_BYTES_PER_DATA_BYTE: u64 = 4;
 const SEGMENTS_PER_LIMIT: u64 = 32;
 /// However full the disk, the log may have this many of the smallest segments.
 const LEAST_SEGMENTS: u64 = 4;
-/// The protocol's pace. It only decides how early a log that is short of room is slowed down.
+/// A checkpoint is hurried once this much of the limit lies after its base.
+const URGENT_PERCENT: u64 = 90;
+/// The protocol's pace in a hurry. It only decides how early a log that is short of room is slowed down.
 const CHECKPOINT_BYTES_PER_S: u128 = 400 << 20;
 
 #[derive(Clone, Copy, Debug)]
@@ -169,6 +171,13 @@ impl Budget {
 
     pub fn urgency(&self, ledger: &Ledger) -> u64 {
         ledger.catalogue.oldest().map_or(0, |(_, base)| ledger.age_bytes(base.place) * 100 / self.limit_bytes)
+    }
+
+    /// Whether the log is long enough, and far enough from its limit, for a checkpoint to be written at leisure.
+    pub fn has_time(&self, ledger: &Ledger) -> bool {
+        let is_roomy = self.limit_bytes >= LOG_BYTES_PER_DATA_BYTE * self.note.data_bytes
+            && self.most_log_bytes / 2 >= self.limit_bytes;
+        is_roomy && !self.takes_turns && self.urgency(ledger) < URGENT_PERCENT
     }
 
     /// A checkpoint that is small beside the slack, such as the root's, need not wait.

@@ -225,8 +225,10 @@ impl Keeper {
             events.push(DiskEvent::Room { low });
         }
         ledger.brake_bytes_per_s = (due.is_some() && !low).then(|| budget.brake_bytes_per_s(ledger));
+        let is_urgent = stuck || !budget.has_time(ledger);
         events.extend(
-            self.ask(ledger, budget, fitting, now).map(|group| DiskEvent::CheckpointWanted { group }),
+            self.ask(ledger, budget, fitting, now)
+                .map(|group| DiskEvent::CheckpointWanted { group, is_urgent }),
         );
         events
     }

@@ -324,7 +324,9 @@ impl Node {
         if !cx.records.is_empty() {
             let size =
                 |record: &Record| if let Record::Entry { entry, .. } = record { entry.data.len() } else { 0 };
-            self.health.note_batch(cx.batch, cx.records.iter().map(size).sum(), cx.now);
+            let bytes = cx.records.iter().map(size).sum();
+            self.health.note_batch(cx.batch, bytes, cx.now);
+            cx.logged_bytes += bytes as u64;
             cx.disk_ops.push(DiskOp::Append { batch: cx.batch, records: std::mem::take(&mut cx.records) });
             cx.batch += 1;
         }

@@ -12,6 +12,9 @@ use crate::time::Now;
 
 /// Chunks handed to the disk and not yet written.
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
+/// The pace of a checkpoint that is not urgent. A third would just keep up with a log of the usual length.
+const BYTES_PER_LOGGED_BYTE: f64 = 1.5;
+const MOST_SLOWDOWN: u64 = 8;
 
 /// Spaces out a stream's chunks to a rate, allowing a short burst after a long round.
 #[derive(Debug)]
@@ -38,11 +41,24 @@ pub(super) struct Checkpoint {
     file: FileId,
     chunks_in_flight: usize,
     pace: Pace,
+    is_urgent: bool,
+    /// When, and how much the node had logged by then.
+    began: (Now, u64),
     end: Option<(Position, Members)>,
     sealed: bool,
 }
 
 impl Checkpoint {
+    /// A burst slows its node down, and with it every section that touches the node. So it takes the time that it has.
+    fn bytes_per_s(&self, cx: &Context) -> u64 {
+        let most = cx.config.checkpoint_bytes_per_s;
+        if self.is_urgent || cx.disk_low {
+            return most;
+        }
+        let log_bytes_per_s = (cx.logged_bytes - self.began.1) as f64 / (cx.now - self.began.0).as_secs_f64();
+        ((log_bytes_per_s * BYTES_PER_LOGGED_BYTE) as u64).clamp(most.div_ceil(MOST_SLOWDOWN), most)
+    }
+
     pub fn next_wake(&self) -> Option<Now> {
         (self.end.is_none() && self.chunks_in_flight < MAX_CHUNKS_IN_FLIGHT).then_some(self.pace.next_at)
     }
@@ -54,13 +70,14 @@ impl Checkpoint {
 }
 
 impl Replica {
-    pub(super) fn begin_checkpoint(&mut self, cx: &mut Context) {
-        if self.checkpoint.is_none() {
+    pub(super) fn begin_checkpoint(&mut self, is_urgent: bool, cx: &mut Context) {
+        let checkpoint = self.checkpoint.get_or_insert_with(|| {
             let file = cx.random();
             self.machine.open_stream(file);
-            let pace = Pace { next_at: cx.now };
-            self.checkpoint = Some(Checkpoint { file, chunks_in_flight: 0, pace, end: None, sealed: false });
-        }
+            let (pace, began) = (Pace { next_at: cx.now }, (cx.now, cx.logged_bytes));
+            Checkpoint { file, chunks_in_flight: 0, pace, is_urgent, began, end: None, sealed: false }
+        });
+        checkpoint.is_urgent |= is_urgent;
     }
 
     pub(super) fn abandon_checkpoint(&mut self, cx: &mut Context) {
@@ -92,7 +109,7 @@ impl Replica {
             tracing::debug!(group = %self.group, index = at.index, "checkpoint written");
             return self.write_base(Some(file), *at, members.clone(), cx);
         }
-        while checkpoint.next_wake().is_some() && checkpoint.pace.take(cx.config.checkpoint_bytes_per_s, cx) {
+        while checkpoint.next_wake().is_some() && checkpoint.pace.take(checkpoint.bytes_per_s(cx), cx) {
             let (chunks, last) = match self.machine.stream(file, cx.config.chunk_bytes) {
                 Streamed::More(chunks) => (chunks, false),
                 Streamed::Last(chunks) => (chunks, true),

@@ -171,7 +171,7 @@ impl Replica {
         if needs_base && applied == 0 {
             replica.write_base(None, Position::default(), replica.members.clone(), cx);
         } else if needs_base {
-            replica.begin_checkpoint(cx);
+            replica.begin_checkpoint(true, cx);
         }
         replica
     }
@@ -334,7 +334,9 @@ impl Replica {
                 self.flushed_batch = batch;
                 self.release_flushed(cx);
             }
-            DiskEvent::CheckpointWanted { group } if group == self.group => self.begin_checkpoint(cx),
+            DiskEvent::CheckpointWanted { group, is_urgent } if group == self.group => {
+                self.begin_checkpoint(is_urgent, cx)
+            }
             _ => {
                 self.handle_checkpoint_file(event, cx);
                 self.handle_copy_file(event, cx);

@@ -201,7 +201,7 @@ impl Driver {
                 self.outcomes.drain(..(batch - self.flushed) as usize);
                 self.flushed = batch;
             }
-            DiskEvent::CheckpointWanted { group } => {
+            DiskEvent::CheckpointWanted { group, .. } => {
                 self.asked_at.push(self.storage.meter.usage().log_written_bytes);
                 self.checkpoint(group)?;
             }
