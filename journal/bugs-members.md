@@ -23,6 +23,10 @@ committed. The test for it stalls without that.
 Two more were closed on paper. A home used to judge an empty disk by the *asker's* view, which may be older than the removal; it now goes by the view of the node
 that has the empty disk (a unit test). And a leader whose disk is far behind can announce a change before it applies it, and vouched by the old members meanwhile (no test).
 
+Real processes then showed one more, in `holdfast chaos --faults replace-node,add-remove,machine-away`: **the root was never repaired**. Repair leaves it on a majority
+of its first nodes, so that they cannot found a second one. The operator had removed two of the five, so the third, which died, kept its place for ever. The rule
+now ends once any of them is removed. The simulator had missed it because its nodes all come back; the test is in `orders.rs`.
+
 ## Options weighed, on paper
 
 - **Refuse two replicas.** A pair survives no failure, so it buys little. But the root passes through two voters as it grows from one, and the fix was small.

@@ -5,7 +5,8 @@
 //! leaves the root on a majority of the founders, and a founder that comes back gets its replica back.
 //!
 //! The operator may drain them all. A node that has seen an order remembers that the root exists, which serves the
-//! same end: see [`Config::founded`](crate::node::Config::founded).
+//! same end: see [`Config::founded`](crate::node::Config::founded). A second root needs an answer from every founder,
+//! so once one has been removed, repair need not spare the others.
 
 use super::{Plan, Presence, without};
 use crate::ids::{GroupId, NodeId};
@@ -15,7 +16,11 @@ use crate::view::Change;
 impl Plan<'_> {
     pub(super) fn is_pinned(&self, group: GroupId, node: NodeId) -> bool {
         let left = || self.founders.iter().filter(|node| self.view.root.wanted.contains(node)).count();
-        group == GroupId::Root && self.founders.contains(&node) && left() <= self.founders.len() / 2 + 1
+        let all_stay = || self.founders.iter().all(|&founder| self.view.duty(founder).stays());
+        group == GroupId::Root
+            && self.founders.contains(&node)
+            && all_stay()
+            && left() <= self.founders.len() / 2 + 1
     }
 
     pub(super) fn tend_root(&self) -> Option<Change> {

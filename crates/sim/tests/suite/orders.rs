@@ -95,3 +95,15 @@ fn a_restart_waits_while_any_replica_is_away() {
     });
     assert!(is_done && world.coverage[Seen::RestartedInTurn] == 5, "{}", world.describe());
 }
+
+#[test]
+fn the_root_is_repaired_after_the_operator_has_removed_some_founders() {
+    let mut setup = Setup::new(8, 2, 3);
+    setup.layout.timing.repair_ms = 1_000;
+    let (mut world, ..) = stage_with(setup);
+    resize(&mut world, 0, &[0, 3]);
+    await_removal(&mut world, &[0, 3]);
+    world.kill(Peer::Node(1), Death::PowerLoss);
+    world.run_for(SECOND);
+    await_whole(&mut world);
+}
