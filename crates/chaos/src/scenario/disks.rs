@@ -38,6 +38,7 @@ impl Trial<'_, '_> {
 
     /// Each disk stalls for a little over a failover, again and again, and none at the same moments as another.
     pub(super) fn erratic_disks(&mut self) -> Result<()> {
+        let terms = self.await_quiet()?;
         let (nodes, began) = (self.lab.nodes(), Instant::now());
         let mut disks: Vec<_> = nodes.iter().map(|&node| (node, false, Duration::ZERO)).collect();
         let mut stalls = 0;
@@ -55,7 +56,8 @@ impl Trial<'_, '_> {
         }
         nodes.iter().try_for_each(|&node| self.lab.shim(node).set(Knob::FlushDelayMs, 0))?;
         self.require_effect(stalls, "stalls");
-        self.hold(A_WHILE)
+        self.hold(A_WHILE)?;
+        self.require_terms(&terms)
     }
 
     /// The node may stop itself or stay up. Either way it is restarted once its disk works again.

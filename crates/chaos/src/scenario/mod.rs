@@ -91,7 +91,7 @@ pub enum Scenario {
     OutgoingLoss,
     /// Every host's packets are held up for 100 to 240 ms, most of the time: nobody may be replaced
     LatePackets,
-    /// Every disk stalls for 0.6 s every few seconds, each at its own moments
+    /// Every disk stalls for 0.6 s every few seconds, each at its own moments: nobody may be replaced
     ErraticDisks,
     /// Add a node, then drain and remove a leader; sometimes a node is paused meanwhile
     AddRemove,

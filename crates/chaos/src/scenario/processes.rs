@@ -42,8 +42,9 @@ impl Trial<'_, '_> {
     pub(super) fn require_terms(&mut self, terms: &[u64]) -> Result<()> {
         let after = self.lab.await_whole(|_| true)?.terms();
         if after != terms {
-            let explanation =
-                format!("with no fault, the homes' and the root's terms went from {terms:?} to {after:?}");
+            let explanation = format!(
+                "with no leader worse off than the rest, the homes' and the root's terms went from {terms:?} to {after:?}"
+            );
             self.findings.push((Anomaly::FailureWithoutFault, explanation));
         }
         Ok(())

@@ -16,10 +16,13 @@ use super::read_set::ReadSet;
 use super::write_buffer::WriteBuffer;
 use crate::message::Claim;
 use crate::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
+use crate::time::Now;
 
 /// Backing off this often takes over a second, in which a queue of claiming adders drains.
 const LOSSES_BEFORE_ADDS_ARE_CLAIMED: u32 = 24;
 const LOSSES_BEFORE_CLAIMS_IN_A_CROWD: u32 = 3;
+/// Where tries are slow, a few more of them would take seconds.
+const LONGEST_CHANCES: Duration = Duration::from_millis(150);
 const MAX_LOST_LINES: usize = 256;
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
 
@@ -28,6 +31,7 @@ pub struct History {
     pub failed_tries: u32,
     /// Whether the next try claims what it reads. Once set, it stays.
     claims: bool,
+    first_lost_at: Option<Now>,
     uses: FxHashMap<PageNo, Use>,
     /// The lines on which tries lost.
     lost: Vec<Lines>,
@@ -73,8 +77,9 @@ impl History {
     }
 
     /// After a loss. `holds_back`: many of this compute node's tries lose, or this one lost to no other section.
-    pub fn consider_claims(&mut self, holds_back: bool) {
-        self.claims |= !holds_back || self.failed_tries >= LOSSES_BEFORE_CLAIMS_IN_A_CROWD;
+    pub fn consider_claims(&mut self, holds_back: bool, now: Now) {
+        let has_lost_long = now >= *self.first_lost_at.get_or_insert(now) + LONGEST_CHANCES;
+        self.claims |= !holds_back || has_lost_long || self.failed_tries >= LOSSES_BEFORE_CLAIMS_IN_A_CROWD;
     }
 
     /// How long to wait before the next try.
@@ -121,19 +126,22 @@ mod tests {
         for _ in 0..2 {
             history.learn(&ReadSet::default(), &writes, true, Some(0));
         }
-        history.consider_claims(false);
+        history.consider_claims(false, Now::ZERO);
         let claims = [0, 1, 2].map(|page| history.claim(Lines { page, mask: 1 }));
         assert_eq!(claims, [Claim::Exclusive, Claim::Exclusive, Claim::Shared]);
     }
 
     #[test]
     fn in_a_crowd_a_section_claims_only_after_several_losses() {
-        let mut history = History::default();
-        let claims = [(); 4].map(|()| {
-            history.learn(&ReadSet::default(), &WriteBuffer::default(), true, None);
-            history.consider_claims(true);
-            history.claim(Lines { page: 0, mask: 1 })
-        });
-        assert_eq!(claims, [Claim::IfContended, Claim::IfContended, Claim::Shared, Claim::Shared]);
+        let claims = |try_ms| {
+            let mut history = History::default();
+            [0, 1, 2, 3].map(|nth| {
+                history.learn(&ReadSet::default(), &WriteBuffer::default(), true, None);
+                history.consider_claims(true, Now::from_millis(nth * try_ms));
+                history.claim(Lines { page: 0, mask: 1 })
+            })
+        };
+        assert_eq!(claims(10), [Claim::IfContended, Claim::IfContended, Claim::Shared, Claim::Shared]);
+        assert_eq!(claims(400), [Claim::IfContended, Claim::Shared, Claim::Shared, Claim::Shared]);
     }
 }

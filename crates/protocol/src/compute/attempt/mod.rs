@@ -329,7 +329,7 @@ impl<P: Port> Try<P> {
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
             was_beaten = lost_at.is_some();
-            self.history.consider_claims(self.shared.is_crowded() || !was_beaten);
+            self.history.consider_claims(self.shared.is_crowded() || !was_beaten, self.port.now());
         }
         self.last_home = self.touched_home();
         self.fail(Failure::Conflict(None));
