@@ -96,6 +96,8 @@ pub(crate) struct Context {
     /// How long the rounds are, in a cluster with cells, and when a home was last given up because of that.
     pub lag_us: u32,
     pub relieved_at: Now,
+    /// How much longer than usual a silence must last to count, because messages have lately been slow.
+    pub slack: Now,
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,
@@ -130,6 +132,7 @@ impl Context {
             ailment: None,
             lag_us: 0,
             relieved_at: Now::ZERO,
+            slack: Now::ZERO,
             disk_low: false,
             disk_behind: false,
             has_met_contradiction: false,

@@ -197,7 +197,8 @@ impl Router {
             Some(self.grid.gateway(there)).filter(is_up)
         } else {
             let corners = self.grid.corners(here, there).map(|corner| self.grid.gateway(corner));
-            corners.filter(is_up).min_by_key(|&corner| self.laggards.contains(corner))
+            let is_lossy = |corner| self.links.offer(Peer::Node(corner), now).is_some_and(|it| it.lossy);
+            corners.filter(is_up).min_by_key(|&corner| (is_lossy(corner), self.laggards.contains(corner)))
         };
         if let Some(next) = usual {
             return (next, false);

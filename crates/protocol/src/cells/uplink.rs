@@ -20,6 +20,8 @@ const SHORTEST_TRY: Duration = Duration::from_millis(20);
 const SHORTEST_STAY: Duration = Duration::from_millis(250);
 /// The first choice must have been good for this long to be gone back to: each change may reorder some letters.
 const PROBATION: Duration = Duration::from_secs(1);
+/// These may share a machine. If the next loses packets too, they probably all do, and going on would not help.
+const CHOICES_LEFT_FOR_LOSSES: usize = 2;
 
 #[derive(Debug)]
 pub struct Uplink {
@@ -95,7 +97,9 @@ impl Uplink {
     }
 
     fn will_do(&self, node: NodeId, now: Now) -> bool {
-        self.links.offer(Peer::Node(node), now).is_some_and(|offer| offer.gateway)
+        let minds_losses = || self.choices.iter().take(CHOICES_LEFT_FOR_LOSSES).any(|&it| it == node);
+        let offer = self.links.offer(Peer::Node(node), now);
+        offer.is_some_and(|offer| offer.gateway && !(offer.lossy && minds_losses()))
     }
 
     /// Goes on to another node if it is time to.

@@ -94,7 +94,8 @@ impl Node {
         };
         let offer = Offer {
             gateway: cx.now < self.root_heard_at + patience,
-            relay: relay.is_answered(cx),
+            relay: relay.is_answered(cx) && !cx.lossy,
+            lossy: cx.lossy,
             lag_us: cx.lag_us,
         };
         router.send(offer, cx.now, &mut cx.messages);

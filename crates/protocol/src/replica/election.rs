@@ -58,7 +58,7 @@ impl Replica {
         self.election.leader = Some(leader);
         self.election.leader_heard = Some(cx.now);
         self.election.attempts = 0;
-        self.election.stand_at = cx.now + cx.failover() + self.stagger(cx);
+        self.election.stand_at = cx.now + cx.failover() + cx.slack + self.stagger(cx);
     }
 
     /// Somebody is standing, maybe this replica: gives that election time to finish.
@@ -135,7 +135,7 @@ impl Replica {
             self.election.commits.pop_front();
         }
 
-        let patience = cx.failover();
+        let patience = cx.failover() + cx.slack;
         let answering = |&&voter: &&NodeId| {
             let peer = self.peers.get(&voter);
             voter == cx.me()

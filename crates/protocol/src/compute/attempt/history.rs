@@ -133,9 +133,9 @@ mod tests {
 
     #[test]
     fn in_a_crowd_a_section_claims_only_after_several_losses() {
-        let claims = |try_ms| {
+        let claims = |try_ms: u64| {
             let mut history = History::default();
-            [0, 1, 2, 3].map(|nth| {
+            [0_u64, 1, 2, 3].map(|nth| {
                 history.learn(&ReadSet::default(), &WriteBuffer::default(), true, None);
                 history.consider_claims(true, Now::from_millis(nth * try_ms));
                 history.claim(Lines { page: 0, mask: 1 })
