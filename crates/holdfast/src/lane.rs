@@ -2,6 +2,7 @@
 //!
 //! Sections put requests in the lane's inbox and sleep on their own mailboxes. Each round takes the whole inbox, so
 //! the busier the lane, the more each of its packets carries. Only a thread that finds the lane asleep pays to wake it.
+//! The answers wake their sections through the lane's [`Bell`].
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -20,6 +21,8 @@ use holdfast_protocol::prefetch::prefetch_to_write;
 use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
+use crate::bell::Bell;
+use crate::options::cores;
 use crate::wait::expect_many_sleepers;
 use crate::{Error, Result};
 
@@ -41,6 +44,7 @@ pub(crate) struct Lane {
     origin: Instant,
     inbox: Apart<Mutex<Inbox>>,
     waker: holdfast_transport::Waker,
+    bell: Apart<Bell>,
     thread: Mutex<Option<JoinHandle<()>>>,
     /// The nodes that have turned this process away.
     refusals: Mutex<BTreeMap<NodeId, Refusal>>,
@@ -88,6 +92,7 @@ impl Lane {
             timeout_us,
             origin: Instant::now(),
             inbox: Apart::default(),
+            bell: Apart(Bell::new(cores())),
             waker: endpoint.waker(),
             thread: Mutex::default(),
             refusals: Mutex::default(),
@@ -129,7 +134,7 @@ impl Lane {
             *lock(&self.counters.0) = endpoint.counters();
             completions.extend(coordinator.drain_completions());
             deliver(&mut completions, &mut wakers);
-            wakers.drain(..).for_each(Waker::wake);
+            self.bell.0.ring(&mut wakers);
             if closed {
                 return;
             }
@@ -150,7 +155,7 @@ impl Lane {
             inbox.asleep
         };
         let timeout = if may_sleep {
-            coordinator.next_wake().saturating_sub(self.origin.elapsed())
+            coordinator.next_wake().saturating_sub(self.origin.elapsed()).min(self.bell.0.patience())
         } else {
             Duration::ZERO
         };
@@ -296,6 +301,7 @@ impl Port for LanePort {
             Poll::Ready(completion)
         })
         .await;
+        self.lane.bell.0.pass_on();
         self.mailbox = Some(mailbox);
         completion
     }

@@ -7,6 +7,7 @@
 mod addr;
 mod async_section;
 pub mod backup;
+mod bell;
 pub mod collections;
 mod error;
 mod heap;

@@ -7,7 +7,7 @@ pub use holdfast_protocol::compute::Direct;
 
 use crate::{Error, Result};
 
-const CORES_PER_LANE: usize = 8;
+const CORES_PER_LANE: usize = 4;
 const MOST_LANES_BY_DEFAULT: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -29,10 +29,9 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Options {
-            lanes: (cores / CORES_PER_LANE).clamp(1, MOST_LANES_BY_DEFAULT),
-            sections_per_lane: 160,
+            lanes: (cores() / CORES_PER_LANE).clamp(1, MOST_LANES_BY_DEFAULT),
+            sections_per_lane: 224,
             tries_in_flight: None,
             cache_mib: 256,
             direct: Direct::WhenLight,
@@ -65,6 +64,10 @@ impl Options {
             restores: false,
         })
     }
+}
+
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn setting<T: FromStr>(name: &str) -> Result<Option<T>> {

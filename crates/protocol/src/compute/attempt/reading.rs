@@ -188,13 +188,15 @@ impl<P: Port> Try<P> {
     }
 
     async fn fetch(&mut self, missing: &mut Extents, cacheable: bool) -> Result<(), Failure> {
-        if missing.len() <= MAX_FETCH_BYTES / PAGE_BYTES {
-            return self.fetch_at_once(missing, cacheable).await;
+        const MAX_PAGES: usize = MAX_FETCH_BYTES / PAGE_BYTES;
+        let later: Vec<Extent> = missing.drain(missing.len().min(MAX_PAGES)..).collect();
+        let mut later = later.chunks(MAX_PAGES);
+        loop {
+            self.fetch_at_once(missing, cacheable).await?;
+            let Some(next) = later.next() else { return Ok(()) };
+            missing.clear();
+            missing.extend_from_slice(next);
         }
-        for extents in missing.chunks(MAX_FETCH_BYTES / PAGE_BYTES) {
-            Box::pin(async { self.fetch_at_once(&mut extents.into(), cacheable).await }).await?;
-        }
-        Ok(())
     }
 
     async fn fetch_at_once(&mut self, extents: &mut Extents, cacheable: bool) -> Result<(), Failure> {
@@ -288,17 +290,18 @@ impl<P: Port> Try<P> {
         when: impl Fn(Lines) -> When,
         mut questions: Vec<Question>,
     ) -> Vec<Question> {
-        let mut sorted: SmallVec<[_; 24]> = extents
-            .iter()
-            .map(|&extent| (self.this.chart.home_of(extent.page), self.claim_rank(extent), extent))
-            .collect();
-        sorted.sort_unstable_by_key(|&(home, rank, _)| (home, rank));
-        let alike = sorted.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
-        questions.extend(alike.flat_map(|alike| alike.chunks(MAX_EXTENTS_PER_READ)).map(|group| {
-            let (home, _, first) = group[0];
-            let extents = group.iter().map(|&(.., extent)| extent).collect();
-            Question::new(home, Query::Read(Read { when: when(first.into()), extents, subscribe: false }))
-        }));
+        let mut order = SmallVec::<[(HomeId, u8, u32); 20]>::new();
+        for (place, &extent) in (0..).zip(extents) {
+            order.push((self.this.chart.home_of(extent.page), self.claim_rank(extent), place));
+        }
+        order.sort_unstable_by_key(|&(home, rank, _)| u64::from(home) << 8 | u64::from(rank));
+        let alike = order.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+        for group in alike.flat_map(|alike| alike.chunks(MAX_EXTENTS_PER_READ)) {
+            let extents: SmallVec<[Extent; 3]> =
+                group.iter().map(|&(.., place)| extents[place as usize]).collect();
+            let read = Read { when: when(extents[0].into()), extents, subscribe: false };
+            questions.push(Question::new(group[0].0, Query::Read(read)));
+        }
         questions
     }
 
