@@ -38,7 +38,7 @@ The price: a move waits for the root after each step, and a pair whose learner i
 ## Making chance find them
 
 `holdfast-sim --upheavals` replaces some of a group's members, stops at a random step, cuts a member off, spoils one disk, restarts nodes, and keeps away the newcomers.
-Removed nodes are taken back in, pairs come often, and at the end the removed nodes go for good and the rest restart with one more spoiled disk.
+Removed nodes are taken back in, pairs come often, and at the end a node dies for good and is replaced, the removed nodes go, and the rest restart with one more spoiled disk.
 
 | protocol | seeds | failed |
 |---|---|---|
@@ -46,7 +46,7 @@ Removed nodes are taken back in, pairs come often, and at the end the removed no
 | before, `--upheavals` | 5,000 | 4: one wrong answer and three groups blocked for good, all of them pairs |
 | after, `--upheavals` | 40,000 | 0 |
 
-Those runs lacked the last restart. None of the 5,000 seeds found the two revivals or the lost home, so the scripts still find what chance does not.
+Those runs lacked that ending. None of the 5,000 seeds found the two revivals or the lost home, so the scripts still find what chance does not.
 
 ## What is still assumed
 

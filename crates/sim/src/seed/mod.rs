@@ -292,6 +292,7 @@ impl<'a> Runner<'a> {
 
         self.demand_service();
         if self.faults.contains(&Fault::Upheaval) {
+            self.world.replace_a_dead_node(2 * RECOVERY_LIMIT);
             self.nemesis.restart_the_rest(self.world);
             self.demand_whole();
             self.demand_service();

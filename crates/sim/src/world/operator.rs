@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{Death, Letter, Machine, World};
-use crate::{Micros, Seen};
+use crate::{MILLI, Micros, Seen};
 
 const MAX_ADDED: usize = 6;
 
@@ -74,6 +74,20 @@ impl World {
         if let Ok(steps) = view.resize(self.setup.layout.replicas, &joining, &leaving[..joining.len()]) {
             self.order(&view, steps);
         }
+    }
+
+    /// In a storm every node comes back in the end. This one does not, if the groups can spare it.
+    pub fn replace_a_dead_node(&mut self, limit: Micros) {
+        let Some(view) = self.view().filter(|_| self.setup.layout.replicas > 2).cloned() else { return };
+        let Some(dead) = view.staying().filter(|&node| node != 0).choose(&mut self.rng) else { return };
+        self.kill(Peer::Node(dead), Death::PowerLoss);
+        let deadline = self.now() + limit;
+        while self.view().is_some_and(|view| view.duty(dead).stays()) {
+            assert!(self.now() < deadline, "no progress: the root takes no order\n{}", self.describe());
+            self.order_resize(&view, 1, &[dead]);
+            self.run_for(100 * MILLI);
+        }
+        self.demand_obedience(limit);
     }
 
     /// A new node starts as soon as any view lists it.
