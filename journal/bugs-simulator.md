@@ -78,6 +78,9 @@ It now runs those and 1,000 more.
 The restart that ends a run of `--upheavals` at first demanded the impossible in 24 of 4,000 seeds. It wiped the only running node that the cluster file listed, which
 had been removed, and then wanted a new program to find the cluster by that file. The fault stays, and such a program now gets a current file.
 
+Two seeds in 40,000 ended with "some thread never finished". It was the load's backup, which slept 5.4 s between its rounds while the 30 s ran out; the homes answered each
+round within 25 ms. It no longer sleeps once the load is closing. It must still finish its copy within the same limit, and the copy is still checked.
+
 Each of the following was corrected while the simulator was being written, to what the contract says and no further.
 
 - It held read-only conflicts against homes with a few KiB for old versions. They are now excused only in such runs.

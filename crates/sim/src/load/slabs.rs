@@ -172,7 +172,10 @@ pub async fn back_up(program: Program, load: Load, mut rng: SmallRng) {
             if rng.random_ratio(1, 4) {
                 break;
             }
-            program.nap(load.think).await;
+            // Once the load is closing, the time that is left is the cluster's to use.
+            if !is_closing(&program) {
+                program.nap(load.think).await;
+            }
         }
     }
 }
