@@ -49,6 +49,7 @@ pub enum Seen {
     ReplicaDropped,
     SlotShipped,
     Detour,
+    Sidestep,
     NodeRemoved,
     RestartedInTurn,
     GroupLost,

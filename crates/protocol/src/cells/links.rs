@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use super::receipts::{ECHO_DELAY, Receipts};
 use crate::ids::{NodeId, Peer};
 use crate::layout::Timing;
 use crate::message::{Body, Label, Message, Offer, Parcel};
@@ -27,12 +29,25 @@ struct Link {
     letters: Vec<u8>,
     /// How much the last parcel held. The next is given room for more, so that it seldom has to grow.
     last_bytes: usize,
+    /// Parcels that were closed in this round.
+    closed: Vec<Bytes>,
+    echo_us: u64,
+    /// Kept only for links that letters could go round.
+    receipts: Option<Receipts>,
+}
+
+impl Link {
+    fn close_parcel(&mut self) {
+        if !self.letters.is_empty() {
+            self.last_bytes = self.letters.len();
+            self.closed.push(std::mem::take(&mut self.letters).into());
+        }
+    }
 }
 
 #[derive(Debug)]
 pub struct Links {
     links: FxHashMap<Peer, Link>,
-    closed: Vec<(Peer, Vec<u8>)>,
     heartbeat: Duration,
     silence: Duration,
 }
@@ -41,7 +56,6 @@ impl Links {
     pub fn new(timing: &Timing) -> Links {
         Links {
             links: FxHashMap::default(),
-            closed: Vec::new(),
             heartbeat: timing.failover() * 3 / 20,
             silence: timing.link_silence(),
         }
@@ -81,7 +95,11 @@ impl Links {
         if let Some(ago) = parcel.heard_ms_ago.map(|ms| Duration::from_millis(ms.into())) {
             link.up_until = link.up_until.max((now + self.silence).saturating_sub(ago));
         }
-        link.offer = parcel.offer;
+        (link.offer, link.echo_us) = (parcel.offer, parcel.sent_at_us);
+        if parcel.wants_echo {
+            link.heartbeat_at = link.heartbeat_at.min(now + ECHO_DELAY);
+        }
+        link.receipts.iter_mut().for_each(|it| it.note_echo(Now::from_micros(parcel.echo_us), now));
     }
 
     /// The connection has closed.
@@ -98,28 +116,56 @@ impl Links {
         }
         label.write(body, &mut link.letters);
         if link.letters.len() >= PARCEL_BYTES {
-            self.closed.push((to, std::mem::take(&mut link.letters)));
+            link.close_parcel();
         }
+    }
+
+    pub fn is_stalled(&self, node: NodeId) -> bool {
+        self.links
+            .get(&Peer::Node(node))
+            .and_then(|it| it.receipts.as_ref())
+            .is_some_and(Receipts::is_stalled)
+    }
+
+    /// From those of these links that have just stalled, takes the letters that may not have arrived or have yet to leave.
+    pub fn take_overdue(&mut self, nodes: &[NodeId]) -> Vec<Bytes> {
+        let heard = nodes.iter().filter_map(|&node| self.links.get(&Peer::Node(node))?.heard_at);
+        let (listened_at, mut overdue) = (heard.max().unwrap_or_default(), Vec::new());
+        for &node in nodes {
+            if let Some(link) = self.links.get_mut(&Peer::Node(node))
+                && let Some(sent) = link.receipts.get_or_insert_default().take_overdue(listened_at)
+            {
+                link.close_parcel();
+                overdue.extend(sent.into_iter().chain(link.closed.drain(..)));
+            }
+        }
+        overdue
     }
 
     /// Makes parcels of all that waits, and of the heartbeats that are due.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
-        let parcel = |link: &Link, letters: Vec<u8>| {
-            let ago = link.heard_at.and_then(|at| now.saturating_sub(at).as_millis().try_into().ok());
-            Message::Parcel(Parcel {
-                heard_ms_ago: ago,
-                watches: link.watched,
-                offer,
-                letters: letters.into(),
-            })
-        };
-        out.extend(self.closed.drain(..).map(|(to, letters)| (to, parcel(&self.links[&to], letters))));
         self.links.retain(|&to, link| {
             let is_watched = link.watched || now < link.watched_until;
-            if !link.letters.is_empty() || (is_watched && now >= link.heartbeat_at) {
-                (link.heartbeat_at, link.last_bytes) = (now + self.heartbeat, link.letters.len());
-                let letters = std::mem::take(&mut link.letters);
-                out.push((to, parcel(link, letters)));
+            link.close_parcel();
+            if link.closed.is_empty() && is_watched && now >= link.heartbeat_at {
+                link.closed.push(Bytes::new());
+            }
+            for letters in link.closed.drain(..) {
+                link.heartbeat_at = now + self.heartbeat;
+                let receipts = link.receipts.as_mut().filter(|_| !letters.is_empty());
+                let parcel = Parcel {
+                    heard_ms_ago: link
+                        .heard_at
+                        .and_then(|at| now.saturating_sub(at).as_millis().try_into().ok()),
+                    watches: link.watched,
+                    // Rounded up, so that its echo covers this parcel.
+                    sent_at_us: now.as_nanos().div_ceil(1000) as u64,
+                    echo_us: link.echo_us,
+                    wants_echo: receipts.is_some_and(|it| it.note_sent(&letters, now)),
+                    offer,
+                    letters,
+                };
+                out.push((to, Message::Parcel(parcel)));
             }
             is_watched || link.heard_at.is_some_and(|at| now < at + self.silence)
         });

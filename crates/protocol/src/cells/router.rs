@@ -4,7 +4,8 @@
 //! it looks only at its own links. If the first corner is down, or lags, it takes the other. If the next node is down it hands the
 //! letter to any neighbour, which sends it straight to its address; with no neighbour left, to any node that it hears,
 //! and with none it sends the letter there itself. A node
-//! whose gateway is down acts as its own. Letters keep their order for as long as no link changes.
+//! whose gateway is down acts as its own. A letter whose next link has only stalled sidesteps it, by way of a
+//! third machine in that line. Letters keep their order for as long as no link changes.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use super::laggards::Laggards;
 use super::links::Links;
 use crate::ids::{NodeId, Peer};
 use crate::layout::Layout;
-use crate::message::{Address, Body, HomeRequest, Label, Message, Offer, Parcel};
+use crate::message::{Address, Body, HomeRequest, Label, Message, Offer, Parcel, read_letters};
 use crate::orders::Duty;
 use crate::time::Now;
 use crate::view::View;
@@ -38,6 +39,8 @@ pub struct Router {
     neighbours: Vec<NodeId>,
     links: Links,
     laggards: Laggards,
+    /// Each neighbour whose link has stalled, and the one to go by instead.
+    sidesteps: Vec<(NodeId, NodeId)>,
     /// The next node towards each address, and whether that is a detour. Worked out afresh after each tick.
     ways: FxHashMap<NodeId, (NodeId, bool)>,
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
@@ -70,6 +73,7 @@ impl Router {
             grid,
             links: Links::new(&layout.timing),
             laggards: Laggards::default(),
+            sidesteps: Vec::new(),
             ways: FxHashMap::default(),
             gateway: None,
             reaches_most: true,
@@ -100,7 +104,7 @@ impl Router {
 
     /// Decides whether to act as a gateway, and so which links to watch.
     pub fn tick(&mut self, now: Now) {
-        self.ways.clear();
+        self.review_ways(now);
         let own = self.own_gateway;
         own.into_iter().for_each(|own| self.links.watch(Peer::Node(own), now));
         self.gateway = own.filter(|&own| self.links.offer(Peer::Node(own), now).is_some_and(|it| it.gateway));
@@ -120,6 +124,24 @@ impl Router {
             let lag = |&node: &NodeId| Some((self.links.offer(Peer::Node(node), now)?.lag_us, node));
             self.laggards.review(self.neighbours.iter().filter_map(lag).collect(), now);
         }
+    }
+
+    fn review_ways(&mut self, now: Now) {
+        self.ways.clear();
+        let stalled = self.neighbours.iter().copied().filter(|&node| self.links.is_stalled(node));
+        self.sidesteps = stalled.filter_map(|node| Some((node, self.sidestep(node, now)?))).collect();
+    }
+
+    /// A neighbour that is also `stalled`'s. Each gateway starts looking after itself, so that they spread out.
+    fn sidestep(&self, stalled: NodeId, now: Now) -> Option<NodeId> {
+        let there = self.grid.place_of(stalled)?;
+        let (before, after) =
+            self.neighbours.split_at(self.neighbours.partition_point(|&node| node < self.me));
+        after.iter().chain(before).copied().find(|&node| {
+            let is_in_line =
+                self.grid.place_of(node).is_some_and(|place| self.grid.are_in_line(place, there));
+            is_in_line && self.is_up(node, now) && !self.links.is_stalled(node)
+        })
     }
 
     pub fn reaches_most(&self) -> bool {
@@ -169,7 +191,15 @@ impl Router {
                 Some(Peer::Node(self.next_node(to.node, &mut label.detoured, now)))
             }
         };
-        next.map(|next| self.links.post(next, label, body)).is_some()
+        let Some(mut next) = next else { return false };
+        if let Some(&(_, instead)) = self.sidesteps.iter().find(|it| Peer::Node(it.0) == next)
+            && !label.detoured
+            && !std::mem::replace(&mut label.sidestepped, true)
+        {
+            next = Peer::Node(instead);
+        }
+        self.links.post(next, label, body);
+        true
     }
 
     fn next_node(&mut self, to: NodeId, detoured: &mut bool, now: Now) -> NodeId {
@@ -198,7 +228,8 @@ impl Router {
         } else {
             let corners = self.grid.corners(here, there).map(|corner| self.grid.gateway(corner));
             let is_lossy = |corner| self.links.offer(Peer::Node(corner), now).is_some_and(|it| it.lossy);
-            corners.filter(is_up).min_by_key(|&corner| (is_lossy(corner), self.laggards.contains(corner)))
+            let faults = |&it: &NodeId| (self.links.is_stalled(it), is_lossy(it), self.laggards.contains(it));
+            corners.filter(is_up).min_by_key(faults)
         };
         if let Some(next) = usual {
             return (next, false);
@@ -243,6 +274,13 @@ impl Router {
 
     /// Ends a round.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
+        let overdue = self.links.take_overdue(&self.neighbours);
+        if !overdue.is_empty() {
+            self.review_ways(now);
+        }
+        for (label, body) in overdue.iter().flat_map(|letters| read_letters(letters)) {
+            self.forward(label, Body::Sealed(body), now);
+        }
         self.links.send(offer, now, out);
     }
 }

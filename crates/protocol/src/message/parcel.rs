@@ -7,11 +7,12 @@ use super::{Message, decode, encode};
 use crate::ids::{NodeId, Peer};
 
 /// A letter starts with a word of four bytes: the length of its body, and these flags above that.
+const SIDESTEPPED: u32 = 1 << 27;
 const FROM_COMPUTE: u32 = 1 << 28;
 const ADDRESSED: u32 = 1 << 29;
 const TO_COMPUTE: u32 = 1 << 30;
 const DETOURED: u32 = 1 << 31;
-const LENGTH_MASK: u32 = FROM_COMPUTE - 1;
+const LENGTH_MASK: u32 = SIDESTEPPED - 1;
 
 /// Also a link's heartbeat, with or without letters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +21,10 @@ pub struct Parcel {
     pub heard_ms_ago: Option<u32>,
     /// The sender relies on this link, and wants heartbeats back.
     pub watches: bool,
+    /// The sender's clock, and that of the last parcel that it heard from the receiver, in microseconds.
+    pub sent_at_us: u64,
+    pub echo_us: u64,
+    pub wants_echo: bool,
     pub offer: Offer,
     /// Each letter's length, [`Label`] and body. A gateway reads a million labels a second, so they are laid out by hand.
     pub letters: Bytes,
@@ -83,6 +88,8 @@ pub struct Label {
     pub to: Option<Address>,
     /// It has left the usual way, so the next node sends it straight to its address.
     pub detoured: bool,
+    /// It has gone round a stalled link, and does not go round another.
+    pub sidestepped: bool,
 }
 
 /// What a letter holds.
@@ -100,7 +107,7 @@ impl Body<'_> {
 
 impl Label {
     pub fn new(from: Address, to: Option<Address>) -> Label {
-        Label { from, to, detoured: false }
+        Label { from, to, detoured: false, sidestepped: false }
     }
 
     /// Appends a letter with this label.
@@ -120,27 +127,29 @@ impl Label {
             | flag(self.from.compute.is_some(), FROM_COMPUTE)
             | flag(self.to.is_some(), ADDRESSED)
             | flag(self.to.is_some_and(|to| to.compute.is_some()), TO_COMPUTE)
+            | flag(self.sidestepped, SIDESTEPPED)
             | flag(self.detoured, DETOURED);
         letters[word_at..word_at + 4].copy_from_slice(&word.to_le_bytes());
     }
 }
 
 impl Parcel {
-    /// The labels and bodies, up to the first that is malformed.
-    #[inline]
     pub fn letters(&self) -> impl Iterator<Item = (Label, &[u8])> {
-        let mut rest = &self.letters[..];
-        std::iter::from_fn(move || {
-            let word = u32::from_le_bytes(take(&mut rest)?);
-            let from = Address::read(&mut rest, word & FROM_COMPUTE != 0)?;
-            let to = match word & ADDRESSED {
-                0 => None,
-                _ => Some(Address::read(&mut rest, word & TO_COMPUTE != 0)?),
-            };
-            let body = rest.split_off(..(word & LENGTH_MASK) as usize)?;
-            Some((Label { from, to, detoured: word & DETOURED != 0 }, body))
-        })
+        read_letters(&self.letters)
     }
+}
+
+/// The labels and bodies, up to the first that is malformed.
+#[inline]
+pub fn read_letters(mut rest: &[u8]) -> impl Iterator<Item = (Label, &[u8])> {
+    std::iter::from_fn(move || {
+        let word = u32::from_le_bytes(take(&mut rest)?);
+        let has = |flag| word & flag != 0;
+        let from = Address::read(&mut rest, has(FROM_COMPUTE))?;
+        let to = if has(ADDRESSED) { Some(Address::read(&mut rest, has(TO_COMPUTE))?) } else { None };
+        let body = rest.split_off(..(word & LENGTH_MASK) as usize)?;
+        Some((Label { from, to, detoured: has(DETOURED), sidestepped: has(SIDESTEPPED) }, body))
+    })
 }
 
 /// What a letter brings to its address.

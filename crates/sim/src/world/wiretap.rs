@@ -72,6 +72,9 @@ impl Wiretap {
                 if parcel.letters().any(|(label, _)| label.detoured) {
                     coverage.note(Seen::Detour);
                 }
+                if parcel.letters().any(|(label, _)| label.sidestepped) {
+                    coverage.note(Seen::Sidestep);
+                }
                 Ok(())
             }
             Message::Replica(message) => {

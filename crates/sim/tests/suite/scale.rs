@@ -61,8 +61,8 @@ struct Measured {
     root_replies_per_s: u64,
 }
 
-/// Runs the main job at about this rate in all, and counts for `duration`.
-fn measure(setup: Setup, computes: u64, threads: u64, per_s: u64, duration: Micros) -> Measured {
+/// Starts the main job at about this rate in all. The list gains each section's latency.
+fn start(setup: Setup, computes: u64, threads: u64, per_s: u64) -> (World, Rc<RefCell<Vec<Micros>>>) {
     let homes = u64::from(setup.layout.homes);
     let mut world = World::new(setup, 1);
     await_whole(&mut world);
@@ -84,6 +84,11 @@ fn measure(setup: Setup, computes: u64, threads: u64, per_s: u64, duration: Micr
     }
     world.run_for(100 * MILLI);
     latencies.take();
+    (world, latencies)
+}
+
+fn measure(setup: Setup, computes: u64, threads: u64, per_s: u64, duration: Micros) -> Measured {
+    let (mut world, latencies) = start(setup, computes, threads, per_s);
     world.traffic = Some(Traffic::default());
     world.run_for(duration);
     let (traffic, mut latencies) = (world.traffic.take().unwrap(), latencies.take());
@@ -121,6 +126,28 @@ fn the_roots_traffic_grows_with_the_cells_not_with_the_processes() {
 #[test]
 fn hundreds_of_machines_lose_a_whole_cell_at_once() {
     lose_a_cell(256);
+}
+
+#[test]
+fn a_busy_link_that_stalls_holds_up_nobody_for_long() {
+    let mut setup = large(16, 1, 16);
+    setup.layout.cells = 4;
+    let (mut world, latencies) = start(setup, 16, 20, 8_000);
+    // In a cell, to its relay, and in a column.
+    for (from, to) in [(5, 9), (6, 2), (8, 11)] {
+        let link = [(Peer::Node(from), Peer::Node(to))];
+        world.cut(&link);
+        world.run_for(300 * MILLI);
+        world.mend(&link);
+        world.run_for(200 * MILLI);
+        let latencies = latencies.take();
+        assert!(latencies.len() > 3_000);
+        assert!(
+            latencies.iter().max().unwrap() < &(100 * MILLI),
+            "{from} to {to}: {:?}",
+            latencies.iter().max()
+        );
+    }
 }
 
 #[test]

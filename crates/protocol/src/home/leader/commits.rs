@@ -71,7 +71,11 @@ impl Leader {
         let (key, age) = (prepare.key, prepare.age);
         // This comes before any refusal: a no must never answer a repeat of a prepare that got a yes.
         if !self.take_order(&prepare, cx) {
-            return self.reply(from, HomeReply::Vote(key, Vote::Unsure), cx);
+            // A repeat of one that this leader accepted is answered by the first one's vote.
+            if self.open.get(&key).is_none_or(|open| open.coordinator != Some(from)) {
+                self.reply(from, HomeReply::Vote(key, Vote::Unsure), cx);
+            }
+            return;
         }
         match self.validate(&prepare, state, cx) {
             Ok(proposal) => self.accept(from, prepare, proposal, state, cx),

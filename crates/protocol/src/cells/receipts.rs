@@ -1,0 +1,131 @@
+//! Noticing within milliseconds that a busy link has stalled.
+//!
+//! One lost packet holds up a link for a retransmission timeout, and a section crosses some thirty links. So each parcel
+//! says when it was sent, and echoes that of the last one heard. The sender keeps its letters until the echo comes. If it
+//! is overdue they are sent another way, and the first copies arrive late or never, as on any network.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::time::Now;
+
+/// A link with longer gaps between its parcels is left alone: its echoes would need packets of their own.
+const BUSY_GAP: Duration = Duration::from_millis(5);
+/// How long an echo that was asked for waits for letters to travel with.
+pub const ECHO_DELAY: Duration = Duration::from_millis(5);
+const LEAST_PATIENCE: Duration = Duration::from_millis(20);
+const PATIENCE_IN_WAITS: u32 = 4;
+/// A link with more on its way is full rather than stalled, and small letters must not overtake its large ones.
+const MAX_KEPT_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+pub struct Receipts {
+    /// The letters that await their echo, oldest first.
+    kept: VecDeque<(Now, Bytes)>,
+    kept_bytes: usize,
+    /// When letters were last sent, when some last were that are not kept, and the latest such time that was echoed.
+    sent_at: Now,
+    unkept_at: Now,
+    echoed: Now,
+    mean_gap: Duration,
+    mean_wait: Duration,
+    /// It is stalled until this time is echoed.
+    stalled_at: Now,
+}
+
+impl Default for Receipts {
+    fn default() -> Receipts {
+        Receipts {
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+            sent_at: Now::ZERO,
+            unkept_at: Now::ZERO,
+            echoed: Now::ZERO,
+            mean_gap: BUSY_GAP * 2,
+            mean_wait: Duration::ZERO,
+            stalled_at: Now::ZERO,
+        }
+    }
+}
+
+impl Receipts {
+    /// Returns whether to ask for a prompt echo.
+    pub fn note_sent(&mut self, letters: &Bytes, now: Now) -> bool {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.sent_at, now));
+        self.mean_gap = (self.mean_gap * 7 + gap.min(BUSY_GAP * 4)) / 8;
+        let is_busy = self.mean_gap < BUSY_GAP;
+        if is_busy && self.kept_bytes + letters.len() <= MAX_KEPT_BYTES {
+            self.kept_bytes += letters.len();
+            self.kept.push_back((now, letters.clone()));
+        } else {
+            (self.unkept_at, self.kept_bytes) = (now, 0);
+            self.kept.clear();
+        }
+        is_busy
+    }
+
+    pub fn note_echo(&mut self, echo: Now, now: Now) {
+        // A later time is from before this process restarted.
+        if echo > now {
+            return;
+        }
+        self.echoed = self.echoed.max(echo);
+        if let Some(&(sent_at, _)) = self.kept.front().filter(|(sent_at, _)| *sent_at <= echo) {
+            self.mean_wait = (self.mean_wait * 31 + (now - sent_at)) / 32;
+        }
+        let arrived = self.kept.partition_point(|(sent_at, _)| *sent_at <= echo);
+        self.kept_bytes -= self.kept.drain(..arrived).map(|(_, letters)| letters.len()).sum::<usize>();
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.echoed < self.stalled_at
+    }
+
+    /// If the link has just stalled, all the letters that may not have arrived. `listened_at` is when another link was
+    /// last heard: this node may be the one that is late.
+    pub fn take_overdue(&mut self, listened_at: Now) -> Option<Vec<Bytes>> {
+        let patience = (self.mean_wait * PATIENCE_IN_WAITS).max(LEAST_PATIENCE);
+        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < self.kept.front()?.0 + patience
+        {
+            return None;
+        }
+        // In case the link is only slower than it was, the next time takes twice as long.
+        self.mean_wait = patience * 2 / PATIENCE_IN_WAITS;
+        (self.stalled_at, self.kept_bytes) = (self.sent_at, 0);
+        Some(self.kept.drain(..).map(|(_, letters)| letters).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A link that has sent a parcel of this size each millisecond up to the 100th, with echoes up to the 70th.
+    fn behind(bytes: usize) -> Receipts {
+        let (mut receipts, at) = (Receipts::default(), Now::from_millis);
+        for ms in 1..=100 {
+            receipts.note_sent(&vec![0; bytes].into(), at(ms));
+            receipts.note_echo(at(ms.saturating_sub(2).min(70)), at(ms));
+        }
+        receipts
+    }
+
+    #[test]
+    fn overdue_letters_come_back_once_and_their_echo_ends_the_stall() {
+        let (mut receipts, at) = (behind(100), Now::from_millis);
+        assert_eq!(receipts.take_overdue(at(80)), None);
+        assert_eq!(receipts.take_overdue(at(100)).map(|letters| letters.len()), Some(30));
+        assert_eq!(receipts.take_overdue(at(200)), None);
+        receipts.note_echo(at(99), at(300));
+        assert!(receipts.is_stalled());
+        receipts.note_echo(at(100), at(300));
+        assert!(!receipts.is_stalled());
+    }
+
+    #[test]
+    fn a_link_with_much_on_its_way_is_not_stalled() {
+        assert_eq!(behind(100_000).take_overdue(Now::from_secs(1)), None);
+    }
+}
