@@ -19,8 +19,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(8);
 /// A shorter sleep costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
 const PACKETS_PER_CORE_S: u32 = 3_000;
-/// One thread cannot make use of more.
-const MOST_CORES: usize = 8;
+/// Beyond this, packets queue in the network's own single threads, whatever cores there are.
+const MOST_CORES: usize = 4;
 /// A round counts as at least this many packets...
 const PACKETS_PER_ROUND: u32 = 8;
 /// ...unless its loop sends under a megabyte a second. Then latency matters more.
