@@ -127,7 +127,7 @@ class Workshop:
     def __init__(self, parent, keep=False):
         Path(parent).mkdir(parents=True, exist_ok=True)
         self.directory = Path(tempfile.mkdtemp(prefix="holdfast-", dir=Path(parent).resolve()))
-        self.keep, self.processes = keep, []
+        self.keep, self.processes, self.afterwards = keep, [], contextlib.ExitStack()
 
     def start(self, name, command, **options):
         self.processes.append(Process(self.directory, name, command, **options))
@@ -140,6 +140,7 @@ class Workshop:
     def __exit__(self, failure, *_):
         for process in reversed(self.processes):
             process.kill()
+        self.afterwards.close()
         if failure not in (None, KeyboardInterrupt):
             for process in self.processes:
                 for line in process.log.read_text(errors="replace").splitlines()[-6:]:

@@ -6,12 +6,13 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use bytes::BytesMut;
 use futures_util::future::try_join;
 use holdfast_bench::rewrite::picks::Pick;
 use holdfast_bench::runner::Lap;
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
-use tokio_postgres::types::Type;
+use tokio_postgres::types::{FromSql, IsNull, ToSql, Type, accepts, to_sql_checked};
 use tokio_postgres::{Client, NoTls, Statement};
 
 use crate::{Connection, Rows, Store, rewritten, sealed};
@@ -19,12 +20,37 @@ use crate::{Connection, Rows, Store, rewritten, sealed};
 /// Room on each page lets an update stay there, and leave the index alone.
 const CREATE: &str =
     "CREATE TABLE records (id bigint PRIMARY KEY, body bytea NOT NULL) WITH (fillfactor = 80)";
-const LOCK: &str = "SELECT body FROM records WHERE id = ANY($1) ORDER BY id FOR UPDATE";
+const LOCK: &str = "SELECT body, ctid FROM records WHERE id = ANY($1) ORDER BY id FOR UPDATE";
+/// A locked row stays where it is, so the index need not be searched again.
 const UPDATE: &str = "UPDATE records SET body = new.body \
-    FROM unnest($1::bigint[], $2::bytea[]) AS new (id, body) WHERE records.id = new.id";
+    FROM unnest($1::tid[], $2::bytea[]) AS new (place, body) WHERE records.ctid = new.place";
 const SCAN: &str = "SELECT id, body FROM records WHERE id >= $1 AND id < $2 ORDER BY id";
 const STANDBYS_UP_TO_DATE: &str = "SELECT count(*) FROM pg_stat_replication \
     WHERE sync_state = 'quorum' AND pg_current_wal_lsn() - replay_lsn < 1000000";
+
+/// A row's `ctid`, as the server sent it.
+#[derive(Debug)]
+struct Place<'a>(&'a [u8]);
+
+type SqlError = Box<dyn std::error::Error + Sync + Send>;
+
+impl<'a> FromSql<'a> for Place<'a> {
+    fn from_sql(_: &Type, raw: &'a [u8]) -> Result<Place<'a>, SqlError> {
+        Ok(Place(raw))
+    }
+
+    accepts!(TID);
+}
+
+impl ToSql for Place<'_> {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, SqlError> {
+        out.extend_from_slice(self.0);
+        Ok(IsNull::No)
+    }
+
+    accepts!(TID);
+    to_sql_checked!();
+}
 
 pub struct Postgres {
     port: u16,
@@ -101,8 +127,10 @@ impl Connection for Backend {
                 try_join(client.batch_execute("BEGIN"), client.query(&self.lock, &[&ids])).await?;
             let bodies = picks.iter().zip(&rows).map(|(pick, row)| rewritten(pick, row.get(0)));
             let bodies = bodies.collect::<Result<Vec<_>>>()?;
+            let places: Vec<Place> = rows.iter().map(|row| row.get(1)).collect();
             let called = Instant::now();
-            try_join(client.execute(&self.update, &[&ids, &bodies]), client.batch_execute("COMMIT")).await?;
+            try_join(client.execute(&self.update, &[&places, &bodies]), client.batch_execute("COMMIT"))
+                .await?;
             (lap.tries, lap.commit) = (1, called.elapsed());
             Ok(())
         })
