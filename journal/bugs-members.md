@@ -27,6 +27,9 @@ Real processes then showed one more, in `holdfast chaos --faults replace-node,ad
 of its first nodes, so that they cannot found a second one. The operator had removed two of the five, so the third, which died, kept its place for ever. The rule
 now ends once any of them is removed. The simulator had missed it because its nodes all come back; the test is in `orders.rs`.
 
+And `--upheavals` found a **node that never rejoined** (1 seed in 15,000). It held no replica, and came back wiped after every other node of its cluster file had gone.
+It knew nobody, and nobody had a reason to call it. The root's leader now calls each silent node once a second (`orders.rs`).
+
 ## Options weighed, on paper
 
 - **Refuse two replicas.** A pair survives no failure, so it buys little. But the root passes through two voters as it grows from one, and the fix was small.

@@ -1,9 +1,13 @@
 //! A node's part in the operator's orders: restarting in its turn, and telling others where the root has gone.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::ids::{GroupId, Peer};
 use crate::message::{Message, RootReply, RootRequest, Signpost};
 use crate::orders::{Duty, Step};
+
+const CALL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Whether the driver should now stop this node and start it again.
@@ -42,6 +46,20 @@ impl Node {
         let known = cx.config.signpost.as_ref().map_or(&self.founders, |known| &known.members);
         if signpost.members != *known && !signpost.members.contains(&cx.me()) {
             cx.config.signpost = Some(signpost);
+        }
+    }
+
+    /// A silent node may know only of nodes that have left since. If it holds no replica, nobody else would call it.
+    pub(super) fn call_the_silent(&mut self) {
+        let cx = &mut self.cx;
+        if cx.now < self.call_at || cx.view.nodes.len() == cx.config.layout.nodes.len() {
+            return;
+        }
+        self.call_at = cx.now + CALL_INTERVAL;
+        let Some(replica) = self.replicas.get_mut(&GroupId::Root) else { return };
+        let (Some(term), Some(root)) = (replica.serving(), replica.machine.as_root()) else { return };
+        for node in cx.view.node_ids().filter(|&node| root.misses(node, cx)).collect::<Vec<_>>() {
+            cx.send(Peer::Node(node), Message::Leads(GroupId::Root, term));
         }
     }
 

@@ -56,6 +56,7 @@ pub struct Node {
     root_hint: Option<NodeId>,
     root_heard_at: Now,
     reported_at: Option<Now>,
+    call_at: Now,
     health: Health,
     /// Who looked for a group's leader here lately.
     inquirers: BTreeMap<(GroupId, Peer), Now>,
@@ -78,6 +79,7 @@ impl Node {
             root_hint: None,
             root_heard_at: Now::ZERO,
             reported_at: None,
+            call_at: Now::ZERO,
             health: Health::default(),
             inquirers: BTreeMap::new(),
         }
@@ -124,7 +126,7 @@ impl Node {
                 None => self.note_inquirer(group, from),
             },
             (Peer::Node(node), Message::Leads(GroupId::Root, _)) => {
-                (self.root_leader, self.reported_at) = (Some(node), None);
+                (self.root_leader, self.root_hint, self.reported_at) = (Some(node), Some(node), None);
             }
             (Peer::Node(_), Message::Leads(GroupId::Home(other), _)) => {
                 let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
@@ -295,6 +297,7 @@ impl Node {
         if tick {
             self.tick_at = self.cx.now + TICK;
             self.check_health();
+            self.call_the_silent();
             self.post.iter_mut().for_each(|post| post.router.tick(self.cx.now));
         }
         loop {

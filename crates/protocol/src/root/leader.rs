@@ -48,7 +48,7 @@ pub(super) struct Leader {
     elected_at: Now,
     /// For each group, a version of the view that has its last [`Change::Led`].
     led_by: BTreeMap<GroupId, u64>,
-    steward: Steward,
+    pub steward: Steward,
     /// Each home's last mark, and when it last moved or was fully up to date.
     settled_below: BTreeMap<HomeId, (Time, Now)>,
     /// Worked out at each tick, for the pulses.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::leader::Leader;
 use crate::context::Context;
-use crate::ids::{Epoch, Peer, Term};
+use crate::ids::{Epoch, NodeId, Peer, Term};
 use crate::layout::Layout;
 use crate::message::{Grant, Malformed, RootRequest, decode, encode};
 use crate::replica::{Seat, generation};
@@ -110,6 +110,11 @@ impl Root {
 
     pub fn version(&self) -> u64 {
         self.state.view.version
+    }
+
+    /// Whether this replica leads, and does not hear from the node.
+    pub fn misses(&self, node: NodeId, cx: &Context) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.steward.is_silent(node, cx))
     }
 
     pub fn is_wild(&self, time: Time) -> bool {

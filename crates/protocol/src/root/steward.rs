@@ -77,6 +77,10 @@ impl Steward {
         }
     }
 
+    pub fn is_silent(&self, node: NodeId, cx: &Context) -> bool {
+        self.presence(node, cx) < Presence::Up
+    }
+
     fn health(&self, group: GroupId, cx: &Context) -> Option<&Health> {
         self.health.get(&group).filter(|health| cx.now < health.until + BEAT_INTERVAL * 2 + cx.failover() / 2)
     }

@@ -107,3 +107,23 @@ fn the_root_is_repaired_after_the_operator_has_removed_some_founders() {
     world.run_for(SECOND);
     await_whole(&mut world);
 }
+
+#[test]
+fn a_node_that_holds_nothing_and_knows_only_nodes_that_have_left_is_called_by_the_root() {
+    for cells in [0, 2] {
+        let mut setup = Setup::new(6, 1, 3);
+        setup.layout.cells = cells;
+        let (mut world, ..) = stage_with(setup);
+        let is_idle = |node: &u32| world.view().unwrap().groups().all(|(_, it)| !it.members.contains(node));
+        let idle = world.nodes().find(is_idle).unwrap();
+        let others: Vec<_> = world.nodes().filter(|&node| node != idle).collect();
+        world.kill(Peer::Node(idle), Death::PowerLoss);
+        world.run_for(2 * SECOND);
+        resize(&mut world, 5, &others);
+        await_removal(&mut world, &others);
+        others.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
+        world.run_for(2 * SECOND);
+        world.start(idle);
+        assert!(world.run_until(5 * SECOND, |world| world.node(idle).unwrap().view().nodes.len() == 11));
+    }
+}
