@@ -29,4 +29,8 @@ the room (on paper), and three checkpoints of 1.3 GiB did not fit. Even one woul
 | before | | | | 0 | checkpoints failed, and threads stopped |
 | after | 11,879 | 58 | 283 | 703 MiB | verified; logs of 600 MiB each, and one checkpoint always under way |
 
+**The brake was too strict at first** for a node with a disk of its own: it measured the room against the log's limit, which falls while data
+is loaded. Loading 4 GiB onto such a disk of 8 GiB, running for 5 s and verifying took 38 s, and 17 s once it measured the real room. On
+real machines, leaders that were loading had handed over for a stuck disk, most likely for this reason.
+
 **Left open.** Nodes in separate containers, or under the systemd unit's dynamic users, cannot see each other's notes.

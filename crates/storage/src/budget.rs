@@ -158,7 +158,11 @@ impl Budget {
     /// The rate at which this log's room would last until a checkpoint that is due is written. It falls as the room
     /// goes, so writers that outrun the checkpoints are slowed down instead of being refused.
     pub fn brake_bytes_per_s(&self, ledger: &Ledger) -> u64 {
-        let left_bytes = self.most_log_bytes.saturating_sub(ledger.log_bytes() - ledger.spare_bytes());
+        let left_bytes = match self.takes_turns {
+            // The free room is not all this log's, and the checkpoints before its own may take more of it.
+            true => self.most_log_bytes.saturating_sub(ledger.log_bytes() - ledger.spare_bytes()),
+            false => (self.room_bytes + ledger.spare_bytes()).saturating_sub(self.reserve_bytes),
+        };
         let rate =
             u128::from(left_bytes) * CHECKPOINT_BYTES_PER_S / u128::from(self.queued_checkpoint_bytes.max(1));
         rate.try_into().unwrap_or(u64::MAX)
