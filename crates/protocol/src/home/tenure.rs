@@ -3,12 +3,14 @@
 //! A move cuts time at a stamp, `since`: the old home stays right about everything before it, and the new home is
 //! right from then on. So a reader that began before the move finishes at the old home, with the old versions there.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{HomeId, SlotId};
 use crate::message::Shipment;
-use crate::space::{PageNo, slot_of};
+use crate::space::{PAGES_PER_RUN, PageNo, slot_of};
 use crate::time::Time;
 use crate::view::SLOTS_PER_HOME;
 
@@ -54,6 +56,12 @@ impl Tenures {
         slot_of(page, self.slot_count())
     }
 
+    pub fn has_page_in(&self, slot: SlotId, pages: &Range<PageNo>) -> bool {
+        let (first_run, slots) = (pages.start / PAGES_PER_RUN, self.slot_count() as u64);
+        let runs_ahead = (u64::from(slot) + slots - first_run % slots) % slots;
+        first_run + runs_ahead < pages.end.div_ceil(PAGES_PER_RUN)
+    }
+
     pub fn of_slot(&self, slot: SlotId) -> Tenure {
         match self.changed.get(&slot) {
             Some(&tenure) => tenure,
@@ -87,5 +95,22 @@ impl Tenures {
             self.set(slot, Tenure::Arriving { shipment, parts: part + 1 });
         }
         admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_has_the_slots_of_its_pages() {
+        let tenures = Tenures::new(0, 1);
+        let round = tenures.slot_count() as u64 * PAGES_PER_RUN;
+        for pages in [0..1, 15..17, 16..32, round - 1..round + 1, 3 * round + 20..4 * round, 5..2 * round] {
+            for slot in 0..tenures.slot_count() as SlotId {
+                let expected = pages.clone().any(|page| tenures.slot_of(page) == slot);
+                assert_eq!(tenures.has_page_in(slot, &pages), expected, "slot {slot} in {pages:?}");
+            }
+        }
     }
 }

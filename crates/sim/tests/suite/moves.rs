@@ -2,6 +2,7 @@
 
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::message::{HomeRequest, RootReply, RootRequest};
+use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_protocol::{GroupId, Message, Peer};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{SECOND, Setup, World};
@@ -46,6 +47,39 @@ fn trap_12_readers_keep_their_past_and_caches_lose_their_pages() {
     assert_eq!(read(&mut world, a, [X, Z]), Ok([2, 2]));
     let seen = world.perform(a, async move |_| (get(&mut reader, X).await, get(&mut reader, Z).await));
     assert_eq!(seen, (Ok(1), Ok(0)));
+}
+
+#[test]
+fn a_try_that_zeroes_outlasts_a_move() {
+    let (mut world, a, b) = stage();
+    write(&mut world, b, X, 1);
+    let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, Y);
+    attempt.zero(0, 1).unwrap();
+    order_the_move(&mut world, b);
+    assert!(world.run_until(SECOND, has_moved));
+    world.run_for(SECOND / 2);
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    assert_eq!(read(&mut world, b, [X]), Ok([0]));
+}
+
+#[test]
+fn an_old_map_may_zero_only_what_has_not_moved() {
+    let (mut world, a, b) = stage();
+    let unmoved = 2 * RUN_BYTES;
+    [X, unmoved].into_iter().for_each(|at| write(&mut world, b, at, 1));
+    world.intercept(move |letter| {
+        letter.to == a && matches!(letter.message, Message::FromRoot(RootReply::Beaten { .. }))
+    });
+    order_the_move(&mut world, b);
+    assert!(world.run_until(SECOND, has_moved));
+    world.run_for(SECOND / 2);
+    let outcomes = [X, unmoved].map(|at| {
+        let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, Y);
+        attempt.zero(at / PAGE_BYTES as u64, 1).unwrap();
+        commit(&mut world, a, attempt)
+    });
+    assert_eq!(outcomes, [Err(Failure::Conflict(None)), Ok(())]);
+    assert_eq!(read(&mut world, b, [X, unmoved]), Ok([1, 0]));
 }
 
 #[test]

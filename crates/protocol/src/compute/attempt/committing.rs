@@ -12,6 +12,7 @@ use crate::ids::HomeId;
 use crate::message::{Claim, MAX_TRY_BYTES};
 use crate::ops::{Op, OpsBuilder};
 use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use crate::time::Time;
 
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {
@@ -62,6 +63,10 @@ impl<P: Port> Try<P> {
     }
 
     async fn commit_writes(&mut self) -> Result<(), Failure> {
+        // A zero may be refused under any map but the newest, and a slow try's would never be that while slots move.
+        if self.this.writes.zeroed().next().is_some() {
+            self.this.chart = self.this.chart.as_of(Time::MAX, &self.shared.chart());
+        }
         // Nothing more will be read, and that memory is warm.
         self.this.reads.drop_pieces();
         let buffer = self.this.reads.lend_buffer();

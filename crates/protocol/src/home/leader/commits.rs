@@ -129,7 +129,7 @@ impl Leader {
                 Access::Lines { lines, mode, validate } => {
                     self.check_lines(lines, mode, validate, prepare, state, cx)?
                 }
-                Access::Zero(_) if !self.agrees_on_map(prepare.map_version, state, cx) => {
+                Access::Zero(range) if !self.may_zero(&range, prepare.map_version, state, cx) => {
                     return Err(Refusal::WrongHome);
                 }
                 Access::Zero(range) => {

@@ -11,6 +11,7 @@
 //! shipment, and the new home drops what it had of the last.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use crate::home::tenure::Tenure;
 use crate::ids::{GroupId, HomeId, Peer, SlotId};
 use crate::message::{HomeRequest, Message, Readers, Shipment, Stray};
 use crate::replica::{Pace, StreamId, generation};
+use crate::space::PageNo;
 use crate::time::{Now, Time};
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
@@ -70,14 +72,24 @@ impl Leader {
             .is_some_and(|it| it.slot == slot && !matches!(it.phase, Phase::Streaming { .. }))
     }
 
-    /// A zero names a range, not pages, so it needs every home to agree with its coordinator on the map.
-    pub(super) fn agrees_on_map(&self, map_version: u64, state: &State, cx: &Context) -> bool {
+    /// A zero names a range, not pages, so a coordinator with another map may count on this home for a slot that it does
+    /// not hold. That can only be one that has left or is arriving, so other ranges need not wait for the maps to agree.
+    pub(super) fn may_zero(
+        &self,
+        pages: &Range<PageNo>,
+        map_version: u64,
+        state: &State,
+        cx: &Context,
+    ) -> bool {
+        let tenures = &state.books.tenures;
+        let is_in_doubt =
+            |(slot, tenure)| !matches!(tenure, Tenure::Held { .. }) && tenures.has_page_in(slot, pages);
         let is_settled = |(slot, tenure): (SlotId, Tenure)| {
             matches!(tenure, Tenure::Held { .. }) == (cx.view.slots[slot as usize] == self.home)
         };
-        map_version == cx.view.map_version
+        (map_version == cx.view.map_version || !tenures.changed().any(is_in_doubt))
             && self.departure.as_ref().is_none_or(|it| !self.is_frozen(it.slot))
-            && state.books.tenures.changed().all(is_settled)
+            && tenures.changed().all(is_settled)
     }
 
     pub(super) fn advance_moves(&mut self, tick: bool, state: &mut State, cx: &mut Context) {
