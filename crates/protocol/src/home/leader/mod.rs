@@ -77,6 +77,7 @@ pub struct Leader {
     /// When the last [`Command::Age`] was logged, by both clocks.
     aged_at: (Now, Time),
     departure: Option<Departure>,
+    next_freeze_at: Now,
     shipments: u64,
     /// The changes of tenure that are logged and not yet applied.
     giving: Option<(SlotId, Tenure)>,
@@ -117,6 +118,7 @@ impl Leader {
             strangers: Strangers::default(),
             aged_at: (cx.now, Time::ZERO),
             departure: None,
+            next_freeze_at: Now::ZERO,
             shipments: 0,
             giving: None,
             taken: BTreeSet::new(),

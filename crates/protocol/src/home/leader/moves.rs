@@ -34,6 +34,8 @@ const START_OVER_AFTER: Duration = Duration::from_secs(5);
 const PATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// If the slot is not handed over this soon after it was frozen, it thaws for as long again.
 const FREEZE_LIMIT: Duration = Duration::from_millis(250);
+/// A section that waits out one move must have time to commit before the next, or it could lose to each in turn.
+const BETWEEN_MOVES: Duration = Duration::from_millis(500);
 
 /// The slot that this home is sending away.
 pub(super) struct Departure {
@@ -140,7 +142,7 @@ impl Leader {
             receiver: None,
             resend_at: cx.now + RESEND_AFTER,
             progressed_at: cx.now,
-            phase: Phase::Streaming { freeze_after: cx.now },
+            phase: Phase::Streaming { freeze_after: self.next_freeze_at },
         });
     }
 
@@ -227,6 +229,7 @@ impl Leader {
         self.giving = Some((it.slot, tenure));
         state.pages.close_stream(SLOT_STREAM);
         it.phase = Phase::Giving;
+        self.next_freeze_at = cx.now + BETWEEN_MOVES;
     }
 
     /// The slot's tenure as of the end of the log, where that is less than what is applied.

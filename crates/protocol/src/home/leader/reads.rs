@@ -138,6 +138,12 @@ impl Leader {
             Err(Blocked::Wait(pages)) if self.waiting.requests.len() < MAX_WAITING_REQUESTS => {
                 self.waiting.by_page.extend(pages.iter().map(|&page| (page, waiter)));
                 parked.pages = pages;
+                // It waits for a moving slot, out of line, so a release would miss it and leave its later claims to lapse.
+                if let HomeRequest::Read(_, Read { when: when @ When::Latest { age, .. }, .. }) =
+                    parked.request
+                {
+                    parked.dismissed |= when.claims() && !self.claims.has_holder(age);
+                }
                 self.waiting.requests.insert(waiter, parked);
             }
             Err(Blocked::Wait(_)) => {}
