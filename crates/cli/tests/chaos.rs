@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::{Command, Output};
+use std::sync::Mutex;
 
 use holdfast_testbed::Cluster;
 
@@ -21,8 +22,21 @@ fn succeed(command: &mut Command) -> String {
     text(&output)
 }
 
+/// The time bounds assume that the machine has the cores for one cluster.
+static MACHINE: Mutex<()> = Mutex::new(());
+
+#[test]
+fn the_promises_hold_with_cells_and_through_a_replacement() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=6", "--cells=3", "--homes=6", "--computes=2", "--threads=4", "--think-ms=2"];
+    let report = succeed(chaos().args(cluster).arg("--faults=pause-gateway,kill-relay,replace-node"));
+    println!("{report}");
+    assert!(report.contains("PASSED"));
+}
+
 #[test]
 fn the_promises_hold_through_a_short_run() {
+    let _alone = MACHINE.lock();
     let report = succeed(chaos().args([
         "--faults=kill-leader,kill-compute,cut-with-clients,old-disk,lose-majority,kill-all",
         "--nodes=5",
