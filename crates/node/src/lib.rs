@@ -6,7 +6,6 @@
 //! that it follows. Everything that arrives during a round or a flush shares the next one, so batches grow with the
 //! load, and no timer is involved.
 
-mod crew;
 mod disk_threads;
 mod helpers;
 mod metrics;

@@ -9,7 +9,6 @@ use holdfast_protocol::node::{Config, LinkSample, Node, Restore};
 use holdfast_storage::{Identity, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
-use crate::crew::Crew;
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
 use crate::metrics::Metrics;
@@ -32,7 +31,6 @@ pub struct Server {
     pacer: Pacer,
     disk: DiskThreads,
     helpers: Helpers,
-    crew: Option<Crew>,
     dir: PathBuf,
     roster: Roster,
     signpost: SignpostFile,
@@ -83,7 +81,6 @@ impl Server {
             pacer: Pacer::new(&cluster.layout),
             disk,
             helpers: Helpers::start()?,
-            crew: Crew::start(),
             dir,
             roster,
             signpost,
@@ -129,9 +126,6 @@ impl Server {
             self.links_sampled_at = woke;
             self.metrics.note_largest_home(self.node.largest_home_bytes());
             self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
-        }
-        if let Some(crew) = &self.crew {
-            self.node.serve_in_shifts(|shifts| crew.work(shifts));
         }
         self.node.advance(self.origin.elapsed());
 

@@ -95,12 +95,6 @@ impl Home {
         }
     }
 
-    pub fn serve(&mut self, cx: &mut Context) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.serve(self.state.get(), cx);
-        }
-    }
-
     pub fn handle_stamp(&mut self, from: NodeId, ask: u64, term: Term, grant: Option<Grant>) {
         match &mut self.role {
             Role::Follower => {}

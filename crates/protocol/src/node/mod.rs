@@ -8,14 +8,12 @@ mod duty;
 mod health;
 mod post;
 mod restore;
-mod shifts;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use health::LinkSample;
 pub use restore::Restore;
-pub use shifts::Shift;
 
 use self::health::Health;
 use self::post::Post;
@@ -63,7 +61,6 @@ pub struct Node {
     /// Who looked for a group's leader here lately.
     inquirers: BTreeMap<(GroupId, Peer), Now>,
     post: Option<Post>,
-    shift_contexts: Vec<Context>,
 }
 
 impl Node {
@@ -72,7 +69,6 @@ impl Node {
             first_stamp: StampAsk::new(Time::ZERO, &mut cx),
             post: Post::new(&cx),
             first_version: None,
-            shift_contexts: Vec::new(),
             founders: cx.view.root.members.clone(),
             cx,
             replicas,

@@ -36,11 +36,6 @@ impl Leader {
         }
     }
 
-    pub fn serve(&mut self, state: &mut State, cx: &mut Context) {
-        self.empty_inbox(state, cx);
-        self.serve_fresh_reads(state, cx);
-    }
-
     pub fn empty_inbox(&mut self, state: &mut State, cx: &mut Context) {
         if self.inbox.requests.is_empty() {
             return;
