@@ -42,11 +42,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// How much of its log a follower applies at a time.
-    pub(crate) fn chore_bytes(&self) -> usize {
-        self.chunk_bytes * 2
-    }
-
     pub fn new(id: NodeId, layout: Layout, seed: u64) -> Config {
         Config {
             id,
@@ -152,6 +147,11 @@ impl Context {
 
     pub fn me(&self) -> NodeId {
         self.config.id
+    }
+
+    /// How much of its log a follower applies at a time.
+    pub fn chore_bytes(&self) -> usize {
+        (self.config.chunk_bytes * 2).min(self.log_budget_bytes / 4).max(1)
     }
 
     pub fn is_founded(&self) -> bool {

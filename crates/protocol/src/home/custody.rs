@@ -181,8 +181,10 @@ impl Custody {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::home::state::Command;
-    use crate::message::encode;
+    use crate::home::state::{Command, Yes};
+    use crate::ids::TryKey;
+    use crate::message::{Decision, Participants, encode};
+    use crate::ops::{Op, OpsBuilder};
     use crate::time::Time;
 
     #[test]
@@ -200,6 +202,52 @@ mod tests {
                 50 => assert_eq!(custody.inspect(|state| state.books.ceiling), Time(number)),
                 _ => {}
             }
+        }
+        drop(chores);
+        helper.join().unwrap();
+    }
+
+    /// An entry that decides the try before, and prepares one that writes somewhere and adds to a counter.
+    fn entry(order: u64) -> Bytes {
+        let (mut entry, mut ops) = (Vec::new(), OpsBuilder::default());
+        ops.push(Op::Write { page: 1 + order * 7 % 300, start: 0, read: false, bytes: &order.to_le_bytes() });
+        ops.push(Op::Add { page: 0, start: 0, delta: 1 });
+        let (key, ops) = (TryKey { epoch: 1, order }, ops.finish());
+        let participants = Participants::from_iter([]);
+        let yes = Yes { key, proposal: Time(order), participants, witness: None, report: None, ops };
+        encode(
+            &<Command>::Decide(TryKey { order: order - 1, ..key }, Decision::Commit(Time(order))),
+            &mut entry,
+        );
+        encode(&Command::Prepare(yes), &mut entry);
+        entry.into()
+    }
+
+    #[test]
+    fn a_stream_made_by_chores_ends_with_the_present_state() {
+        let (mut custody, mut plain) = (Custody::new(State::new(0, 1)), State::new(0, 1));
+        let (chores, offered) = std::sync::mpsc::channel::<Chore>();
+        let helper = std::thread::spawn(move || offered.into_iter().for_each(Chore::run));
+        let mut entries = (1..).map(entry);
+        for stream in 0..100 {
+            let mut copy = State::new(0, 1);
+            custody.get().pages.open_stream(stream, None);
+            for entry in entries.by_ref() {
+                Command::decode_all(&entry).for_each(|command| plain.apply(command));
+                custody.apply_later(entry, 500);
+                custody.offer(500).into_iter().for_each(|chore| chores.send(chore).unwrap());
+                let (chunks, is_last) = match custody.stream(stream, 1) {
+                    Streamed::More(chunks) => (chunks, false),
+                    Streamed::Last(chunks) => (chunks, true),
+                    Streamed::Overrun => panic!("it overran"),
+                };
+                chunks.iter().for_each(|chunk| copy.load(chunk).unwrap());
+                if is_last {
+                    break;
+                }
+            }
+            assert_eq!(copy.pages.digest(), plain.pages.digest());
+            assert!(copy.prepared.keys().eq(plain.prepared.keys()));
         }
         drop(chores);
         helper.join().unwrap();

@@ -55,7 +55,7 @@ impl Home {
     pub fn apply(&mut self, data: &Bytes, cx: &mut Context) {
         match &mut self.role {
             Role::Leader(leader) => leader.apply_entry(data, self.state.get(), cx),
-            _ => self.state.apply_later(data.clone(), cx.config.chore_bytes()),
+            _ => self.state.apply_later(data.clone(), cx.chore_bytes()),
         }
     }
 

@@ -466,7 +466,7 @@ impl Node {
 
     /// Work that nothing waits for, for any thread, each with its replica's place among this node's followers.
     pub fn drain_chores(&mut self) -> impl Iterator<Item = (usize, Chore)> + '_ {
-        let chore_bytes = self.cx.config.chore_bytes();
+        let chore_bytes = self.cx.chore_bytes();
         let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
         let followers = homes.filter(|home| !home.is_serving()).enumerate();
         followers.filter_map(move |(rank, home)| Some((rank, home.state.offer(chore_bytes)?)))
