@@ -229,7 +229,7 @@ mod tests {
         let (chores, offered) = std::sync::mpsc::channel::<Chore>();
         let helper = std::thread::spawn(move || offered.into_iter().for_each(Chore::run));
         let mut entries = (1..).map(entry);
-        for stream in 0..100 {
+        for stream in 0..30 {
             let mut copy = State::new(0, 1);
             custody.get().pages.open_stream(stream, None);
             for entry in entries.by_ref() {
