@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::pages::{Page, Pages};
 use super::state::add_to;
 use crate::message::Readers;
+use crate::prefetch::prefetch;
 use crate::space::{Extent, LINE_BYTES, LineMask, PageNo, each_line};
 use crate::time::Time;
 
@@ -103,6 +104,7 @@ struct Overwritten {
 
 impl Overwritten {
     const BLOCK_BYTES: usize = 64 << 10;
+    const FETCHED_AHEAD_BYTES: usize = 1 << 10;
 
     fn push(&mut self, bytes: &[u8]) -> u64 {
         if self.blocks.back().is_none_or(|block| block.len() + bytes.len() > Self::BLOCK_BYTES) {
@@ -111,6 +113,9 @@ impl Overwritten {
         let last = self.blocks.len() - 1;
         let place =
             (self.first_block + last as u64) * Self::BLOCK_BYTES as u64 + self.blocks[last].len() as u64;
+        // Blocks come back cold, and the next atomic instruction would wait for every store to them.
+        let ahead = self.blocks[last].as_ptr_range().end.wrapping_add(Self::FETCHED_AHEAD_BYTES);
+        (0..bytes.len()).step_by(LINE_BYTES).for_each(|at| prefetch(ahead.wrapping_add(at)));
         self.blocks[last].extend_from_slice(bytes);
         place
     }

@@ -31,7 +31,10 @@ pub fn warm<T: ?Sized>(value: &T) {
 impl Pages {
     #[inline]
     pub fn warm_record(&self, page: PageNo) {
-        prefetch(&self.get(page).history);
+        // Half of the records straddle two lines.
+        let record = std::ptr::from_ref(self.get(page));
+        prefetch(record);
+        prefetch(record.wrapping_add(1).wrapping_byte_sub(1));
     }
 
     /// Fetches the extents' bytes, and their lines' times in the pages that were written after `recent`.
