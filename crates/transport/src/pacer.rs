@@ -14,8 +14,8 @@ use crate::{Counters, Endpoint};
 
 /// How much unused allowance is kept.
 const BURST: Duration = Duration::from_millis(20);
-/// A round waits no longer, however many peers there are.
-const LONGEST_PAUSE: Duration = Duration::from_millis(8);
+/// A round waits for no more packets than this, however many peers there are: 8 ms with four cores.
+const MOST_PACKETS_OWED: u32 = 96;
 /// A shorter sleep costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
 const PACKETS_PER_CORE_S: u32 = 3_000;
@@ -60,7 +60,7 @@ impl Pacer {
         let cost = self.cost(packets as u32, (self.counted.bytes_sent - before.bytes_sent) as u32);
         let now = Instant::now();
         let owed = self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + cost;
-        self.paid_at = owed.min(now + LONGEST_PAUSE);
+        self.paid_at = owed.min(now + self.per_packet * MOST_PACKETS_OWED);
         if self.paid_at >= now + SHORTEST_PAUSE {
             std::thread::sleep(self.paid_at - now);
         }

@@ -16,17 +16,28 @@ const LEAST_LAG_US: u32 = 1500;
 const TIMES_FOLLOWER: f32 = 2.5;
 /// The lag must last this long, and as long again after each hand-over of the node's.
 const PATIENCE: Duration = Duration::from_secs(3);
-const REST: Duration = Duration::from_secs(300);
+/// The first rest is short, since the cause may pass. One that soon follows another is four times as long.
+const SHORTEST_REST: Duration = Duration::from_secs(20);
+const LONGEST_REST: Duration = Duration::from_secs(320);
+/// With fewer, the follower's work would double.
+const LEAST_HOMES_A_MACHINE: usize = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Relief {
     lags_since: Option<Now>,
     rests_until: Now,
+    last_rest: Duration,
 }
 
 impl Relief {
     pub fn is_resting(&self, now: Now) -> bool {
         now < self.rests_until
+    }
+
+    fn begin_rest(&mut self, now: Now) {
+        let relapsed = now < self.rests_until + self.last_rest.max(SHORTEST_REST);
+        let rest = (self.last_rest * if relapsed { 4 } else { 0 }).clamp(SHORTEST_REST, LONGEST_REST);
+        *self = Relief { lags_since: None, rests_until: now + rest, last_rest: rest };
     }
 }
 
@@ -38,13 +49,17 @@ impl Replica {
         if cx.now < self.relief.lags_since?.max(cx.relieved_at) + PATIENCE {
             return None;
         }
-        (self.relief, cx.relieved_at) = (Relief { lags_since: None, rests_until: cx.now + REST }, cx.now);
+        self.relief.begin_rest(cx.now);
+        cx.relieved_at = cx.now;
         reliever
     }
 
     fn reliever(&self, cx: &Context) -> Option<NodeId> {
         // Everybody would wait for the root's election, and long readers would lose their old versions.
         if cx.lag_us < LEAST_LAG_US || self.group == GroupId::Root || self.machine.has_long_readers() {
+            return None;
+        }
+        if cx.view.homes.len() < cx.config.layout.machine_count() * LEAST_HOMES_A_MACHINE {
             return None;
         }
         let is_far_quicker = |peer: &PeerState| peer.lag_us as f32 * TIMES_FOLLOWER <= cx.lag_us as f32;

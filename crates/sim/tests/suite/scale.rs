@@ -167,12 +167,12 @@ fn a_machine_far_slower_than_the_rest_gives_up_its_homes_for_a_while() {
     world.set_lag(5, 15 * MILLI);
     world.run_for(10 * SECOND);
     world.nodes().for_each(|node| world.set_lag(node, 0));
-    world.run_for(30 * SECOND);
+    world.run_for(5 * SECOND);
     assert!(at_first.contains(&Some(5)));
     for (before, after) in at_first.iter().zip(leaders(&world)) {
         assert!(after.is_some() && (*before == Some(5)) == (*before != after), "{before:?} became {after:?}");
     }
-    assert!(world.run_until(300 * SECOND, |world| leaders(world) == at_first));
+    assert!(world.run_until(20 * SECOND, |world| leaders(world) == at_first));
 }
 
 #[test]
