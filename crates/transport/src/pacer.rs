@@ -18,9 +18,8 @@ const BURST: Duration = Duration::from_millis(20);
 const MOST_PACKETS_OWED: u32 = 96;
 /// A shorter sleep costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(100);
-const PACKETS_PER_CORE_S: u32 = 3_000;
-/// Beyond this, packets queue in the network's own single threads, whatever cores there are.
-const MOST_CORES: usize = 4;
+/// For one core, two, three, and more. Beyond the last, packets queue in the network's own threads whatever cores there are.
+const PACKETS_PER_S: [u32; 4] = [2_000, 4_000, 8_000, 12_000];
 /// A round counts as at least this many packets...
 const PACKETS_PER_ROUND: u32 = 8;
 /// ...unless its loop sends under a megabyte a second. Then latency matters more.
@@ -39,8 +38,8 @@ impl Pacer {
     /// The allowance follows the machine's cores. `HOLDFAST_PACKETS_PER_S` sets it instead, and 0 lifts it.
     pub fn new(layout: &Layout) -> Pacer {
         let setting = std::env::var("HOLDFAST_PACKETS_PER_S").ok().and_then(|value| value.parse().ok());
-        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_CORES);
-        let allowance = setting.unwrap_or(PACKETS_PER_CORE_S * cores as u32);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(PACKETS_PER_S.len());
+        let allowance = setting.unwrap_or(PACKETS_PER_S[cores - 1]);
         Pacer {
             per_packet: Duration::from_secs(1).checked_div(allowance).unwrap_or_default(),
             spans_machines: layout.machine_count() > 1,

@@ -52,7 +52,7 @@ use crate::{Coverage, Micros, Setup};
 const ROUND_DELAY: Micros = 40;
 /// A process that asks for this many rounds in a row, with no input, is spinning.
 const MAX_IDLE_ROUNDS: u32 = 2_000;
-/// Between two rounds, as in the transport's pacer.
+/// Between two rounds, as in the transport's pacer with four cores.
 const LONGEST_PAUSE: Micros = 8_000;
 /// How often [`World::run_until`] looks at its condition.
 const POLL_PERIOD: Micros = 50_000;
