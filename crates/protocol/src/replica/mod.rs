@@ -73,6 +73,8 @@ pub(crate) struct Replica {
     confirmed_batch: u64,
     /// The disk was empty or damaged, and this replica has not been confirmed since.
     blank: bool,
+    /// The disk's log is damaged, and a restart would read nothing that is written to it before a new base.
+    needs_base: bool,
     /// The operator forced a group on without what this replica has, so its state belongs to another history.
     pub obsolete: bool,
     peers: BTreeMap<NodeId, PeerState>,
@@ -155,6 +157,7 @@ impl Replica {
             recovery: (blank || !planted(Bug::OldDiskVotes)).then(Recovery::default),
             confirmed_batch: 0,
             blank,
+            needs_base,
             obsolete: false,
             peers: BTreeMap::new(),
             election: Election::default(),
@@ -383,6 +386,10 @@ impl Replica {
                 self.append(Entry { at: Position::default(), reconfigures: false, data });
             }
             self.process_ready(cx);
+        }
+        if tick && self.needs_base && !cx.disk_low {
+            // The last attempt may have failed.
+            self.begin_checkpoint(true, cx);
         }
         self.advance_checkpoint(cx);
         self.advance_copies(cx);

@@ -185,6 +185,7 @@ impl Replica {
         if let Some(Recovery { floor: Some(floor), votes_early, .. }) = self.recovery
             && flushed.is_some_and(|flushed| flushed >= floor)
             && !self.raft.has_ready()
+            && !self.needs_base
         {
             tracing::info!(group = %self.group, index = floor.index, "caught up");
             self.recovery = None;

@@ -7,7 +7,7 @@ use holdfast_protocol::status::Standing;
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
-use holdfast_storage::MemoryDisk;
+use holdfast_storage::{Disk, MemoryDisk};
 
 use crate::stage::*;
 
@@ -205,4 +205,35 @@ fn a_new_group_elects_its_first_choice_though_the_first_election_fails() {
     world.stop_intercepting();
     await_whole(&mut world);
     assert!(world.has_preferred_leaders());
+}
+
+#[test]
+fn a_replica_with_a_damaged_log_has_not_caught_up_until_its_disk_can_be_read_again() {
+    // Its repair takes a while, or first fails for lack of room.
+    for is_full in [false, true] {
+        let mut setup = Setup { chunk_bytes: 256, stream_bytes_per_s: 2_000, ..Setup::new(3, 1, 3) };
+        setup.storage.log_limit_bytes = Some(1 << 20);
+        let (mut world, a, _) = stage_with(setup);
+        (1..=40).for_each(|value| write(&mut world, a, value % 4 * Z + 4088, value));
+        lose_all_power(&mut world);
+        let disk = world.drive(2).disk.clone();
+        let mut files = disk.list().unwrap();
+        files.retain(|(name, _)| name.starts_with("log"));
+        files.sort();
+        disk.tamper(&files[1].0, |content| content[1024..1536].fill(0xff));
+        if is_full {
+            disk.set_capacity(disk.used_bytes());
+        }
+        start_all(&mut world, 0..3);
+        world.run_for(100 * MILLI);
+        disk.set_capacity(1 << 40);
+        await_whole(&mut world);
+
+        // That disk is sound again, so another may fail.
+        lose_all_power(&mut world);
+        world.drive(1).disk = MemoryDisk::new(1);
+        start_all(&mut world, 0..3);
+        assert!(world.run_until(60 * SECOND, World::is_whole), "{}", world.describe());
+        assert_eq!(read(&mut world, a, [4088]), Ok([40]));
+    }
 }
