@@ -161,7 +161,8 @@ impl Health {
         }
     }
 
-    pub fn judge(&mut self, is_resting: bool, root_silence: Duration, cx: &mut Context) {
+    /// `is_linked`: other messages do come the way that the root's pulses should.
+    pub fn judge(&mut self, is_resting: bool, is_linked: bool, root_silence: Duration, cx: &mut Context) {
         let failover = cx.failover();
         let flush_wait = self.unflushed.front().map_or(Duration::ZERO, |first| cx.now - first.1);
         if flush_wait > failover {
@@ -180,10 +181,12 @@ impl Health {
         let is_backed_up = flush_wait > failover && self.unflushed_bytes > MAX_UNFLUSHED_BYTES / 4;
         // Only while it lasts: when a loss that all suffered ends, their penalties do not run out together.
         let is_losing = cx.now + PENALTY < self.lossy_until + BREATHER;
+        // On links that work, the pulses are only queued behind a bulk of data.
+        let root_patience = (failover + cx.slack) * if is_linked { 8 } else { 2 };
         let ailments = [
             (is_resting, Ailment::Resting),
             (cx.disk_low, Ailment::FullDisk),
-            (root_silence >= (failover + cx.slack) * 2, Ailment::NoRoot),
+            (root_silence >= root_patience, Ailment::NoRoot),
             (is_losing, Ailment::LostPackets),
             (is_backed_up || flush_wait > failover * 4, Ailment::StuckDisk),
         ];

@@ -55,6 +55,8 @@ pub struct Node {
     /// Where somebody else last said that the root's leader is.
     root_hint: Option<NodeId>,
     root_heard_at: Now,
+    /// When anything at all last came from the node that leads the root.
+    root_node_heard_at: Now,
     reported_at: Option<Now>,
     call_at: Now,
     health: Health,
@@ -78,6 +80,7 @@ impl Node {
             root_leader: None,
             root_hint: None,
             root_heard_at: Now::ZERO,
+            root_node_heard_at: Now::ZERO,
             reported_at: None,
             call_at: Now::ZERO,
             health: Health::default(),
@@ -99,6 +102,9 @@ impl Node {
     #[inline]
     pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
         self.set_clock(now);
+        if self.root_leader.map(Peer::Node) == Some(from) {
+            self.root_node_heard_at = self.cx.now;
+        }
         self.dispatch(from, message);
     }
 
@@ -339,7 +345,11 @@ impl Node {
     fn check_health(&mut self) {
         let is_resting = self.is_resting();
         let cx = &mut self.cx;
-        self.health.judge(is_resting, cx.now - self.root_heard_at, cx);
+        let is_linked = match &self.post {
+            Some(post) => post.router.reaches_most(),
+            None => cx.now < self.root_node_heard_at + cx.failover(),
+        };
+        self.health.judge(is_resting, is_linked, cx.now - self.root_heard_at, cx);
 
         let led = self
             .replicas
