@@ -21,6 +21,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [speed](speed.md): where the main job's time goes, and what did and did not help
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [contention](contention.md): queueing, backing off, and how many tries to let in
+- [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
 
 ## The program's side
 - [compute-node](compute-node.md): one try, written once, and a few lanes

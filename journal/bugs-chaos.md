@@ -88,3 +88,35 @@ probation of 2 s. The test had taken 3 s without an election for the end of that
 for as long as the two could not talk.
 
 **Fix.** From its second sending on, an inquiry is passed on by the asked home's followers, and the answer comes back the same way.
+
+## From cells, orders and one-way loss
+Fifteen scenarios were added. The operator's orders and the deaths of gateways and relays passed at once. None gave a wrong answer.
+
+### Loss of incoming packets only (P6, fixed)
+With 20% lost on the way to a leader, it kept its homes and sections took 2.7 s (`--seed 1 --faults incoming-loss,outgoing-loss,erratic-disks,add-remove,replace-node,rolling-restart,incoming-loss`).
+Only a sender can tell that a packet was lost, so it now tells the receiver (`Message::Losing`). The slowest in the next six such faults took 0.91 s. Counting
+packets that arrive out of order needs no message, and was turned down on paper: sound networks reorder too.
+
+### A lossy node stayed a gateway (P6, fixed)
+With cells it gave up its homes, and went on carrying a compute node's letters: 2.97 s (`--nodes 9 --cells 3 --seed 12 --faults packet-loss,incoming-loss`).
+Its parcels now say that it is lossy. Compute nodes take another gateway, letters the other corner, and the cell another relay. The same seed then gave 0.84 s, and 27 more
+such faults at most 1.45 s.
+
+### Late packets looked like a lost root (fixed)
+With cells a pulse takes four hops. In `late-packets` one node went a second without, and handed a home over. While pulses keep coming late, a silence must now last up to twice as
+long, for the root and for a leader; and four times as long again for the root while the node's links work, since bulk loading on real machines had the same effect. Six runs of
+`late-packets` then changed no term. The bulk loading could not be imitated on one machine, so that part is only staged in the simulator.
+
+## The two that were seen only once
+Each was provoked on real processes, with its fix and with the fix taken out again, side by side.
+
+| | with the fix | without |
+|---|---|---|
+| 12 pauses of a leader or the root: the longest round of a node that was not paused | 121 ms | 611 and 539 ms |
+| the same: the slowest section | 0.85 s | 1.03 s |
+| 5 of `erratic-disks`, each disk stalled a fifth of the time: hand-overs; slowest | 0; 1.38 s | 81; 1.28 s |
+| the same, stalled half of the time | 0; 2.02 s | 57; 3.54 s |
+| 2 of `late-packets`: hand-overs for lost packets | 0 | 3, if needless repeats count |
+
+So both causes were the real ones. With all six disks stalled for half of the time, one section in 194,381 was still over 2 s, in four tries. That is
+six faults at once, and P6 does not cover it. Since the bound alone let 81 hand-overs pass, `erratic-disks` now also demands that no term changes.

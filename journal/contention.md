@@ -105,4 +105,4 @@ as do all in a space of under 32 districts. The section of 9 s in [heap.md](heap
 - **A stampede queued on one lane.** With 16,000 threads the p50 was 512 ms and the p99 1,958. A section keeps its lane, and lanes
   start one by one, so we took the first burst to be the cause. Such sections now wait for the other lanes; the next run had 309 and 639 ms.
   That was not the whole story: two of the next four runs again had a p99 over 2 s. Limits that rise and fall by the same factor never
-  come together, so high ones now rise by a fixed step. Whether that was the cause is not known.
+  come together, so high ones now rise by a fixed step. Whether that was the cause is not known. [Overload](overload.md) goes on from here.

@@ -44,7 +44,9 @@ followers missed the root, called themselves unfit, and so refused the hand-over
 
 We also believed that a busy processor causes no retransmissions, and on one machine it does not. On 250 saturated real machines
 with no loss, there were 227 hand-overs for lost packets in 30 s: delay alone sets off the kernel's probes and our short timeout. Now a repeat is left
-out if the receiver reports it as a duplicate (`tcpi_dsack_dups`), for which it gets one more sample's time. That was not yet measured on such machines.
+out if the receiver reports it as a duplicate (`tcpi_dsack_dups`), for which it gets one more sample's time. The `late-packets` scenario imitates
+such machines, by holding every host's packets for 100 to 240 ms most of the time. It passes with the discount, and fails without. A repeat now also waits to be
+judged until later bytes are acknowledged, however long that takes; at these delays the one sample had been enough.
 
 ## How long a failover takes
 Silence has to last 0.5 s, and we left that alone: a real flush has taken as long, and a shorter wait trades every
@@ -58,8 +60,11 @@ rare failover's gain for false ones. So the aim of 0.5 s for a silent fault is m
 On BOX with a leader and a compute node paused, the slowest section took 0.68 s before and 0.62 s after (one run each, with
 other changes in between). Those runs had no hand-over that the pause does not explain.
 
+Traced later on BOX at 21,000 sections a second, two cuts and two pauses cost 533, 533, 554 and 549 ms, and kills under 180 ms. So all but 35 to 55 ms is the wait
+itself, and only `--failover-ms` can meet the aim. On paper we turned down a wait that shrinks while all is quiet: the first stall of a
+virtual machine has no forerunner. It only [grows](bugs-chaos.md#late-packets-looked-like-a-lost-root-fixed).
+
 ## What it does not catch
 - A lossy compute node, or a single lossy link: no other leader would do better, or it cannot be told which would.
 - Loss among only two nodes, for the same reason.
-- Loss of incoming packets only: the repeats that it causes here are needless ones. We have not measured what it costs.
 - The simulator has no TCP, so its tests feed the samples in by hand.

@@ -188,6 +188,19 @@ fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
 }
 
 #[test]
+fn a_leader_whose_pulses_are_only_late_stays_for_a_while() {
+    let (mut world, ..) = stage();
+    world.run_for(SECOND);
+    world.intercept(|letter| {
+        letter.to == Peer::Node(2) && matches!(letter.message, Message::FromRoot(RootReply::Pulse(_)))
+    });
+    world.run_for(3 * SECOND);
+    assert_eq!(world.leader(GroupId::Home(1)), Some(2));
+    world.run_for(2 * SECOND);
+    assert_eq!(world.leader(GroupId::Home(1)), Some(3));
+}
+
+#[test]
 fn two_leaders_that_cannot_reach_each_other_settle_through_their_followers() {
     let (mut world, a, b) = stage();
     let attempt = write_both(&mut world, a);
