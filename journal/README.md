@@ -19,6 +19,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## Disk, network and speed
 - [log](log.md): one log for a node, and its checkpoint files
 - [speed](speed.md): where the main job's time goes, and what did and did not help
+- [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [contention](contention.md): queueing, backing off, and how many tries to let in
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
