@@ -92,6 +92,11 @@ for as long as the two could not talk.
 ## From cells, orders and one-way loss
 Fifteen scenarios were added. The operator's orders and the deaths of gateways and relays passed at once. None gave a wrong answer.
 
+### A leap of the clock let outcomes be forgotten (fixed)
+`hf_outcome` said "forgotten" of a try that had committed 0.25 s before, in an old scenario, `timer-jump` (`--nodes 9 --cells 3 --seed 33`, the last of 26 faults). A compute node
+measured the two minutes by its monotonic clock, which had leapt an hour. That happened at every such leap, but the recorders ask only about recent tries, and
+the mark that is passed is taken every 10 s. It now counts only the time in which it ran, as nodes do, also for how long a reader's versions are kept.
+
 ### Loss of incoming packets only (P6, fixed)
 With 20% lost on the way to a leader, it kept its homes and sections took 2.7 s (`--seed 1 --faults incoming-loss,outgoing-loss,erratic-disks,add-remove,replace-node,rolling-restart,incoming-loss`).
 Only a sender can tell that a packet was lost, so it now tells the receiver (`Message::Losing`). The slowest in the next six such faults took 0.91 s. Counting

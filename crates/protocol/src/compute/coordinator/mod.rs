@@ -95,6 +95,8 @@ pub struct Coordinator<T> {
     shared: Arc<Shared>,
     view: View,
     now: Now,
+    /// Time spent running. What is promised to be kept for some time goes by this, since `now` may leap ahead.
+    awake: Now,
     /// No deadline counts as passed before this.
     grace_until: Now,
     membership: Membership<T>,
@@ -123,6 +125,7 @@ impl<T> Coordinator<T> {
             uplink: Uplink::new(&config.layout, &view, config.local_node, lot, now),
             shared: Arc::new(Shared::new(&view, cache)),
             now,
+            awake: Now::ZERO,
             grace_until: now,
             membership: Membership::new(now),
             stamper: Stamper::new(),
@@ -313,7 +316,9 @@ impl<T> Coordinator<T> {
     }
 
     fn set_clock(&mut self, now: Now) {
-        if now.saturating_sub(self.now) > PAUSE {
+        let step = now.saturating_sub(self.now);
+        self.awake += step.min(PAUSE);
+        if step > PAUSE {
             self.grace_until = now + GRACE_AFTER_PAUSE;
         }
         self.now = now;

@@ -48,6 +48,7 @@ pub struct OpenTry {
     /// The homes at which it holds or awaits claims.
     pub claims: SmallVec<[HomeId; 8]>,
     age: Age,
+    /// By the time spent awake, as are the marks.
     opened_at: Now,
     reads_at: Option<Time>,
 }
@@ -84,7 +85,7 @@ impl<T> Coordinator<T> {
                 committing: false,
                 claims: SmallVec::new(),
                 age: caller.age,
-                opened_at: self.now,
+                opened_at: self.awake,
                 reads_at: None,
             })
         })
@@ -140,7 +141,7 @@ impl<T> Coordinator<T> {
     }
 
     pub(super) fn readers(&mut self) -> Readers {
-        let readers = self.tries.open.values().filter(|open| self.since(open.opened_at) < READER_LIFE);
+        let readers = self.tries.open.values().filter(|open| self.awake - open.opened_at < READER_LIFE);
         let mut older: Vec<Time> = readers.filter_map(|open| open.reads_at).collect();
         older.sort_unstable();
         older.dedup();
@@ -156,16 +157,16 @@ impl<T> Coordinator<T> {
     /// do, since a thread takes its id a moment before the coordinator hears of it.
     pub(super) fn mark_ended_tries(&mut self) {
         if self.membership.epoch.is_none()
-            || self.tries.marks.back().is_some_and(|(at, _)| self.since(*at) < MARK_EVERY)
+            || self.tries.marks.back().is_some_and(|(at, _)| self.awake - *at < MARK_EVERY)
         {
             return;
         }
         let mut mark: Vec<u64> = self.shared.chart().serials.iter().map(|next| next.load(Relaxed)).collect();
-        let young = self.tries.open.values().filter(|open| self.since(open.opened_at) < NAMED_TRY_LIFE);
+        let young = self.tries.open.values().filter(|open| self.awake - open.opened_at < NAMED_TRY_LIFE);
         for id in young.filter_map(|open| open.id) {
             mark[id.witness as usize] = mark[id.witness as usize].min(id.serial);
         }
-        let (marks, now) = (&mut self.tries.marks, self.now);
+        let (marks, now) = (&mut self.tries.marks, self.awake);
         let is_old =
             |marked: Option<&(Now, Vec<u64>)>| marked.is_some_and(|(at, _)| *at + KEEP_OUTCOMES_FOR <= now);
         while is_old(marks.get(1)) {

@@ -181,6 +181,17 @@ fn a_witness_may_forget_only_tries_that_ended_two_minutes_ago() {
 }
 
 #[test]
+fn a_clock_that_leaps_ahead_lets_nothing_be_forgotten() {
+    let bench = Bench::new();
+    let forget_below = || bench.commit(bench.begin_writing(&[0])).witness.unwrap().forget_below;
+    assert_eq!(forget_below(), 0);
+    bench.wait(20);
+    bench.0.borrow_mut().now += Duration::from_secs(3600);
+    bench.wait(20);
+    assert_eq!(forget_below(), 0);
+}
+
+#[test]
 fn a_slow_try_commits_with_a_new_stamp() {
     let bench = Bench::new();
     let mut attempt = bench.begin_writing(&[0]);
