@@ -22,7 +22,6 @@ use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
 use crate::bell::Bell;
-use crate::options::cores;
 use crate::wait::expect_many_sleepers;
 use crate::{Error, Result};
 
@@ -92,7 +91,7 @@ impl Lane {
             timeout_us,
             origin: Instant::now(),
             inbox: Apart::default(),
-            bell: Apart(Bell::new(cores())),
+            bell: Apart(Bell::new()),
             waker: endpoint.waker(),
             thread: Mutex::default(),
             refusals: Mutex::default(),
@@ -155,7 +154,7 @@ impl Lane {
             inbox.asleep
         };
         let timeout = if may_sleep {
-            coordinator.next_wake().saturating_sub(self.origin.elapsed()).min(self.bell.0.patience())
+            coordinator.next_wake().saturating_sub(self.origin.elapsed())
         } else {
             Duration::ZERO
         };
@@ -301,7 +300,6 @@ impl Port for LanePort {
             Poll::Ready(completion)
         })
         .await;
-        self.lane.bell.0.pass_on();
         self.mailbox = Some(mailbox);
         completion
     }
