@@ -22,6 +22,7 @@ use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
 
 use crate::bell::Bell;
+use crate::options::cores;
 use crate::wait::expect_many_sleepers;
 use crate::{Error, Result};
 
@@ -91,7 +92,7 @@ impl Lane {
             timeout_us,
             origin: Instant::now(),
             inbox: Apart::default(),
-            bell: Apart(Bell::new()),
+            bell: Apart(Bell::new(cores())),
             waker: endpoint.waker(),
             thread: Mutex::default(),
             refusals: Mutex::default(),
@@ -154,7 +155,7 @@ impl Lane {
             inbox.asleep
         };
         let timeout = if may_sleep {
-            coordinator.next_wake().saturating_sub(self.origin.elapsed())
+            coordinator.next_wake().saturating_sub(self.origin.elapsed()).min(self.bell.0.patience())
         } else {
             Duration::ZERO
         };
@@ -300,6 +301,7 @@ impl Port for LanePort {
             Poll::Ready(completion)
         })
         .await;
+        self.lane.bell.0.pass_on();
         self.mailbox = Some(mailbox);
         completion
     }
