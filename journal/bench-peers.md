@@ -25,6 +25,20 @@ The tidy checkpoint was the mistake: after it, the first touch of each page logs
 log files in the commit path, which one that has been up for a while does not. Both were changed at once. The best seconds of the second
 run reached 25,600 to 27,900, which is where the first measurement of this workload put PostgreSQL (18,600 to 28,300).
 
+### Huge pages were missing
+It still cost 1,200 us a section on a quiet machine, twice the first measurement. `huge_pages = try` had silently found none. Each of
+128 backends then takes its own fault for each 4 KiB of buffers that it touches, and a run is over before they have all been taken.
+The script now allows huge pages for the run, and demands them. One run of 8 s each, on 16 cores of a busy machine:
+
+| set-up | sections/s | p99 ms | CPU us a section |
+|---|---|---|---|
+| small pages | 14,983 | 22 | 730 |
+| huge pages | 25,232 | 13 | 513 |
+| **and updates by `ctid`, no autovacuum, no statistics** | 30,811 | 9 | 453 |
+| the same with 256 clients | 27,714 | 27 | 452 |
+
+The client takes 72 to 83 us of that. Every ratio that we had quoted against PostgreSQL was therefore too kind to Holdfast.
+
 ## etcd 3.4, 512 clients
 A section is one serializable transaction of reads, and one that compares revisions and writes, or else reads again for the retry.
 Clients spread over the three members. `GOGC=400`, and the map freelist.
@@ -39,5 +53,19 @@ load average of 190:
 | 200 | 840 | 3,871 |
 
 The likely reason is that each transaction handles the whole buffer of unwritten changes; that was not profiled.
-On a quiet machine it then gave 1,410 sections/s at 5,113 us, in one run. **That is still far below the first measurement** (3,600 to 4,800 a
-second at 2,200 to 2,900 us), so a bad set-up is not ruled out, and we quote no ratio against etcd.
+On a quiet machine it then gave 1,410 sections/s at 5,113 us, in one run, against a first measurement of 3,600 to 4,800 at 2,200 to 2,900 us.
+
+A profile shows the limit: each member applies transactions on one goroutine, which was busy three quarters of the time, mostly waiting for
+memory in the index of four million keys. Go asks for no huge pages, so the script now has the kernel collapse the members' heaps into them.
+One run of 10 s each, on 16 cores of a busy machine:
+
+| set-up | sections/s | p99 ms | CPU us a section |
+|---|---|---|---|
+| as before | 1,968 | 2,474 | 2,829 |
+| **huge pages** | 2,342 | 1,253 | 2,421 |
+| and no garbage collection, with a batch limit of 4,000 | 2,114 | 1,163 | 4,082 |
+| as before, on 256 MiB | 2,591 | 815 | 3,179 |
+
+The client takes 460 to 630 us of that, and is not the limit. The CPU now agrees with the first measurement, but **the rate is still a third to a half lower**,
+and we have no good run on a quiet machine: there the disk slowed down after 12 GB, and both of etcd's runs failed (512 and 192 clients), and PostgreSQL
+had not finished after 110 s. So we quote no ratio against etcd.

@@ -85,3 +85,11 @@ The first row and the last four ran while sections still woke each other.
 
 `libholdfast.so` keeps the program's allocator. The command's, mimalloc, makes 1.5 MiB resident for each thread unless huge pages are
 turned off for the whole process, which is not a library's decision either.
+
+## Whole pages
+By now the nodes write as fast as `dd`, so only fewer bytes can help ([figures](../docs/performance.md#whole-pages)). A section writes 1.47 times its three copies.
+
+- **Fewer tries in flight,** since a bulky try that loses has wasted its share of the disk. With 32 a lane instead of the adaptive limit, tries fell from 1.11 to
+  1.06 a section and bytes from 208 to 200 KB, and the rate rose by a tenth on a busy machine. With 20 on a quiet one, the first four seconds gave 9,152 a
+  second against 9,118. That is no clear gain, so a limit that weighs bytes was left out.
+- **A log of eight times the data** would save about an eighth of the bytes, on paper. It doubles the log's room and its replay, and was not built.
