@@ -11,7 +11,7 @@ that others were loading. CPU is in microseconds a section, by thread, from `/pr
 - **A node's thread is always busy.** Whatever it saves, it spends on shorter rounds with thinner packets. So flat out, its CPU for each section is
   just six cores divided by the rate. To compare code, fix the rate and the round's length.
 - **We expected missing huge pages.** 92% of a node's memory was on them already.
-- **We expected a few large items.** After the first two changes, no function but `memmove` had over 4% of the nodes' samples, and that had over
+- **We expected a few large items.** After the first changes, no function of ours had much over 4% of the nodes' samples. `memmove` had 11%, from over
   twenty callers.
 
 ## Requests in batches: kept (`5a00813`)
@@ -65,7 +65,7 @@ each with a context of its own. That is about half of the protocol's work. The n
 | the second sleeps between rounds | 46,737; 56,480 | 188; 162 | 120; 102 | 33; 30 |
 | it spins | 58,238; 63,404 | 222; 207 | 90; 84 | 103; 94 |
 
-(The first run with one thread scrolled out of its log.) A home's share of a round is some 100 us, and waking a thread on a halted virtual core
+(The figures of a first run with one thread were lost.) A home's share of a round is some 100 us, and waking a thread on a halted virtual core
 takes a good part of that. Even spinning gained nothing; our guess is that requests and replies then cross between cores, at about the cost of the work. As a
 stand-in for wholly separate threads, twelve nodes with a home each ran at 56,037 (183 us) and, in threes with rounds of 500 us, at 64,326 (138 us), beside
 70,555 to 78,405 for six. Their threads were 53 to 74% busy, and packets doubled.
@@ -99,3 +99,26 @@ So a shortest round is not for BOX: 625 threads that each wait for five rounds l
 
 On paper only: a hand-written encoding of the five hot messages (serde is about 5% of the nodes' samples), and shorter headers. Of the 14.9 KB
 that a section sends, 11.8 are its data and 0.5 its failed tries; the rest is about 330 bytes for each home, of which we saw how to save 55.
+
+## Where it ended
+Sitting 6, in turn: `8303767`, from before all this, and `e1f411b`. The second also has a quicker program.
+
+| | sections/s | p99 ms | nodes | own threads | helpers | log | all processes |
+|---|---|---|---|---|---|---|---|
+| before | 59,320; 68,049; 50,370 | 28; 21; 32 | 134; 125; 157 | 94; 87; 111 | 22; 23; 25 | 17; 14; 19 | 269; 250; 290 |
+| after | 62,806; 86,649; 62,955 | 30; 15; 22 | 121; 93; 117 | 88; 68; 88 | 14; 12; 14 | 15; 11; 13 | 232; 200; 243 |
+| before, 30,000 offered | 29,992 | 14 | 211 | 151 | 23 | 37 | 374 |
+| after, 30,000 offered | 29,993 | 10 | 190 | 141 | 10 | 38 | 320 |
+| after, for 40 s | 51,942 | 35 | 121 | 92 | 14 | 12 | 244 |
+| after, for 30 s, with `--log-limit 1GiB` | 60,753 | 27 | 119 | 88 | 14 | 12 | 241 |
+
+The host was short of cores in the last two. The shorter log writes 18.2 KB a section instead of 14.3, but keeps the files under 12 GB, and its slowest second had
+48,000 sections against 25,000. That suits this one disk, so the default stays. A lone thread ran at 511 and 535 sections/s before, and 544 and 518 after. A node's
+memory peaked at 665 MiB. Idle on the busy Xeon, it took 1.0 to 1.6% of a core.
+
+On the busy Xeon, with rounds of 1.5 ms and 30,000 to 35,000 offered, the nodes took 76 to 92 us and their own threads 48 to 59. That is about what the work
+costs without the thin packets. In a quiet run of sitting 3 the nodes' samples were: the protocol and its encoding 38%, the own threads' system calls 22%,
+their copies 8%, the cipher 4%, the log's threads 14%, and the helpers 12%.
+
+What we would try next: local sockets between processes of one machine; a hand-written encoding;
+and a prepare's ops left in the buffer in which they came.

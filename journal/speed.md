@@ -56,7 +56,7 @@ A loop takes whatever has arrived, so its batches grow with the load. The altern
 
 Fixed rounds double a light load's latency at best, so the switch was removed. But at full load, 500 us saved 11% of the CPU at the same
 rate. One earlier run, at `2b7edde`, had shown no such gain (40,794 at 324 us, beside 43,668 to 49,108 at 329 to 348 us). A shortest round that applies
-only under load might have both, and has not been built.
+only under load might have both, but in [later runs](node-cpu.md) fixed rounds mostly lost rate.
 
 Between the two lies the pacer, an allowance of packets a second for each loop, made for 64 machines. On BOX it gained nothing:
 
