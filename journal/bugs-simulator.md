@@ -82,6 +82,10 @@ had been removed, and then wanted a new program to find the cluster by that file
 Two seeds in 40,000 ended with "some thread never finished". It was the load's backup, which slept 5.4 s between its rounds while the 30 s ran out; the homes answered each
 round within 25 ms. It no longer sleeps once the load is closing. It must still finish its copy within the same limit, and the copy is still checked.
 
+One seed of `--upheavals` in about 100,000 founded a second root. All three first nodes had been removed, were wiped one after another while they stayed down, and started
+together with the first cluster file. That is the first start of a cluster, bit for bit. A storm spoils one disk at a time, but had counted a removed node as caught up
+at once. Now a first node that the root has left has caught up only when it has heard from the root, as [promises.md](../docs/promises.md#assumptions) assumes.
+
 Each of the following was corrected while the simulator was being written, to what the contract says and no further.
 
 - It held read-only conflicts against homes with a few KiB for old versions. They are now excused only in such runs.

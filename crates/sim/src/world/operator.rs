@@ -123,6 +123,13 @@ impl World {
         }
     }
 
+    /// Whether the root has left this founder, which has not heard of that since its disk was spoiled.
+    pub fn is_a_founder_left_behind(&self, node: NodeId) -> bool {
+        self.machines[node as usize].signpost.is_none()
+            && self.view().is_some_and(|view| !view.root.members.contains(&node))
+            && self.setup.layout.place_root().contains(&node)
+    }
+
     pub fn lose_roster(&mut self, node: NodeId) {
         let machine = &mut self.machines[node as usize];
         (machine.roster, machine.signpost) = (None, None);

@@ -142,7 +142,7 @@ impl Nemesis {
     }
 
     pub fn look_at_health(&mut self, world: &World) {
-        if world.is_whole() {
+        if world.is_whole() && !self.spoiled.is_some_and(|node| world.is_a_founder_left_behind(node)) {
             (self.spoiled, self.was_ever_whole) = (None, true);
         }
     }
