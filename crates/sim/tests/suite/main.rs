@@ -1,5 +1,6 @@
 //! The simulator's tests, in one program so that the planted bugs can be run past all the others.
 
+mod backups;
 mod confused;
 mod golden;
 mod grey;

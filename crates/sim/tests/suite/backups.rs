@@ -1,0 +1,77 @@
+//! A backup's later passes, at the moments that chance seldom finds.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::Peer;
+use holdfast_protocol::compute::{Changes, Copied, Copier, Mode, Try};
+use holdfast_protocol::space::{PAGE_BYTES, PageNo};
+use holdfast_sim::world::Program;
+use holdfast_sim::{MILLI, World};
+
+use crate::stage::*;
+
+struct Backup {
+    copier: Copier,
+    pages: BTreeMap<PageNo, [u8; PAGE_BYTES]>,
+}
+
+impl Backup {
+    /// Its first pass is over, and was mixed.
+    fn after_one_pass(world: &mut World, peer: Peer) -> Backup {
+        world.perform(peer, async |program| {
+            let mut backup = Backup { copier: Copier::new(1 << 20), pages: BTreeMap::new() };
+            backup.copier.advance(&mut program.begin(Mode::ReadOnly)).await.unwrap();
+            assert!(!backup.end_pass(&program).await);
+            backup
+        })
+    }
+
+    /// With one new try. Returns whether the copy is exact.
+    async fn end_pass(&mut self, program: &Program) -> bool {
+        let mut attempt = program.begin(Mode::ReadOnly);
+        loop {
+            let changes = match self.copier.advance(&mut attempt).await.unwrap() {
+                Copied::Some(changes) => changes,
+                end => return matches!(end, Copied::All),
+            };
+            for (extent, bytes) in changes.iter().flat_map(Changes::extents) {
+                self.pages.entry(extent.page).or_insert([0; PAGE_BYTES])[extent.bytes()]
+                    .copy_from_slice(bytes);
+            }
+        }
+    }
+
+    /// Makes the last pass, and returns [`X`] and [`Y`] from the copy.
+    async fn finish(mut self, program: Program) -> [u64; 2] {
+        assert!(self.end_pass(&program).await);
+        [X, Y].map(|at| u64::from_le_bytes(*self.pages[&(at / PAGE_BYTES as u64)].first_chunk().unwrap()))
+    }
+}
+
+/// Both words held 7 in the first pass. `change` then commits, and home 0 hears of that only in the middle of the second.
+fn copy_while_in_doubt(change: fn(&mut Try<Program>, u64)) -> [u64; 2] {
+    let (mut world, a, b) = stage();
+    [X, Y].into_iter().for_each(|at| write(&mut world, a, at, 7));
+    let backup = Backup::after_one_pass(&mut world, b);
+    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    let committed = world.perform(a, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [X, Y].into_iter().for_each(|at| change(&mut attempt, at));
+        attempt.commit().await
+    });
+    assert_eq!(committed, Ok(()));
+    let job = world.spawn(b, async move |program| backup.finish(program).await);
+    world.run_for(100 * MILLI);
+    world.stop_intercepting();
+    world.finish(job)
+}
+
+#[test]
+fn a_later_pass_waits_for_a_write_that_is_in_doubt() {
+    assert_eq!(copy_while_in_doubt(|attempt, at| put(attempt, at, 8)), [8, 8]);
+}
+
+#[test]
+fn a_later_pass_waits_for_a_zeroing_that_is_in_doubt() {
+    assert_eq!(copy_while_in_doubt(|attempt, at| attempt.zero(at / PAGE_BYTES as u64, 1).unwrap()), [0, 0]);
+}
