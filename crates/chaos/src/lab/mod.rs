@@ -152,6 +152,18 @@ impl<'a> Lab<'a> {
         Ok(fs::read_to_string(self.log(node))?.matches("listening").count())
     }
 
+    /// The logs that have these words, those of removed nodes too.
+    pub fn logs_with(&self, words: &str) -> Result<Vec<PathBuf>> {
+        let mut found = Vec::new();
+        for entry in fs::read_dir(self.dir.join(LOGS))? {
+            let path = entry?.path();
+            if String::from_utf8_lossy(&fs::read(&path)?).contains(words) {
+                found.push(path);
+            }
+        }
+        Ok(found)
+    }
+
     /// With cells, the node that a recorder takes for its own machine's, and so for its gateway. The last has none.
     pub fn node_beside(&self, host: Host) -> Option<Host> {
         let Host::Compute(index) = host else { return None };

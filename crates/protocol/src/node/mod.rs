@@ -23,6 +23,7 @@ use crate::disk::{DiskEvent, DiskOp, Record};
 pub use crate::home::Chore;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
 use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest, Way};
+pub use crate::replica::CONTRADICTION;
 use crate::replica::{Machine, Replica, Stored, answer_as_absent};
 use crate::stamps::StampAsk;
 use crate::status::NodeStatus;

@@ -53,6 +53,8 @@ const MAX_APPENDS_IN_FLIGHT: usize = 256;
 const MAX_APPEND_BYTES: u64 = 256 << 10;
 /// Less than the time between two heartbeats.
 const PROBE_GAP: Now = Now::from_millis(20);
+/// What a node logs when a replica's state contradicts its log. It goes on, so fault tests have to look for this.
+pub const CONTRADICTION: &str = "a try was decided both ways";
 
 pub(crate) struct Replica {
     group: GroupId,
@@ -376,7 +378,7 @@ impl Replica {
         // Applying comes first so that the votes it sends, and the commands it queues, leave in this round.
         self.process_ready(cx);
         if self.machine.as_home().is_some_and(|home| home.state.is_contradicted()) {
-            tracing::error!(group = %self.group, "a try was decided both ways, as only `holdfast force` should allow");
+            tracing::error!(group = %self.group, "{CONTRADICTION}, as only `holdfast force` should allow");
             (self.obsolete, cx.has_met_contradiction) = (true, true);
             return;
         }

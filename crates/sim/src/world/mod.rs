@@ -30,7 +30,7 @@ use std::rc::Rc;
 use holdfast_protocol::disk::DiskEvent;
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::message::Signpost;
-use holdfast_protocol::node::Node;
+use holdfast_protocol::node::{CONTRADICTION, Node};
 use holdfast_protocol::{Message, NodeId, Peer, message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -347,7 +347,7 @@ impl World {
         if signpost.as_ref() != node.signpost() {
             *signpost = node.signpost().cloned();
         }
-        assert!(self.wiretap.tolerant || !node.has_met_contradiction(), "a try was decided both ways");
+        assert!(self.wiretap.tolerant || !node.has_met_contradiction(), "{CONTRADICTION}");
         let (messages, wake_at) = (node.drain_messages().collect(), clock.reaches(node.next_wake()));
         let nodes = node.view().nodes.len();
         // Chores may be left undone.
