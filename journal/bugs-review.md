@@ -53,3 +53,35 @@ Both were fixed against their seeds, and have no staged test.
 ## Read, and found sound
 Unlocking at an abort, the second look, applying committed entries before the local flush (against checkpoints, copies and restarts), and each step
 of a move under a failover of either home or the root.
+
+## A later review: batching, backups in passes, repeated letters, shared disks
+Reading found nothing that loses data or gives a wrong answer. It found one way to stop a cluster, and two gaps in the tests.
+
+**A hung mount beside a node's directory stopped the node.** To find its neighbours, the keeper looked into every name in the folder, and so into a
+mount whose server was down. It then made no segments. Machines share their file servers, so all would stop at once: beside an unanswered FUSE mount, three
+nodes made no flush in 60 s. The keeper now asks the kernel's cache which file system a name is on, and looks only into its own.
+
+**Chaos had stopped noticing a try that was decided both ways.** That used to end the node. Since `holdfast force` can cause it, the node now logs it and rebuilds
+the replica, and only the simulator was taught to look. With one planted in every home, a run's record was clean. Chaos now reads the logs, and fails.
+
+**Two of the backup's guards had no test.** We broke the system in one place at a time, and ran the simulator.
+
+| broken | caught by |
+|---|---|
+| a pass is never mixed; the next starts from the wrong stamp; changed lines are left out | seed 6 |
+| no slot is vague | 2 seeds of 2,000, first 108 |
+| a slot that moved in sends only changed lines | 2 of 2,000, first 354 |
+| locked pages are not listed | 3 of 914, first 374 |
+| a scan does not wait for prepared writes; prepared zeroings are not listed | none of 2,000; now staged in `backups.rs` |
+| a checkpoint drops the chunks that helpers made; a follower's writes fall behind other commands | seeds 52 and 19 |
+| signposts are ignored | two staged tests, and seed 41 of `--upheavals` |
+| an outdated signpost is still followed | 484 of 600 upheavals, and none without their last restart |
+| stalled links go unnoticed, or their letters are not sent again; relief never comes, comes to all, or has no rest | the staged tests in `scale.rs` |
+
+The backup in passes finishes fewer copies than the one before it, 208 against 706 in 400 seeds, since its tries are dropped on purpose.
+
+Storms seldom stall a busy link, and their lag is too small for relief. So we forced both, once. With links called stalled after 0.3 ms, 3,000 seeds made 19 million
+sidesteps and gave no wrong answer; four had a section of 2.0 to 2.5 s. With relief from 0.3 ms of lag, 2,000 storms passed.
+
+Left as they are, and found by reading only: a signpost that could not be written is not tried again until the root's members change, and the pacer's longest
+pause now grows with a low `HOLDFAST_PACKETS_PER_S`, to about a second at 100.

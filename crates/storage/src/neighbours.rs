@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use rustix::fs::{FlockOperation, OFlags, flock};
+use rustix::fs::{AtFlags, CWD, FileType, FlockOperation, OFlags, StatxFlags, flock, makedev, statx};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -98,7 +98,7 @@ impl Neighbours {
             flock(&file, FlockOperation::NonBlockingLockShared).err()?;
             (0..READS_PER_NOTE).find_map(|_| Note::read(&file))
         };
-        let others = paths.iter().filter(|path| **path != self.own && !path.is_symlink());
+        let others = paths.iter().filter(|path| **path != self.own && is_directory_on(path, own.dev()));
         (others.filter_map(note_in).collect(), paths.len() as u32)
     }
 
@@ -110,6 +110,15 @@ impl Neighbours {
         // Unlocking an open file cannot fail.
         let _ = flock(&self.folder, FlockOperation::NonBlockingUnlock);
     }
+}
+
+/// Asks only the kernel's cache, since the path may be another file system's mount, whose server is down.
+fn is_directory_on(path: &Path, device: u64) -> bool {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT | AtFlags::SYMLINK_NOFOLLOW;
+    statx(CWD, path, flags, StatxFlags::TYPE).is_ok_and(|it| {
+        FileType::from_raw_mode(it.stx_mode.into()) == FileType::Directory
+            && makedev(it.stx_dev_major, it.stx_dev_minor) == device
+    })
 }
 
 #[cfg(test)]

@@ -146,6 +146,31 @@ fn a_disk_that_hangs_is_done_without() {
 }
 
 #[test]
+fn a_mount_that_hangs_beside_the_nodes_directories_is_not_touched() {
+    let Ok(fuse) = fs::File::options().read(true).write(true).open("/dev/fuse") else {
+        return eprintln!("skipped: this test needs /dev/fuse");
+    };
+    if !may_mount() {
+        return;
+    }
+    let mut cluster = cluster();
+    let mount = Mount(cluster.folder().join("remote"));
+    // Nobody answers for it, as for a file server that is down, until this is closed. That comes before the unmounting.
+    let server = fuse;
+    let script = r#"mkdir "$0"; mount -ci -t fuse -o fd=0,rootmode=40000,user_id=0,group_id=0 none "$0""#;
+    let mut command = Command::new("sh");
+    command.args(["-ec", script]).arg(&mount.0).stdin(server.try_clone().unwrap());
+    assert!(command.status().unwrap().success());
+    drop(command);
+
+    cluster.start_all();
+    cluster.wait_healthy();
+    let load = Load::start(&cluster);
+    load.progress(1000);
+    load.finish(&mut cluster);
+}
+
+#[test]
 fn a_failed_flush_stops_the_node() {
     if !may_mount() {
         return;
