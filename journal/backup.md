@@ -6,18 +6,27 @@ every pointer intact.
 ## Getting one moment
 | option | verdict |
 |---|---|
-| One read-only section | Chosen. It is consistent by a promise that is already checked, and holds up nobody. It can be starved. |
-| Copy again what changed, then freeze writers briefly | On paper. Under the main job's random writes the changed set never gets small, so the freeze is long. |
-| Each home's checkpoint stream, cut at one time | On paper. It cannot be starved, since the old state is in the file, not in memory. But streams are exact only as of their own ends, and adds are applied out of order, so the cut needs each patch's undo and every prepared try. It is the thing to build next. |
+| One read-only section | Built first. It is consistent by a promise that is already checked, and holds up nobody. But heavy writes or a failover take its old versions away, and it had to start again: see the last table. |
+| Copy the changed *pages* again, then freeze writers briefly | On paper. At 60,000 sections/s the main job dirties 2.8 GB of pages a second, so the changed set never gets small. |
+| Each home's checkpoint stream, cut at one time | On paper. It cannot be starved, but streams are exact only as of their own ends, and adds are applied out of order, so the cut needs each patch's undo and every prepared try. A new leader would start its stream again. |
+| **Passes over the changed *lines*, until one fits in one section** | Chosen. The same load changes only 180 MB of lines a second, and a leader already knows when each line last changed, so it costs no memory. A lost section loses no work. |
 
-So it must be quick: 16 MiB are asked for at once over all homes, past the cache, while another thread checksums and
-writes. The heap's books are only fetched during the section, and decoded after it has ended.
+**Wrong guess:** that catching up cannot converge under random writes. That is true of pages only.
+
+A new leader knows only pages' times, so after a failover one pass has that leader's changed pages whole. The file is the passes one after another,
+which keeps it a stream with one chain of checksums, and a restore lets each pass end before the next begins. The passes shrink only while the one
+backup process copies faster than the whole cluster changes distinct lines. FLEET at 250,000 sections/s changes 740 MB a second, so that is near
+its limit, on paper; the next step would be a copier on each machine.
+
+It asks for 16 MiB at once over all homes, past the cache, while another thread checksums and writes, with a flush every 32 MiB. The heap's books are
+decoded at the end.
 
 ## Finding the pages
 Following the heap's blocks would miss memory that was written without being allocated, and read all of a huge block that is
 nearly empty. So each home lists its pages, as runs with a bit for each page. The list must include pages that only a
 prepared try has touched, and say which slots it covers, or a slot in mid-move would be silently missing. The simulator takes
-backups in storms and compares them with ordinary reads: 5,587 in 4,000 seeds, none wrong. A leader builds its list in
+backups in storms, drops their tries at random, and compares the copy with the last try's ordinary reads: 1,264 in 3,000 seeds, 852 of them in several passes, none wrong.
+Its first run did fail, since a copier that had nothing left to fetch called the copy whole for a later try than its own; now a new try always makes another pass. A leader builds its list in
 one go, which we have not timed on a home of many GiB.
 
 ## The books do not travel
@@ -32,7 +41,16 @@ and allocate over half-restored data. So the mark is in the root's view, with th
 programs no epoch until it is cleared.
 
 ## Measured
-Four nodes on a shared machine at a load average of 60 to 130, so rough; one run each.
+Six nodes and 12 homes on 16 cores of a busy machine, under `rewrite` with 625 threads that never pause, and the file on the nodes' disk; one run each. "Kill" is a
+`kill -9` of a leader 0.7 s into the backup. Each copy was restored onto 3 nodes and 7 homes, where `rewrite --verify-only` found the balance conserved and every update there once.
+
+| data | budget | | sections/s | backup | passes | changes | slowest section |
+|---|---|---|---|---|---|---|---|
+| 1 GiB | 16 MiB | kill | 72,193 | 1.5 s | 3 | 197 MiB | 132 ms |
+| 3 GiB | 256 MiB | kill | 45,737 | 4.0 s | 2 | 262 MiB | 143 ms |
+| 1 GiB | 256 MiB | `--whole-pages` | 8,136 | 1.3 s | 1 | | 303 ms |
+
+**As one section, before.** Four nodes on a shared machine at a load average of 60 to 130, so rough; one run each.
 
 | | |
 |---|---|
