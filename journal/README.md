@@ -26,6 +26,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## The program's side
 - [compute-node](compute-node.md): one try, written once, and a few lanes
+- [program-cpu](program-cpu.md): what a section costs the program, and the price of waking a thread
 - [cache](cache.md): a cache of spans
 - [heap](heap.md): allocating inside sections
 - [plain-pointers](plain-pointers.md): ordinary C++ in a section

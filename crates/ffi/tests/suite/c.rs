@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use holdfast_testbed::Cluster;
 
-use crate::tools::{Running, compile, program, run};
+use crate::tools::{Running, compile, in_repository, program, run};
 
 fn compile_c(cluster: &Cluster, name: &str) -> PathBuf {
     compile(cluster, "gcc -O1 -Wextra", &program(&format!("c/{name}.c")), "holdfast")
@@ -20,6 +20,11 @@ fn sections() {
     let cluster = cluster_with_space(8 << 30);
     run(&cluster, &compile_c(&cluster, "sections"), &[]);
     run(&cluster, &compile_c(&cluster, "run"), &[]);
+}
+
+#[test]
+fn the_benchmark_compiles() {
+    compile(&Cluster::create(1, 1, |_| ()), "gcc -O2 -Wextra", &in_repository("bench/rewrite.c"), "holdfast");
 }
 
 #[test]
