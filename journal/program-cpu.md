@@ -1,8 +1,8 @@
 # What a section costs the program
 
 **The problem.** The program's process took about 130 us of CPU for each section of the main job, half of all. The aim was 75.
-On a busy machine it now takes 50 to 60. On BOX with idle cores it takes SUMMARY, and **we missed**: most of that is the price of
-waking a halted virtual core, which a library cannot avoid.
+On a busy machine it now takes 50 to 60. On BOX with idle cores it takes 101 to 132, so **we missed**. Over 50 of that is the price of
+waking halted virtual cores, and we found no way round it that a library may take.
 
 Figures are microseconds of the program's CPU a section, and thousands of sections a second. They come from two machines. *Busy* is 16
 cores of an Intel machine that others were compiling on: its CPU figures are useful, and its rates are not. *Quiet* is a 32-core AMD
@@ -11,7 +11,7 @@ differ by more than any of them. The nodes got quicker between one table and the
 
 ## Cold memory: kept
 We expected the kernel to lead the threads' profile. It had a fifth. The rest was spread over the allocator, a B-tree, and copies:
-about 45 allocations a section, each in memory that had left the caches while 624 other threads ran. Now an ordinary try allocates next to nothing.
+about 45 allocations a section, by our count, each in memory that had left the caches while 624 other threads ran. Now an ordinary try allocates next to nothing.
 
 - Pages lie in a short list, indexed only beyond 32. All written lines lie in one buffer.
 - The lane moves small answers into a buffer that the try lent it, so no thread frees another's memory. The ops are packed into the same buffer, and it comes back with the commit.
@@ -23,8 +23,8 @@ about 45 allocations a section, each in memory that had left the caches while 62
 | flat buffers | 95; 85 | 40; 39 | 56; 46 |
 | before, in C | 116; 146 | 38; 48 | 78; 98 |
 | flat buffers, in C | 80 | 37 | 43 |
-| everything on this page | 60 | 33 | 27 |
-| everything on this page, in C | 54 | 25 | 29 |
+| with the next two headings too | 60 | 33 | 27 |
+| the same, in C | 54 | 25 | 29 |
 
 C is [`bench/rewrite.c`](../bench/rewrite.c), with glibc's allocator. **The workload's own share** of the gain is small. Its mask and
 checksum took 3.4% of the profile with flat buffers, about 3 us. The mask now has one multiplication for each word, and the checksum stays within
@@ -104,6 +104,20 @@ With everything on four saturated cores, help made a lane's packets seven times 
 ## What a program can do, and a library must not
 Confining the program to 8 of the 32 cores keeps them awake. With two lanes and help it then took 87, 97, 103, 107, 104 and 124 us, beside 117, 124, 143,
 140, 138 and 162, at the same rate. Every other run had one replica. So `taskset` is worth a try on a large virtual machine. The benchmarks do not use it.
+
+## Before and after
+Quiet, in turn, 3 or 4 s each, all verified. The nodes changed too, so the rates are not this page's alone. The host was slow in this sitting.
+
+| | `8303767` | the program | `30a406d` | the program |
+|---|---|---|---|---|
+| `rewrite` | 44.5; 50.0; 51.5 | 158; 160; 152 | 58.4; 61.6; 69.3 | 132; 126; 117 |
+| in C | 31.9; 51.3; 37.2 | 186; 170; 154 | 52.4; 57.6; 48.9 | 136; 130; 142 |
+| 16,000 threads | 33.6; 39.8; 39.0 | 266; 202; 208 | 57.2; 55.4; 71.4 | 175; 187; 149 |
+| their p99, ms | 922; 594; 541 | | 403; 369; 1,696 | |
+| one thread's p50, ms | 2.14; 2.02; 1.66 | 751; 724; 610 | 2.02; 2.06; 1.67 | 698; 679; 567 |
+
+On the busy machine, while sections still always helped, `dispatch` went from 30.7 and 27.9 to 43.4 and 42.4. `route` with 8 threads found 276 and 158 paths a second
+before, and 202 and 255 after.
 
 ## Weighed on paper only
 - **Smaller messages.** The five messages for each home carry about 200 bytes besides the data. Varints and differences for times and ids
