@@ -110,7 +110,8 @@ such faults at most 1.45 s.
 ### Late packets looked like a lost root (fixed)
 With cells a pulse takes four hops. In `late-packets` one node went a second without, and handed a home over. While pulses keep coming late, a silence must now last up to twice as
 long, for the root and for a leader; and four times as long again for the root while the node's links work, since bulk loading on real machines had the same effect. Six runs of
-`late-packets` then changed no term. The bulk loading could not be imitated on one machine, so that part is only staged in the simulator.
+`late-packets` then changed no term, and we believed them. The eighth did: the root's own leader hears its pulses at once, so it had no slack, and stepped down from two homes.
+Each replica now also goes by how late its peers' heartbeats have been (`rhythm.rs`), and 31 more changed none. The bulk loading could not be imitated on one machine, so that part is only staged in the simulator.
 
 ## The two that were seen only once
 Each was provoked on real processes, with its fix and with the fix taken out again, side by side.

@@ -91,7 +91,7 @@ pub(crate) struct Context {
     /// How long the rounds are, in a cluster with cells, and when a home was last given up because of that.
     pub lag_us: u32,
     pub relieved_at: Now,
-    /// How much longer than usual a silence must last to count, because messages have lately been slow.
+    /// How much longer than usual a silence must last to count, because the root's pulses have been late.
     pub slack: Now,
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.

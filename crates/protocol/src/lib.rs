@@ -28,6 +28,7 @@ pub mod placement;
 pub mod planted;
 pub mod prefetch;
 mod replica;
+mod rhythm;
 mod root;
 pub mod space;
 pub mod stamps;

@@ -13,6 +13,7 @@ use std::time::Duration;
 use crate::context::{Ailment, Context};
 use crate::ids::NodeId;
 use crate::message::BEAT_INTERVAL;
+use crate::rhythm::Rhythm;
 use crate::time::Now;
 
 /// After a flush that took longer than a failover, or a spell of lost packets, the node avoids leading for this long.
@@ -31,11 +32,6 @@ const LOSSY_SAMPLES: u32 = 4;
 
 /// What the other end said of a link holds this long: its next word has to cross that link.
 const HEARSAY_LIFE: Duration = Duration::from_millis(500);
-
-/// The gaps between the root's pulses are averaged over about this long, and up to this are usual.
-const GAPS_MEAN_OVER: Duration = Duration::from_secs(4);
-const USUAL_GAP: Duration = BEAT_INTERVAL.saturating_add(Duration::from_millis(75));
-const SLACK_PER_GAP: u32 = 4;
 
 /// The packets that carried data to another node during one [`LinkSample::INTERVAL`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,8 +76,7 @@ pub(super) struct Health {
     unflushed: VecDeque<(u64, Now, usize)>,
     unflushed_bytes: usize,
     links: BTreeMap<NodeId, Link>,
-    /// Each counted by the time that it took.
-    mean_gap: Duration,
+    pulses: Rhythm,
     disk_slow_until: Now,
     lossy_until: Now,
     suspect_until: Now,
@@ -107,14 +102,9 @@ impl Health {
         cx.strained = true;
     }
 
-    /// Pulses that keep coming late tell of swamped machines or links, which no election would cure.
-    pub fn note_pulse(&mut self, gap: Duration, cx: &mut Context) {
-        // A longer gap was an outage.
-        if gap < cx.failover() * 2 {
-            let weight = gap.div_duration_f64(GAPS_MEAN_OVER).min(1.0);
-            self.mean_gap = self.mean_gap.mul_f64(1.0 - weight) + gap.mul_f64(weight);
-            cx.slack = (self.mean_gap.saturating_sub(USUAL_GAP) * SLACK_PER_GAP).min(cx.failover());
-        }
+    pub fn note_pulse(&mut self, cx: &mut Context) {
+        self.pulses.note(cx.now, BEAT_INTERVAL, cx.failover());
+        cx.slack = self.pulses.slack(cx.failover());
     }
 
     pub fn note_losing(&mut self, node: NodeId, bad_samples: u8, now: Now) {

@@ -250,7 +250,7 @@ impl Node {
     }
 
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
-        self.health.note_pulse(self.cx.now - self.root_heard_at, &mut self.cx);
+        self.health.note_pulse(&mut self.cx);
         (self.root_leader, self.root_heard_at) = (Some(from), self.cx.now);
         self.update_view(&pulse.view);
         for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {

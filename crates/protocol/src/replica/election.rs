@@ -46,7 +46,17 @@ pub(super) struct Election {
     commits: std::collections::VecDeque<u64>,
 }
 
+pub(super) fn heartbeat_interval(cx: &Context) -> Duration {
+    cx.failover() / HEARTBEATS_PER_FAILOVER
+}
+
 impl Replica {
+    /// How long `node` must be silent to count as gone.
+    fn patience_with(&self, node: NodeId, cx: &Context) -> Duration {
+        let own_slack = self.peers.get(&node).map(|peer| peer.heartbeats.slack(cx.failover()));
+        cx.failover() + cx.slack.max(own_slack.unwrap_or_default())
+    }
+
     /// How long after the first candidate this replica stands.
     fn stagger(&self, cx: &Context) -> Duration {
         let mut order = cx.wanted(self.group).iter().filter(|&&node| Some(node) != self.election.leader);
@@ -58,7 +68,7 @@ impl Replica {
         self.election.leader = Some(leader);
         self.election.leader_heard = Some(cx.now);
         self.election.attempts = 0;
-        self.election.stand_at = cx.now + cx.failover() + cx.slack + self.stagger(cx);
+        self.election.stand_at = cx.now + self.patience_with(leader, cx) + self.stagger(cx);
     }
 
     /// Somebody is standing, maybe this replica: gives that election time to finish.
@@ -135,14 +145,17 @@ impl Replica {
             self.election.commits.pop_front();
         }
 
-        let patience = cx.failover() + cx.slack;
         let answering = |&&voter: &&NodeId| {
             let peer = self.peers.get(&voter);
             voter == cx.me()
-                || peer.and_then(|peer| peer.follower_heard).is_some_and(|heard| cx.now < heard + patience)
+                || peer
+                    .and_then(|peer| peer.follower_heard)
+                    .is_some_and(|heard| cx.now < heard + self.patience_with(voter, cx))
         };
         let voters = &self.members.voters;
-        if cx.now >= elected_at + patience && voters.iter().filter(answering).count() <= voters.len() / 2 {
+        if cx.now >= elected_at + cx.failover() + cx.slack
+            && voters.iter().filter(answering).count() <= voters.len() / 2
+        {
             let term = self.term();
             self.raft.raft.become_follower(term, 0);
             self.sync_role(cx);
@@ -151,7 +164,7 @@ impl Replica {
             return;
         }
         if cx.now >= self.election.heartbeat_at {
-            self.election.heartbeat_at = cx.now + cx.failover() / HEARTBEATS_PER_FAILOVER;
+            self.election.heartbeat_at = cx.now + heartbeat_interval(cx);
             self.raft.ping();
         }
 

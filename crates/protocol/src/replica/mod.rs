@@ -44,6 +44,7 @@ use crate::disk::{DiskEvent, Entry, Members, Position, Record};
 use crate::ids::{GroupId, NodeId, Peer, Term};
 use crate::message::{Condition, Life, Message, RaftMessage, ReplicaBody, ReplicaMessage};
 use crate::planted::{Bug, planted};
+use crate::rhythm::Rhythm;
 use crate::space::PAGE_BYTES;
 use crate::status::{ReplicaStatus, Standing};
 use crate::time::Now;
@@ -105,6 +106,8 @@ struct PeerState {
     follower_heard: Option<Now>,
     /// No further answer to a heartbeat is shown to Raft before this.
     probe_after: Now,
+    /// Of its heartbeats, or of its answers to ours.
+    heartbeats: Rhythm,
     disk_low: bool,
     lossy: bool,
     lag_us: u32,
@@ -265,6 +268,9 @@ impl Replica {
         }
         if matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse) {
             peer.follower_heard = Some(cx.now);
+        }
+        if matches!(kind, MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse) {
+            peer.heartbeats.note(cx.now, election::heartbeat_interval(cx), cx.failover());
         }
         // Raft meets each with an append, and a node that wakes from a pause answers hundreds at once.
         if kind == MessageType::MsgHeartbeatResponse && term == self.raft.raft.term {
