@@ -56,6 +56,13 @@ impl Blob {
         get_many(section, self.addr(), self.len / size_of::<T>() as u64)
     }
 
+    /// In one round trip.
+    pub fn load_all<T: Pod>(blobs: &[Blob], section: &mut Section) -> Result<Vec<Vec<T>>> {
+        let ranges = blobs.iter().filter(|blob| blob.len > 0).map(|blob| (blob.addr(), blob.len as usize));
+        section.prefetch(&ranges.collect::<Vec<_>>())?;
+        blobs.iter().map(|blob| blob.load(section)).collect()
+    }
+
     pub fn free(self, section: &mut Section) -> Result<()> {
         if self.len == 0 { Ok(()) } else { section.free(self.addr()) }
     }

@@ -208,7 +208,8 @@ impl<'a> Run<'a> {
     /// For each seat, what its threads last published.
     pub fn progress(&self) -> Result<Vec<Vec<u64>>> {
         self.look(|section| {
-            self.read_seats(section)?.iter().map(|seat| seat.progress.load(section)).collect()
+            let blobs: Vec<Blob> = self.read_seats(section)?.iter().map(|seat| seat.progress).collect();
+            Blob::load_all(&blobs, section)
         })
     }
 

@@ -19,6 +19,8 @@ use super::{Part, Run};
 use crate::runner::{look, update};
 
 const MAX_THREADS: usize = 24;
+/// One at a time, the results of 64 GiB took five minutes on a slow network.
+const RESULTS_AT_ONCE: usize = 256;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -134,9 +136,10 @@ impl Job<'_> {
 
     /// The tasks' results, in order.
     pub fn results(&self) -> Result<Vec<Vec<u8>>> {
-        map_in_parallel(self.tasks as usize, |index| {
-            self.look(|section| get::<Task>(section, self.task(index as u64))?.result.load(section))
-        })
+        let blobs = self.look(|section| self.result_blobs(section))?;
+        let batches: Vec<&[Blob]> = blobs.chunks(RESULTS_AT_ONCE).collect();
+        let load = |index: usize| self.look(|section| Blob::load_all(batches[index], section));
+        Ok(map_in_parallel(batches.len(), load)?.concat())
     }
 
     pub(super) fn result_blobs(&self, section: &mut Section) -> holdfast::Result<Vec<Blob>> {

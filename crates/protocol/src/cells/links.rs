@@ -133,7 +133,8 @@ impl Links {
         let (listened_at, mut overdue) = (heard.max().unwrap_or_default(), Vec::new());
         for &node in nodes {
             if let Some(link) = self.links.get_mut(&Peer::Node(node))
-                && let Some(sent) = link.receipts.get_or_insert_default().take_overdue(listened_at)
+                && let Some(sent) =
+                    link.receipts.get_or_insert_default().take_overdue(listened_at, self.heartbeat)
             {
                 link.close_parcel();
                 overdue.extend(sent.into_iter().chain(link.closed.drain(..)));

@@ -7,7 +7,7 @@
 //! send, so parcels leave at once under a light load, and fill under a heavy one. Raft's own messages keep their direct links.
 //!
 //! - [`links`]: the parcels' heartbeats, which say within a third of a second that a way is blocked
-//! - [`receipts`]: the parcels' echoes, which say within 20 ms that a busy link has stalled
+//! - [`receipts`]: the parcels' echoes, which say within 20 ms that a busy link has stalled, and soon that a quiet one has
 //! - [`router`]: a node's part. It takes the other corner of the grid, a detour, or in the end a direct link
 //! - [`laggards`]: which corners are so slow that the other is the better way
 //! - [`uplink`]: a compute node's part. It talks to one node only, and takes another when that fails it

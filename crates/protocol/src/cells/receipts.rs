@@ -1,4 +1,4 @@
-//! Noticing within milliseconds that a busy link has stalled.
+//! Noticing within milliseconds that a link has stalled.
 //!
 //! One lost packet holds up a link for a retransmission timeout, and a section crosses some thirty links. So each parcel
 //! says when it was sent, and echoes that of the last one heard. The sender keeps its letters until the echo comes. If it
@@ -11,12 +11,13 @@ use bytes::Bytes;
 
 use crate::time::Now;
 
-/// A link with longer gaps between its parcels is left alone: its echoes would need packets of their own.
+/// A link with longer gaps between its parcels asks for no echo, which would need a packet of its own. It waits for a heartbeat's.
 const BUSY_GAP: Duration = Duration::from_millis(5);
 /// How long an echo that was asked for waits for letters to travel with.
 pub const ECHO_DELAY: Duration = Duration::from_millis(5);
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 const PATIENCE_IN_WAITS: u32 = 4;
+const LONGEST_PATIENCE: Duration = Duration::from_millis(320);
 /// A link with more on its way is full rather than stalled, and small letters must not overtake its large ones.
 const MAX_KEPT_BYTES: usize = 1 << 20;
 
@@ -29,6 +30,8 @@ pub struct Receipts {
     sent_at: Now,
     unkept_at: Now,
     echoed: Now,
+    /// When letters were last sent without asking for a prompt echo.
+    unhurried_at: Now,
     mean_gap: Duration,
     mean_wait: Duration,
     /// It is stalled until this time is echoed.
@@ -43,6 +46,7 @@ impl Default for Receipts {
             sent_at: Now::ZERO,
             unkept_at: Now::ZERO,
             echoed: Now::ZERO,
+            unhurried_at: Now::ZERO,
             mean_gap: BUSY_GAP * 2,
             mean_wait: Duration::ZERO,
             stalled_at: Now::ZERO,
@@ -56,7 +60,10 @@ impl Receipts {
         let gap = now.saturating_sub(std::mem::replace(&mut self.sent_at, now));
         self.mean_gap = (self.mean_gap * 7 + gap.min(BUSY_GAP * 4)) / 8;
         let is_busy = self.mean_gap < BUSY_GAP;
-        if is_busy && self.kept_bytes + letters.len() <= MAX_KEPT_BYTES {
+        if !is_busy {
+            self.unhurried_at = now;
+        }
+        if self.kept_bytes + letters.len() <= MAX_KEPT_BYTES {
             self.kept_bytes += letters.len();
             self.kept.push_back((now, letters.clone()));
         } else {
@@ -85,10 +92,11 @@ impl Receipts {
 
     /// If the link has just stalled, all the letters that may not have arrived. `listened_at` is when another link was
     /// last heard: this node may be the one that is late.
-    pub fn take_overdue(&mut self, listened_at: Now) -> Option<Vec<Bytes>> {
-        let patience = (self.mean_wait * PATIENCE_IN_WAITS).max(LEAST_PATIENCE);
-        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < self.kept.front()?.0 + patience
-        {
+    pub fn take_overdue(&mut self, listened_at: Now, heartbeat: Duration) -> Option<Vec<Bytes>> {
+        let sent_at = self.kept.front()?.0;
+        let patience = (self.mean_wait * PATIENCE_IN_WAITS).clamp(LEAST_PATIENCE, LONGEST_PATIENCE);
+        let least = if sent_at <= self.unhurried_at { heartbeat * 2 } else { Duration::ZERO };
+        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < sent_at + patience.max(least) {
             return None;
         }
         // In case the link is only slower than it was, the next time takes twice as long.
@@ -101,6 +109,8 @@ impl Receipts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const HEARTBEAT: Duration = Duration::from_millis(75);
 
     /// A link that has sent a parcel of this size each millisecond up to the 100th, with echoes up to the 70th.
     fn behind(bytes: usize) -> Receipts {
@@ -115,9 +125,9 @@ mod tests {
     #[test]
     fn overdue_letters_come_back_once_and_their_echo_ends_the_stall() {
         let (mut receipts, at) = (behind(100), Now::from_millis);
-        assert_eq!(receipts.take_overdue(at(80)), None);
-        assert_eq!(receipts.take_overdue(at(100)).map(|letters| letters.len()), Some(30));
-        assert_eq!(receipts.take_overdue(at(200)), None);
+        assert_eq!(receipts.take_overdue(at(80), HEARTBEAT), None);
+        assert_eq!(receipts.take_overdue(at(100), HEARTBEAT).map(|letters| letters.len()), Some(30));
+        assert_eq!(receipts.take_overdue(at(200), HEARTBEAT), None);
         receipts.note_echo(at(99), at(300));
         assert!(receipts.is_stalled());
         receipts.note_echo(at(100), at(300));
@@ -126,6 +136,6 @@ mod tests {
 
     #[test]
     fn a_link_with_much_on_its_way_is_not_stalled() {
-        assert_eq!(behind(100_000).take_overdue(Now::from_secs(1)), None);
+        assert_eq!(behind(100_000).take_overdue(Now::from_secs(1), HEARTBEAT), None);
     }
 }

@@ -130,23 +130,28 @@ fn hundreds_of_machines_lose_a_whole_cell_at_once() {
 
 #[test]
 fn a_busy_link_that_stalls_holds_up_nobody_for_long() {
+    stall_links(8_000, 300 * MILLI, 100 * MILLI);
+}
+
+#[test]
+fn a_quiet_link_that_stalls_is_gone_round_before_it_counts_as_down() {
+    stall_links(600, SECOND, 350 * MILLI);
+}
+
+fn stall_links(per_s: u64, stall: Micros, limit: Micros) {
     let mut setup = large(16, 1, 16);
     setup.layout.cells = 4;
-    let (mut world, latencies) = start(setup, 16, 20, 8_000);
+    let (mut world, latencies) = start(setup, 16, 20, per_s);
     // In a cell, to its relay, and in a column.
     for (from, to) in [(5, 9), (6, 2), (8, 11)] {
         let link = [(Peer::Node(from), Peer::Node(to))];
         world.cut(&link);
-        world.run_for(300 * MILLI);
+        world.run_for(stall);
         world.mend(&link);
         world.run_for(200 * MILLI);
         let latencies = latencies.take();
-        assert!(latencies.len() > 3_000);
-        assert!(
-            latencies.iter().max().unwrap() < &(100 * MILLI),
-            "{from} to {to}: {:?}",
-            latencies.iter().max()
-        );
+        assert!(latencies.len() as u64 > per_s * 3 / 8);
+        assert!(latencies.iter().max().unwrap() < &limit, "{from} to {to}: {:?}", latencies.iter().max());
     }
 }
 
