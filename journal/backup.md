@@ -49,6 +49,10 @@ Six nodes and 12 homes on 16 cores of a busy machine, under `rewrite` with 625 t
 | 1 GiB | 16 MiB | kill | 72,193 | 1.5 s | 3 | 197 MiB | 132 ms |
 | 3 GiB | 256 MiB | kill | 45,737 | 4.0 s | 2 | 262 MiB | 143 ms |
 | 1 GiB | 256 MiB | `--whole-pages` | 8,136 | 1.3 s | 1 | | 303 ms |
+| 1 GiB | 32 MiB | `--whole-pages`, kill | 6,543 | 1.6 s | 3 | 150 MiB | 578 ms |
+| 1 GiB | 2 MiB | not restored | 40,335 | 2.0 s | 3 | 92 MiB | 130 ms |
+
+No load that we tried outran it, so giving up after twelve passes has never been seen to happen.
 
 **As one section, before.** Four nodes on a shared machine at a load average of 60 to 130, so rough; one run each.
 

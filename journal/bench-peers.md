@@ -37,7 +37,8 @@ The script now allows huge pages for the run, and demands them. One run of 8 s e
 | **and updates by `ctid`, no autovacuum, no statistics** | 30,811 | 9 | 453 |
 | the same with 256 clients | 27,714 | 27 | 452 |
 
-The client takes 72 to 83 us of that. Every ratio that we had quoted against PostgreSQL was therefore too kind to Holdfast.
+The client takes 72 to 83 us of that. Every ratio that we had quoted against PostgreSQL was therefore suspect. Huge pages are not the whole
+story, though: on the kind of machine that had given 16,500 to 19,800 at 1,200 us, one later run gave 18,638 at 947 us, while its host was busy.
 
 ## etcd 3.4, 512 clients
 A section is one serializable transaction of reads, and one that compares revisions and writes, or else reads again for the retry.
@@ -68,4 +69,4 @@ One run of 10 s each, on 16 cores of a busy machine:
 
 The client takes 460 to 630 us of that, and is not the limit. The CPU now agrees with the first measurement, but **the rate is still a third to a half lower**,
 and we have no good run on a quiet machine: there the disk slowed down after 12 GB, and both of etcd's runs failed (512 and 192 clients), and PostgreSQL
-had not finished after 110 s. So we quote no ratio against etcd.
+needed 145 s to set up and run. So we quote no ratio against etcd.

@@ -18,3 +18,4 @@ With 17 clusters at once that is not rare. Ports are now reserved for the life o
 **Five tests of the transport needed root.** They drop packets with a socket filter, which recent kernels allow on TCP only with
 `CAP_NET_ADMIN`. Found by running `make test` as an ordinary user on a fresh Debian. Without that right they now run themselves again in a
 user and network namespace of their own.
+With that, all 360 tests passed for an ordinary user on two busy cores, in 16 minutes with the dependencies already built. The first run, from nothing, took 21.
