@@ -54,5 +54,5 @@ Those runs lacked that ending. None of the 5,000 seeds found the two revivals or
 ## What is still assumed
 
 A removed node with a spoiled disk has caught up once it has heard from the root. If every node that a cluster file lists is removed, and all come back with old disks
-and no way to the real cluster, they are that cluster as it once was, and nothing can tell. With empty disks they found a new one, unless their
-cluster file lists the added nodes.
+and no way to the real cluster, they are that cluster as it once was, and nothing can tell. And if all the root's first nodes start together with empty disks, removed or not, they
+found a new one, unless their cluster file lists added nodes. Waiting a moment to be called would make that rarer; we did not try it.

@@ -57,6 +57,7 @@ stale data before. The root was not covered: see below.
 | A read waited 2 s for nothing (brought on by the first of these fixes) | Releasing a claim dropped the waiting read from the line without answering it | It is answered |
 | Sections took 5.1 s when another compute node fell silent: 3 seeds in 100,000 | As far as the traces show, its place in a line was never moved on; a live node's repeated reads hide that | Lines are looked at on every tick, and a place whose read no longer waits lapses. The three seeds pass with this alone |
 | Sections took 2.1 s with a leader whose flushes took about 0.3 s | Too quick to count as unfit, yet Raft offers only locally flushed entries | Committed entries are applied at once. Slowest under a slow disk since: 0.94 s |
+| A section took 3.1 s when a slot moved to a leader whose link to the root was cut one way: 1 seed in 200,000 | A node that still hears the root's node had just been given 4 s before it hands over, and the slot waits for its view | A leader with a slot in mid-move gets 1 s, as before |
 | A deaf leader cost 1.25 s before anyone stood | After it stepped down, its followers still waited out a whole timeout | It stands at once, and they take that as its word that it no longer leads |
 | A long read-only section failed with no fault at all | A new group elected its second choice, which handed over 2 s later, and the old versions were gone | A new group waits for its first choice; handing back waits up to a minute for long readers |
 | The same, 1 seed in 40,000 | The first choice's election was cut short by a third replica that was still starting, and the second attempt went by chance | A new group keeps its order in every attempt |
@@ -82,8 +83,8 @@ had been removed, and then wanted a new program to find the cluster by that file
 Two seeds in 40,000 ended with "some thread never finished". It was the load's backup, which slept 5.4 s between its rounds while the 30 s ran out; the homes answered each
 round within 25 ms. It no longer sleeps once the load is closing. It must still finish its copy within the same limit, and the copy is still checked.
 
-One seed of `--upheavals` in about 100,000 founded a second root. All three first nodes had been removed, were wiped one after another while they stayed down, and started
-together with the first cluster file. That is the first start of a cluster, bit for bit. A storm spoils one disk at a time, but had counted a removed node as caught up
+One seed of `--upheavals` in about 100,000 founded a second root. Two of the root's three first nodes had been removed, and were wiped while they were down. Then the third, still a member,
+was wiped, and the three started with the first cluster file and found each other before they heard from anyone else. To them that is the first start of a cluster, bit for bit. A storm spoils one disk at a time, but had counted a removed node as caught up
 at once. Now a first node that the root has left has caught up only when it has heard from the root, as [promises.md](../docs/promises.md#assumptions) assumes.
 
 Each of the following was corrected while the simulator was being written, to what the contract says and no further.

@@ -67,6 +67,10 @@ stayed blocked ([fixed later](bugs-members.md)). In the seeds that passed, the s
 margin at all; for 13 of the 19 kinds of fault it was under 1.1 s. Two earlier runs, of 50,000 and 60,000 seeds, each found new bugs, so this
 one should be repeated after every change to the protocol. One seed with `--nodes 1000` took 20 s and 580 MB, and passed.
 
+A later search ran fresh seeds from 12,000,000 on, batch by batch on whatever the code then was, beside the work on speed: 540,000 ordinary seeds (100,000 with
+`--cells`) and 150,000 with `--upheavals`, about 2,800 simulated hours. Seven failed. Four were bugs in the system, none of which gave a wrong answer, and three were
+[mistakes of the test](bugs-simulator.md#where-the-test-was-wrong). The longest run of ordinary seeds without a failure was about 200,000, so there are likely to be more.
+
 ## The traps
 
 `tests/suite/traps.rs` and `moves.rs` stage the twelve traps of the starting design by holding messages back: (1) aborting on a timeout, (2) a

@@ -25,6 +25,7 @@ use self::custody::Custody;
 use self::leader::Leader;
 pub(crate) use self::outcomes::AGE_STEP;
 use self::state::{Command, State};
+use self::tenure::Tenure;
 use self::versions::History;
 use crate::context::Context;
 use crate::ids::{GroupId, HomeId, NodeId, Peer, Term};
@@ -82,6 +83,18 @@ impl Home {
 
     pub fn is_serving(&self) -> bool {
         matches!(self.role, Role::Leader(_))
+    }
+
+    /// Whether it leads, and a slot is on its way to or from it.
+    pub fn is_in_mid_move(&mut self, cx: &Context) -> bool {
+        self.is_serving()
+            && self.state.get().books.tenures.changed().any(|(slot, tenure)| match tenure {
+                Tenure::Arriving { .. } => true,
+                Tenure::Given { by_move, .. } => {
+                    cx.view.moves.get(&slot).is_some_and(|to| to.number == by_move)
+                }
+                Tenure::Never | Tenure::Held { .. } => false,
+            })
     }
 
     pub fn has_long_readers(&self) -> bool {

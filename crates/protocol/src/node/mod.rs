@@ -350,6 +350,9 @@ impl Node {
             Some(post) => post.router.reaches_most(),
             None => cx.now < self.root_node_heard_at + cx.failover(),
         };
+        // The link may work one way only, and a slot in mid-move serves nobody until the root is heard.
+        let mut homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
+        let is_linked = is_linked && !homes.any(|home| home.is_in_mid_move(cx));
         self.health.judge(is_resting, is_linked, cx.now - self.root_heard_at, cx);
 
         let led = self

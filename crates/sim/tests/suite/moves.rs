@@ -197,3 +197,16 @@ fn a_slot_arrives_though_the_root_and_its_old_home_are_forced_on_in_mid_move() {
     let newcomer = world.attach();
     assert_eq!(read(&mut world, newcomer, [X]), Ok([2]));
 }
+
+#[test]
+fn a_slot_does_not_wait_long_for_a_new_home_that_the_root_cannot_hear() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 3, 3));
+    world.run_for(3 * SECOND);
+    world.cut(&[(Peer::Node(2), Peer::Node(0))]);
+    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 1, to: 2 });
+    world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.slots[1] == 2)));
+    let began = world.now();
+    assert_eq!(read(&mut world, a, [Y]), Ok([0]));
+    assert!(world.now() - began < 2 * SECOND, "it took {} us", world.now() - began);
+}
