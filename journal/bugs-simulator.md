@@ -38,6 +38,7 @@ stale data before. The root was not covered: see below.
 | A restarted root waited for ever for a wiped member | That node could learn that it was a member only from the root | A node with no replica answers probes as an empty disk would |
 | A restarted home waited for ever for a member that had been removed | The commit index that covered the removal was never written | It is written when a reconfiguration is applied |
 | A group was lost to two damaged disks, though the first had caught up: 1 seed in over 300,000 | What is logged after a hole cannot be replayed until a new checkpoint is the base. The replica said "caught up" without one, and a checkpoint that failed on a full disk was not tried again. Its next restart found the old hole. On paper, an *old* second disk would have lost commits | It is not confirmed until the base is written, and tries until it is |
+| A copy never ended, and its pair stayed blocked: 1 seed in 30,000 | The follower was back at the first part, which late packets can bring about, and its answers to the later parts counted as progress | They do not, so the leader starts a new copy after 4 s |
 | A leader panicked inside Raft: one seed in 60,000 | Its predecessor's entry, which it had just committed, removed it from the group | It steps down |
 | An elected leader never served: one seed in 100,000, with one replica | It repeated its ask for a stamp, but kept the first grant, which named a root replica that had since been removed | The latest grant of a term counts |
 | With cells, a compute node was fenced over and over: 3 seeds in 8,000 | Each new epoch sent it back through the same dead gateways, which took longer than a (shortened) fence | It keeps a gateway that works |

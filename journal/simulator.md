@@ -69,7 +69,7 @@ one should be repeated after every change to the protocol. One seed with `--node
 
 A later search ran fresh seeds from 12,000,000 on, batch by batch on whatever the code then was, beside the work on speed: 540,000 ordinary seeds (100,000 with
 `--cells`) and 150,000 with `--upheavals`, about 2,800 simulated hours. Seven failed. Four were bugs in the system, none of which gave a wrong answer, and three were
-[mistakes of the test](bugs-simulator.md#where-the-test-was-wrong). The longest run of ordinary seeds without a failure was about 200,000, so there are likely to be more.
+[mistakes of the test](bugs-simulator.md#where-the-test-was-wrong). The longest run of ordinary seeds without a failure was about 200,000, so there are likely to be more. Indeed the next 30,000 found a fifth, a copy that never ended.
 
 ## The traps
 

@@ -180,7 +180,10 @@ impl Replica {
 
     pub(super) fn handle_copy_progress(&mut self, from: NodeId, id: u64, parts: u64, cx: &Context) {
         let Some(copy) = self.outbound.get_mut(&from).filter(|copy| copy.copy == id) else { return };
-        copy.progressed_at = cx.now;
+        // Late parts can make a follower start over, and then it waits for parts that are no longer kept.
+        if copy.parts.front().is_none_or(|part| part.number <= parts) {
+            copy.progressed_at = cx.now;
+        }
         while copy.parts.front().is_some_and(|part| part.number < parts) {
             copy.parts.pop_front();
             copy.sent = copy.sent.saturating_sub(1);

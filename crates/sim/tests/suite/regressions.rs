@@ -237,3 +237,30 @@ fn a_replica_with_a_damaged_log_has_not_caught_up_until_its_disk_can_be_read_aga
         assert_eq!(read(&mut world, a, [4088]), Ok([40]));
     }
 }
+
+#[test]
+fn a_copy_that_late_parts_have_set_back_is_given_up() {
+    let (mut world, a, _) = stage_with(Setup { chunk_bytes: 256, ..Setup::new(3, 1, 3) });
+    (0..40).for_each(|page| write(&mut world, a, page * Z + 4088, 1));
+    world.run_for(SECOND);
+    world.kill(Peer::Node(2), Death::Killed);
+    world.drive(2).disk = MemoryDisk::new(1);
+    world.start(2);
+    let is_part = |number| {
+        move |letter: &Letter| {
+            matches!(&letter.message, Message::Replica(it)
+                if it.group != GroupId::Root && matches!(it.body, ReplicaBody::Copy { part, .. } if part == number))
+        }
+    };
+    let first = world.run_until_sent(5 * SECOND, is_part(0)).unwrap();
+    assert!(world.run_until_sent(SECOND, is_part(20)).is_some());
+    // The first part of an earlier copy, and then of this one again.
+    let mut earlier = first.clone();
+    if let Message::Replica(it) = &mut earlier.message
+        && let ReplicaBody::Copy { copy, .. } = &mut it.body
+    {
+        *copy ^= 1;
+    }
+    [earlier, first].iter().for_each(|letter| world.deliver(letter));
+    await_whole(&mut world);
+}
