@@ -12,7 +12,7 @@ use crate::ids::{GroupId, NodeId};
 use crate::time::Now;
 
 /// Shorter rounds are not worth an election.
-const LEAST_LAG_US: u32 = 1500;
+const LEAST_LAG_US: u32 = 4000;
 const TIMES_FOLLOWER: f32 = 2.5;
 /// The lag must last this long, and as long again after each hand-over of the node's.
 const PATIENCE: Duration = Duration::from_secs(3);
