@@ -43,6 +43,8 @@ pub struct Config {
 
 impl Config {
     pub fn new(id: NodeId, layout: Layout, seed: u64) -> Config {
+        // A copy shares its sender's network with that node's commits, and must leave them most of it.
+        let copy_bytes_per_s = if layout.machine_count() > 1 { 70 << 20 } else { 150 << 20 };
         Config {
             id,
             layout,
@@ -53,7 +55,7 @@ impl Config {
             memory_budget_bytes: 256 << 20,
             chunk_bytes: 256 << 10,
             checkpoint_bytes_per_s: 400 << 20,
-            copy_bytes_per_s: 150 << 20,
+            copy_bytes_per_s,
             move_bytes_per_s: 64 << 20,
             ceiling_step: 1 << 20,
             feed_changes: 1 << 16,

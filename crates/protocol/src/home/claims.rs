@@ -21,6 +21,9 @@ use crate::time::Now;
 const TURN_LAPSE: Duration = Duration::from_millis(50);
 /// Adds and blind writes take no turns, and could keep a line locked for ever. After this they give way.
 const STARVED_AFTER: Duration = Duration::from_millis(50);
+/// A claim's first renewal is due within a beat. One that never gets it was made by a late copy of a read, or by a compute node
+/// that has died since, and after a fault a section may meet several of those in a row.
+const UNRENEWED_LAPSE: Duration = Duration::from_millis(250);
 /// A section that has waited this long is forgotten, unless it asks again.
 const WAIT_LAPSE: Duration = Duration::from_secs(10);
 
@@ -55,7 +58,7 @@ impl Place {
 struct Holder {
     pages: SmallVec<[PageNo; 4]>,
     /// Set while it has a claim that is more than a turn.
-    renewed_at: Option<Now>,
+    lapses_at: Option<Now>,
     /// Likewise: its compute node.
     peer: Option<Peer>,
 }
@@ -116,7 +119,7 @@ impl Claims {
     pub fn place(&mut self, lines: Lines, age: Age, claim: Claim, waiter: Option<Waiter>, now: Now) {
         let holder = self.holders.entry(age).or_default();
         if claim != Claim::IfContended {
-            holder.renewed_at.get_or_insert(now);
+            holder.lapses_at.get_or_insert(now + UNRENEWED_LAPSE);
         }
         let queue = self.queues.entry(lines.page).or_default();
         let own =
@@ -173,8 +176,8 @@ impl Claims {
     }
 
     pub fn renew(&mut self, age: Age, now: Now) {
-        if let Some(Holder { renewed_at: Some(at), .. }) = self.holders.get_mut(&age) {
-            *at = now;
+        if let Some(Holder { lapses_at: Some(at), .. }) = self.holders.get_mut(&age) {
+            *at = now + CLAIM_LAPSE;
         }
     }
 
@@ -213,7 +216,7 @@ impl Claims {
     pub fn lapse(&mut self, now: Now, is_waiting: impl Fn(Waiter) -> bool) {
         self.disconnected.retain(|_, &mut at| now <= at + CLAIM_LAPSE);
         let is_silent = |holder: &Holder| {
-            holder.renewed_at.is_some_and(|at| now > at + CLAIM_LAPSE)
+            holder.lapses_at.is_some_and(|at| now > at)
                 || holder.peer.is_some_and(|peer| self.disconnected.contains_key(&peer))
         };
         let silent: Vec<Age> =
