@@ -120,11 +120,16 @@ impl Links {
         }
     }
 
+    fn receipts(&self, node: NodeId) -> Option<&Receipts> {
+        self.links.get(&Peer::Node(node))?.receipts.as_ref()
+    }
+
     pub fn is_stalled(&self, node: NodeId) -> bool {
-        self.links
-            .get(&Peer::Node(node))
-            .and_then(|it| it.receipts.as_ref())
-            .is_some_and(Receipts::is_stalled)
+        self.receipts(node).is_some_and(Receipts::is_stalled)
+    }
+
+    pub fn has_stalled_lately(&self, node: NodeId, now: Now) -> bool {
+        self.receipts(node).is_some_and(|receipts| receipts.has_stalled_lately(now))
     }
 
     /// From those of these links that have just stalled, takes the letters that may not have arrived or have yet to leave.

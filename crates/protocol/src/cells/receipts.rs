@@ -18,6 +18,8 @@ pub const ECHO_DELAY: Duration = Duration::from_millis(5);
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 const PATIENCE_IN_WAITS: u32 = 4;
 const LONGEST_PATIENCE: Duration = Duration::from_millis(320);
+/// Lost packets come in spells.
+const DISTRUST_FOR: Duration = Duration::from_secs(1);
 /// A link with more on its way is full rather than stalled, and small letters must not overtake its large ones.
 const MAX_KEPT_BYTES: usize = 1 << 20;
 
@@ -88,6 +90,10 @@ impl Receipts {
 
     pub fn is_stalled(&self) -> bool {
         self.echoed < self.stalled_at
+    }
+
+    pub fn has_stalled_lately(&self, now: Now) -> bool {
+        self.stalled_at > Now::ZERO && now < self.stalled_at + DISTRUST_FOR
     }
 
     /// If the link has just stalled, all the letters that may not have arrived. `listened_at` is when another link was

@@ -54,6 +54,16 @@ pub struct Router {
     tidy_at: Now,
 }
 
+/// What speaks against a way through a neighbour, the worst last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    None,
+    Lags,
+    StalledLately,
+    Stalled,
+    LosesPackets,
+}
+
 /// Raft must not depend on a third node to elect a leader, and a slot's pages fill their own packets.
 fn goes_by_letter(message: &Message) -> bool {
     !matches!(
@@ -137,11 +147,21 @@ impl Router {
         let there = self.grid.place_of(stalled)?;
         let (before, after) =
             self.neighbours.split_at(self.neighbours.partition_point(|&node| node < self.me));
-        after.iter().chain(before).copied().find(|&node| {
-            let is_in_line =
-                self.grid.place_of(node).is_some_and(|place| self.grid.are_in_line(place, there));
-            is_in_line && self.is_up(node, now) && !self.links.is_stalled(node)
-        })
+        let is_in_line =
+            |&node: &NodeId| self.grid.place_of(node).is_some_and(|it| self.grid.are_in_line(it, there));
+        // A stall mostly ends soon, so it is not worth a way that is in trouble itself.
+        let mut ways = after.iter().chain(before).copied().filter(is_in_line);
+        ways.find(|&node| self.is_up(node, now) && self.trouble(node, now) <= Trouble::Lags)
+    }
+
+    fn trouble(&self, node: NodeId, now: Now) -> Trouble {
+        let troubles = [
+            (self.links.offer(Peer::Node(node), now).is_some_and(|it| it.lossy), Trouble::LosesPackets),
+            (self.links.is_stalled(node), Trouble::Stalled),
+            (self.links.has_stalled_lately(node, now), Trouble::StalledLately),
+            (self.laggards.contains(node), Trouble::Lags),
+        ];
+        troubles.into_iter().find_map(|(has, trouble)| has.then_some(trouble)).unwrap_or(Trouble::None)
     }
 
     pub fn reaches_most(&self) -> bool {
@@ -227,16 +247,19 @@ impl Router {
             Some(self.grid.gateway(there)).filter(is_up)
         } else {
             let corners = self.grid.corners(here, there).map(|corner| self.grid.gateway(corner));
-            let is_lossy = |corner| self.links.offer(Peer::Node(corner), now).is_some_and(|it| it.lossy);
-            let faults = |&it: &NodeId| (self.links.is_stalled(it), is_lossy(it), self.laggards.contains(it));
-            corners.filter(is_up).min_by_key(faults)
+            corners.filter(is_up).min_by_key(|&corner| self.trouble(corner, now))
         };
         if let Some(next) = usual {
             return (next, false);
         }
         // Always the same neighbour for one address, which keeps the order and makes few new connections.
         let (first, second) = self.neighbours.split_at(to as usize % self.neighbours.len().max(1));
-        let neighbour = second.iter().chain(first).copied().find(is_up);
+        let neighbour = second
+            .iter()
+            .chain(first)
+            .copied()
+            .filter(is_up)
+            .min_by_key(|&it| self.trouble(it, now) > Trouble::StalledLately);
         (neighbour.or_else(|| self.links.any_node_up(now)).unwrap_or(to), true)
     }
 
