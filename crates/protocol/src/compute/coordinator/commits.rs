@@ -277,7 +277,7 @@ impl<T> Coordinator<T> {
         sent.time = sent.time.max(proposal);
         if sent.ballots.iter().all(|ballot| ballot.yes) {
             let (time, buffer) = (sent.time, std::mem::take(&mut sent.buffer));
-            self.patience.note_commit(self.now.saturating_sub(sent.sent_at));
+            self.patience.note_commit(self.now.saturating_sub(sent.sent_at), self.now);
             self.shared.learn_time(time);
             self.decide(key, Decision::Commit(time), Ok(Done::Committed(buffer)));
         }
@@ -286,7 +286,7 @@ impl<T> Coordinator<T> {
     pub(super) fn handle_outcome(&mut self, request: RequestId, outcome: Outcome) {
         let Some(&key) = self.commits.settling.get(&request) else { return };
         if let Some(sent) = self.commits.sent.get(&key) {
-            self.patience.note_commit(self.since(sent.sent_at));
+            self.patience.note_commit(self.since(sent.sent_at), self.now);
         }
         match outcome {
             // Whoever settled it knows the time, and has told the participants.

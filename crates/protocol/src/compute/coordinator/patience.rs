@@ -7,21 +7,33 @@
 use std::time::Duration;
 
 use crate::message::PATIENCE_STEP;
+use crate::time::Now;
 
 /// How many commits the moving mean remembers, roughly.
 const COMMITS_IN_MEAN: u32 = 64;
 const LONGEST_LAG: Duration = Duration::from_secs(1);
+/// When one machine's stall ends, hundreds of slow commits end together, and say nothing of the next ones. So within each
+/// period a commit counts as at most this many times the lag at its start.
+const RISE_PERIOD: Duration = Duration::from_millis(250);
+const RISE_TIMES: u32 = 3;
+const LOWEST_CAP: Duration = Duration::from_millis(100);
 /// Also how much longer the locks of a silent compute node may last.
 const MOST_EXTRA_BEFORE_SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Patience {
     lag: Duration,
+    cap: Duration,
+    cap_until: Now,
 }
 
 impl Patience {
-    pub fn note_commit(&mut self, took: Duration) {
-        self.lag = (self.lag * (COMMITS_IN_MEAN - 1) + took.min(LONGEST_LAG)) / COMMITS_IN_MEAN;
+    pub fn note_commit(&mut self, took: Duration, now: Now) {
+        if now >= self.cap_until {
+            (self.cap, self.cap_until) =
+                ((self.lag * RISE_TIMES).clamp(LOWEST_CAP, LONGEST_LAG), now + RISE_PERIOD);
+        }
+        self.lag = (self.lag * (COMMITS_IN_MEAN - 1) + took.min(self.cap)) / COMMITS_IN_MEAN;
     }
 
     pub fn lag(&self) -> Duration {
@@ -77,5 +89,21 @@ impl Patience {
     pub fn steps_before_settling(&self, usual: Duration) -> u8 {
         let extra = (self.lag * 6).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
         extra.div_duration_f32(PATIENCE_STEP) as u8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_of_slow_commits_hardly_delays_settling_but_lasting_slowness_does() {
+        let (mut patience, ms) = (Patience::default(), Duration::from_millis);
+        let extra = |patience: &Patience| PATIENCE_STEP * patience.steps_before_settling(ms(400)).into();
+        (0..1000).for_each(|at| patience.note_commit(ms(20), ms(at)));
+        (0..600).for_each(|nth| patience.note_commit(ms(1000), ms(2000 + nth / 10)));
+        assert!(extra(&patience) <= ms(200));
+        (2100..3000).for_each(|at| patience.note_commit(ms(1000), ms(at)));
+        assert!(extra(&patience) >= ms(900));
     }
 }

@@ -131,7 +131,9 @@ impl<T> Coordinator<T> {
         }
         let resend = round.resend_at.unwrap_or(round.due_at + self.patience.first_resend()) <= self.now;
         if resend {
-            round.resend_at = Some(self.now + late_by.min(LONGEST_RESEND));
+            // Gaps grow only once a lost copy can no longer decide whether the section freezes.
+            let gap = if late_by < LONGEST_RESEND { self.patience.first_resend() } else { late_by };
+            round.resend_at = Some(self.now + gap.min(LONGEST_RESEND));
         }
         for (request, question) in (first..).zip(&mut round.sheet.questions) {
             if question.answer.is_some() || question.optional {
