@@ -22,6 +22,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [contention](contention.md): queueing, backing off, and how many tries to let in
+- [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
 
 ## The program's side

@@ -32,7 +32,7 @@ In the order in which they went in. The first two were measured only together: w
 2. **A shortest round.** Loops with few peers were not paced, and a lane with its one gateway ran 4,500 rounds a second. A round now counts as 8 packets.
    The second thread that wrote a busy node's packets (`27cde28`) held them for a round more just where rounds were longest, and is gone.
 3. **Going round corners that lag** (`cells/laggards.rs`). It also takes a fifth of the bytes off a slow machine: 66 MB/s against 80.
-4. **Giving up homes** (`replica/relief.rs`), for the machine that is far worse than slow. See below.
+4. **Giving up homes** (`replica/relief.rs`), for the machine that is far worse than slow. Unproven; see below.
 5. **Going round links that stall** (`cells/receipts.rs`). See below.
 
 One run on FLEET, with settings changed every 5 s and 120 ms between a thread's sections (`6184eb5`):
@@ -70,12 +70,32 @@ those that follow too. Three things had to be true for that to be harmless:
 - A repeated prepare used to be answered "unsure", which sends its coordinator to the witness. If the try is open, the repeat now gets no answer.
 - When the far *node* has stalled, every way to it stalls. A letter therefore sidesteps once only.
 
-RESULT_STALLS
+With that, p99 in a faulty run fell from 143 ms to 95, at 291,843 a second. Quiet links were left out at first, since their echoes would need packets of their own. THOUSAND then had
+sections of 1.2 to 2.1 s with no fault near, so a quiet link now waits for two heartbeats' echoes instead.
+
+Chaos found what this costs. With 20% loss at one gateway a section took 2.006 s, and one compute node's way to one home was slow throughout. A sidestep could lead *through* the
+lossy gateway; it no longer can (`735cb3f`). We did not confirm that this was the cause.
+
+## The last few sections
+That run passed the p99 gate and failed the other: three of its seconds had a section of 2.1 to 2.7 s, among 88 million. The simulator, with the same faults on 25 machines, never passed 0.6 s; the tail needs
+more sections than it can run. So we traced every slow section on FLEET itself. None had one long wait. Each had three or four in a row, of about 0.6 s:
+
+| the wait | why | now |
+|---|---|---|
+| for a claim that nobody wanted | it was made by a late copy of a read, or its compute node had died, and it lasted 600 ms | a claim that is never renewed lapses in 250 ms |
+| for a machine that was sending a copy | 150 MiB/s on top of its load, on a network that carries about 200; its links stalled | 70 MiB/s between machines, so an empty disk takes 45 s instead of 24 |
+
+The next run's own faults cost 1.62 s at most. But twice a machine stalled for a second by itself, and 1.3 s *after* it woke a section ended at 2.3 s. That fits [the patience](overload.md) that grows with slow commits:
+hundreds of them end together, the mean leaps to a second, and the next prepares are given a second longer to settle. The mean may now only triple in 250 ms, and an unanswered read is repeated
+every 400 ms instead of ever more rarely. That cause is inferred, not traced. The run after it passed every gate, with a stall of that kind in it: 283,423 a second, p99 69 ms, slowest 1.83 s (`34d4ed8`). That is one run, and little slack.
 
 ## Giving up homes
-Leading is half of a machine's bytes, and a slow follower holds up nobody. So with cells, a leader whose rounds stay over 1.5 ms, and 2.5 times a follower's, hands over.
+Leading is half of a machine's bytes, and a slow follower holds up nobody. So with cells, a leader whose rounds stay over 4 ms, and 2.5 times a follower's, hands over.
 
-RESULT_RELIEF
+**We have not shown that this helps.** It was built for a RACK machine that managed 107 rounds a second while the others did 1,400, and we never drew such a machine again. With one node squeezed
+to a third of a core it did not fire, and the rate held without it (p99 138 ms). On FLEET it fired twice while the data was being loaded, and never in the measured run. If it is not seen to earn its place, it should go.
+
+At first 1.5 ms was enough. That made a dozen hand-overs in a faulty run, mostly of nodes that were busy for a moment, and one restarted a copy.
 
 The first version rested for five minutes. One bad spell then shaped the rest of a run, and homes were pushed along the ring, so the first rest is now 20 s. With one home
 for each machine it is off, since the follower's work would double. It is off without cells too: there a slow machine is bad luck rather than certain, and an election under mere load would surprise.

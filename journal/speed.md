@@ -42,7 +42,7 @@ System calls were a third of a node's thread. With the courier a busy node works
 packets are written. On BOX: 49,796 and 60,862 with it (309 and 293 us), 59,433 and 65,261 without (276 and 263 us).
 Shorter rounds meant more packets, and there is one more thread to wake. It now runs only on a node
 with over 12 peers, because between real machines a packet costs 25 to 40 us. **That it helps there is a guess**: no run has
-compared the two.
+compared the two. (It held packets for a round more on the slowest machines, and [is gone](slow-machines.md#what-helped).)
 
 ## Fixed against adaptive batching
 A loop takes whatever has arrived, so its batches grow with the load. The alternative is a round of fixed length; commit
