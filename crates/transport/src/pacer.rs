@@ -4,7 +4,7 @@
 //! and the network far more than the messages in it. So a loop has an allowance of packets a second, and sleeps off what
 //! it overdraws while the next round's messages pile up. A light load never waits, and the more peers a busy loop has,
 //! the longer its rounds. A round has a cost of its own too, in waking the threads at both ends, so a busy loop with one
-//! peer is paced as if it had several.
+//! peer, such as a compute node's in a cell, is paced as if it had several.
 
 use std::time::{Duration, Instant};
 
@@ -28,7 +28,7 @@ const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 #[derive(Debug)]
 pub struct Pacer {
     per_packet: Duration,
-    spans_machines: bool,
+    has_cells: bool,
     counted: Counters,
     /// When the packets sent so far are paid for.
     paid_at: Instant,
@@ -42,7 +42,7 @@ impl Pacer {
         let allowance = setting.unwrap_or(PACKETS_PER_S[cores - 1]);
         Pacer {
             per_packet: Duration::from_secs(1).checked_div(allowance).unwrap_or_default(),
-            spans_machines: layout.machine_count() > 1,
+            has_cells: layout.cells > 0,
             counted: Counters::default(),
             paid_at: Instant::now(),
         }
@@ -51,8 +51,8 @@ impl Pacer {
     /// Call at the end of each round, after the flush.
     pub fn pause(&mut self, endpoint: &Endpoint) {
         let before = std::mem::replace(&mut self.counted, endpoint.counters());
-        // Among a few processes of one machine, packets are cheap and a pause only adds latency.
-        if !self.spans_machines && !endpoint.has_many_peers() {
+        // In a small cluster rounds fill their packets unaided, and a pause only adds latency.
+        if !self.has_cells && !endpoint.has_many_peers() {
             return;
         }
         let packets = self.counted.packets_sent - before.packets_sent;
