@@ -56,6 +56,8 @@ figures in [docs/scale.md](../docs/scale.md) are without it.
 - **Real-time priority** for the node and the lane starved the machine's network instead: pings took 13 ms, and the median rose from 44 to 83 ms.
 - **More packets.** FUNNEL's gateways at 24,000 a second gave 85,000 sections at a p99 of 166 ms, and at 12,000 gave 95,000 at 92 ms (the lanes' allowance fell too, from 6,000 to 4,000).
   So the allowance stops growing at four cores.
+- **Pacing every cluster that spans machines.** We thought it free. On BOX's bridge it cost a fifth: 38,440, 48,551 and 55,907 a second, against 54,682, 61,820 and 68,257 with no pacer.
+  Since `2abf753` a loop with few peers is paced only in a cluster with cells.
 
 ## Links that stall
 FLEET's first faulty run since then made 262,541 a second at a median of 34 ms, and still failed: p99 was 143 ms. Every other second, some thousand sections took
@@ -74,7 +76,7 @@ With that, p99 in a faulty run fell from 143 ms to 95, at 291,843 a second. Quie
 sections of 1.2 to 2.1 s with no fault near, so a quiet link now waits for two heartbeats' echoes instead.
 
 Chaos found what this costs. With 20% loss at one gateway a section took 2.006 s, and one compute node's way to one home was slow throughout. A sidestep could lead *through* the
-lossy gateway; it no longer can (`735cb3f`). We did not confirm that this was the cause.
+lossy gateway; it no longer can (`735cb3f`). That was not enough: the same seed later gave 3.56 s, and [it is open](../docs/promises.md#known-misses).
 
 ## The last few sections
 That run passed the p99 gate and failed the other: three of its seconds had a section of 2.1 to 2.7 s, among 88 million. The simulator, with the same faults on 25 machines, never passed 0.6 s; the tail needs
