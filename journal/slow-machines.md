@@ -35,7 +35,7 @@ In the order in which they went in. The first two were measured only together: w
 4. **Giving up homes** (`replica/relief.rs`), for the machine that is far worse than slow. Unproven; see below.
 5. **Going round links that stall** (`cells/receipts.rs`). See below.
 
-One run on FLEET, with settings changed every 5 s and 120 ms between a thread's sections (`6184eb5`):
+One run on FLEET, with settings changed every 5 s and 120 ms between a thread's sections (`45b64b3`):
 
 | | sections/s | mean ms | over |
 |---|---|---|---|
@@ -104,7 +104,7 @@ for each machine it is off, since the follower's work would double. It is off wi
 
 ## One core
 On 32 machines of one core, each gateway with 31 neighbours as on THOUSAND, the host stops a machine for some 30 ms whenever the machine and its network together
-exceed their core. Mean latency in ms, by the allowance of packets a second (`f73ca86`):
+exceed their core. Mean latency in ms, by the allowance of packets a second (`d22054d`):
 
 | sections/s for each machine | 1,200 | 1,500 | 2,000 | 3,000 | 4,500 or 5,000 |
 |---|---|---|---|---|---|

@@ -13,7 +13,7 @@
 //! - [`uplink`]: a compute node's part. It talks to one node only, and takes another when that fails it
 //! - [`relay`]: one gateway of each cell merges the cell's stamps, beats and reports for the root
 //!
-//! All of it may lose, delay and reorder messages, as any network may, and can do nothing worse.
+//! All of it may lose, delay, repeat and reorder messages, as any network may, and can do nothing worse.
 
 mod grid;
 mod laggards;
