@@ -14,6 +14,14 @@ impl Trial<'_, '_> {
         self.pick_member(gateways.collect())
     }
 
+    /// Some recorder and its gateway. With cells, it has no link to any other node.
+    pub(super) fn uplink(&mut self) -> Option<(Host, Host)> {
+        let beside = |compute| Some((compute, self.lab.node_beside(compute)?));
+        let mut uplinks: Vec<_> = self.lab.computes().into_iter().filter_map(beside).collect();
+        uplinks.retain(|(_, node)| self.lab.nodes().contains(node));
+        (!uplinks.is_empty()).then(|| self.pick(&uplinks))
+    }
+
     /// The node that speaks to the root for some cell.
     pub(super) fn relay(&mut self) -> Host {
         let relays = self.cells().into_iter().filter_map(|cell| cell.first().copied());

@@ -1,11 +1,11 @@
 //! A node's part in carrying letters: its own, its compute nodes', and as a gateway everybody's.
 //!
 //! The usual way is the sender's gateway, the corner in its cell, the receiver's gateway, and the receiver. Each node on
-//! it looks only at its own links. If the first corner is down, or lags, it takes the other. If the next node is down it hands the
-//! letter to any neighbour, which sends it straight to its address; with no neighbour left, to any node that it hears,
-//! and with none it sends the letter there itself. A node
-//! whose gateway is down acts as its own. A letter whose next link has only stalled sidesteps it, by way of a
-//! third machine in that line. Letters keep their order for as long as no link changes.
+//! it looks only at its own links. If the first corner is down, or lags, it takes the other. If the next node is
+//! down, or the only corner loses packets, it hands the letter to any neighbour, which sends it straight to its address;
+//! with no neighbour left, to any node that it hears, and with none it sends the letter there itself. A node whose
+//! gateway is down acts as its own. A letter whose next link has only stalled sidesteps it, by way of a third machine in
+//! that line. Letters keep their order for as long as no link changes.
 
 use std::time::Duration;
 
@@ -249,18 +249,24 @@ impl Router {
             let corners = self.grid.corners(here, there).map(|corner| self.grid.gateway(corner));
             corners.filter(is_up).min_by_key(|&corner| self.trouble(corner, now))
         };
-        if let Some(next) = usual {
-            return (next, false);
+        // A corner may be the only one: the other is down, removed, or missing from a short column.
+        let is_lossy = |node| self.trouble(node, now) == Trouble::LosesPackets;
+        let is_avoidable = |next| {
+            self.grid.place_of(next) != Some(there)
+                && is_lossy(next)
+                && self.detour(to, now).is_some_and(|instead| !is_lossy(instead))
+        };
+        match usual.filter(|&next| !is_avoidable(next)) {
+            Some(next) => (next, false),
+            None => (self.detour(to, now).or_else(|| self.links.any_node_up(now)).unwrap_or(to), true),
         }
-        // Always the same neighbour for one address, which keeps the order and makes few new connections.
+    }
+
+    /// Always the same neighbour for one address, which keeps the order and makes few new connections.
+    fn detour(&self, to: NodeId, now: Now) -> Option<NodeId> {
         let (first, second) = self.neighbours.split_at(to as usize % self.neighbours.len().max(1));
-        let neighbour = second
-            .iter()
-            .chain(first)
-            .copied()
-            .filter(is_up)
-            .min_by_key(|&it| self.trouble(it, now) > Trouble::StalledLately);
-        (neighbour.or_else(|| self.links.any_node_up(now)).unwrap_or(to), true)
+        let up = second.iter().chain(first).copied().filter(|&node| self.is_up(node, now));
+        up.min_by_key(|&node| self.trouble(node, now).max(Trouble::StalledLately))
     }
 
     pub fn handle_link_down(&mut self, peer: Peer, now: Now) {
@@ -305,5 +311,53 @@ impl Router {
             self.forward(label, Body::Sealed(body), now);
         }
         self.links.send(offer, now, out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::NodeInfo;
+
+    /// Node 5's next node towards `to` in a grid of three by three. Its neighbours are 2, 8, 3 and 4, and its corners
+    /// towards node 1 are 2 and 4.
+    fn next_towards(to: NodeId, down: &[NodeId], offer: impl Fn(NodeId) -> Offer) -> NodeId {
+        let node = |id| NodeInfo { address: format!("m{id}:1"), domain: String::new() };
+        let layout = Layout { cells: 3, ..Layout::new((0..9).map(node).collect(), 9, 3, 1 << 30) };
+        let mut router = Router::new(5, &layout, &View::initial(&layout), Now::ZERO).unwrap();
+        let now = Now::from_secs(10);
+        for node in [2, 8, 3, 4].into_iter().filter(|node| !down.contains(node)) {
+            let parcel = Parcel {
+                heard_ms_ago: Some(0),
+                watches: true,
+                sent_at_us: 0,
+                echo_us: 0,
+                wants_echo: false,
+                offer: offer(node),
+                letters: Default::default(),
+            };
+            router.hear(Peer::Node(node), &parcel, now);
+        }
+        router.tick(now);
+        router.next_node(to, &mut false, now)
+    }
+
+    #[test]
+    fn letters_go_through_a_lossy_node_only_if_they_must() {
+        let lossy =
+            |nodes: &'static [NodeId]| move |it| Offer { lossy: nodes.contains(&it), ..Offer::default() };
+        assert_eq!(next_towards(1, &[], lossy(&[])), 2);
+        assert_eq!(next_towards(1, &[], lossy(&[2])), 4);
+        assert!([3, 8].contains(&next_towards(1, &[4], lossy(&[2]))));
+        assert_eq!(next_towards(1, &[4], lossy(&[2, 3, 8])), 2);
+        assert_eq!(next_towards(2, &[], lossy(&[2])), 2);
+    }
+
+    #[test]
+    fn letters_go_round_a_corner_that_lags() {
+        assert_eq!(
+            next_towards(1, &[], |it| Offer { lag_us: if it == 2 { 5000 } else { 300 }, ..Offer::default() }),
+            4
+        );
     }
 }

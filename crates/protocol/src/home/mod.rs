@@ -97,8 +97,8 @@ impl Home {
             })
     }
 
-    pub fn has_long_readers(&self) -> bool {
-        matches!(&self.role, Role::Leader(leader) if leader.has_long_readers())
+    pub fn read_since(&self) -> Option<Now> {
+        if let Role::Leader(leader) = &self.role { leader.read_since() } else { None }
     }
 
     #[inline]

@@ -182,8 +182,8 @@ impl Versions {
         }
     }
 
-    pub fn has_pinned_readers(&self) -> bool {
-        !self.pinned.is_empty()
+    pub fn oldest_reader(&self) -> Option<Time> {
+        self.pinned.first().copied()
     }
 
     pub fn horizon(&self) -> Time {

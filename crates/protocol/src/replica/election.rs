@@ -26,7 +26,9 @@ const HAND_OVER_LIMIT: Duration = Duration::from_millis(200);
 const HAND_OVER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the preferred leader must have been well before it gets its place back.
 const PROBATION: Duration = Duration::from_secs(2);
+/// The same while a long read-only try is open. A short one loses little by running again, and some always are open.
 const READERS_PROBATION: Duration = Duration::from_secs(60);
+const LONG_READER: Duration = Duration::from_secs(1);
 /// A follower is in step if it has what was committed this many ticks ago.
 const IN_STEP_TICKS: usize = 8;
 
@@ -220,7 +222,9 @@ impl Replica {
         let probation = match ailment {
             Some(_) => cx.failover(),
             // A hand-over loses the old versions, and with them the read-only tries that need them.
-            None if stays && self.machine.has_long_readers() => READERS_PROBATION,
+            None if stays && self.machine.read_since().is_some_and(|since| cx.now >= since + LONG_READER) => {
+                READERS_PROBATION
+            }
             None => PROBATION,
         };
         let candidates =

@@ -137,8 +137,8 @@ impl Machine {
         }
     }
 
-    pub fn has_long_readers(&self) -> bool {
-        matches!(self, Machine::Home(home) if home.has_long_readers())
+    pub fn read_since(&self) -> Option<Now> {
+        if let Machine::Home(home) = self { home.read_since() } else { None }
     }
 
     pub fn next_wake(&self) -> Option<Now> {

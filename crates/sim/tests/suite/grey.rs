@@ -127,6 +127,28 @@ fn a_node_that_was_paused_is_on_probation_like_one_that_restarted() {
 }
 
 #[test]
+fn a_leader_gets_its_place_back_among_short_readers_but_waits_for_a_long_one() {
+    for (reads_for, is_back) in [(300 * MILLI, true), (20 * SECOND, false)] {
+        let (mut world, a, _) = stage();
+        world.pause(Peer::Node(0));
+        world.run_for(3 * SECOND);
+        for _ in 0..3 {
+            world.spawn(a, async move |program| {
+                loop {
+                    let mut reader = program.begin(holdfast_protocol::compute::Mode::ReadOnly);
+                    _ = get(&mut reader, X).await;
+                    program.sleep(reads_for).await;
+                }
+            });
+            world.run_for(100 * MILLI);
+        }
+        keep_busy(&mut world, a);
+        world.resume(Peer::Node(0));
+        assert_eq!(world.run_until(10 * SECOND, World::has_preferred_leaders), is_back);
+    }
+}
+
+#[test]
 fn a_waking_node_is_not_sent_the_log_once_for_each_heartbeat_that_it_slept_through() {
     let (mut world, a, _) = stage();
     keep_busy(&mut world, a);

@@ -50,6 +50,26 @@ fn trap_12_readers_keep_their_past_and_caches_lose_their_pages() {
 }
 
 #[test]
+fn a_cached_page_that_has_moved_is_not_fetched_again_and_again() {
+    let (mut world, a, b) = stage();
+    (0..3).for_each(|_| assert_eq!(read(&mut world, a, [X]), Ok([0])));
+    order_the_move(&mut world, b);
+    assert!(world.run_until(SECOND, has_moved));
+    world.run_for(SECOND);
+    // Each reader misses twice, and so also fetches what the cache knows to be stale.
+    let read_new_pages = |world: &mut World, nth: u64| {
+        let first = Y + 2 * nth * PAGE_BYTES as u64;
+        assert_eq!(read(world, a, [Y, first, first + PAGE_BYTES as u64]), Ok([0; 3]));
+    };
+    (1..3).for_each(|nth| read_new_pages(&mut world, nth));
+    world.intercept(|letter| {
+        matches!(&letter.message, Message::ToHome(_, HomeRequest::Read(_, read)) if read.extents[0].page == 0)
+    });
+    (3..6).for_each(|nth| read_new_pages(&mut world, nth));
+    assert_eq!(world.intercepted().len(), 0);
+}
+
+#[test]
 fn a_try_that_zeroes_outlasts_a_move() {
     let (mut world, a, b) = stage();
     write(&mut world, b, X, 1);

@@ -95,7 +95,8 @@ impl<P: Port> Try<P> {
         let limit = (4usize.saturating_pow(self.this.round_trips) - 1)
             .saturating_add(pinned.len())
             .min(MAX_FETCH_BYTES / PAGE_BYTES);
-        let mut pages = if limit > 0 { cache.stale_pages(stamp, limit) } else { Vec::new() };
+        let mut pages =
+            if limit > 0 { cache.stale_pages(stamp, limit, |page| chart.home_of(page)) } else { Vec::new() };
         if let ([page], true) = (needed, is_wide) {
             let first = page / PAGES_PER_RUN * PAGES_PER_RUN;
             let run = first..first + PAGES_PER_RUN;

@@ -130,13 +130,23 @@ impl Cache {
     }
 
     /// Up to `limit` pages that were of use and are not known as of `at`.
-    pub(super) fn stale_pages(&self, at: Time, limit: usize) -> Vec<PageNo> {
+    pub(super) fn stale_pages(
+        &self,
+        at: Time,
+        limit: usize,
+        home_of: impl Fn(PageNo) -> HomeId,
+    ) -> Vec<PageNo> {
         let mut found = Vec::new();
         for home in 0..self.shelves.len() as HomeId {
-            let shelf = self.shelf(home);
+            let (shelf, before) = (self.shelf(home), found.len());
             let unknown =
                 shelf.stale.iter().filter(|page| shelf.pages[page].version_at(at, shelf.until).is_none());
-            found.extend(unknown.take(limit - found.len()));
+            found.extend(unknown.take(limit - before));
+            drop(shelf);
+            // A page that has moved is fetched onto another shelf, so it would stay stale on this one for ever.
+            for page in found.extract_if(before.., |page| home_of(*page) != home) {
+                self.shelf_mut(home).stale.remove(&page);
+            }
         }
         found
     }

@@ -55,6 +55,8 @@ pub struct Leader {
     inbox: Inbox,
     batch: Unapplied,
     versions: Versions,
+    /// The stamp of the oldest open read-only try, and since when it has been the oldest.
+    oldest_reader: Option<(Time, Now)>,
     locks: Locks,
     claims: Claims,
     feed: Feed,
@@ -104,6 +106,7 @@ impl Leader {
             inbox: Inbox::default(),
             batch: Unapplied::default(),
             versions: Versions::new(stamp, cx.version_budget_bytes),
+            oldest_reader: None,
             locks: Locks::default(),
             claims: Claims::default(),
             feed: Feed::new(term, cx.config.feed_changes),
@@ -224,14 +227,19 @@ impl Leader {
         self.clock = self.clock.max(pulse.latest);
         self.purge_given(&pulse.readers, state, cx);
         self.versions.set_readers(&pulse.readers, cx.version_budget_bytes, &state.pages);
+        self.oldest_reader = self
+            .versions
+            .oldest_reader()
+            .map(|stamp| self.oldest_reader.filter(|known| known.0 == stamp).unwrap_or((stamp, cx.now)));
         if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.batch
                 .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
         }
     }
 
-    pub fn has_long_readers(&self) -> bool {
-        self.versions.has_pinned_readers()
+    /// Since when some read-only try has been open, at least.
+    pub fn read_since(&self) -> Option<Now> {
+        self.oldest_reader.map(|(_, since)| since)
     }
 
     pub fn report(&mut self, led: &mut Led, state: &State, cx: &Context) {
