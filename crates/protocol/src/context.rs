@@ -90,9 +90,6 @@ pub(crate) struct Context {
     pub strained: bool,
     pub lossy: bool,
     pub ailment: Option<Ailment>,
-    /// How long the rounds are, in a cluster with cells, and when a home was last given up because of that.
-    pub lag_us: u32,
-    pub relieved_at: Now,
     /// How much longer than usual a silence must last to count, because the root's pulses have been late.
     pub slack: Now,
     pub disk_low: bool,
@@ -127,8 +124,6 @@ impl Context {
             strained: false,
             lossy: false,
             ailment: None,
-            lag_us: 0,
-            relieved_at: Now::ZERO,
             slack: Now::ZERO,
             disk_low: false,
             disk_behind: false,

@@ -80,8 +80,6 @@ pub struct Condition {
     /// Lately it lost packets on most of its links.
     pub lossy: bool,
     pub disk_low: bool,
-    /// How long its rounds are, in a cluster with cells.
-    pub lag_us: u32,
 }
 
 /// A replica's answer to a probe.

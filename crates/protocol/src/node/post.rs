@@ -38,7 +38,6 @@ impl Node {
     pub fn note_round(&mut self, took: Duration) {
         if let Some(Post { lag, .. }) = &mut self.post {
             lag.note_round(took, self.cx.now);
-            self.cx.lag_us = lag.as_micros();
         }
     }
 
@@ -75,7 +74,7 @@ impl Node {
 
     /// Turns the round's messages into letters, and those into parcels.
     pub(super) fn send_parcels(&mut self) {
-        let Some(Post { router, relay, .. }) = &mut self.post else { return };
+        let Some(Post { router, relay, lag }) = &mut self.post else { return };
         let cx = &mut self.cx;
         for (leader, to, reply) in relay.replies.drain(..) {
             router.forward(
@@ -96,7 +95,7 @@ impl Node {
             gateway: cx.now < self.root_heard_at + patience,
             relay: relay.is_answered(cx) && !cx.lossy,
             lossy: cx.lossy,
-            lag_us: cx.lag_us,
+            lag_us: lag.as_micros(),
         };
         router.send(offer, cx.now, &mut cx.messages);
     }

@@ -181,9 +181,9 @@ impl Replica {
             self.raft.raft.abort_leader_transfer();
         }
         if since_hand_over >= HAND_OVER_INTERVAL
-            && let Some(successor) = self.successor(cx).or_else(|| self.seek_relief(cx))
+            && let Some(successor) = self.successor(cx)
         {
-            tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, cx.lag_us, "handing over");
+            tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, "handing over");
             self.election.handed_over_at = Some(cx.now);
             self.raft.transfer_leader(raft_id(successor));
         }
@@ -243,7 +243,7 @@ impl Replica {
     }
 
     /// The followers that are wanted and could take over at once, in the root's order.
-    pub(super) fn able_followers(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &PeerState)> {
+    fn able_followers(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &PeerState)> {
         let is_able = |node: &NodeId| {
             *node != cx.me() && self.members.voters.contains(node) && self.is_in_step(*node, cx)
         };

@@ -4,7 +4,6 @@
 //!
 //! - [`recovery`]: after a start, finding out from its peers' [`accounts`] how far the group had got, before taking part
 //! - [`election`]: when to stand, when to step down, and whom to hand over to
-//! - [`relief`]: handing over because the machine is slow
 //! - [`membership`]: moving replicas to where the root wants them
 //! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
 //!
@@ -20,7 +19,6 @@ mod log;
 mod machine;
 mod membership;
 mod recovery;
-mod relief;
 mod stored;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -38,7 +36,6 @@ use self::copy::{Inbound, Outbound};
 use self::election::Election;
 use self::log::Log;
 use self::recovery::Recovery;
-use self::relief::Relief;
 use crate::context::Context;
 use crate::disk::{DiskEvent, Entry, Members, Position, Record};
 use crate::ids::{GroupId, NodeId, Peer, Term};
@@ -82,7 +79,6 @@ pub(crate) struct Replica {
     pub obsolete: bool,
     peers: BTreeMap<NodeId, PeerState>,
     election: Election,
-    relief: Relief,
     /// Oldest first.
     unflushed: VecDeque<Unflushed>,
     /// The term and vote as last written, and the batch that holds them.
@@ -110,7 +106,6 @@ struct PeerState {
     heartbeats: Rhythm,
     disk_low: bool,
     lossy: bool,
-    lag_us: u32,
     fit_since: Option<Now>,
     /// Fit, and not strained either.
     well_since: Option<Now>,
@@ -166,7 +161,6 @@ impl Replica {
             obsolete: false,
             peers: BTreeMap::new(),
             election: Election::default(),
-            relief: Relief::default(),
             unflushed: VecDeque::new(),
             written_vote,
             vote_batch: 0,
@@ -237,7 +231,6 @@ impl Replica {
         let for_this_life = message.to_life == self.life;
         let peer = self.peers.entry(from).or_default();
         (peer.disk_low, peer.lossy) = (message.condition.disk_low, message.condition.lossy);
-        peer.lag_us = message.condition.lag_us;
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.now));
         let is_well = message.condition.fit && !message.condition.strained;
         peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.now));
@@ -320,8 +313,7 @@ impl Replica {
             ballot,
             condition: Condition {
                 fit: cx.fit && self.is_confirmed(),
-                strained: cx.strained || self.relief.is_resting(cx.now),
-                lag_us: cx.lag_us,
+                strained: cx.strained,
                 lossy: cx.lossy,
                 disk_low: cx.disk_low,
             },

@@ -86,11 +86,6 @@ impl World {
         self.wake(peer, self.now);
     }
 
-    /// Has a node believe that each of its rounds takes this long.
-    pub fn set_lag(&mut self, node: NodeId, lag: Micros) {
-        self.machines[node as usize].lag = std::time::Duration::from_micros(lag);
-    }
-
     /// Tells a node what its kernel has had to send again. The simulated network has no kernel.
     pub fn report_links(&mut self, node: NodeId, samples: impl Iterator<Item = LinkSample>) {
         let machine = &mut self.machines[node as usize];

@@ -99,22 +99,12 @@ struct Machine {
     /// How many nodes its directory's roster tells of, if it has one.
     roster: Option<usize>,
     signpost: Option<Signpost>,
-    /// What its rounds are said to take.
-    lag: std::time::Duration,
 }
 
 impl Machine {
     fn new(setup: &Setup, rng: &mut SmallRng) -> Machine {
         let (process, drive) = (Process::new(setup, rng), Drive::new(rng.random(), setup.disk_latency));
-        Machine {
-            process,
-            node: None,
-            drive,
-            refuses: true,
-            roster: None,
-            signpost: None,
-            lag: Default::default(),
-        }
+        Machine { process, node: None, drive, refuses: true, roster: None, signpost: None }
     }
 }
 
@@ -323,7 +313,7 @@ impl World {
 
     fn node_round(&mut self, id: NodeId, clock: Clock, inbox: Vec<Input>) -> (Vec<(Peer, Message)>, Micros) {
         let now = clock.read(self.now);
-        let Machine { node, roster, signpost, lag, .. } = &mut self.machines[id as usize];
+        let Machine { node, roster, signpost, .. } = &mut self.machines[id as usize];
         let node = node.as_mut().expect("it is up");
         for input in inbox {
             match input {
@@ -342,7 +332,7 @@ impl World {
         node.advance(now);
         // Rounds take no time here, so the nodes take turns at saying that they lag a little, and letters change their ways.
         let lags = (u64::from(id) + now.as_secs() / 3).is_multiple_of(16);
-        node.note_round(*lag + std::time::Duration::from_millis(lags.into()));
+        node.note_round(std::time::Duration::from_millis(lags.into()));
         *roster = (node.view().ordered_at > 0).then(|| node.view().nodes.len()).max(*roster);
         if signpost.as_ref() != node.signpost() {
             *signpost = node.signpost().cloned();

@@ -156,31 +156,6 @@ fn stall_links(per_s: u64, stall: Micros, limit: Micros) {
 }
 
 #[test]
-fn a_machine_far_slower_than_the_rest_gives_up_its_homes_for_a_while() {
-    let mut setup = large(16, 1, 32);
-    setup.layout.cells = 4;
-    let mut world = World::new(setup, 1);
-    await_whole(&mut world);
-    let leaders = |world: &World| (0..32).map(|home| world.leader(GroupId::Home(home))).collect::<Vec<_>>();
-    world.run_for(3 * SECOND);
-    let at_first = leaders(&world);
-
-    world.nodes().for_each(|node| world.set_lag(node, 4 * MILLI));
-    world.run_for(10 * SECOND);
-    assert_eq!(leaders(&world), at_first, "a load that slows all alike moves nothing");
-
-    world.set_lag(5, 15 * MILLI);
-    world.run_for(10 * SECOND);
-    world.nodes().for_each(|node| world.set_lag(node, 0));
-    world.run_for(5 * SECOND);
-    assert!(at_first.contains(&Some(5)));
-    for (before, after) in at_first.iter().zip(leaders(&world)) {
-        assert!(after.is_some() && (*before == Some(5)) == (*before != after), "{before:?} became {after:?}");
-    }
-    assert!(world.run_until(20 * SECOND, |world| leaders(world) == at_first));
-}
-
-#[test]
 #[ignore = "takes over a minute and 3 GiB: cargo test --profile sim -p holdfast-sim thousand -- --ignored"]
 fn a_thousand_machines_lose_a_whole_cell_at_once() {
     lose_a_cell(1_000);
