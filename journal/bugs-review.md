@@ -83,5 +83,9 @@ The backup in passes finishes fewer copies than the one before it, 208 against 7
 Storms seldom stall a busy link, and their lag is too small for relief. So we forced both, once. With links called stalled after 0.3 ms, 3,000 seeds made 19 million
 sidesteps and gave no wrong answer; four had a section of 2.0 to 2.5 s. With relief from 0.3 ms of lag, 2,000 storms passed.
 
-Left as they are, and found by reading only: a signpost that could not be written is not tried again until the root's members change, and the pacer's longest
-pause now grows with a low `HOLDFAST_PACKETS_PER_S`, to about a second at 100.
+Left as it is, and found by reading only: the pacer's longest pause now grows with a low `HOLDFAST_PACKETS_PER_S`, to about a second at 100.
+
+**A signpost that could not be written was not tried again** until the root's members changed, nor a roster until the next order (found by reading). A disk that was full for
+a moment thus left the node without them at its next start. Both are now tried every second, and an ordered restart waits for that. No answer depends on the write: what
+the node says from memory is true, and only makes others wait. A crash before it is an old disk, as one a moment before the news would be. We weighed stopping the node or keeping it
+silent, on paper. But every node writes a signpost when the root moves, so a cluster with full disks would lose even its reads.

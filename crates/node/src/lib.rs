@@ -9,6 +9,7 @@
 mod disk_threads;
 mod helpers;
 mod metrics;
+mod retry;
 mod roster;
 mod server;
 mod signpost;

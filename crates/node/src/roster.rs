@@ -7,9 +7,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use holdfast_protocol::View;
 use holdfast_protocol::layout::NodeInfo;
+use holdfast_protocol::{Now, View};
 use holdfast_transport::{ClusterFile, split_address};
+
+use crate::retry::{Retry, flush_name};
 
 pub struct Roster {
     path: PathBuf,
@@ -17,8 +19,7 @@ pub struct Roster {
     was_founded: bool,
     /// How many added nodes the file lists, if it exists.
     listed: Option<usize>,
-    /// The last order seen, so that a disk that is full is tried once for each.
-    ordered_at: u64,
+    pub retry: Retry,
 }
 
 impl Roster {
@@ -33,7 +34,7 @@ impl Roster {
             addresses.count()
         });
         let was_founded = listed.is_some() || !cluster.added.is_empty();
-        Roster { path, first_nodes: cluster.layout.nodes.len(), was_founded, listed, ordered_at: 0 }
+        Roster { path, first_nodes: cluster.layout.nodes.len(), was_founded, listed, retry: Retry::default() }
     }
 
     pub fn is_founded(&self) -> bool {
@@ -41,25 +42,21 @@ impl Roster {
     }
 
     /// Waits for the disk, but only at the first order and when nodes are added.
-    pub fn follow(&mut self, view: &View) {
+    pub fn follow(&mut self, view: &View, now: Now) {
         let added = &view.nodes[self.first_nodes..];
-        if std::mem::replace(&mut self.ordered_at, view.ordered_at) != view.ordered_at
+        if view.ordered_at > 0
             && self.listed.is_none_or(|listed| listed < added.len())
+            && self.retry.attempt(&self.path, now, || write(&self.path, added))
         {
-            match self.write(added) {
-                Ok(()) => self.listed = Some(added.len()),
-                Err(error) => tracing::warn!(%error, path = %self.path.display(), "cannot write the roster"),
-            }
+            self.listed = Some(added.len());
         }
     }
+}
 
-    /// In place, since the old lines stay as they are.
-    fn write(&self, added: &[NodeInfo]) -> io::Result<()> {
-        let mut file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        File::open(self.path.with_file_name("."))?.sync_all()?;
-        file.write_all(
-            added.iter().map(|node| format!("{}\n", node.address)).collect::<String>().as_bytes(),
-        )?;
-        file.sync_all()
-    }
+/// In place, since the old lines stay as they are.
+fn write(path: &Path, added: &[NodeInfo]) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    flush_name(path)?;
+    file.write_all(added.iter().map(|node| format!("{}\n", node.address)).collect::<String>().as_bytes())?;
+    file.sync_all()
 }

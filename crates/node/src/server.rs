@@ -101,7 +101,7 @@ impl Server {
         let dir = self.dir.clone();
         let failed = |cause| Error::Storage { dir: dir.clone(), cause };
         let mut counters_logged = Instant::now();
-        while !stop.load(Ordering::Relaxed) && !self.node.wants_restart() {
+        while !stop.load(Ordering::Relaxed) && !self.may_restart() {
             self.round().map_err(failed)?;
             self.pacer.pause(&self.endpoint);
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
@@ -117,6 +117,11 @@ impl Server {
         Ok(if stop.load(Ordering::Relaxed) { Ending::Stopped } else { Ending::Restart })
     }
 
+    /// A restart would forget what is still to be written, so the operator's order waits for that.
+    fn may_restart(&self) -> bool {
+        self.node.wants_restart() && !self.roster.retry.is_pending() && !self.signpost.retry.is_pending()
+    }
+
     fn round(&mut self) -> holdfast_storage::Result<()> {
         let woke = self.take_in();
         while let Some(event) = self.disk.next_event()? {
@@ -129,8 +134,8 @@ impl Server {
         }
         self.node.advance(self.origin.elapsed());
 
-        self.roster.follow(self.node.view());
-        self.signpost.follow(self.node.signpost());
+        self.roster.follow(self.node.view(), woke);
+        self.signpost.follow(self.node.signpost(), woke);
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
         let (view, endpoint) = (self.node.view(), &mut self.endpoint);

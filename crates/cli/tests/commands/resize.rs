@@ -108,3 +108,20 @@ fn every_node_restarts_in_turn_into_the_replaced_program() {
     }
     assert_eq!(nodes.reap(), []);
 }
+
+#[test]
+fn a_node_keeps_trying_to_write_its_roster_and_restarts_only_then() {
+    let cluster = Cluster::start(3, 3);
+    let obstacles = [0, 1, 2].map(|node| cluster.dir(node).join("roster"));
+    let count = |words| (0..3).map(|node| cluster.log(node).matches(words).count()).sum::<usize>();
+    obstacles.iter().for_each(|path| fs::create_dir(path).unwrap());
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --no-wait");
+    eventually("every node has failed", || count("will keep trying") >= 3);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(count("listening"), 3);
+
+    obstacles.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --timeout 120");
+    assert_eq!((count("written at last"), count("listening")), (3, 6));
+    assert!(obstacles.iter().all(|path| path.is_file()));
+}
