@@ -53,7 +53,8 @@ The mean section then takes 0.6 s, and nothing sheds load, so P6 still assumes t
 - **Moves back to back.** Small slots move in 100 to 200 ms, nearly all of it frozen, and a section could lose to eight in turn. A home now rests
   500 ms between two.
 
-After the last two, the slowest section of that run took 1.04 s, against 1.26 s beside it without them, and 1.79 s before. Neither has a staged test.
+After the last two, the slowest section of that run took 1.04 s, against 1.26 s beside it without them, and 1.79 s before. Each has a staged test in the
+simulator's `moves.rs`, which fails with the fix taken out.
 
 ## What a retry costs
 Through cells, at a median of 27 ms and a p99 of 60:

@@ -1,18 +1,40 @@
 //! The last trap: moving a slot, here the one that holds [`X`] and [`Z`], from home 0 to home 1.
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::message::{HomeRequest, RootReply, RootRequest};
+use holdfast_protocol::compute::{Failure, Mode, Try};
+use holdfast_protocol::ids::SlotId;
+use holdfast_protocol::message::{HomeReply, HomeRequest, RootReply, RootRequest};
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::{GroupId, Message, Peer};
-use holdfast_sim::world::{Death, Letter};
-use holdfast_sim::{SECOND, Setup, World};
+use holdfast_protocol::{GroupId, HomeId, Message, Peer};
+use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 
 use crate::stage::*;
 
+fn order_move(world: &mut World, from: Peer, slot: SlotId, to: HomeId) {
+    let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
+    world.deliver(&Letter { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
+}
+
 fn order_the_move(world: &mut World, from: Peer) {
-    let to = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Letter { from, to, message: Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 }) });
+    order_move(world, from, 0, 1);
+}
+
+fn is_load(letter: &Letter) -> bool {
+    matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. }))
+}
+
+/// All lose power, nodes 0 and 1 come back empty, and the operator forces on what is lost.
+fn wipe_two_and_force(world: &mut World) {
+    lose_all_power(world);
+    world.stop_intercepting();
+    (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    start_all(world, world.nodes());
+    for _ in 0..5 {
+        world.run_for(SECOND);
+        world.force_a_lost_group();
+    }
+    await_whole(world);
 }
 
 fn has_moved(world: &World) -> bool {
@@ -125,8 +147,6 @@ fn trap_12_a_move_survives_the_loss_of_both_leaders() {
     write(&mut world, a, X, 1);
     order_the_move(&mut world, b);
     for home in [0, 1] {
-        let is_load =
-            |letter: &Letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. }));
         assert!(world.run_until_sent(2 * SECOND, is_load).is_some());
         fail_over(&mut world, home);
     }
@@ -142,11 +162,7 @@ fn trap_12_a_reader_whose_stamp_is_ahead_of_the_map_waits_for_it() {
     world.intercept(|letter| {
         matches!(&letter.message, Message::ToRoot(RootRequest::Report(report)) if report.led.iter().any(|led| !led.given.is_empty()))
     });
-    world.deliver(&Letter {
-        from: b,
-        to: Peer::Node(0),
-        message: Message::ToRoot(RootRequest::MoveSlot { slot: 1, to: 0 }),
-    });
+    order_move(&mut world, b, 1, 0);
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
     (0..100).for_each(|_| assert_eq!(read(&mut world, b, [Z]), Ok([0])));
     let reader = world.spawn(a, async |program| get(&mut program.begin(Mode::ReadOnly), Y).await);
@@ -166,26 +182,17 @@ fn a_root_that_is_forced_on_without_a_move_finds_the_slot() {
         world.kill(Peer::Node(2), Death::Killed);
         let mut has_shipped = false;
         world.intercept(move |letter| {
-            has_shipped |= matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. }));
+            has_shipped |= is_load(letter);
             !arrives
                 && has_shipped
                 && matches!((letter.to, &letter.message), (Peer::Node(6..), Message::FromRoot(_)))
         });
-        let message = Message::ToRoot(RootRequest::MoveSlot { slot: 1, to: 2 });
-        world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+        order_move(&mut world, a, 1, 2);
         assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.slots[1] == 2)));
         if arrives {
             write(&mut world, a, Y, 2);
         }
-        lose_all_power(&mut world);
-        world.stop_intercepting();
-        (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
-        start_all(&mut world, 0..9);
-        for _ in 0..5 {
-            world.run_for(SECOND);
-            world.force_a_lost_group();
-        }
-        await_whole(&mut world);
+        wipe_two_and_force(&mut world);
         let newcomer = world.attach();
         assert_eq!(read(&mut world, newcomer, [Y]), Ok([1 + u64::from(arrives)]));
         write(&mut world, newcomer, Y, 3);
@@ -197,22 +204,14 @@ fn a_slot_arrives_though_the_root_and_its_old_home_are_forced_on_in_mid_move() {
     // The root and home 0 are on nodes 0 to 2, and home 1 on nodes 3 to 5.
     let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     write(&mut world, a, X, 1);
-    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 });
-    world.intercept(|letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. })));
-    world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+    world.intercept(is_load);
+    order_the_move(&mut world, a);
     world.run_for(SECOND);
     world.kill(Peer::Node(2), Death::Killed);
     world.stop_intercepting();
     assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 1)));
     write(&mut world, a, X, 2);
-    lose_all_power(&mut world);
-    (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
-    start_all(&mut world, 0..6);
-    for _ in 0..5 {
-        world.run_for(SECOND);
-        world.force_a_lost_group();
-    }
-    await_whole(&mut world);
+    wipe_two_and_force(&mut world);
     world.demand_agreement(10 * SECOND);
     let newcomer = world.attach();
     assert_eq!(read(&mut world, newcomer, [X]), Ok([2]));
@@ -223,10 +222,72 @@ fn a_slot_does_not_wait_long_for_a_new_home_that_the_root_cannot_hear() {
     let (mut world, a, _) = stage_with(Setup::new(3, 3, 3));
     world.run_for(3 * SECOND);
     world.cut(&[(Peer::Node(2), Peer::Node(0))]);
-    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 1, to: 2 });
-    world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+    order_move(&mut world, a, 1, 2);
     assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.slots[1] == 2)));
     let began = world.now();
     assert_eq!(read(&mut world, a, [Y]), Ok([0]));
     assert!(world.now() - began < 2 * SECOND, "it took {} us", world.now() - began);
+}
+
+/// Loses to a write of `at`, so that the next try claims what it reads.
+fn beaten_try(world: &mut World, loser: Peer, winner: Peer, at: u64) -> Try<Program> {
+    let (mut attempt, value) = open_and_get(world, loser, Mode::Writing, at);
+    write(world, winner, at, value + 1);
+    world.perform(loser, async move |_| {
+        put(&mut attempt, at, value + 1);
+        assert_eq!(attempt.commit().await, Err(Failure::Conflict(Some(at))));
+        attempt.retry().await.expect("it has an epoch");
+        attempt
+    })
+}
+
+#[test]
+fn a_read_that_waits_for_a_frozen_slot_leaves_no_claim_behind() {
+    let (mut world, a, b) = stage();
+    let mut retry = beaten_try(&mut world, a, b, Z);
+    let gone = 3 * RUN_BYTES;
+    order_move(&mut world, b, 3, 0);
+    world.run_for(SECOND);
+    // A try in doubt keeps the slot frozen, until the home gives up waiting and thaws it.
+    let in_doubt = write_both(&mut world, b);
+    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    assert_eq!(commit(&mut world, b, in_doubt), Ok(()));
+    order_the_move(&mut world, b);
+    assert!(world.run_until_sent(SECOND, is_load).is_some());
+    world.run_for(20 * MILLI);
+    // The retry's map is old, so it fails and releases its claims while its read of the frozen slot still waits.
+    let fetched = world.perform(a, async move |_| retry.prefetch(&[(gone, 8), (Z, 8)]).await);
+    assert_eq!(fetched, Err(Failure::Conflict(None)));
+    let is_thawed = |letter: &Letter| matches!(letter.message, Message::FromHome(0, HomeReply::Data { .. }));
+    assert!(world.run_until_sent(SECOND, is_thawed).is_some());
+
+    let written = world.perform(b, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, Z, 7);
+        attempt.commit().await
+    });
+    assert_eq!(written, Ok(()), "it lost to a section that is over");
+}
+
+#[test]
+fn a_section_that_lost_to_one_move_commits_before_the_next() {
+    let (mut world, a, b) = stage();
+    let slots = [0, 2, 4, 6, 8, 10];
+    slots.into_iter().for_each(|slot| order_move(&mut world, b, slot, 1));
+    let tries = world.perform(a, async move |program| {
+        let mut tries = 0;
+        let body = async |attempt: &mut Try<Program>| {
+            tries += 1;
+            for slot in slots {
+                get(attempt, u64::from(slot) * RUN_BYTES).await?;
+            }
+            program.sleep(150 * MILLI).await;
+            attempt.write(Y, &[1])
+        };
+        run(&program, Mode::Writing, body).await.map(|()| tries)
+    });
+    let moved = |world: &World| world.view().map_or(0, |view| view.moved.len());
+    assert!(tries.is_ok_and(|tries| tries > 1), "{tries:?}");
+    assert_eq!(moved(&world), 1);
+    assert!(world.run_until(5 * SECOND, |world| moved(world) == slots.len()));
 }
