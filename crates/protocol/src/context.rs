@@ -33,6 +33,8 @@ pub struct Config {
     pub checkpoint_bytes_per_s: u64,
     pub copy_bytes_per_s: u64,
     pub move_bytes_per_s: u64,
+    /// A leader with this many open tries makes fewer and fuller entries.
+    pub busy_tries: usize,
     /// How many stamps ahead of its clock a leader logs its ceiling. A failover skips that many.
     pub ceiling_step: u64,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
@@ -57,6 +59,7 @@ impl Config {
             checkpoint_bytes_per_s: 400 << 20,
             copy_bytes_per_s,
             move_bytes_per_s: 64 << 20,
+            busy_tries: 48,
             ceiling_step: 1 << 20,
             feed_changes: 1 << 16,
             age_step: crate::home::AGE_STEP,

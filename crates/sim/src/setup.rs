@@ -27,6 +27,7 @@ pub struct Setup {
     pub memory_budget_bytes: usize,
     pub chunk_bytes: usize,
     pub stream_bytes_per_s: u64,
+    pub busy_tries: usize,
     pub ceiling_step: u64,
     pub feed_changes: usize,
     /// None: the real step, which no run is long enough to see.
@@ -53,6 +54,7 @@ impl Setup {
             memory_budget_bytes: 256 << 20,
             chunk_bytes: 8 << 10,
             stream_bytes_per_s: 10 << 20,
+            busy_tries: 48,
             ceiling_step: 1 << 10,
             feed_changes: 1 << 10,
             age_step: None,
@@ -93,6 +95,7 @@ impl Setup {
         setup.storage.log_limit_bytes = Some(spread(rng, 16 << 10, 256 << 10));
         setup.chunk_bytes = spread(rng, 256, 16 << 10) as usize;
         setup.stream_bytes_per_s = setup.chunk_bytes as u64 * spread(rng, 100, 4_000);
+        setup.busy_tries = [0, 2, 48][setup.chunk_bytes % 3];
         setup.ceiling_step = spread(rng, if timed { 64 } else { 2 }, 1 << 12);
         setup.feed_changes = spread(rng, 1, 64) as usize;
         setup.cache_bytes = [0, 16 << 10, 1 << 20][rng.random_range(0..3)];
@@ -141,6 +144,7 @@ impl Setup {
             checkpoint_bytes_per_s: self.stream_bytes_per_s,
             copy_bytes_per_s: self.stream_bytes_per_s,
             move_bytes_per_s: self.stream_bytes_per_s,
+            busy_tries: self.busy_tries,
             ceiling_step: self.ceiling_step,
             feed_changes: self.feed_changes,
             ..real

@@ -6,6 +6,7 @@
 
 mod backups;
 mod commits;
+mod gathering;
 mod inbox;
 mod moves;
 mod reads;
@@ -54,6 +55,8 @@ pub struct Leader {
     logged_ceiling: Time,
     inbox: Inbox,
     batch: Unapplied,
+    /// Until then, commands may be left [`gathering`].
+    next_beat: Now,
     versions: Versions,
     /// The stamp of the oldest open read-only try, and since when it has been the oldest.
     oldest_reader: Option<(Time, Now)>,
@@ -105,6 +108,7 @@ impl Leader {
             logged_ceiling: state.books.ceiling,
             inbox: Inbox::default(),
             batch: Unapplied::default(),
+            next_beat: Now::ZERO,
             versions: Versions::new(stamp, cx.version_budget_bytes),
             oldest_reader: None,
             locks: Locks::default(),
@@ -279,7 +283,7 @@ impl Leader {
             self.logged_ceiling = Time::of_stamp(self.clock.stamp_count() + step);
             self.batch.push(Command::Ceiling(self.logged_ceiling));
         }
-        self.batch.take(seat)
+        self.take_entries(cx)
     }
 
     fn age(&mut self, cx: &Context) {

@@ -322,7 +322,7 @@ impl Leader {
         }
     }
 
-    pub fn next_wake(&self) -> Option<Now> {
+    pub(super) fn next_part_at(&self) -> Option<Now> {
         let it = self.departure.as_ref()?;
         (matches!(it.phase, Phase::Streaming { .. }) && it.parts.len() < MAX_PARTS_IN_FLIGHT)
             .then_some(it.pace.next_at)

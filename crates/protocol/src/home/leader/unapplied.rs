@@ -18,6 +18,8 @@ pub(super) struct Unapplied {
     /// How many of the commands each entry holds, and how many are in none yet.
     counts: VecDeque<usize>,
     open_count: usize,
+    /// Some of those want reports.
+    has_reports: bool,
     /// The entries that were handed to the log.
     entries: VecDeque<Bytes>,
 }
@@ -34,7 +36,17 @@ impl Unapplied {
 
     /// The next command is a prepare that wants reports.
     pub fn mark_reports(&mut self) {
+        self.has_reports = true;
         self.batch.begin_with(&<Command>::HasReports);
+    }
+
+    /// Whether there are commands that could wait for more, behind an entry that is on its way.
+    ///
+    /// A full entry never waits. Nor does a report, which names the voters of this round.
+    pub fn may_gather(&self) -> bool {
+        let is_behind_another = !self.entries.is_empty();
+        let has_full_entry = self.counts.len() > self.entries.len();
+        self.open_count > 0 && is_behind_another && !has_full_entry && !self.has_reports
     }
 
     /// The entries to append.
@@ -43,6 +55,7 @@ impl Unapplied {
         if !entries.is_empty() && self.open_count > 0 {
             self.counts.push_back(std::mem::take(&mut self.open_count));
         }
+        self.has_reports &= entries.is_empty();
         self.entries.extend(entries.iter().cloned());
         entries
     }

@@ -1,0 +1,30 @@
+//! Making fewer and fuller entries under load.
+//!
+//! A busy node runs several rounds in the time of one flush. An entry in each would cost every follower a packet, a step
+//! of Raft and an answer, only to wait for the same flush. So while an entry is on its way, a busy leader lets its commands
+//! gather until that one commits, or until the next beat. All of a node's leaders keep the same beat, and so share packets.
+
+use bytes::Bytes;
+
+use super::Leader;
+use crate::context::Context;
+use crate::time::Now;
+
+/// About one flush.
+const BEAT_US: u64 = 1000;
+
+impl Leader {
+    /// The entries to append in this round.
+    pub(super) fn take_entries(&mut self, cx: &Context) -> Vec<Bytes> {
+        if self.batch.may_gather() && self.open.len() >= cx.config.busy_tries && cx.now < self.next_beat {
+            return Vec::new();
+        }
+        self.next_beat = Now::from_micros((cx.now.as_micros() as u64 + 1).next_multiple_of(BEAT_US));
+        self.batch.take(&self.seat)
+    }
+
+    pub fn next_wake(&self) -> Option<Now> {
+        let beat = (self.batch.may_gather() && !self.seat.handing_over).then_some(self.next_beat);
+        [beat, self.next_part_at()].into_iter().flatten().min()
+    }
+}
