@@ -179,9 +179,17 @@ impl Budget {
 
     /// Whether the log is long enough, and far enough from its limit, for a checkpoint to be written at leisure.
     pub fn has_time(&self, ledger: &Ledger) -> bool {
-        let is_roomy = self.limit_bytes >= LOG_BYTES_PER_DATA_BYTE * self.note.data_bytes
-            && self.most_log_bytes / 2 >= self.limit_bytes;
-        is_roomy && !self.takes_turns && self.urgency(ledger) < URGENT_PERCENT
+        let is_long = self.limit_bytes >= LOG_BYTES_PER_DATA_BYTE * self.note.data_bytes;
+        is_long && self.is_roomy() && self.urgency(ledger) < URGENT_PERCENT
+    }
+
+    fn is_roomy(&self) -> bool {
+        self.most_log_bytes / 2 >= self.limit_bytes && !self.takes_turns
+    }
+
+    /// Whether a file is too long to free in passing, is of use to the next checkpoint, and takes nobody's room.
+    pub fn affords_spare_checkpoint(&self, config: &Config, bytes: u64) -> bool {
+        self.is_roomy() && (config.max_segment_bytes..=2 * self.note.next_checkpoint_bytes).contains(&bytes)
     }
 
     /// A checkpoint that is small beside the slack, such as the root's, need not wait.

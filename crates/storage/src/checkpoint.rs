@@ -1,6 +1,7 @@
 //! Checkpoint files: a frame for each chunk, packed end to end, and a last one that seals the file.
 //!
-//! Bytes go to the disk as they arrive, so sealing has only the last few to write.
+//! Bytes go to the disk as they arrive, so sealing has only the last few to write. A file may take over the
+//! spare one, whose frames are not valid under the new name.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,6 +18,8 @@ use crate::neighbours::Note;
 
 /// Small chunks are gathered until they fill this many blocks.
 const WRITE_BLOCKS: u64 = 64;
+/// A checkpoint whose first chunk is smaller, such as the root's, would waste the spare.
+const LEAST_BLOCKS_FOR_SPARE: u64 = 4;
 /// Ops on a failed file are ignored. They stop once its failure is heard of, long before this many more fail.
 const MAX_FAILED_FILES: usize = 1024;
 
@@ -55,9 +58,11 @@ impl Checkpoints {
         self.attempt(file, |this| {
             this.add(file, Kind::Seal, &[])?;
             let mut unsealed = this.unsealed.remove(&file).expect("a frame was just added");
+            unsealed.file.truncate(unsealed.written_bytes).doing("truncate", Name::Checkpoint(file))?;
             unsealed.file.flush().doing("flush", Name::Checkpoint(file))?;
             this.directory.flush_names()?;
             let mut ledger = this.ledger.lock();
+            ledger.checkpoint_bytes.insert(file, unsealed.written_bytes);
             ledger.failed_checkpoint_bytes = 0;
             ledger.usage.checkpoints_sealed += 1;
             Ok(DiskEvent::Sealed { file })
@@ -97,11 +102,24 @@ impl Checkpoints {
         Ok(Some(DiskEvent::FileFailed { file }))
     }
 
+    fn begin(&self, file: FileId, first_chunk_bytes: u64) -> Result<Box<dyn File>> {
+        let name = Name::Checkpoint(file);
+        let is_large = first_chunk_bytes >= LEAST_BLOCKS_FOR_SPARE * self.directory.block_bytes();
+        let spare = self.ledger.lock().spare_checkpoint.take_if(|_| is_large);
+        let Some((spare, bytes)) = spare else { return self.directory.create(name) };
+        let taken = self.directory.take_over(Name::Checkpoint(spare), name);
+        match taken {
+            Ok(_) => drop(self.ledger.lock().checkpoint_bytes.insert(file, bytes)),
+            Err(_) => self.directory.remove(Name::Checkpoint(spare))?,
+        }
+        taken
+    }
+
     fn add(&mut self, file: FileId, kind: Kind, payload: &[u8]) -> Result<()> {
         let (name, block_bytes) = (Name::Checkpoint(file), self.directory.block_bytes());
         if !self.unsealed.contains_key(&file) {
             let new = Unsealed {
-                file: self.directory.create(name)?,
+                file: self.begin(file, payload.len() as u64)?,
                 written_bytes: 0,
                 gathered: Buffer::default(),
             };
@@ -125,7 +143,8 @@ impl Checkpoints {
         gathered.resize(rest);
         *written_bytes += whole as u64;
         let mut ledger = self.ledger.lock();
-        ledger.checkpoint_bytes.insert(file, *written_bytes);
+        let length = ledger.checkpoint_bytes.entry(file).or_default();
+        *length = (*length).max(*written_bytes);
         ledger.usage.checkpoint_written_bytes += whole as u64;
         // The neighbours see the room go at once, and must know as soon that it will come back.
         let note = Note { passing_bytes: ledger.unnamed_checkpoint_bytes(), ..ledger.note };

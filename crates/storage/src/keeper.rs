@@ -1,7 +1,8 @@
 //! Housekeeping, kept off the flush path: spare segments, deleting, asking for checkpoints, watching the room.
 //!
 //! A segment that no base needs any more is renamed to be a spare, so in the steady state every flush
-//! overwrites blocks that the file system has already mapped, and changes no metadata.
+//! overwrites blocks that the file system has already mapped, and changes no metadata. While there is room,
+//! one obsolete checkpoint is kept as a spare too: freeing a large file can hold up the whole disk.
 
 use std::time::Duration;
 
@@ -140,7 +141,9 @@ impl Keeper {
                 return Some(Chore::Create { segment, prewrite: false });
             }
         }
-        if let Some(file) = ledger.obsolete.pop() {
+        if let Some(file) = take_unwanted_checkpoint(ledger, |bytes| {
+            !full && budget.affords_spare_checkpoint(&self.config, bytes)
+        }) {
             return Some(Chore::RemoveCheckpoint(file));
         }
         if over_limit && ledger.spare.len() > SPARE_SEGMENTS {
@@ -255,6 +258,21 @@ impl Keeper {
         self.asked = oldest.map(|place| (place, now));
         Some(group)
     }
+}
+
+/// Takes a checkpoint that no base names, but keeps the largest as the spare if `affords` that.
+fn take_unwanted_checkpoint(ledger: &mut Ledger, affords: impl Fn(u64) -> bool) -> Option<FileId> {
+    while let Some(file) = ledger.obsolete.pop() {
+        let bytes = ledger.checkpoint_bytes.get(&file).copied().unwrap_or(0);
+        if !affords(bytes) || bytes <= ledger.spare_checkpoint.map_or(0, |(_, bytes)| bytes) {
+            return Some(file);
+        }
+        ledger.checkpoint_bytes.remove(&file);
+        if let Some((smaller, _)) = ledger.spare_checkpoint.replace((file, bytes)) {
+            return Some(smaller);
+        }
+    }
+    ledger.spare_checkpoint.take_if(|(_, bytes)| !affords(*bytes)).map(|(file, _)| file)
 }
 
 /// Takes the oldest segment if no base needs it, and a later one holds a catalogue.

@@ -95,6 +95,8 @@ pub(crate) struct Ledger {
     /// The length of every checkpoint file, be it unfinished, named by a base, or obsolete.
     pub checkpoint_bytes: BTreeMap<FileId, u64>,
     pub obsolete: Vec<FileId>,
+    /// An obsolete checkpoint that is kept for the next to overwrite, and its length. It is in neither list above.
+    pub spare_checkpoint: Option<(FileId, u64)>,
     /// How far a checkpoint had got when the disk filled, if none has been sealed since.
     pub failed_checkpoint_bytes: u64,
     /// The largest group's data in memory, if the node says.
@@ -167,7 +169,8 @@ impl Meter {
 
     pub fn usage(&self) -> Usage {
         let ledger = self.0.lock();
-        let checkpoint_bytes = ledger.checkpoint_bytes.values().sum();
+        let spare = ledger.spare_checkpoint.iter().map(|(_, bytes)| bytes);
+        let checkpoint_bytes = ledger.checkpoint_bytes.values().chain(spare).sum();
         Usage { log_bytes: ledger.log_bytes(), checkpoint_bytes, ..ledger.usage }
     }
 }

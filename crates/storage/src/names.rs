@@ -87,6 +87,14 @@ impl Directory {
         self.disk.rename(&from.to_string(), &to.to_string()).doing("rename", from)
     }
 
+    /// Renames a file and opens it, or makes a new one if it is gone.
+    pub fn take_over(&self, from: Name, to: Name) -> Result<Box<dyn File>> {
+        match self.disk.rename(&from.to_string(), &to.to_string()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.create(to),
+            renamed => renamed.doing("rename", from).and_then(|()| self.open(to)),
+        }
+    }
+
     /// A file that is not there counts as removed.
     pub fn remove(&self, name: Name) -> Result<()> {
         match self.disk.remove(&name.to_string()) {

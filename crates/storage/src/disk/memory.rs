@@ -316,6 +316,16 @@ impl File for MemoryFile {
         self.disk.change()?.content(self.inode, bytes as usize).map(drop)
     }
 
+    fn truncate(&mut self, bytes: u64) -> io::Result<()> {
+        assert_whole_blocks(bytes, 0);
+        let mut state = self.disk.change()?;
+        let content = state.content(self.inode, 0)?;
+        content.bytes.truncate(bytes as usize);
+        content.flushed_length = content.flushed_length.min(bytes as usize);
+        content.before.retain(|&start, _| start < bytes as usize);
+        Ok(())
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         let state = &mut *self.disk.change()?;
         let content = state.contents.get_mut(&self.inode).ok_or(io::ErrorKind::NotFound)?;

@@ -38,5 +38,7 @@ pub trait File: Send {
     fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Takes room for the file to be at least this long. New bytes read as zero.
     fn allocate(&mut self, bytes: u64) -> io::Result<()>;
+    /// Makes the file no longer than this.
+    fn truncate(&mut self, bytes: u64) -> io::Result<()>;
     fn flush(&mut self) -> io::Result<()>;
 }

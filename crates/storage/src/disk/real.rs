@@ -171,6 +171,10 @@ impl File for RealFile {
         }
     }
 
+    fn truncate(&mut self, bytes: u64) -> io::Result<()> {
+        self.file.set_len(bytes.min(self.file.metadata()?.len()))
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         self.file.sync_data()?;
         self.cached_bytes = 0;

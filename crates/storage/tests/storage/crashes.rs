@@ -52,6 +52,28 @@ fn power_fails_at_every_step() {
 }
 
 #[test]
+fn power_fails_at_every_step_of_overwriting_a_spare_checkpoint() {
+    for step in 0.. {
+        let disk = MemoryDisk::new(step);
+        let mut driver = Driver::open(disk.clone(), config(), step).unwrap();
+        driver.checkpoint_bytes = 40_000;
+        (0..2).for_each(|_| driver.checkpoint_all().unwrap());
+        assert_eq!(names(&disk, "checkpoint").len(), driver.contents().len() + 1, "one is spare");
+        disk.fail_after(step);
+        let finished = [25_000, 50_000].into_iter().all(|bytes| {
+            driver.checkpoint_bytes = bytes;
+            driver.checkpoint_all().is_ok()
+        });
+        disk.crash();
+        assert!(live(&disk, driver.outcomes, 0, 0).1);
+        if finished {
+            assert!(step > 40, "the run was too short to show much");
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_failed_flush_is_an_error_and_is_not_acknowledged() {
     for seed in 0..50 {
         let disk = MemoryDisk::new(seed);

@@ -31,6 +31,27 @@ fn the_log_stays_under_its_limit_and_checkpoints_are_evenly_spread() {
 }
 
 #[test]
+fn a_checkpoint_overwrites_the_spare_one_which_goes_when_room_is_short() {
+    let disk = MemoryDisk::new(0);
+    let mut driver = start(&disk, Config::tiny(), 50_000);
+    for checkpoint_bytes in [40_000, 60_000, 30_000] {
+        driver.checkpoint_bytes = checkpoint_bytes;
+        driver.checkpoint(GROUPS[0]).unwrap();
+        let has_taken_over = names(&disk, "checkpoint").len() == GROUPS.len() + 1;
+        driver.run().unwrap();
+        assert!(has_taken_over && names(&disk, "checkpoint").len() == GROUPS.len() + 1);
+        let usage = driver.storage.meter.usage();
+        assert_eq!(usage.checkpoint_bytes + usage.log_bytes, disk.used_bytes());
+        let crashed = disk.copy();
+        crashed.crash();
+        assert!(Driver::open(crashed, Config::tiny(), 0).unwrap().contents() == driver.contents());
+    }
+    disk.set_capacity(2 * disk.used_bytes());
+    driver.run().unwrap();
+    assert_eq!(names(&disk, "checkpoint").len(), GROUPS.len());
+}
+
+#[test]
 fn the_limit_follows_the_data() {
     let mut driver = start(&MemoryDisk::new(0), Config::tiny(), 1000);
     assert_eq!(driver.storage.meter.usage().log_limit_bytes, Config::tiny().least_limit_bytes);
