@@ -180,13 +180,25 @@ impl Replica {
             }
             self.raft.raft.abort_leader_transfer();
         }
-        if since_hand_over >= HAND_OVER_INTERVAL
-            && let Some(successor) = self.successor(cx)
-        {
+        if since_hand_over < HAND_OVER_INTERVAL {
+            return;
+        }
+        if let Some(successor) = self.successor(cx) {
             tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, "handing over");
             self.election.handed_over_at = Some(cx.now);
             self.raft.transfer_leader(raft_id(successor));
+        } else if cx.ailment == Some(Ailment::LostPackets) && self.has_well_follower() && self.abdicate(cx) {
+            // That follower was behind, and the losses might have kept it so.
+            self.election.handed_over_at = Some(cx.now);
         }
+    }
+
+    fn has_well_follower(&self) -> bool {
+        self.members
+            .voters
+            .iter()
+            .filter_map(|node| self.peers.get(node))
+            .any(|peer| peer.well_since.is_some())
     }
 
     /// A hand-over needs the very links that are losing packets. The followers have sound ones, so if they are a majority
@@ -204,6 +216,7 @@ impl Replica {
         else {
             return false;
         };
+        tracing::info!(group = %self.group, "stepping down because of lost packets");
         let term = self.term();
         self.raft.raft.send_timeout_now(raft_id(best));
         self.raft.raft.become_follower(term, 0);

@@ -199,6 +199,20 @@ fn a_lossy_leader_steps_down_even_if_it_cannot_get_through_to_its_successor() {
 }
 
 #[test]
+fn a_lossy_leader_steps_down_even_if_its_only_sound_follower_has_fallen_behind() {
+    let (mut world, a, _) = stage();
+    keep_busy(&mut world, a);
+    world.run_for(SECOND);
+    lose_packets(&mut world, &[1], SECOND);
+    lose_packets(&mut world, &[], 2 * SECOND);
+    world.intercept(|letter| {
+        (letter.from, letter.to) == (Peer::Node(0), Peer::Node(2)) && is_raft(letter, "append")
+    });
+    lose_packets(&mut world, &[0], 700 * MILLI);
+    assert!(world.leader(HOME).is_some_and(|leader| leader != 0));
+}
+
+#[test]
 fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
     let (mut world, ..) = stage();
     world.run_for(SECOND);
