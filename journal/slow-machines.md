@@ -32,8 +32,7 @@ In the order in which they went in. The first two were measured only together: w
 2. **A shortest round.** Loops with few peers were not paced, and a lane with its one gateway ran 4,500 rounds a second. A round now counts as 8 packets.
    The second thread that wrote a busy node's packets (`27cde28`) held them for a round more just where rounds were longest, and is gone.
 3. **Going round corners that lag** (`cells/laggards.rs`). It also takes a fifth of the bytes off a slow machine: 66 MB/s against 80.
-4. **Giving up homes** (`replica/relief.rs`), for the machine that is far worse than slow. Unproven; see below.
-5. **Going round links that stall** (`cells/receipts.rs`). See below.
+4. **Going round links that stall** (`cells/receipts.rs`). See below.
 
 One run on FLEET, with settings changed every 5 s and 120 ms between a thread's sections (`45b64b3`):
 
@@ -76,7 +75,7 @@ With that, p99 in a faulty run fell from 143 ms to 95, at 291,843 a second. Quie
 sections of 1.2 to 2.1 s with no fault near, so a quiet link now waits for two heartbeats' echoes instead.
 
 Chaos found what this costs. With 20% loss at one gateway a section took 2.006 s, and one compute node's way to one home was slow throughout. A sidestep could lead *through* the
-lossy gateway; it no longer can (`735cb3f`). That was not enough: the same seed later gave 3.56 s, and [it is open](../docs/promises.md#known-misses).
+lossy gateway; it no longer can (`735cb3f`). That was not enough: the same seed later gave 3.56 s, for [other reasons](after-effects.md).
 
 ## The last few sections
 That run passed the p99 gate and failed the other: three of its seconds had a section of 2.1 to 2.7 s, among 88 million. The simulator, with the same faults on 25 machines, never passed 0.6 s; the tail needs
@@ -91,16 +90,16 @@ The next run's own faults cost 1.62 s at most. But twice a machine stalled for a
 hundreds of them end together, the mean leaps to a second, and the next prepares are given a second longer to settle. The mean may now only triple in 250 ms, and an unanswered read is repeated
 every 400 ms instead of ever more rarely. That cause is inferred, not traced. The run after it passed every gate, with a stall of that kind in it: 283,423 a second, p99 69 ms, slowest 1.83 s (`34d4ed8`). That is one run, and little slack.
 
-## Giving up homes
-Leading is half of a machine's bytes, and a slow follower holds up nobody. So with cells, a leader whose rounds stay over 4 ms, and 2.5 times a follower's, hands over.
+## Giving up homes: built, and removed
+Leading is half of a machine's bytes, and a slow follower holds up nobody. So with cells, a leader whose rounds stayed over 4 ms, and 2.5 times a follower's, handed over.
+The code is `replica/relief.rs` at `8f73d7a`, and `906a485` removes it.
 
-**We have not shown that this helps.** It was built for a RACK machine that managed 107 rounds a second while the others did 1,400, and we never drew such a machine again. With one node squeezed
-to a third of a core it did not fire, and the rate held without it (p99 138 ms). On FLEET it fired twice while the data was being loaded, and never in the measured run. If it is not seen to earn its place, it should go.
+**We never showed that it helps.** It was built for a RACK machine that managed 107 rounds a second while the others did 1,400, and we never drew such a machine again. With one node squeezed
+to a third of a core it did not fire, and the rate held without it (p99 138 ms). On FLEET it fired twice while the data was being loaded, and never in the measured run. It did weaken a promise, that load alone causes no election.
 
 At first 1.5 ms was enough. That made a dozen hand-overs in a faulty run, mostly of nodes that were busy for a moment, and one restarted a copy.
 
-The first version rested for five minutes. One bad spell then shaped the rest of a run, and homes were pushed along the ring, so the first rest is now 20 s. With one home
-for each machine it is off, since the follower's work would double. It is off without cells too: there a slow machine is bad luck rather than certain, and an election under mere load would surprise.
+The first version rested for five minutes. One bad spell then shaped the rest of a run, and homes were pushed along the ring, so the first rest became 20 s.
 
 ## One core
 On 32 machines of one core, each gateway with 31 neighbours as on THOUSAND, the host stops a machine for some 30 ms whenever the machine and its network together

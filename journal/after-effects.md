@@ -1,0 +1,48 @@
+# Three bugs that only a long run had
+
+`holdfast chaos --nodes 9 --cells 3 --seed 81534` broke the 2 s bound under packet loss, with 2.006 s and later 3.56 s, and once a node never got its homes back. Packet loss
+alone, run dozens of times, never did. We blamed the way round stalled links, changed it, saw one run pass, and were wrong. The fault was the 34th of its run, and
+**what mattered was what the earlier ones had left behind**: a removed node, and a hundred moved slots. No answer was wrong in any of this.
+
+## A flood of fetches after slots had moved
+**Seen** by whoever read the nodes' counters after the failure: 20 to 50 GB sent in a minute, instead of 1. It outlasted a restart of the nodes but not of the programs.
+
+**Cause.** The cache has a shelf for each home, and a read-only try that misses also fetches the pages that are marked stale on any shelf. A page that moves
+turns stale on its old shelf. It is then fetched onto its new one, so the mark was never cleared, and every later reader fetched it again.
+
+**Fix.** A mark is dropped when its page is found to live elsewhere. We considered dropping every mark once it has been used, which would rule out the whole kind; but readers
+that run side by side would then each miss what only the first had fetched.
+
+| the same ten faults, one run each, side by side | before | after |
+|---|---|---|
+| bytes that one node sent in the first minute | 8.4 GB | 0.8 GB |
+| sections under five packet losses | 109,862 | 238,975 |
+| the slowest of them | 1.81 s | 1.22 s |
+
+The checker could not see it, since a slow cluster keeps every promise until it is slow enough. `a_cached_page_that_has_moved_…` counts the fetches.
+
+## The only corner was the lossy one
+Two corners lead to each address, and letters took the better. But node 4 had been replaced, and a newcomer stands outside the grid. For one compute node
+that left one corner on the way to one home, and it was the lossy node: hence slow sections from that process only, for the whole ten seconds. A short last column does the same with
+no replacement at all. Such letters now take the detour that they would take if the corner were down. We found this by drawing the grid, and staged it as a unit test.
+
+## Short readers put off a hand-back
+A hand-over loses the old versions, so a leader with long readers waits 60 s before it gives a home back. But "long" meant any reader that was open at a beat. Usually a moment
+without one came soon; under the flood, we infer, none did. A reader now counts after a second.
+
+## And one more, from repeating the fault
+With those fixed we lost 20% at one node 26 times in a row, after a replacement. All passed, but one took 1.69 s. The lossy leader had kept a home for a second longer than
+the root: one follower still carried the penalty of the previous fault, and the other, we infer, had fallen behind because of the very losses. A lossy leader now steps down
+if any follower is well, in step or not, and leaves the election to them.
+
+| 20% loss at one node | faults | slowest section |
+|---|---|---|
+| with cells, after a replacement, before this | 26 | 1.69 s |
+| the same seed, after | 40 | 1.03 s |
+| without cells, after; 16 of them one way only, at 10 or 20% | 40 | 1.02 s |
+
+These were made with tracing, and with the scenario's milder losses left out.
+
+## In the test itself
+`cut-compute-link` cut a compute node from some leader. With cells it has no link to one, unless that happens to be its gateway, and the run rightly failed as having tested nothing.
+With cells it now cuts the link to the gateway.
