@@ -10,7 +10,7 @@ use super::pages::{Pages, Piece};
 use super::tenure::{Tenure, Tenures};
 use super::versions::Versions;
 use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
-use crate::message::{Decision, Malformed, Participants, Settled, Shipment, Witness, decode, encode};
+use crate::message::{Decision, Malformed, Participants, Settled, SlotPart, Witness, decode, encode};
 use crate::ops::{Op, Ops};
 use crate::planted::{Bug, planted};
 use crate::replica::{StreamId, Streamed};
@@ -39,14 +39,8 @@ pub enum Command<O = Ops> {
         next_epoch: Epoch,
         sweep_below: Time,
     },
-    /// Part of a slot that is moving here from home `from`. Ignored unless it is the next one.
-    Load {
-        from: HomeId,
-        slot: SlotId,
-        shipment: Shipment,
-        part: u64,
-        bytes: Bytes,
-    },
+    /// Ignored unless it is the next part.
+    Load(SlotPart),
     Tenure(SlotId, Tenure),
     /// Drops the pages of the slot that was given in this move.
     Purge {
@@ -175,7 +169,7 @@ impl State {
                 self.books.ledgers.age(&live, next_epoch);
                 self.pages.sweep(sweep_below);
             }
-            Command::Load { slot, shipment, part, bytes, .. } => {
+            Command::Load(SlotPart { slot, shipment, part, bytes, .. }) => {
                 if self.books.tenures.admit(slot, shipment, part) {
                     if part == 0 {
                         self.clear(slot);

@@ -62,14 +62,8 @@ pub enum HomeRequest {
         from: HomeId,
         testimony: Testimony,
     },
-    /// Part of a slot that is moving here from home `from`. Answered by `Loaded` once it is committed.
-    Load {
-        from: HomeId,
-        slot: SlotId,
-        shipment: Shipment,
-        part: u64,
-        bytes: Bytes,
-    },
+    /// Answered by `Loaded` once it is committed.
+    Load(SlotPart),
     Loaded {
         shipment: Shipment,
         parts: u64,
@@ -101,6 +95,16 @@ pub enum Way {
     AnyWay,
     /// It came through a follower, and the answer goes back through that one.
     PassedOn,
+}
+
+/// Part of a slot that is moving away from home `from`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotPart {
+    pub from: HomeId,
+    pub slot: SlotId,
+    pub shipment: Shipment,
+    pub part: u64,
+    pub bytes: Bytes,
 }
 
 /// One attempt to send a slot's pages to its new home. A later one is greater.

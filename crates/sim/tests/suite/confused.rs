@@ -4,6 +4,7 @@ use holdfast_protocol::compute::{self, Failure, Mode};
 use holdfast_protocol::ids::TryId;
 use holdfast_protocol::message::{
     Decision, FeedCursor, HomeRequest, Outcome, Participant, Prepare, RootReply, RootRequest, Shipment,
+    SlotPart,
 };
 use holdfast_protocol::{GroupId, Message, Peer, Time};
 use holdfast_sim::world::{Death, Letter};
@@ -120,7 +121,8 @@ fn a_commit_at_an_impossible_time_is_left_to_be_settled() {
 fn only_a_node_may_ship_a_slot() {
     let (mut world, a, b) = stage();
     let shipment = Shipment { by_move: 1, term: 1, attempt: 1 };
-    let load = HomeRequest::Load { from: 1, slot: 1, shipment, part: 0, bytes: vec![0xff; 9].into() };
+    let load =
+        HomeRequest::Load(SlotPart { from: 1, slot: 1, shipment, part: 0, bytes: vec![0xff; 9].into() });
     tell_all(&mut world, a, &Message::ToHome(0, load));
     assert_serves(&mut world, b);
 }

@@ -21,7 +21,7 @@ fn order_the_move(world: &mut World, from: Peer) {
 }
 
 fn is_load(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Load { .. }))
+    matches!(letter.message, Message::ToHome(_, HomeRequest::Load(_)))
 }
 
 /// All lose power, nodes 0 and 1 come back empty, and the operator forces on what is lost.

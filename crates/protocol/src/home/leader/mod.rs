@@ -36,7 +36,7 @@ use super::tenure::Tenure;
 use super::versions::Versions;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
-use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, Way};
+use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, SlotPart, Way};
 use crate::planted::{Bug, planted};
 use crate::replica::Seat;
 use crate::status::ReplicaStatus;
@@ -153,7 +153,7 @@ impl Leader {
         match request {
             HomeRequest::Inquire { .. }
             | HomeRequest::Testimony { .. }
-            | HomeRequest::Load { .. }
+            | HomeRequest::Load(_)
             | HomeRequest::Loaded { .. }
                 if matches!(from, Peer::Compute(_)) => {}
             // No coordinator in its right mind sends this, so the try is left to be settled.
@@ -183,9 +183,9 @@ impl Leader {
                     cx.send(from, wrap(asker, answer));
                 }
             }
-            HomeRequest::Load { from, slot, shipment, part, bytes } => {
-                if !self.seat.out_of_room && (slot as usize) < state.books.tenures.slot_count() {
-                    self.batch.push(Command::Load { from, slot, shipment, part, bytes });
+            HomeRequest::Load(part) => {
+                if !self.seat.out_of_room && (part.slot as usize) < state.books.tenures.slot_count() {
+                    self.batch.push(Command::Load(part));
                 }
             }
             HomeRequest::Loaded { shipment, parts } => self.handle_loaded(from, shipment, parts, cx),
@@ -214,7 +214,7 @@ impl Leader {
                 state.apply(command);
                 self.answer_askers(epoch, serial, state.books.ledgers.outcome(epoch, serial), cx);
             }
-            Command::Load { from, slot, .. } => {
+            Command::Load(SlotPart { from, slot, .. }) => {
                 state.apply(command);
                 self.acknowledge_load(from, slot, state, cx);
             }

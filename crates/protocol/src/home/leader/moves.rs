@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
 use crate::ids::{GroupId, HomeId, Peer, SlotId};
-use crate::message::{HomeRequest, Message, Readers, Shipment, Stray};
+use crate::message::{HomeRequest, Message, Readers, Shipment, SlotPart, Stray};
 use crate::replica::{Pace, StreamId, generation};
 use crate::space::PageNo;
 use crate::time::{Now, Time};
@@ -197,13 +197,13 @@ impl Leader {
         // Until the leader is known, only one part goes, to every replica.
         let window = if it.receiver.is_some() { MAX_PARTS_IN_FLIGHT } else { 1 };
         for (part, bytes) in (it.acknowledged..).zip(&it.parts).take(window).skip(it.sent) {
-            let load = HomeRequest::Load {
+            let load = HomeRequest::Load(SlotPart {
                 from: self.home,
                 slot: it.slot,
                 shipment: it.shipment,
                 part,
                 bytes: bytes.clone(),
-            };
+            });
             match it.receiver {
                 Some(receiver) => cx.send(receiver, Message::ToHome(it.to, load)),
                 None => cx.send_to_hosts(GroupId::Home(it.to), &Message::ToHome(it.to, load)),
