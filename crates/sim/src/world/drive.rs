@@ -19,6 +19,8 @@ pub struct Drive {
     pub disk: MemoryDisk,
     /// The least that an op takes.
     pub latency: Micros,
+    /// No op that begins before this ends before it.
+    pub stalled_until: Micros,
     pub(super) storage: Option<Storage>,
     /// Counts the node's starts, so that a chore of an earlier life is known.
     pub(super) life: u64,
@@ -42,6 +44,7 @@ impl Drive {
         Drive {
             disk,
             latency,
+            stalled_until: 0,
             storage: None,
             life: 0,
             flushing: false,
@@ -115,13 +118,13 @@ impl World {
     }
 
     pub(super) fn begin_chore(&mut self, node: NodeId, chore: Chore) {
-        let Drive { latency, life, .. } = *self.drive(node);
+        let Drive { latency, stalled_until, life, .. } = *self.drive(node);
         let takes = match chore {
             Chore::Tend => Keeper::PERIOD.as_micros() as Micros,
             _ if self.setup.jitter => latency + self.rng.random_range(0..=latency),
             _ => latency,
         };
-        self.schedule(self.now + takes, Event::Disk { node, life, chore });
+        self.schedule(self.now.max(stalled_until) + takes, Event::Disk { node, life, chore });
     }
 
     pub(super) fn do_chore(&mut self, node: NodeId, life: u64, chore: Chore) {

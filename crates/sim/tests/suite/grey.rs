@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use holdfast_protocol::compute::Mode;
 use holdfast_protocol::message::{ReplicaBody, RootReply};
 use holdfast_protocol::node::LinkSample;
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
@@ -23,7 +24,7 @@ fn keep_busy(world: &mut World, peer: Peer) {
     for at in [X, Y] {
         world.spawn(peer, async move |program| {
             loop {
-                let mut attempt = program.begin(holdfast_protocol::compute::Mode::Writing);
+                let mut attempt = program.begin(Mode::Writing);
                 put(&mut attempt, at, 1);
                 _ = attempt.commit().await;
                 program.sleep(10 * MILLI).await;
@@ -96,6 +97,34 @@ fn disks_that_are_all_erratic_cause_no_hand_over() {
     world.nodes().for_each(|node| world.drive(node).latency = MILLI);
     world.run_for(15 * SECOND);
     assert_eq!(terms(&world), before);
+}
+
+#[test]
+fn a_commit_waits_out_one_stall_at_most_however_the_disks_take_turns() {
+    const STALL: Micros = 600 * MILLI;
+    let (mut world, a, _) = stage();
+    let slowest = world.spawn(a, async |program| {
+        let (mut slowest, end) = (0, program.true_time() + 20 * SECOND);
+        while program.true_time() < end {
+            let (mut attempt, began) = (program.begin(Mode::Writing), program.true_time());
+            [X, Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
+            assert_eq!(attempt.commit().await, Ok(()));
+            slowest = slowest.max(program.true_time() - began);
+            program.sleep(10 * MILLI).await;
+        }
+        slowest
+    });
+    while !slowest.is_done() {
+        for node in world.nodes() {
+            let now = world.now();
+            if now > world.drive(node).stalled_until + 100 * MILLI && world.rng.random_ratio(1, 50) {
+                world.drive(node).stalled_until = now + STALL;
+            }
+        }
+        world.run_for(10 * MILLI);
+    }
+    let slowest = world.finish(slowest);
+    assert!((STALL / 2..STALL + 50 * MILLI).contains(&slowest), "it took {slowest} us");
 }
 
 #[test]
