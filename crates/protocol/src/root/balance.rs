@@ -90,21 +90,28 @@ impl Balancer {
         let is_free = |home: &HomeId| {
             view.moves.iter().all(|(&slot, to)| ![view.slots[slot as usize], to.home].contains(home))
         };
-        let to = homes().filter(is_free).min_by(by_load)?;
         let mut swamped: Vec<HomeId> = homes().filter(|home| is_swamped(*home) && is_free(home)).collect();
         swamped.sort_by(|a, b| by_load(b, a));
-        let slot = swamped.into_iter().find_map(|from| {
-            // Worth the copying, and not so hot that the trouble would only move with it.
-            let gap = loads[from as usize] - loads[to as usize];
-            let helps = |slot: &SlotId| {
-                (loads[from as usize] / 100.0..gap * 0.75).contains(&self.rates[*slot as usize])
-            };
-            let slots = (0..view.slots.len() as SlotId).filter(|&slot| view.slots[slot as usize] == from);
-            let slots = slots.filter(|slot| helps(slot) && !self.moved_at.contains_key(slot));
-            slots.max_by(|&a, &b| self.rates[a as usize].total_cmp(&self.rates[b as usize]))
+        // An idle home is little relief while its leader also leads a swamped one, so that is the second choice.
+        let leader = |home: &HomeId| view.homes[*home as usize].leader.map(|(node, _)| node);
+        let mut led = BTreeMap::new();
+        homes().for_each(|home| *led.entry(leader(&home)).or_insert(0.0) += loads[home as usize]);
+        let by_leader = |a: &_, b: &_| f64::total_cmp(&led[&leader(a)], &led[&leader(b)]).then(by_load(a, b));
+        let choices = [homes().filter(is_free).min_by(by_leader)?, homes().filter(is_free).min_by(by_load)?];
+        let (slot, to) = choices.into_iter().find_map(|to| {
+            Some((swamped.iter().find_map(|&from| self.slot_to_move(view, &loads, from, to))?, to))
         })?;
         self.moved_at.insert(slot, now);
         Some(Change::MoveBegan { slot, to })
+    }
+
+    /// The hottest that is worth the copying, and not so hot that the trouble would only move with it.
+    fn slot_to_move(&self, view: &View, loads: &[f64], from: HomeId, to: HomeId) -> Option<SlotId> {
+        let (load, rate) = (loads[from as usize], |slot: SlotId| self.rates[slot as usize]);
+        let helpful = load / 100.0..(load - loads[to as usize]) * 0.75;
+        let slots = (0..view.slots.len() as SlotId).filter(|&slot| view.slots[slot as usize] == from);
+        let slots = slots.filter(|slot| helpful.contains(&rate(*slot)) && !self.moved_at.contains_key(slot));
+        slots.max_by(|&a, &b| rate(a).total_cmp(&rate(b)))
     }
 }
 
@@ -114,8 +121,9 @@ mod tests {
     use crate::layout::{Layout, NodeInfo, Timing};
     use crate::time::Time;
 
-    /// Runs a minute of this load on 8 homes, and returns the moves made and the busiest home's share.
-    fn balance(ops_per_tick: impl Fn(SlotId) -> u32) -> (usize, f64) {
+    /// Runs a minute of this load on 8 homes, led by 4 nodes in turn. Returns where each move went, and the busiest
+    /// home's share.
+    fn balance(ops_per_tick: impl Fn(SlotId) -> u32) -> (Vec<HomeId>, f64) {
         let nodes = vec![NodeInfo { address: "a:1".into(), domain: String::new() }];
         let mut view = View::initial(&Layout {
             nodes,
@@ -125,15 +133,16 @@ mod tests {
             timing: Timing::default(),
             cells: Default::default(),
         });
-        let (mut balancer, mut moves) = (Balancer::default(), 0);
+        (0..).zip(&mut view.homes).for_each(|(home, group)| group.leader = Some((home % 4, 1)));
+        let (mut balancer, mut moves) = (Balancer::default(), Vec::new());
         for tick in 0..600 {
             (0..view.slots.len() as SlotId).for_each(|slot| balancer.count(slot, ops_per_tick(slot)));
-            if let Some(change @ Change::MoveBegan { slot, .. }) =
+            if let Some(change @ Change::MoveBegan { slot, to }) =
                 balancer.next_move(&view, |_| true, 20_000, Duration::from_millis(100) * tick)
             {
                 view.apply(&change);
                 view.apply(&Change::Moved { slot, number: view.version, since: Time(1) });
-                moves += 1;
+                moves.push(to);
             }
         }
         let loads = balancer.loads(&view);
@@ -143,13 +152,14 @@ mod tests {
     #[test]
     fn two_swamped_homes_shed_slots_until_the_load_is_even() {
         let (moves, share) = balance(|slot| if slot % 8 < 2 { 700 } else { 100 });
-        assert!(moves < 50 && share < 0.15, "{moves} moves left a share of {share}");
+        assert!(moves.len() < 50 && share < 0.15, "{moves:?} left a share of {share}");
+        assert!(moves[..10].iter().all(|to| to % 4 >= 2), "{moves:?} began with a swamped node's other home");
     }
 
     #[test]
     fn an_even_load_a_light_one_and_one_hot_slot_move_nothing() {
-        assert_eq!(balance(|_| 700).0, 0);
-        assert_eq!(balance(|slot| if slot % 8 < 2 { 7 } else { 1 }).0, 0);
-        assert_eq!(balance(|slot| if slot == 5 { 20_000 } else { 1 }).0, 0);
+        assert_eq!(balance(|_| 700).0, []);
+        assert_eq!(balance(|slot| if slot % 8 < 2 { 7 } else { 1 }).0, []);
+        assert_eq!(balance(|slot| if slot == 5 { 20_000 } else { 1 }).0, []);
     }
 }
