@@ -161,7 +161,7 @@ fn run_log(
             }
             metrics.note_flush(began.elapsed());
             marked = false;
-            std::thread::sleep(log.brake().saturating_sub(began.elapsed()));
+            std::thread::sleep(log.period().saturating_sub(began.elapsed()));
         }
     }
 }
