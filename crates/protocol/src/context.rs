@@ -101,6 +101,8 @@ pub(crate) struct Context {
     pub has_met_contradiction: bool,
     /// The one home whose copy this node is receiving; a copy doubles that group's memory for a while.
     pub receiving: Option<GroupId>,
+    /// How many replicas this node has, and at least 1.
+    pub replica_count: usize,
     /// Each replica's share of the memory budget for its log, and each leader's for old versions.
     pub log_budget_bytes: usize,
     pub version_budget_bytes: usize,
@@ -132,6 +134,7 @@ impl Context {
             disk_behind: false,
             has_met_contradiction: false,
             receiving: None,
+            replica_count: 1,
             log_budget_bytes: config.memory_budget_bytes / 16,
             version_budget_bytes: config.memory_budget_bytes / 4,
             batch: 1,

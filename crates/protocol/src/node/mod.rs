@@ -360,7 +360,8 @@ impl Node {
             .iter()
             .filter(|(group, replica)| **group != GroupId::Root && replica.serving().is_some());
         cx.version_budget_bytes = cx.config.memory_budget_bytes / 2 / led.count().max(1);
-        cx.log_budget_bytes = cx.config.memory_budget_bytes / 4 / self.replicas.len().max(1);
+        cx.replica_count = self.replicas.len().max(1);
+        cx.log_budget_bytes = cx.config.memory_budget_bytes / 4 / cx.replica_count;
         self.inquirers.retain(|_, asked_at| cx.now < *asked_at + Duration::from_secs(1));
     }
 

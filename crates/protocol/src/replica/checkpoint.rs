@@ -12,8 +12,11 @@ use crate::time::Now;
 
 /// Chunks handed to the disk and not yet written.
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
-/// The pace of a checkpoint that is not urgent. A third would just keep up with a log of the usual length.
-const BYTES_PER_LOGGED_BYTE: f64 = 1.5;
+/// The pace of a checkpoint that is not urgent, for each byte that one group logs: a slower one gathers too many patches.
+const BYTES_PER_GROUPS_BYTE: f64 = 4.0;
+/// Its bounds, for each byte that the node logs. About 0.4 would just keep up with a log of the usual length.
+const LEAST_BYTES_PER_NODES_BYTE: f64 = 0.6;
+const MOST_BYTES_PER_NODES_BYTE: f64 = 1.5;
 const MOST_SLOWDOWN: u64 = 8;
 
 /// Spaces out a stream's chunks to a rate, allowing a short burst after a long round.
@@ -56,7 +59,9 @@ impl Checkpoint {
             return most;
         }
         let log_bytes_per_s = (cx.logged_bytes - self.began.1) as f64 / (cx.now - self.began.0).as_secs_f64();
-        ((log_bytes_per_s * BYTES_PER_LOGGED_BYTE) as u64).clamp(most.div_ceil(MOST_SLOWDOWN), most)
+        let times = (BYTES_PER_GROUPS_BYTE / cx.replica_count as f64)
+            .clamp(LEAST_BYTES_PER_NODES_BYTE, MOST_BYTES_PER_NODES_BYTE);
+        ((log_bytes_per_s * times) as u64).clamp(most.div_ceil(MOST_SLOWDOWN), most)
     }
 
     pub fn next_wake(&self) -> Option<Now> {
