@@ -5,7 +5,10 @@
 //! down, or the only corner loses packets, it hands the letter to any neighbour, which sends it straight to its address;
 //! with no neighbour left, to any node that it hears, and with none it sends the letter there itself. A node whose
 //! gateway is down acts as its own. A letter whose next link has only stalled sidesteps it, by way of a third machine in
-//! that line. Letters keep their order for as long as no link changes.
+//! that line.
+//!
+//! Nodes that were added stand outside the grid, and those that were removed leave gaps in it. Some letters then always go
+//! straight to their address, so those links are watched too, and gone round if they are down. Letters keep their order for as long as no link changes.
 
 use std::time::Duration;
 
@@ -43,6 +46,10 @@ pub struct Router {
     sidesteps: Vec<(NodeId, NodeId)>,
     /// The next node towards each address, and whether that is a detour. Worked out afresh after each tick.
     ways: FxHashMap<NodeId, (NodeId, bool)>,
+    /// Nodes have been added or removed.
+    has_gaps: bool,
+    /// The links outside the grid that are watched because of that, and when each was last wanted.
+    straight: FxHashMap<NodeId, Now>,
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
     gateway: Option<NodeId>,
     reaches_most: bool,
@@ -85,6 +92,8 @@ impl Router {
             laggards: Laggards::default(),
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
+            has_gaps: false,
+            straight: FxHashMap::default(),
             gateway: None,
             reaches_most: true,
             addresses: FxHashMap::default(),
@@ -98,8 +107,9 @@ impl Router {
 
     /// Stops calling the gateways that the operator has removed. Letters find their way round them as if they were down.
     pub fn follow_view(&mut self, view: &View, now: Now) {
-        let Some(place) = self.place else { return };
         let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
+        self.has_gaps = view.node_ids().any(|node| is_member(&node) != self.grid.place_of(node).is_some());
+        let Some(place) = self.place else { return };
         let removed = self.neighbours.iter().chain(&self.own_gateway).filter(|node| !is_member(node));
         removed.for_each(|&node| self.links.unwatch(Peer::Node(node)));
         self.own_gateway = Some(self.grid.gateway(place)).filter(|&own| own != self.me).filter(is_member);
@@ -130,6 +140,9 @@ impl Router {
             self.tidy_at = now + KEEP_CONTACTS_FOR;
             self.addresses.retain(|_, (_, at)| now < *at + KEEP_ADDRESSES_FOR);
             self.contacts.retain(|_, at| now < *at + KEEP_CONTACTS_FOR);
+            for (node, _) in self.straight.extract_if(|_, at| now >= *at + KEEP_CONTACTS_FOR) {
+                self.links.unwatch(Peer::Node(node));
+            }
             self.down_until.retain(|_, until| now < *until);
             let lag = |&node: &NodeId| Some((self.links.offer(Peer::Node(node), now)?.lag_us, node));
             self.laggards.review(self.neighbours.iter().filter_map(lag).collect(), now);
@@ -208,7 +221,7 @@ impl Router {
                 if label.from.compute.is_some() && self.down_until.get(&to.node).is_some_and(|&it| now < it) {
                     self.forward(Label::new(Address::of(to.node), Some(label.from)), Body::LINK_DOWN, now);
                 }
-                Some(Peer::Node(self.next_node(to.node, &mut label.detoured, now)))
+                Some(Peer::Node(self.next_node(to.node, &mut label, now)))
             }
         };
         let Some(mut next) = next else { return false };
@@ -222,15 +235,19 @@ impl Router {
         true
     }
 
-    fn next_node(&mut self, to: NodeId, detoured: &mut bool, now: Now) -> NodeId {
-        if *detoured {
-            return to;
+    fn next_node(&mut self, to: NodeId, label: &mut Label, now: Now) -> NodeId {
+        if label.detoured {
+            if label.sidestepped || self.try_straight(to, now) {
+                return to;
+            }
+            label.sidestepped = true;
+            return self.way_round(to, now);
         }
         if let Some(gateway) = self.gateway {
             return gateway;
         }
         let next;
-        (next, *detoured) = self.ways.get(&to).copied().unwrap_or_else(|| {
+        (next, label.detoured) = self.ways.get(&to).copied().unwrap_or_else(|| {
             let way = self.find_way(to, now);
             self.ways.insert(to, way);
             way
@@ -238,8 +255,19 @@ impl Router {
         next
     }
 
-    fn find_way(&self, to: NodeId, now: Now) -> (NodeId, bool) {
-        let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else { return (to, false) };
+    /// Whether to send straight to `to`. In a whole grid only a fault leads to that, so the link is trusted.
+    fn try_straight(&mut self, to: NodeId, now: Now) -> bool {
+        if self.has_gaps && !self.neighbours.contains(&to) && self.own_gateway != Some(to) {
+            self.straight.insert(to, now);
+            self.links.watch(Peer::Node(to), now);
+        }
+        !self.has_gaps || self.is_up(to, now)
+    }
+
+    fn find_way(&mut self, to: NodeId, now: Now) -> (NodeId, bool) {
+        let (Some(here), Some(there)) = (self.place, self.grid.place_of(to)) else {
+            return if self.try_straight(to, now) { (to, false) } else { (self.way_round(to, now), true) };
+        };
         let is_up = |node: &NodeId| self.is_up(*node, now);
         let usual = if here == there {
             Some(to).filter(is_up)
@@ -258,8 +286,12 @@ impl Router {
         };
         match usual.filter(|&next| !is_avoidable(next)) {
             Some(next) => (next, false),
-            None => (self.detour(to, now).or_else(|| self.links.any_node_up(now)).unwrap_or(to), true),
+            None => (self.way_round(to, now), true),
         }
+    }
+
+    fn way_round(&self, to: NodeId, now: Now) -> NodeId {
+        self.detour(to, now).or_else(|| self.links.any_node_up(now)).unwrap_or(to)
     }
 
     /// Always the same neighbour for one address, which keeps the order and makes few new connections.
@@ -339,7 +371,7 @@ mod tests {
             router.hear(Peer::Node(node), &parcel, now);
         }
         router.tick(now);
-        router.next_node(to, &mut false, now)
+        router.next_node(to, &mut Label::new(Address::of(5), None), now)
     }
 
     #[test]

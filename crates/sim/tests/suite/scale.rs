@@ -14,7 +14,7 @@ use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::stage::{await_whole, run};
+use crate::stage::{await_removal, await_whole, resize, run};
 
 const RECORD_BYTES: usize = 256;
 
@@ -153,6 +153,38 @@ fn stall_links(per_s: u64, stall: Micros, limit: Micros) {
         assert!(latencies.len() as u64 > per_s * 3 / 8);
         assert!(latencies.iter().max().unwrap() < &limit, "{from} to {to}: {:?}", latencies.iter().max());
     }
+}
+
+/// Replaces a gateway. Then cuts each link from `from` in turn, every third both ways, and at last all of them.
+fn cut_after_replacement(machines: u32, nodes_each: u32, leaving: NodeId, from: NodeId) {
+    let mut setup = large(machines, nodes_each, 12);
+    setup.layout.cells = 3;
+    let (mut world, latencies) = start(setup, machines.into(), 1, 20);
+    resize(&mut world, 1, &[leaving]);
+    await_removal(&mut world, &[leaving]);
+    let others = || (0..=machines * nodes_each).filter(|&to| to != from && to != leaving);
+    let both_ways = |to| [(Peer::Node(from), Peer::Node(to)), (Peer::Node(to), Peer::Node(from))];
+    let single = others().map(|to| both_ways(to)[..if (from + to) % 3 == 0 { 2 } else { 1 }].to_vec());
+    for links in single.chain([others().flat_map(both_ways).collect()]) {
+        world.cut(&links);
+        world.run_for(2500 * MILLI);
+        world.mend(&links);
+        world.run_for(2 * SECOND);
+        let slowest = latencies.take().into_iter().max().expect("sections ran");
+        assert!(slowest < 2 * SECOND, "{slowest} us on {machines} machines without {links:?}");
+    }
+}
+
+#[test]
+fn no_link_or_node_is_needed_after_a_gateway_has_been_replaced() {
+    // The second grid has a short column, and the third has nodes behind its gateways.
+    std::thread::scope(|scope| {
+        for (machines, nodes_each, leaving) in [(9, 1, 0), (8, 1, 4), (6, 2, 4)] {
+            for from in (0..=machines * nodes_each).filter(|&node| node != leaving) {
+                scope.spawn(move || cut_after_replacement(machines, nodes_each, leaving, from));
+            }
+        }
+    });
 }
 
 #[test]
