@@ -181,6 +181,12 @@ impl Router {
         self.reaches_most
     }
 
+    /// Whether letters are likely to be lost here, even though the root may be heard: the last link can be the relay's.
+    pub fn is_poorly_linked(&self, now: Now) -> bool {
+        let gateway = self.gateway.and_then(|gateway| self.links.offer(Peer::Node(gateway), now));
+        !self.reaches_most || gateway.is_some_and(|offer| offer.lossy)
+    }
+
     /// The next node on the way to the cell's relay, or none if this node is it. That is the cell's first gateway which
     /// the root answers; each looks only at those before itself, so the cell agrees and nothing goes in circles.
     pub fn towards_relay(&self, now: Now) -> Option<NodeId> {

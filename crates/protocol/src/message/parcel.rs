@@ -37,7 +37,7 @@ pub struct Offer {
     pub gateway: bool,
     /// It is gathering for its cell, and the root answers it.
     pub relay: bool,
-    /// It loses packets, so letters should go another way if there is one.
+    /// It loses packets or lacks most of its links, so letters should go another way if there is one.
     pub lossy: bool,
     /// About how long a letter waits there for the round under way, in microseconds.
     pub lag_us: u32,

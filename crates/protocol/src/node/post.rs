@@ -94,7 +94,7 @@ impl Node {
         let offer = Offer {
             gateway: cx.now < self.root_heard_at + patience,
             relay: relay.is_answered(cx) && !cx.lossy,
-            lossy: cx.lossy,
+            lossy: cx.lossy || router.is_poorly_linked(cx.now),
             lag_us: lag.as_micros(),
         };
         router.send(offer, cx.now, &mut cx.messages);
