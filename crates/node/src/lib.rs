@@ -32,7 +32,7 @@ pub struct Options {
     pub dir: PathBuf,
     /// What the node may use beyond its data. `None`: the protocol's default.
     pub memory_budget_bytes: Option<u64>,
-    /// What the log aims to stay under. `None`: four times the data, at least 256 MiB. Either yields to the
+    /// What the log aims to stay under. `None`: 2.5 or 4 times the data, at least 256 MiB. Either yields to the
     /// disk's size.
     pub log_limit_bytes: Option<u64>,
 }

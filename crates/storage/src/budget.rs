@@ -1,7 +1,7 @@
 //! How the disk is shared out between the log, the checkpoints and a reserve, and when a checkpoint is due.
 //!
 //! A checkpoint rewrites a group's whole data, so a long log is cheaper: it may grow to four times the data,
-//! if that fits. The reserve has room for one more checkpoint and for the base that names it, so the log can
+//! if that fits and the disk is its own. The reserve has room for one more checkpoint and for the base that names it, so the log can
 //! never take the room that is needed to trim it.
 //!
 //! [Neighbours](crate::neighbours) all make the same sums from each other's notes. They have one reserve between them,
@@ -12,7 +12,9 @@ use holdfast_protocol::GroupId;
 use crate::ledger::{Base, Ledger};
 use crate::neighbours::Note;
 
-const LOG_BYTES_PER_DATA_BYTE: u64 = 4;
+const LOG_PERCENT_OF_DATA: u64 = 400;
+/// Several long logs together outgrow a disk's write cache, which costs more than the extra checkpoints: see `journal/batching.md`.
+const SHARED_LOG_PERCENT_OF_DATA: u64 = 250;
 /// Segments are small next to the limit, since the log is trimmed in whole segments.
 const SEGMENTS_PER_LIMIT: u64 = 32;
 /// However full the disk, the log may have this many of the smallest segments.
@@ -63,6 +65,8 @@ pub(crate) struct Budget {
     pub note: Note,
     /// The neighbours' checkpoints and this node's do not all fit at once.
     pub takes_turns: bool,
+    /// The limit that suits the data.
+    usual_log_bytes: u64,
     /// The slack that suits this disk's size.
     slack_bytes: u64,
     reserve_bytes: u64,
@@ -95,7 +99,9 @@ impl Budget {
         let data_bytes: u64 = bases().map(|base| at_most(base).min(largest)).sum();
         let next_checkpoint_bytes =
             bases().map(at_most).max().unwrap_or(0).min(largest + largest / 2 + slack_bytes);
-        let following = (LOG_BYTES_PER_DATA_BYTE * data_bytes).max(config.least_limit_bytes);
+        let percent = if neighbours.is_empty() { LOG_PERCENT_OF_DATA } else { SHARED_LOG_PERCENT_OF_DATA };
+        let usual_log_bytes = data_bytes * percent / 100;
+        let following = usual_log_bytes.max(config.least_limit_bytes);
         let wished_log_bytes = config.log_limit_bytes.unwrap_or(following).clamp(1, capacity.max(1));
         let note = Note {
             held_bytes,
@@ -122,6 +128,7 @@ impl Budget {
         Budget {
             limit_bytes,
             segment_bytes: segment_bytes - segment_bytes % config.min_segment_bytes,
+            usual_log_bytes,
             slack_bytes,
             reserve_bytes,
             least_log_bytes,
@@ -179,8 +186,7 @@ impl Budget {
 
     /// Whether the log is long enough, and far enough from its limit, for a checkpoint to be written at leisure.
     pub fn has_time(&self, ledger: &Ledger) -> bool {
-        let is_long = self.limit_bytes >= LOG_BYTES_PER_DATA_BYTE * self.note.data_bytes;
-        is_long && self.is_roomy() && self.urgency(ledger) < URGENT_PERCENT
+        self.limit_bytes >= self.usual_log_bytes && self.is_roomy() && self.urgency(ledger) < URGENT_PERCENT
     }
 
     fn is_roomy(&self) -> bool {
