@@ -1,4 +1,4 @@
-# Three bugs that only a long run had
+# Bugs that need an earlier fault
 
 `holdfast chaos --nodes 9 --cells 3 --seed 81534` broke the 2 s bound under packet loss, with 2.006 s and later 3.56 s, and once a node never got its homes back. Packet loss
 alone, run dozens of times, never did. We blamed the way round stalled links, changed it, saw one run pass, and were wrong. The fault was the 34th of its run, and
@@ -43,6 +43,25 @@ if any follower is well, in step or not, and leaves the election to them.
 
 These were made with tracing, and with the scenario's milder losses left out.
 
+## Added nodes had no way round a cut link
+Having learnt that, we repeated a dozen faults for ten minutes and watched each process's memory, descriptors, CPU and traffic. Traffic, CPU and descriptors stayed level, and memory rose by 20 to 90 MB.
+But with cells, **sections took 10 s** under a cut link, for as long as it lasted (`--nodes 9 --cells 3 --seed 22 --faults move-slots,pause-leader,cut-compute,cut-with-clients,pause-compute,add-remove,timer-jump,cut-link`).
+
+Only the grid's links were watched. A letter to or from an added node went straight to its address, and so did the second leg of a detour, which is for ever once a gateway has been removed.
+The simulator had not seen it because it gave orders only in storms, and judged time only under single faults. Cutting each link in turn after a replacement, in three small grids, some forty cuts broke the bound.
+
+| option | |
+|---|---|
+| a newcomer takes the place of a removed gateway | It would keep packets full too. But the grid would depend on the view, so letters could circle while views differ, and a node that is only added has no place to take. On paper only |
+| watch every straight link | A machine that returns would get heartbeats from thirty more gateways for each of its nodes, on THOUSAND most of its allowance. On paper only |
+| **watch straight links while they are used, and only once the grid has gaps** | A whole grid behaves as was measured. In one of those grids, the slowest section under any cut then took 0.43 s |
+
+Two more things came out of the new tests, `no_link_or_node_is_needed_…` and the simulator's `--replaced`:
+
+- A gateway cut off from all but its relay still heard the root, so its compute node stayed with it. One that lacks most of its links is now avoided like a lossy one.
+- Our fix had a bug. A newly watched link gets the benefit of the doubt, so a letter to a removed gateway made it look usable for 350 ms. Two seeds in 12,000 showed it, because
+  their compute node's clock also leapt, and it then took 2 s to ask again. Both are fixed.
+
 ## In the test itself
 `cut-compute-link` cut a compute node from some leader. With cells it has no link to one, unless that happens to be its gateway, and the run rightly failed as having tested nothing.
-With cells it now cuts the link to the gateway.
+With cells it now cuts the link to the node that the compute node sends the most to.

@@ -43,6 +43,9 @@ struct Args {
     /// Make every run a storm in which replicas keep moving, while nodes restart with old or empty disks
     #[arg(long)]
     upheavals: bool,
+    /// Replace a node first, and then give every run single faults and their time bounds
+    #[arg(long, conflicts_with_all = ["upheavals", "regime"])]
+    replaced: bool,
 }
 
 fn main() -> ExitCode {
@@ -53,6 +56,7 @@ fn main() -> ExitCode {
         nodes: args.nodes,
         cells: args.cells,
         upheavals: args.upheavals,
+        replaced: args.replaced,
     };
     let passed = match args.replay {
         Some(seed) => replay(seed, options),
@@ -88,7 +92,10 @@ fn search(args: &Args, options: Options) -> bool {
     for (seed, failure) in &summary.failures {
         println!("seed {seed} failed: {}", failure.lines().next().unwrap_or_default());
     }
-    let mut missing = if summary.seeds >= SEEDS_FOR_FULL_COVERAGE && !args.upheavals && args.regime.is_none()
+    let mut missing = if summary.seeds >= SEEDS_FOR_FULL_COVERAGE
+        && !args.upheavals
+        && !args.replaced
+        && args.regime.is_none()
     {
         summary.coverage.never_seen()
     } else {

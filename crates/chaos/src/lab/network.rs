@@ -5,8 +5,9 @@
 
 use std::fmt::Write;
 use std::process::Command;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::{Host, run, run_with_input, tool};
 
@@ -50,6 +51,24 @@ pub fn command_on(host: Host) -> Command {
     let mut command = tool("nsenter");
     command.arg(format!("--net=/run/netns/{host}"));
     command
+}
+
+/// The one among `peers` that `host` sends the most to just now.
+pub fn busiest_peer(host: Host, peers: &[Host]) -> Result<Host> {
+    let sent = || -> Result<Vec<u64>> {
+        let sockets =
+            run(command_on(host).args(["ss", "--no-header", "--oneline", "--tcp", "--numeric", "--info"]))?;
+        let bytes = |line: &str| line.split_once("bytes_sent:")?.1.split(' ').next()?.parse::<u64>().ok();
+        let to = |peer| format!(" {}:", address(peer));
+        Ok(peers
+            .iter()
+            .map(|&peer| sockets.lines().filter(|it| it.contains(&to(peer))).filter_map(bytes).sum())
+            .collect())
+    };
+    let before = sent()?;
+    std::thread::sleep(Duration::from_millis(200));
+    let gains = sent()?.into_iter().zip(before).map(|(now, before)| now.saturating_sub(before));
+    gains.zip(peers).max().map(|(_, &peer)| peer).context("there is no node")
 }
 
 /// Replaces the last fault.

@@ -5,7 +5,7 @@ use holdfast_protocol::cells::Grid;
 use rustix::process::Signal;
 
 use super::trial::{SILENCE, Trial, names};
-use crate::lab::Host;
+use crate::lab::{Host, network};
 
 impl Trial<'_, '_> {
     /// The node through which some recorder sends everything.
@@ -14,12 +14,10 @@ impl Trial<'_, '_> {
         self.pick_member(gateways.collect())
     }
 
-    /// Some recorder and its gateway. With cells, it has no link to any other node.
-    pub(super) fn uplink(&mut self) -> Option<(Host, Host)> {
-        let beside = |compute| Some((compute, self.lab.node_beside(compute)?));
-        let mut uplinks: Vec<_> = self.lab.computes().into_iter().filter_map(beside).collect();
-        uplinks.retain(|(_, node)| self.lab.nodes().contains(node));
-        (!uplinks.is_empty()).then(|| self.pick(&uplinks))
+    /// With cells, a recorder has no link to any leader, only to its gateway.
+    pub(super) fn cut_uplink(&mut self, compute: Host) -> Result<()> {
+        let gateway = network::busiest_peer(compute, &self.lab.nodes())?;
+        self.cut_link(compute, gateway)
     }
 
     /// The node that speaks to the root for some cell.

@@ -186,10 +186,8 @@ impl Trial<'_, '_> {
             Scenario::MuteNode => self.cut_off(&[any_leader], networks::Way::Out),
             Scenario::CutLink => self.cut_follower(),
             Scenario::CutCompute => self.cut_any_way(compute),
-            Scenario::CutComputeLink => {
-                let (compute, node) = self.uplink().unwrap_or((compute, any_leader));
-                self.cut_link(compute, node)
-            }
+            Scenario::CutComputeLink if self.lab.args.cells > 0 => self.cut_uplink(compute),
+            Scenario::CutComputeLink => self.cut_link(compute, any_leader),
             Scenario::CutWithClients => self.cut_with_clients(any_leader),
             Scenario::PacketLoss => self.lose_packets(any_leader, networks::Way::Both),
             Scenario::IncomingLoss => self.lose_packets(any_leader, networks::Way::In),

@@ -48,6 +48,7 @@ pub struct Router {
     ways: FxHashMap<NodeId, (NodeId, bool)>,
     /// Nodes have been added or removed.
     has_gaps: bool,
+    removed: Vec<NodeId>,
     /// The links outside the grid that are watched because of that, and when each was last wanted.
     straight: FxHashMap<NodeId, Now>,
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
@@ -93,6 +94,7 @@ impl Router {
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
             has_gaps: false,
+            removed: Vec::new(),
             straight: FxHashMap::default(),
             gateway: None,
             reaches_most: true,
@@ -109,6 +111,7 @@ impl Router {
     pub fn follow_view(&mut self, view: &View, now: Now) {
         let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
         self.has_gaps = view.node_ids().any(|node| is_member(&node) != self.grid.place_of(node).is_some());
+        self.removed = view.node_ids().filter(|node| !is_member(node)).collect();
         let Some(place) = self.place else { return };
         let removed = self.neighbours.iter().chain(&self.own_gateway).filter(|node| !is_member(node));
         removed.for_each(|&node| self.links.unwatch(Peer::Node(node)));
@@ -263,11 +266,15 @@ impl Router {
 
     /// Whether to send straight to `to`. In a whole grid only a fault leads to that, so the link is trusted.
     fn try_straight(&mut self, to: NodeId, now: Now) -> bool {
-        if self.has_gaps && !self.neighbours.contains(&to) && self.own_gateway != Some(to) {
+        // The benefit of the doubt would make a removed gateway look usable again.
+        if !self.has_gaps || self.removed.contains(&to) {
+            return true;
+        }
+        if !self.neighbours.contains(&to) && self.own_gateway != Some(to) {
             self.straight.insert(to, now);
             self.links.watch(Peer::Node(to), now);
         }
-        !self.has_gaps || self.is_up(to, now)
+        self.is_up(to, now)
     }
 
     fn find_way(&mut self, to: NodeId, now: Now) -> (NodeId, bool) {

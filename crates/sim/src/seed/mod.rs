@@ -50,6 +50,8 @@ pub struct Options {
     pub cells: bool,
     /// Every run is a storm in which replicas keep moving, and nodes restart with spoiled disks meanwhile.
     pub upheavals: bool,
+    /// Every run has single faults, after a node has been replaced.
+    pub replaced: bool,
 }
 
 #[derive(Debug, Default)]
@@ -68,6 +70,7 @@ pub fn run(seed: u64, options: Options) -> Run {
     let mut rng = SmallRng::seed_from_u64(seed);
     let regime = match rng.random_range(0..100) {
         _ if options.upheavals => Regime::Storm,
+        _ if options.replaced => Regime::OneAtATime,
         0..3 => Regime::Calm,
         3..25 => Regime::OneAtATime,
         25..90 => Regime::Storm,
@@ -91,6 +94,9 @@ pub fn run(seed: u64, options: Options) -> Run {
         let mut runner = Runner::new(&mut world, regime, load);
         if options.upheavals {
             runner.faults.extend(vec![Fault::Upheaval; runner.faults.len()]);
+        }
+        if options.replaced {
+            runner.replace_a_node();
         }
         runner.run()
     }));
@@ -156,6 +162,15 @@ impl<'a> Runner<'a> {
             nemesis: Nemesis::new(load, longest, regime == Regime::Reckless),
             faults,
         }
+    }
+
+    fn replace_a_node(&mut self) {
+        self.demand_whole();
+        // Orders come from a compute node.
+        self.world.attach();
+        self.world.replace_a_dead_node(2 * RECOVERY_LIMIT);
+        self.demand_whole();
+        assert!(self.world.run_until(RECOVERY_LIMIT, World::has_preferred_leaders));
     }
 
     fn run(mut self) -> BTreeMap<String, Micros> {

@@ -164,7 +164,8 @@ fn cut_after_replacement(machines: u32, nodes_each: u32, leaving: NodeId, from: 
     await_removal(&mut world, &[leaving]);
     let others = || (0..=machines * nodes_each).filter(|&to| to != from && to != leaving);
     let both_ways = |to| [(Peer::Node(from), Peer::Node(to)), (Peer::Node(to), Peer::Node(from))];
-    let single = others().map(|to| both_ways(to)[..if (from + to) % 3 == 0 { 2 } else { 1 }].to_vec());
+    let single =
+        others().map(|to| both_ways(to)[..if (from + to).is_multiple_of(3) { 2 } else { 1 }].to_vec());
     for links in single.chain([others().flat_map(both_ways).collect()]) {
         world.cut(&links);
         world.run_for(2500 * MILLI);

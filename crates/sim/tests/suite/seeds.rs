@@ -21,6 +21,13 @@ fn hundreds_of_seeds_pass_and_cover_every_kind_of_event() {
 }
 
 #[test]
+fn single_faults_keep_their_bounds_after_a_replacement() {
+    let options = Options { cells: true, replaced: true, ..Options::default() };
+    let summary = run_all(0..SEEDS / 2, threads(), 3, options);
+    assert!(summary.failures.is_empty(), "replay with `--cells --replaced`: {:#?}", summary.failures);
+}
+
+#[test]
 fn seeds_full_of_upheavals_pass() {
     let summary = run_all(0..SEEDS / 2, threads(), 3, Options { upheavals: true, ..Options::default() });
     assert!(

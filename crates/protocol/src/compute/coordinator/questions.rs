@@ -132,7 +132,8 @@ impl<T> Coordinator<T> {
         let resend = round.resend_at.unwrap_or(round.due_at + self.patience.first_resend()) <= self.now;
         if resend {
             // Gaps grow only once a lost copy can no longer decide whether the section freezes.
-            let gap = if late_by < LONGEST_RESEND { self.patience.first_resend() } else { late_by };
+            let is_recent = late_by < LONGEST_RESEND || self.now < self.grace_until;
+            let gap = if is_recent { self.patience.first_resend() } else { late_by };
             round.resend_at = Some(self.now + gap.min(LONGEST_RESEND));
         }
         for (request, question) in (first..).zip(&mut round.sheet.questions) {
