@@ -10,3 +10,8 @@ for prepared adds and then takes a turn on the line. Found by reading the home's
 were slow. `When::Peek` now answers at once, and promises nothing. The figures are in [heap.md](heap.md).
 
 Four faults of GCC's are in [plain-pointers.md](plain-pointers.md).
+
+## A healthy home was called unavailable
+A C program beside a writer that slept 70 s in mid-section got `HF_UNAVAILABLE`, also from `hf_run`, with no fault at all. A read waits up to 5 s behind an older section, so
+two fetches in one call used up its 10 s. That is now a conflict. With a timeout under 5 s one wait is enough, and that we left: the program cannot tell such a wait from one for
+a lock that is in doubt at a lost home, where `hf_run` must not go on for ever.

@@ -1,6 +1,6 @@
 //! Bugs that random runs reach too seldom, staged on purpose. `journal/bugs-simulator.md` tells their stories.
 
-use holdfast_protocol::compute::Mode;
+use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::disk::Members;
 use holdfast_protocol::message::{ReplicaBody, decode};
 use holdfast_protocol::status::Standing;
@@ -263,4 +263,31 @@ fn a_copy_that_late_parts_have_set_back_is_given_up() {
     }
     [earlier, first].iter().for_each(|letter| world.deliver(letter));
     await_whole(&mut world);
+}
+
+#[test]
+fn waiting_twice_behind_a_slow_section_does_not_make_a_home_unavailable() {
+    // One read of this much takes two fetches.
+    const FAR: u64 = 4 << 20;
+    let (mut world, a, b) = stage();
+    let (mut slow, _) = open_and_get(&mut world, a, Mode::Writing, X);
+    write(&mut world, b, X, 1);
+    let _slow = world.perform(a, async move |_| {
+        for nth in 0..2 {
+            for at in [X, FAR] {
+                _ = get(&mut slow, at).await;
+                _ = slow.write(at, &[1]);
+            }
+            if nth == 0 {
+                assert!(slow.commit().await.is_err());
+                slow.retry().await.unwrap();
+            }
+        }
+        slow
+    });
+    world.run_for(SECOND);
+    let read = world.perform(b, async |program| {
+        program.begin(Mode::Writing).read(X, &mut vec![0; FAR as usize + 8]).await
+    });
+    assert_eq!(read, Err(Failure::Conflict(None)));
 }

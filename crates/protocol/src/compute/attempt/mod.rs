@@ -35,7 +35,7 @@ use super::port::{
     self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Sheet, Task,
 };
 use super::shared::Chart;
-use crate::ids::{Age, HomeId, TryId};
+use crate::ids::{Age, GroupId, HomeId, TryId};
 use crate::message::{HomeReply, Refusal};
 use crate::prefetch::warm;
 use crate::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
@@ -387,8 +387,18 @@ impl<P: Port> Try<P> {
 
     async fn ask_once(&mut self, sheet: Sheet) -> Result<Sheet, Failure> {
         self.this.round_trips += 1;
-        let Done::Answers(sheet) = self.call(Task::Ask(Some(self.this.caller), sheet)).await? else {
-            unreachable!("questions were asked")
+        // A call's earlier fetches may have used up its time behind slow sections. That says nothing against this home.
+        let is_hurried = self.mode() == Mode::Writing
+            && self.this.deadline.is_some_and(|at| at < self.port.now() + self.port.timeout() / 2);
+        let sheet = match self.call(Task::Ask(Some(self.this.caller), sheet)).await {
+            Ok(Done::Answers(sheet)) => sheet,
+            Ok(_) => unreachable!("questions were asked"),
+            Err(Failure::Unavailable(GroupId::Home(home)))
+                if is_hurried && self.shared.is_reachable(home) =>
+            {
+                return Err(Failure::Conflict(None));
+            }
+            Err(failure) => return Err(failure),
         };
         warm(&sheet.questions, 0..sheet.questions.len());
         for question in sheet.questions.iter().filter(|question| !question.optional) {
