@@ -21,6 +21,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [log](log.md): one log for a node, and its checkpoint files
 - [speed](speed.md): where the main job's time goes, and what did and did not help
 - [node-cpu](node-cpu.md): a node's CPU for each section, and why its homes share one thread
+- [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [contention](contention.md): queueing, backing off, and how many tries to let in
 - [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale
