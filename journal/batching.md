@@ -72,7 +72,7 @@ It happened once, on the EPYC, and was not traced. We suspected that a slow disk
 No leader moved, and tries stayed at 1.11. So the logs must have stood still for some 1.7 s. We found one way to cause that ourselves. The keeper deletes each old checkpoint, and a file system that discards
 makes it wait for that. Deleting took up to a fifth of the disk's time on the Xeon. The same thread prepares the log's segments, and two spares last a quarter of a second at this rate.
 
-**So one old checkpoint is kept, and the next overwrites it** (`0e4f0f5`). Discards fell from up to 570 MB in a second to next to nothing. UNLINK
+**So one old checkpoint is kept, and the next overwrites it** (`0e4f0f5`). Discards fell from up to 570 MB in a second to next to nothing. With a shim that made each such deletion take 2 s, the old code fell to 2,000 a second and its slowest section took 0.83 s; the new took 0.17 s.
 We cannot show that this was the cause of that one section. A disk that itself stops for 2 s still stops the sections, and a disk too small for the spare still deletes.
 
 ## Slower checkpoints: kept in part (`0755e90`)
