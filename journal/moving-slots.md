@@ -27,3 +27,15 @@ the map's version, a home in mid-move refuses zeroes, and a slot changes hands o
 seconds sheds slots. A light or even load moves nothing, and neither does a single hot slot, which would only swamp the next home.
 
 The simulator moves the very slots that are being written, in a third of its runs and under all its faults.
+
+## Where a slot goes
+At first, to the idlest home. A trace on RACK showed a thousand reads waiting 270 ms for one slot to arrive at such a home: its leader also led a swamped one, so half of the early moves relieved no machine.
+Slots now go first to the homes of the idlest leader. One run each, on the same machines, with a swamped leader lost in both:
+
+| sections/s | even load | 4 to 24 s | 34 to 45 s | sections over 0.56 s, from 4 to 24 s |
+|---|---|---|---|---|
+| the idlest home | 105,031 | 78,838 | 104,455 | 1,513 |
+| the idlest leader | 108,234 | 84,609 | 95,620 | 973 |
+
+We had expected recovery in half the time, and it took as long: moves end when the *homes* are even, which takes as many. We kept it for the fewer slow sections while it is worst.
+The lower rate afterwards is within what these machines vary by, but we have not shown that it is noise.
