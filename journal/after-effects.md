@@ -56,11 +56,14 @@ The simulator had not seen it because it gave orders only in storms, and judged 
 | watch every straight link | A machine that returns would get heartbeats from thirty more gateways for each of its nodes, on THOUSAND most of its allowance. On paper only |
 | **watch straight links while they are used, and only once the grid has gaps** | A whole grid behaves as was measured. In one of those grids, the slowest section under any cut then took 0.43 s |
 
-Two more things came out of the new tests, `no_link_or_node_is_needed_…` and the simulator's `--replaced`:
+More came out of the new tests, `no_link_or_node_is_needed_…` and the simulator's `--replaced`, and out of its long run:
 
 - A gateway cut off from all but its relay still heard the root, so its compute node stayed with it. One that lacks most of its links is now avoided like a lossy one.
 - Our fix had a bug. A newly watched link gets the benefit of the doubt, so a letter to a removed gateway made it look usable for 350 ms. Two seeds in 12,000 showed it, because
   their compute node's clock also leapt, and it then took 2 s to ask again. Both are fixed.
+- So did the first of these. In a grid of three machines one death leaves *every* survivor short of links, so compute nodes went round and round, and through the dead one: 2.7 s, in one seed of 30,000.
+  A gateway that answers is now left only for one that has answered too. Our first version of that demanded a sound one, and so never left a gateway that was cut off: 20 seeds in 7,700. Now it need only be better.
+  The slowest section under a single fault was 1.98 s in 5,000 seeds before, and 1.67 s in 20,000 after.
 
 ## In the test itself
 `cut-compute-link` cut a compute node from some leader. With cells it has no link to one, unless that happens to be its gateway, and the run rightly failed as having tested nothing.

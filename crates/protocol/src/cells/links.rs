@@ -78,6 +78,11 @@ impl Links {
         self.links.get(&peer).filter(|link| now < link.up_until).map(|link| link.offer)
     }
 
+    /// Whether a link that is up has more than the benefit of the doubt.
+    pub fn has_heard(&self, peer: Peer, now: Now) -> bool {
+        self.links.get(&peer).and_then(|link| link.heard_at).is_some_and(|at| now < at + self.silence)
+    }
+
     /// The lowest node whose link is up, watched or not.
     pub fn any_node_up(&self, now: Now) -> Option<NodeId> {
         let up = self.links.iter().filter(|(_, link)| now < link.up_until);

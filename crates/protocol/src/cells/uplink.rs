@@ -1,7 +1,8 @@
 //! A compute node's one link into the cells.
 //!
 //! It hands all its letters to the gateway of its own machine. If no node runs there, the epochs spread such compute
-//! nodes evenly over the gateways. When that node fails it, it goes on to the next, and comes back when it can.
+//! nodes evenly over the gateways. When that node fails it, it goes on to the next, and comes back when it can. A node that
+//! still answers is left only for one that has answered too, since letters to a dead one would be lost.
 
 use std::time::Duration;
 
@@ -16,12 +17,21 @@ use crate::view::View;
 
 /// Each node is tried for at least this long, so that a cluster which is down is not dialled without pause.
 const SHORTEST_TRY: Duration = Duration::from_millis(20);
-/// The same for a node that answers but cannot help, which while the root is down is every node.
-const SHORTEST_STAY: Duration = Duration::from_millis(250);
+/// How long a candidate has to show that it is better. While the root is down, none is.
+const CANDIDACY: Duration = Duration::from_millis(250);
 /// The first choice must have been good for this long to be gone back to: each change may reorder some letters.
 const PROBATION: Duration = Duration::from_secs(1);
-/// These may share a machine. If the next loses packets too, they probably all do, and going on would not help.
-const CHOICES_LEFT_FOR_LOSSES: usize = 2;
+/// The first two may share a machine. If the next two lose packets as well, they probably all do.
+const CHOICES_WHEN_LOSSY: usize = 4;
+
+/// What a node is worth as a gateway, the best last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Silent,
+    Useless,
+    Lossy,
+    Sound,
+}
 
 #[derive(Debug)]
 pub struct Uplink {
@@ -36,6 +46,8 @@ pub struct Uplink {
     node: NodeId,
     chosen_at: Now,
     first_failed_at: Now,
+    /// Who is being sounded out while `node` answers but is not sound, and since when.
+    candidate: Option<(NodeId, Now)>,
 }
 
 impl Uplink {
@@ -51,6 +63,7 @@ impl Uplink {
             node: 0,
             chosen_at: now,
             first_failed_at: now,
+            candidate: None,
         };
         uplink.follow_view(view, now);
         uplink.choose(uplink.choices[0], now);
@@ -89,32 +102,67 @@ impl Uplink {
     }
 
     fn choose(&mut self, node: NodeId, now: Now) {
-        if self.node != self.choices[0] {
-            self.links.unwatch(Peer::Node(self.node));
-        }
-        (self.node, self.chosen_at) = (node, now);
+        let old = std::mem::replace(&mut self.node, node);
+        self.chosen_at = now;
+        self.release(old);
         self.links.watch(Peer::Node(node), now);
     }
 
-    fn will_do(&self, node: NodeId, now: Now) -> bool {
-        let minds_losses = || self.choices.iter().take(CHOICES_LEFT_FOR_LOSSES).any(|&it| it == node);
-        let offer = self.links.offer(Peer::Node(node), now);
-        offer.is_some_and(|offer| offer.gateway && !(offer.lossy && minds_losses()))
+    fn release(&mut self, node: NodeId) {
+        if node != self.choices[0] && node != self.node {
+            self.links.unwatch(Peer::Node(node));
+        }
+    }
+
+    /// The next in turn among the first `among` choices.
+    fn after(&self, node: NodeId, among: usize) -> NodeId {
+        *self.choices.iter().take(among).skip_while(|&&it| it != node).nth(1).unwrap_or(&self.choices[0])
+    }
+
+    fn worth(&self, node: NodeId, now: Now) -> Worth {
+        match self.links.offer(Peer::Node(node), now) {
+            None => Worth::Silent,
+            Some(Offer { gateway: false, .. }) => Worth::Useless,
+            Some(Offer { lossy: true, .. }) => Worth::Lossy,
+            Some(_) => Worth::Sound,
+        }
     }
 
     /// Goes on to another node if it is time to.
     pub fn review(&mut self, now: Now) {
-        if !self.will_do(self.choices[0], now) {
+        let (first, worth, candidate) = (self.choices[0], self.worth(self.node, now), self.candidate.take());
+        if self.worth(first, now) < worth.max(Worth::Lossy) {
             self.first_failed_at = now;
         }
-        let answers = self.links.offer(Peer::Node(self.node), now).is_some();
-        let stay = if answers { SHORTEST_STAY } else { SHORTEST_TRY };
-        if self.node != self.choices[0] && now >= self.first_failed_at + PROBATION {
-            self.choose(self.choices[0], now);
-        } else if !self.will_do(self.node, now) && now >= self.chosen_at + stay {
-            let next = self.choices.iter().skip_while(|&&node| node != self.node).nth(1);
-            self.choose(*next.unwrap_or(&self.choices[0]), now);
+        let is_better = |&node: &NodeId| {
+            self.worth(node, now) > worth.max(Worth::Useless) && self.links.has_heard(Peer::Node(node), now)
+        };
+        if let Some(better) = [first].into_iter().chain(candidate.map(|it| it.0)).find(is_better) {
+            self.choose(better, now);
+        } else if self.node != first && now >= self.first_failed_at + PROBATION {
+            self.choose(first, now);
+        } else {
+            match worth {
+                Worth::Silent if now >= self.chosen_at + SHORTEST_TRY => {
+                    self.choose(self.after(self.node, usize::MAX), now)
+                }
+                Worth::Useless => self.sound_out(candidate, usize::MAX, now),
+                Worth::Lossy => self.sound_out(candidate, CHOICES_WHEN_LOSSY, now),
+                Worth::Silent | Worth::Sound => {}
+            }
         }
+        if let Some((old, _)) = candidate.filter(|old| self.candidate.is_none_or(|new| new.0 != old.0)) {
+            self.release(old);
+        }
+    }
+
+    fn sound_out(&mut self, last: Option<(NodeId, Now)>, among: usize, now: Now) {
+        let (node, since) = match last {
+            Some((node, since)) if now < since + CANDIDACY => (node, since),
+            _ => (self.after(last.map_or(self.node, |it| it.0), among), now),
+        };
+        self.links.watch(Peer::Node(node), now);
+        self.candidate = Some((node, since));
     }
 
     pub fn hear(&mut self, from: Peer, parcel: &Parcel, now: Now) {
@@ -139,5 +187,45 @@ impl Uplink {
             }
         }
         self.links.send(Offer::default(), now, messages);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::NodeInfo;
+
+    /// The nodes that are used over five seconds, if each of three answers heartbeats with this offer, or is dead.
+    fn used(offers: [Option<Offer>; 3]) -> Vec<NodeId> {
+        let node = |id| NodeInfo { address: format!("m{id}:1"), domain: String::new() };
+        let layout = Layout { cells: 2, ..Layout::new((0..3).map(node).collect(), 3, 3, 1 << 30) };
+        let mut uplink = Uplink::new(&layout, &View::initial(&layout), Some(0), 0, Now::ZERO).unwrap();
+        let mut used = Vec::new();
+        for now in (0..500).map(|tick| Now::from_millis(10 * tick)) {
+            let mut sent = Vec::new();
+            uplink.pack(&mut sent, now);
+            for (to, message) in sent {
+                if let (Peer::Node(node), Message::Parcel(parcel)) = (to, message)
+                    && let Some(offer) = offers[node as usize]
+                {
+                    uplink.hear(to, &Parcel { heard_ms_ago: Some(0), watches: false, offer, ..parcel }, now);
+                }
+            }
+            used.push(uplink.node);
+            uplink.review(now);
+        }
+        used.dedup();
+        used
+    }
+
+    #[test]
+    fn a_gateway_that_answers_is_left_only_for_a_better_one_that_does() {
+        let [useless, lossy, sound] = [(false, false), (true, true), (true, false)]
+            .map(|(gateway, lossy)| Some(Offer { gateway, lossy, ..Offer::default() }));
+        assert_eq!(used([lossy, lossy, None]), [0]);
+        assert_eq!(used([useless, None, useless]), [0]);
+        assert_eq!(used([useless, None, lossy]), [0, 2]);
+        assert_eq!(used([lossy, None, sound]), [0, 2]);
+        assert_eq!(used([None, None, sound]), [0, 1, 2]);
     }
 }
