@@ -97,3 +97,7 @@ Each of the following was corrected while the simulator was being written, to wh
 - It demanded that a write succeed while late packets were still saying "disk full". It now waits for them to land.
 - It compared replicas only at a moment when the log stood still, which with fast ageing never comes. It now demands equal
   pages and no prepared try on every voter.
+
+## Two faults that passed for one (the test was wrong)
+Seed 50019445 had a section of 2.3 s under a single fault, a dead node in a group of three. But the fault before it, a slow disk, had begun a checkpoint write that took until 2.2 s *after* that death, and
+the log had filled behind it. So only one replica could flush. The next fault now waits for such a write, and the wait counts towards the slow disk's own time bound.

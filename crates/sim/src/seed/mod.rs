@@ -234,7 +234,9 @@ impl<'a> Runner<'a> {
             self.load.touch_all(self.world, survivor);
         }
         self.nemesis.wait(self.world, blow.lasts);
-        self.world.run_for(SECOND);
+        // A slow disk's last op can outlast it by seconds, and the next fault must come alone.
+        let slow_until = self.world.nodes().map(|node| self.world.drive(node).slow_until).max();
+        self.world.run_for(SECOND.max(slow_until.unwrap_or(0).saturating_sub(self.world.now())));
         self.demand_whole();
         // Leaders that moved are handed their places back, and that is part of the fault's cost.
         let settled = self.world.run_until(RECOVERY_LIMIT, World::has_preferred_leaders);

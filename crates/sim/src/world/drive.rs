@@ -21,6 +21,8 @@ pub struct Drive {
     pub latency: Micros,
     /// No op that begins before this ends before it.
     pub stalled_until: Micros,
+    /// When the last op ends that began while the disk was slow.
+    pub slow_until: Micros,
     pub(super) storage: Option<Storage>,
     /// Counts the node's starts, so that a chore of an earlier life is known.
     pub(super) life: u64,
@@ -45,6 +47,7 @@ impl Drive {
             disk,
             latency,
             stalled_until: 0,
+            slow_until: 0,
             storage: None,
             life: 0,
             flushing: false,
@@ -124,7 +127,11 @@ impl World {
             _ if self.setup.jitter => latency + self.rng.random_range(0..=latency),
             _ => latency,
         };
-        self.schedule(self.now.max(stalled_until) + takes, Event::Disk { node, life, chore });
+        let ends_at = self.now.max(stalled_until) + takes;
+        if latency > self.setup.disk_latency {
+            self.drive(node).slow_until = self.drive(node).slow_until.max(ends_at);
+        }
+        self.schedule(ends_at, Event::Disk { node, life, chore });
     }
 
     pub(super) fn do_chore(&mut self, node: NodeId, life: u64, chore: Chore) {
