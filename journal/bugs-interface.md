@@ -15,3 +15,5 @@ Four faults of GCC's are in [plain-pointers.md](plain-pointers.md).
 A C program beside a writer that slept 70 s in mid-section got `HF_UNAVAILABLE`, also from `hf_run`, with no fault at all. A read waits up to 5 s behind an older section, so
 two fetches in one call used up its 10 s. That is now a conflict. With a timeout under 5 s one wait is enough, and that we left: the program cannot tell such a wait from one for
 a lock that is in doubt at a lost home, where `hf_run` must not go on for ever.
+
+That fix at first applied to `hf_wait_for_change` too, whose own short timeout then passed for a change, so a waiting pop never timed out. `a_waiting_pop_sleeps_…` hung on it. The fault runs do not wait for changes, and had all passed.
