@@ -8,7 +8,9 @@
 //! that line.
 //!
 //! Nodes that were added stand outside the grid, and those that were removed leave gaps in it. Some letters then always go
-//! straight to their address, so those links are watched too, and gone round if they are down. Letters keep their order for as long as no link changes.
+//! straight to their address, so those links are watched too, and gone round if they are down.
+//!
+//! Letters keep their order for as long as no link changes.
 
 use std::time::Duration;
 
