@@ -17,3 +17,4 @@ two fetches in one call used up its 10 s. That is now a conflict. With a timeout
 a lock that is in doubt at a lost home, where `hf_run` must not go on for ever.
 
 That fix at first applied to `hf_wait_for_change` too, whose own short timeout then passed for a change, so a waiting pop never timed out. `a_waiting_pop_sleeps_…` hung on it. The fault runs do not wait for changes, and had all passed.
+It also caught the allocator, which sets deadlines of its own, and cost it a try. Both came from guessing whose deadline it was by how near it lay; a deadline now says whose it is.

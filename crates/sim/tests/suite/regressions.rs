@@ -265,14 +265,14 @@ fn a_copy_that_late_parts_have_set_back_is_given_up() {
     await_whole(&mut world);
 }
 
-#[test]
-fn waiting_twice_behind_a_slow_section_does_not_make_a_home_unavailable() {
-    // One read of this much takes two fetches.
-    const FAR: u64 = 4 << 20;
-    let (mut world, a, b) = stage();
-    let (mut slow, _) = open_and_get(&mut world, a, Mode::Writing, X);
-    write(&mut world, b, X, 1);
-    let _slow = world.perform(a, async move |_| {
+/// One read that reaches this far takes two fetches.
+const FAR: u64 = 4 << 20;
+
+/// A section that has claimed [`X`] and [`FAR`], and goes no further while the result is kept.
+fn slow_section(world: &mut World, peer: Peer, rival: Peer) -> impl Sized + use<> {
+    let (mut slow, _) = open_and_get(world, peer, Mode::Writing, X);
+    write(world, rival, X, 1);
+    let slow = world.perform(peer, async move |_| {
         for nth in 0..2 {
             for at in [X, FAR] {
                 _ = get(&mut slow, at).await;
@@ -286,8 +286,23 @@ fn waiting_twice_behind_a_slow_section_does_not_make_a_home_unavailable() {
         slow
     });
     world.run_for(SECOND);
+    slow
+}
+
+#[test]
+fn waiting_twice_behind_a_slow_section_does_not_make_a_home_unavailable() {
+    let (mut world, a, b) = stage();
+    let _slow = slow_section(&mut world, a, b);
     let read = world.perform(b, async |program| {
         program.begin(Mode::Writing).read(X, &mut vec![0; FAR as usize + 8]).await
     });
     assert_eq!(read, Err(Failure::Conflict(None)));
+}
+
+#[test]
+fn an_allocator_that_waits_behind_a_slow_section_keeps_its_try() {
+    let (mut world, a, b) = stage();
+    let _slow = slow_section(&mut world, a, b);
+    let reached = world.perform(b, async |program| program.begin(Mode::Writing).reach(&[(X, 8)]).await);
+    assert!(reached.is_ok(), "{reached:?}");
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::reading::GARBLED;
-use super::{Mode, Try};
+use super::{Deadline, Mode, Try};
 use crate::compute::port::{Failure, Port, Query, Question};
 use crate::ids::HomeId;
 use crate::message::HomeReply;
@@ -105,7 +105,7 @@ impl<P: Port> Try<P> {
                 "to wait for a change, a section must have read something, and under 256 MiB",
             )));
         }
-        self.this.deadline = Some(self.port.now().saturating_add(timeout));
+        self.this.deadline = Some(Deadline::Chosen(self.port.now().saturating_add(timeout)));
         loop {
             watches = match self.ask(watches).await {
                 Ok(watches) => watches,

@@ -74,6 +74,14 @@ pub struct Try<P: Port> {
     this: Progress,
 }
 
+#[derive(Clone, Copy)]
+enum Deadline {
+    /// The program's timeout, for the whole call.
+    Timeout(Now),
+    /// The caller has a use of its own for running out of time.
+    Chosen(Now),
+}
+
 /// Everything that a retry starts afresh.
 struct Progress {
     chart: Arc<Chart>,
@@ -104,7 +112,7 @@ struct Progress {
     /// The coordinator has a record of the try, and must be told when it ends.
     known: bool,
     /// Of the program's call under way, once that has had to wait.
-    deadline: Option<Now>,
+    deadline: Option<Deadline>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -354,7 +362,8 @@ impl<P: Port> Try<P> {
     }
 
     async fn call(&mut self, task: Task) -> Result<Done, Failure> {
-        let deadline = *self.this.deadline.get_or_insert_with(|| port::deadline(&self.port));
+        let (Deadline::Timeout(deadline) | Deadline::Chosen(deadline)) =
+            *self.this.deadline.get_or_insert_with(|| Deadline::Timeout(port::deadline(&self.port)));
         self.this.known = true;
         port::call(&mut self.port, deadline, task).await
     }
@@ -391,7 +400,7 @@ impl<P: Port> Try<P> {
         // A call's earlier fetches may have used up its time behind slow sections. That says nothing against this home.
         let is_hurried = self.mode() == Mode::Writing
             && matches!(sheet.questions[0].query, Query::Read(_))
-            && self.this.deadline.is_some_and(|at| at < self.port.now() + self.port.timeout() / 2);
+            && matches!(self.this.deadline, Some(Deadline::Timeout(at)) if at < self.port.now() + self.port.timeout() / 2);
         let sheet = match self.call(Task::Ask(Some(self.this.caller), sheet)).await {
             Ok(Done::Answers(sheet)) => sheet,
             Ok(_) => unreachable!("questions were asked"),

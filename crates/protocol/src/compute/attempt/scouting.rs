@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::Try;
 use super::reading::Data;
+use super::{Deadline, Try};
 use crate::compute::port::{Failure, Port, Query, Question, deadline};
 use crate::message::{Read, When};
 use crate::space::Extent;
@@ -56,7 +56,7 @@ impl<P: Port> Try<P> {
     ) -> Result<bool, Failure> {
         ranges.iter().try_for_each(|&(offset, len)| self.check_range(offset, len as u64))?;
         let now = self.port.now();
-        self.this.deadline = Some(end.min(now + *patience));
+        self.this.deadline = Some(Deadline::Chosen(end.min(now + *patience)));
         *patience *= 2;
         Ok(now < end
             && extents(ranges).all(|extent| self.shared.is_reachable(self.this.chart.home_of(extent.page))))
