@@ -91,7 +91,10 @@ pub(crate) struct Context {
     pub fit: bool,
     /// Lately it lost packets, had a slow disk, or was catching up after an absence.
     pub strained: bool,
+    /// Lately it lost packets on most of its links.
     pub lossy: bool,
+    /// It still does.
+    pub losing: bool,
     pub ailment: Option<Ailment>,
     /// How much longer than usual a silence must last to count, because the root's pulses have been late.
     pub slack: Now,
@@ -128,6 +131,7 @@ impl Context {
             fit: true,
             strained: false,
             lossy: false,
+            losing: false,
             ailment: None,
             slack: Now::ZERO,
             disk_low: false,

@@ -77,8 +77,8 @@ pub struct Condition {
     pub fit: bool,
     /// It should lead only in need: lately it lost packets, had a slow disk, or was catching up after an absence.
     pub strained: bool,
-    /// Lately it lost packets on most of its links.
-    pub lossy: bool,
+    /// It is losing packets on most of its links.
+    pub losing: bool,
     pub disk_low: bool,
 }
 

@@ -22,13 +22,21 @@ const PENALTY: Duration = Duration::from_secs(5);
 const BREATHER: Duration = Duration::from_secs(1);
 const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
 
-/// A link is judged by this many samples.
+/// A link's bad samples are counted among this many.
 const SAMPLES: u32 = 10;
+/// They count only while there is one among this many.
+const RECENT_SAMPLES: usize = 3;
 /// A sample is bad if one segment in this many was sent again.
 const BAD_ONE_IN: u32 = 25;
-/// How many bad samples make a link suspect, and lossy.
+/// How many bad samples make a link suspect.
 const SUSPECT_SAMPLES: u32 = 2;
+/// A node hands over once its worst link has had this many, and its next worst one fewer.
 const LOSSY_SAMPLES: u32 = 4;
+/// How long after its losses a node goes on wanting to hand over. Long enough to step down if that fails.
+const AILING_FOR: Duration = Duration::from_millis(300);
+/// How long after them it is of no use even to a lossy leader. Longer, so that the end of a loss that all suffered moves
+/// nothing, but short, or one fault would leave the next without a cure.
+const NO_BETTER_FOR: Duration = Duration::from_millis(600);
 
 /// What the other end said of a link holds this long: its next word has to cross that link.
 const HEARSAY_LIFE: Duration = Duration::from_millis(500);
@@ -51,14 +59,26 @@ struct Link {
     /// One bit for each sample, the latest lowest.
     busy: u32,
     bad: u32,
+    /// How many segments the latest samples had.
+    sent: [u32; RECENT_SAMPLES],
     /// How many bad samples the other end has had, and when it said so.
     hearsay: Option<(u32, Now)>,
 }
 
 impl Link {
+    fn own_bad_samples(&self) -> u32 {
+        if self.bad.trailing_zeros() < RECENT_SAMPLES as u32 { self.bad.count_ones() } else { 0 }
+    }
+
     /// In the worse direction.
     fn bad_samples(&self) -> u32 {
-        self.bad.count_ones().max(self.hearsay.map_or(0, |(samples, _)| samples))
+        self.own_bad_samples().max(self.hearsay.map_or(0, |(samples, _)| samples))
+    }
+
+    /// How far it speaks for this node, up to [`BAD_ONE_IN`]. A few heartbeats get through any loss, and prove little.
+    fn clean_segments(&self) -> u32 {
+        let sent = self.sent.into_iter().fold(0, u32::saturating_add);
+        if self.bad_samples() == 0 { sent.min(BAD_ONE_IN) } else { 0 }
     }
 }
 
@@ -78,8 +98,9 @@ pub(super) struct Health {
     links: BTreeMap<NodeId, Link>,
     pulses: Rhythm,
     disk_slow_until: Now,
-    lossy_until: Now,
-    suspect_until: Now,
+    /// When the losses were last this node's fault by the higher threshold, and by either.
+    lossy_at: Option<Now>,
+    suspect_at: Option<Now>,
     strained_until: Now,
 }
 
@@ -111,10 +132,10 @@ impl Health {
         self.links.entry(node).and_modify(|link| link.hearsay = Some((bad_samples.into(), now)));
     }
 
-    /// The nodes to which this one is losing packets, each with its bad samples.
+    /// The nodes to which this one is losing packets, each with its bad samples: none if that has just stopped.
     pub fn losing(&self) -> impl Iterator<Item = (NodeId, u8)> {
-        let bad = self.links.iter().map(|(&node, link)| (node, link.bad.count_ones()));
-        bad.filter(|&(_, samples)| samples >= SUSPECT_SAMPLES).map(|(node, samples)| (node, samples as u8))
+        let suspect = self.links.iter().filter(|(_, link)| link.bad.count_ones() >= SUSPECT_SAMPLES);
+        suspect.map(|(&node, link)| (node, link.own_bad_samples() as u8))
     }
 
     /// Both ends of a link know of its losses. The one to blame is the one that has them on most of its links.
@@ -122,30 +143,38 @@ impl Health {
         let older = |bits: u32| (bits << 1) & ((1 << SAMPLES) - 1);
         for link in self.links.values_mut() {
             (link.busy, link.bad) = (older(link.busy), older(link.bad));
+            link.sent.rotate_right(1);
+            link.sent[0] = 0;
             link.hearsay.take_if(|(_, at)| now > *at + HEARSAY_LIFE);
         }
-        for LinkSample { node, sent, sent_again } in samples.filter(|sample| sample.sent > 0) {
+        for LinkSample { node, sent, sent_again } in samples.filter(|it| it.sent > 0 || it.sent_again > 0) {
             let link = self.links.entry(node).or_default();
-            link.busy |= 1;
+            (link.busy, link.sent[0]) = (link.busy | 1, sent);
             link.bad |= u32::from(sent_again.saturating_mul(BAD_ONE_IN) >= sent);
         }
         self.links.retain(|_, link| link.busy != 0);
 
-        let (suspect, lossy) = (self.verdict(SUSPECT_SAMPLES), self.verdict(LOSSY_SAMPLES));
+        let verdict = self.verdict();
+        let has_lasted = self.links_with(LOSSY_SAMPLES) >= 1 && self.links_with(LOSSY_SAMPLES - 1) >= 2;
         // A node that has handed everything over may have only one link in use.
-        if lossy == Verdict::Ours || (now < self.lossy_until && suspect != Verdict::Sound) {
-            self.lossy_until = now + PENALTY;
+        let goes_on = verdict != Verdict::Sound && is_within(self.lossy_at, PENALTY, now);
+        if (verdict == Verdict::Ours && has_lasted) || goes_on {
+            self.lossy_at = Some(now);
         }
-        if suspect == Verdict::Ours {
-            self.suspect_until = now + PENALTY;
+        if verdict == Verdict::Ours || goes_on {
+            self.suspect_at = Some(now);
         }
     }
 
-    /// Whether most of the links that had this many busy samples had this many bad ones.
-    fn verdict(&self, samples: u32) -> Verdict {
-        let judged = || self.links.values().filter(|link| link.busy.count_ones() >= samples);
-        match judged().filter(|link| link.bad_samples() >= samples).count() {
-            bad if bad * 2 <= judged().count() => Verdict::Sound,
+    fn links_with(&self, bad_samples: u32) -> u32 {
+        self.links.values().filter(|link| link.bad_samples() >= bad_samples).count() as u32
+    }
+
+    /// Whether the suspect links outweigh the clean ones.
+    fn verdict(&self) -> Verdict {
+        let clean: u32 = self.links.values().map(Link::clean_segments).sum();
+        match self.links_with(SUSPECT_SAMPLES) {
+            suspect if suspect * BAD_ONE_IN <= clean => Verdict::Sound,
             1 => Verdict::EitherEnd,
             _ => Verdict::Ours,
         }
@@ -164,28 +193,34 @@ impl Health {
         }
         cx.disk_behind = self.unflushed_bytes > MAX_UNFLUSHED_BYTES;
         cx.fit = !is_resting && !cx.disk_low && !misses_root && cx.now >= self.disk_slow_until;
-        cx.lossy = cx.now < self.suspect_until.max(self.lossy_until);
+        cx.lossy = is_within(self.suspect_at, PENALTY, cx.now);
+        cx.losing = is_within(self.suspect_at, NO_BETTER_FOR, cx.now);
         cx.strained = cx.lossy || cx.now < self.strained_until;
 
         // Commits need not wait for a leader's own disk, until what it has yet to write is too much to hold.
         let is_backed_up = flush_wait > failover && self.unflushed_bytes > MAX_UNFLUSHED_BYTES / 4;
-        // Only while it lasts: when a loss that all suffered ends, their penalties do not run out together.
-        let is_losing = cx.now + PENALTY < self.lossy_until + BREATHER;
         // On links that work, the pulses are only queued behind a bulk of data.
         let root_patience = (failover + cx.slack) * if is_linked { 8 } else { 2 };
         let ailments = [
             (is_resting, Ailment::Resting),
             (cx.disk_low, Ailment::FullDisk),
             (root_silence >= root_patience, Ailment::NoRoot),
-            (is_losing, Ailment::LostPackets),
+            (is_within(self.lossy_at, AILING_FOR, cx.now), Ailment::LostPackets),
             (is_backed_up || flush_wait > failover * 4, Ailment::StuckDisk),
         ];
         cx.ailment = ailments.into_iter().find_map(|(has, ailment)| has.then_some(ailment));
     }
 }
 
+fn is_within(since: Option<Now>, span: Duration, now: Now) -> bool {
+    since.is_some_and(|since| now < since + span)
+}
+
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     /// Feeds a second of samples, in which each link sends 50 segments and repeats this many.
@@ -202,8 +237,17 @@ mod tests {
         for repeats in [&[10, 0][..], &[10], &[10, 10, 0, 0, 0], &[1, 1]] {
             let mut health = Health::default();
             second(&mut health, repeats, Now::ZERO);
-            assert_eq!((health.lossy_until, health.suspect_until), (Now::ZERO, Now::ZERO), "{repeats:?}");
+            assert_eq!((health.lossy_at, health.suspect_at), (None, None), "{repeats:?}");
         }
+    }
+
+    #[test]
+    fn a_node_is_not_blamed_for_two_peers_that_are_lossy_in_turn() {
+        let mut health = Health::default();
+        second(&mut health, &[10, 0, 0], Now::ZERO);
+        second(&mut health, &[0, 10, 0], Now::from_secs(1));
+        assert_eq!(health.lossy_at, None);
+        assert!(!is_within(health.suspect_at, NO_BETTER_FOR, Now::from_millis(1700)));
     }
 
     #[test]
@@ -211,8 +255,32 @@ mod tests {
         let mut health = Health::default();
         second(&mut health, &[10, 10], Now::ZERO);
         (1..20).for_each(|nth| second(&mut health, &[10], Now::from_secs(nth)));
-        assert!(health.lossy_until > Now::from_secs(20));
+        assert!(is_within(health.lossy_at, AILING_FOR, Now::from_secs(20)));
         (20..30).for_each(|nth| second(&mut health, &[0], Now::from_secs(nth)));
-        assert!(health.lossy_until < Now::from_secs(30));
+        assert!(!is_within(health.suspect_at, PENALTY, Now::from_secs(30)));
+    }
+
+    /// How many samples it takes to notice that a fifth of all is lost, if each link sends this much in each.
+    fn samples_to_notice(links: &[u32], rng: &mut SmallRng) -> u32 {
+        let mut health = Health::default();
+        second(&mut health, &vec![0; links.len()], Now::ZERO);
+        let noticed = (1..100).find(|&nth| {
+            let samples = (0..).zip(links).map(|(node, &sent)| {
+                let sent_again = (0..sent).filter(|_| rng.random_ratio(1, 5)).count() as u32;
+                LinkSample { node, sent, sent_again }
+            });
+            health.note_links(samples, Now::from_secs(1) + LinkSample::INTERVAL * nth);
+            health.lossy_at.is_some()
+        });
+        noticed.unwrap_or(100)
+    }
+
+    #[test]
+    fn links_that_carry_only_heartbeats_do_not_hide_a_loss() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for links in [&[20, 20, 20, 1, 1, 1, 1, 1][..], &[10, 10, 2, 2, 1, 1, 1, 1]] {
+            let slowest = (0..1000).map(|_| samples_to_notice(links, &mut rng)).max();
+            assert!(slowest <= Some(SAMPLES), "{slowest:?} samples with {links:?}");
+        }
     }
 }

@@ -43,13 +43,21 @@ pub(super) struct Election {
     elected_at: Option<Now>,
     heartbeat_at: Now,
     greet_at: Now,
-    handed_over_at: Option<Now>,
+    /// When a hand-over last began, and for what ailment.
+    handed_over: Option<(Now, Option<Ailment>)>,
     /// A leader's commit index at each of the last few ticks, oldest first.
     commits: std::collections::VecDeque<u64>,
 }
 
 pub(super) fn heartbeat_interval(cx: &Context) -> Duration {
     cx.failover() / HEARTBEATS_PER_FAILOVER
+}
+
+impl PeerState {
+    /// It would do better than a leader that loses packets.
+    fn is_sound(&self) -> bool {
+        !self.losing && !self.disk_low
+    }
 }
 
 impl Replica {
@@ -170,45 +178,48 @@ impl Replica {
             self.raft.ping();
         }
 
-        let since_hand_over = self.election.handed_over_at.map_or(Duration::MAX, |at| cx.now - at);
-        if since_hand_over >= HAND_OVER_LIMIT {
-            if self.raft.raft.lead_transferee.is_some()
-                && cx.ailment == Some(Ailment::LostPackets)
-                && self.abdicate(cx)
+        self.consider_hand_over(cx);
+    }
+
+    fn consider_hand_over(&mut self, cx: &mut Context) {
+        let is_lossy = cx.ailment == Some(Ailment::LostPackets);
+        if let Some((began, ailment)) = self.election.handed_over {
+            if cx.now < began + HAND_OVER_LIMIT
+                || (is_lossy && self.raft.raft.lead_transferee.is_some() && self.abdicate(cx))
             {
                 return;
             }
             self.raft.raft.abort_leader_transfer();
-        }
-        if since_hand_over < HAND_OVER_INTERVAL {
-            return;
+            // The losses may be why the last one failed, before they were noticed.
+            if cx.now < began + HAND_OVER_INTERVAL && (!is_lossy || ailment == cx.ailment) {
+                return;
+            }
         }
         if let Some(successor) = self.successor(cx) {
             tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, "handing over");
-            self.election.handed_over_at = Some(cx.now);
+            self.election.handed_over = Some((cx.now, cx.ailment));
             self.raft.transfer_leader(raft_id(successor));
-        } else if cx.ailment == Some(Ailment::LostPackets) && self.has_well_follower() && self.abdicate(cx) {
+        } else if is_lossy && self.has_sound_follower(cx) && self.abdicate(cx) {
             // That follower was behind, and the losses might have kept it so.
-            self.election.handed_over_at = Some(cx.now);
+            self.election.handed_over = Some((cx.now, cx.ailment));
         }
     }
 
-    fn has_well_follower(&self) -> bool {
-        self.members
-            .voters
-            .iter()
-            .filter_map(|node| self.peers.get(node))
-            .any(|peer| peer.well_since.is_some())
+    fn has_sound_follower(&self, cx: &Context) -> bool {
+        self.live_followers(cx).any(|(_, peer)| peer.is_sound() && peer.fit_since.is_some())
+    }
+
+    fn live_followers(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &PeerState)> {
+        let others = self.members.voters.iter().filter(|&&node| node != cx.me());
+        others
+            .filter_map(|node| Some((*node, self.peers.get(node)?)))
+            .filter(|(_, peer)| peer.follower_heard.is_some_and(|at| cx.now < at + cx.failover() * 2))
     }
 
     /// A hand-over needs the very links that are losing packets. The followers have sound ones, so if they are a majority
     /// this leader leaves the election to them. Returns whether it did.
     fn abdicate(&mut self, cx: &mut Context) -> bool {
-        let is_alive = |node: &NodeId| {
-            let heard = self.peers.get(node).and_then(|peer| peer.follower_heard);
-            *node != cx.me() && heard.is_some_and(|at| cx.now < at + cx.failover() * 2)
-        };
-        let alive = || self.members.voters.iter().copied().filter(is_alive);
+        let alive = || self.live_followers(cx).map(|(node, _)| node);
         let matched =
             |node: &NodeId| self.raft.raft.prs().get(raft_id(*node)).map(|progress| progress.matched);
         let Some(best) =
@@ -247,7 +258,7 @@ impl Replica {
         let tolerable = || {
             candidates().find(|(_, peer)| match ailment {
                 // If this node leads the root too, its losses are what make the others unfit.
-                Some(Ailment::LostPackets) => !peer.lossy && !peer.disk_low,
+                Some(Ailment::LostPackets) => peer.is_sound(),
                 Some(Ailment::StuckDisk) => false,
                 _ => !stays && has_lasted(peer.fit_since),
             })

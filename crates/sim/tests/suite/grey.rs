@@ -242,6 +242,30 @@ fn a_lossy_leader_steps_down_even_if_its_only_sound_follower_has_fallen_behind()
 }
 
 #[test]
+fn a_lossy_leader_hands_over_to_followers_that_were_lossy_a_moment_ago() {
+    let (mut world, ..) = stage();
+    world.run_for(SECOND);
+    lose_packets(&mut world, &[1], SECOND);
+    lose_packets(&mut world, &[2], SECOND);
+    lose_packets(&mut world, &[0], 700 * MILLI);
+    assert!(world.leader(HOME).is_some_and(|leader| leader != 0));
+}
+
+#[test]
+fn a_hand_back_that_failed_does_not_keep_a_lossy_leader_in_its_place() {
+    let (mut world, ..) = stage();
+    world.run_for(SECOND);
+    world.pause(Peer::Node(0));
+    world.run_for(2 * SECOND);
+    world.resume(Peer::Node(0));
+    let is_hand_back = |letter: &Letter| is_raft(letter, "take-over") && letter.to == Peer::Node(0);
+    world.intercept(is_hand_back);
+    assert!(world.run_until_sent(10 * SECOND, is_hand_back).is_some());
+    lose_packets(&mut world, &[1], 800 * MILLI);
+    assert!(world.leader(HOME).is_some_and(|leader| leader != 1));
+}
+
+#[test]
 fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
     let (mut world, ..) = stage();
     world.run_for(SECOND);
