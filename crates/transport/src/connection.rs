@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use crate::frames::{self, FrameError, Splitter};
 use crate::greeting::Mark;
+use crate::losses::{Haste, Losses};
 use crate::records::Records;
 use crate::tls::{self, Credentials, Handshake};
 use crate::{Counters, Refusal, socket};
@@ -89,7 +90,8 @@ pub struct Connection {
     pub in_flight: bool,
     /// While the other machine does not answer: since when, and how much it had acknowledged then.
     silence: Option<(Instant, u64)>,
-    losses: socket::Losses,
+    losses: Losses,
+    haste: Haste,
 }
 
 impl Connection {
@@ -106,7 +108,8 @@ impl Connection {
             writable: true,
             in_flight: false,
             silence: None,
-            losses: Default::default(),
+            losses: Losses::default(),
+            haste: Haste::default(),
         }
     }
 
@@ -205,9 +208,13 @@ impl Connection {
         self.losses.take(socket::delivery(&self.stream).segments)
     }
 
-    /// For how long the other machine has been seen not to answer. Asks the kernel, so call it sparingly.
-    pub fn silent_for(&mut self, now: Instant) -> Duration {
+    /// Adapts to lost packets, and returns for how long the other machine has been seen not to answer. Asks the kernel,
+    /// so call it sparingly.
+    pub fn check(&mut self, now: Instant) -> Duration {
         let delivery = socket::delivery(&self.stream);
+        if let Some(is_hasty) = self.haste.review(delivery.segments, now) {
+            socket::set_haste(&self.stream, is_hasty);
+        }
         self.in_flight = !delivery.all_acked;
         self.silence = match self.silence {
             _ if !delivery.unanswered => None,

@@ -17,6 +17,7 @@ mod connection;
 mod endpoint;
 pub mod frames;
 pub mod greeting;
+mod losses;
 mod outbox;
 mod pacer;
 mod records;

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsRawFd;
+use std::ptr;
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
@@ -16,6 +17,8 @@ const KEEPALIVE: TcpKeepalive =
 const TCP_RTO_MIN_US: libc::c_int = 45;
 /// Just above the 40 ms for which the other end may delay an acknowledgement.
 const MIN_RETRANSMIT_US: libc::c_int = 50_000;
+/// The kernel takes no less than two of its ticks, which are 10 ms at most.
+const HASTY_RETRANSMIT_US: [libc::c_int; 2] = [8_000, 20_000];
 
 /// Listens on `address`, or on every address if this machine does not have that one (as behind NAT).
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -52,19 +55,22 @@ fn open(address: SocketAddr) -> io::Result<Socket> {
     // The rest only make recovery quicker, and not every kernel has them.
     let _ = socket.set_tcp_keepalive(&KEEPALIVE);
     let _ = socket.set_tcp_thin_linear_timeouts(true);
-    let value = MIN_RETRANSMIT_US;
-    // SAFETY: the pointer and the length describe `value`, which outlives the call.
-    unsafe {
-        let len = size_of_val(&value) as libc::socklen_t;
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            TCP_RTO_MIN_US,
-            (&raw const value).cast(),
-            len,
-        );
-    }
+    set_haste(&socket, false);
     Ok(socket)
+}
+
+/// Sets how soon the kernel may repeat a segment. Its delay for acknowledgements follows.
+pub fn set_haste(socket: &impl AsRawFd, is_hasty: bool) {
+    let set = |value: &libc::c_int| {
+        let (fd, len) = (socket.as_raw_fd(), size_of_val(value) as libc::socklen_t);
+        // SAFETY: the pointer and the length describe `value`, which outlives the call.
+        unsafe {
+            libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, ptr::from_ref(value).cast(), len) == 0
+        }
+    };
+    if !(is_hasty && HASTY_RETRANSMIT_US.iter().any(set)) {
+        set(&MIN_RETRANSMIT_US);
+    }
 }
 
 /// Makes closing discard what is unsent, so that the kernel does not deliver it long after we gave up.
@@ -92,33 +98,9 @@ pub struct Segments {
     /// The bytes that have been sent at least once, and those of them that are acknowledged.
     pub sent_bytes: u64,
     pub acked_bytes: u64,
-}
-
-/// Tells lost segments from late ones, however late.
-///
-/// The other end reports a needless repeat before it acknowledges anything that was sent after that repeat. So repeats
-/// count as losses only once such later bytes are acknowledged.
-#[derive(Default)]
-pub struct Losses {
-    sent: u32,
-    /// The totals as of the repeats that are to be judged next.
-    awaited: Segments,
-    /// How many losses have been told of in all.
-    told: u32,
-}
-
-impl Losses {
-    /// How many segments were sent since the last call, and how many are newly known to have been lost.
-    pub fn take(&mut self, now: Segments) -> (u32, u32) {
-        let mut lost = 0;
-        // The handshake may count as one acknowledged byte.
-        if now.acked_bytes > self.awaited.sent_bytes + 1 {
-            let repeated = std::mem::replace(&mut self.awaited, now).repeated;
-            lost = (repeated.wrapping_sub(now.needless).wrapping_sub(self.told) as i32).max(0) as u32;
-            self.told = self.told.wrapping_add(lost);
-        }
-        (now.sent.wrapping_sub(std::mem::replace(&mut self.sent, now.sent)), lost)
-    }
+    /// With data, and those of them that came after a gap.
+    pub received: u32,
+    pub out_of_order: u32,
 }
 
 /// The start of Linux's `struct tcp_info`, which the C libraries declare only in part.
@@ -136,12 +118,15 @@ struct TcpInfo {
     bytes_acked: u64,
     _received: [u32; 4],
     notsent_bytes: u32,
-    _least_rtt_and_data_in: [u32; 2],
+    _least_rtt: u32,
+    data_segs_in: u32,
     data_segs_out: u32,
     _rates_and_totals: [u64; 5],
     bytes_sent: u64,
     bytes_retrans: u64,
     dsack_dups: u32,
+    _reord_seen: u32,
+    rcv_ooopack: u32,
 }
 
 pub fn delivery(stream: &TcpStream) -> Delivery {
@@ -168,6 +153,8 @@ pub fn delivery(stream: &TcpStream) -> Delivery {
             needless: info.dsack_dups,
             sent_bytes: info.bytes_sent.saturating_sub(info.bytes_retrans),
             acked_bytes: info.bytes_acked,
+            received: info.data_segs_in,
+            out_of_order: info.rcv_ooopack,
         },
     }
 }
@@ -182,23 +169,5 @@ pub fn raise_file_limit() -> usize {
         libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
         let raised = libc::rlimit { rlim_cur: limit.rlim_max.min(ENOUGH).max(limit.rlim_cur), ..limit };
         (if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised } else { limit }).rlim_cur as usize
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Three segments are repeated, nothing is heard for five samples, and then all is acknowledged.
-    fn losses_with(needless: u32) -> u32 {
-        let waiting = Segments { sent: 9, repeated: 3, needless: 0, sent_bytes: 900, acked_bytes: 500 };
-        let heard = Segments { sent: 10, needless, sent_bytes: 1000, acked_bytes: 1000, ..waiting };
-        let mut losses = Losses::default();
-        [waiting; 5].into_iter().chain([heard; 2]).map(|now| losses.take(now).1).sum()
-    }
-
-    #[test]
-    fn a_repeat_is_a_loss_only_if_the_first_copy_never_came() {
-        assert_eq!([0, 1, 3].map(losses_with), [3, 2, 0]);
     }
 }

@@ -148,7 +148,7 @@ impl Endpoint {
         let busy = self.connections.iter().filter(|(_, connection)| connection.in_flight);
         for key in busy.map(|(key, _)| key).collect::<Vec<_>>() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            let (silence, stage) = (connection.silent_for(now), connection.stage);
+            let (silence, stage) = (connection.check(now), connection.stage);
             match stage {
                 Stage::Link(..) if silence >= DROP_AFTER => self.fail(key, Failure::Stalled),
                 Stage::Link(Peer::Node(node), _) if silence >= REDIAL_AFTER => self.dial(node),
