@@ -113,7 +113,8 @@ fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anom
         let mut round = args.faults.clone();
         if round.is_empty() {
             round = Scenario::value_variants().iter().copied().filter(|one| one.fits(args).is_ok()).collect();
-            round.shuffle(&mut rng);
+            let shuffled = round.iter().take_while(|&&one| one != Scenario::FIRST_UNSHUFFLED).count();
+            round[..shuffled].shuffle(&mut rng);
         }
         for scenario in round.into_iter().take_while(|_| !time_is_up()) {
             let at = started.elapsed().as_secs_f64();

@@ -115,9 +115,16 @@ pub enum Scenario {
     CutGridLink,
     /// Stop all of a cell's nodes for 10 s
     PauseCell,
+    /// Lose 10% or 20% of a compute node's packets. Its own sections must keep the bound too
+    LossyCompute,
+    /// Lose 5% or 10% of all packets, so that no other leader would do better
+    LossEverywhere,
 }
 
 impl Scenario {
+    /// Those from this one on are not shuffled, so that seeds which once failed keep their order.
+    pub const FIRST_UNSHUFFLED: Scenario = Scenario::LossyCompute;
+
     fn needs_cells(self) -> bool {
         use Scenario::*;
         matches!(
@@ -192,6 +199,8 @@ impl Trial<'_, '_> {
             Scenario::PacketLoss => self.lose_packets(any_leader, networks::Way::Both),
             Scenario::IncomingLoss => self.lose_packets(any_leader, networks::Way::In),
             Scenario::OutgoingLoss => self.lose_packets(any_leader, networks::Way::Out),
+            Scenario::LossyCompute => self.lose_computes_packets(compute),
+            Scenario::LossEverywhere => self.lose_everybodys_packets(),
             Scenario::LatePackets => self.delay_packets(),
             Scenario::ErraticDisks => self.erratic_disks(),
             Scenario::SlowDisk => self.slow_disk(any_leader),

@@ -85,7 +85,23 @@ impl Trial<'_, '_> {
             Way::Out => (self.pick(&[10, 20]), "on the way from"),
         };
         self.say(format_args!("{percent}% {words} {node}"));
-        network::drop_packets(&way.between(&[node], &self.all_but(&[node])).1, percent)?;
+        self.hold_lossy(&way.between(&[node], &self.all_but(&[node])).1, percent)
+    }
+
+    pub(super) fn lose_computes_packets(&mut self, compute: Host) -> Result<()> {
+        let percent = self.pick(&[10, 20]);
+        self.say(format_args!("{percent}% each way at {compute}"));
+        self.hold_lossy(&Way::Both.between(&[compute], &self.all_but(&[compute])).1, percent)
+    }
+
+    pub(super) fn lose_everybodys_packets(&mut self) -> Result<()> {
+        let (percent, hosts) = (self.pick(&[5, 10]), self.lab.hosts());
+        self.say(format_args!("{percent}% on every link"));
+        self.hold_lossy(&[(&hosts, &hosts)], percent)
+    }
+
+    fn hold_lossy(&mut self, directions: &[Direction], percent: u32) -> Result<()> {
+        network::drop_packets(directions, percent)?;
         self.hold(SILENCE)?;
         self.heal_network()
     }
