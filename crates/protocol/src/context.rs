@@ -91,10 +91,8 @@ pub(crate) struct Context {
     pub fit: bool,
     /// Lately it lost packets, had a slow disk, or was catching up after an absence.
     pub strained: bool,
-    /// Lately it lost packets on most of its links.
+    /// It is losing packets on most of its links.
     pub lossy: bool,
-    /// It still does.
-    pub losing: bool,
     pub ailment: Option<Ailment>,
     /// How much longer than usual a silence must last to count, because the root's pulses have been late.
     pub slack: Now,
@@ -131,7 +129,6 @@ impl Context {
             fit: true,
             strained: false,
             lossy: false,
-            losing: false,
             ailment: None,
             slack: Now::ZERO,
             disk_low: false,

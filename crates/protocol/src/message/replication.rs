@@ -78,7 +78,7 @@ pub struct Condition {
     /// It should lead only in need: lately it lost packets, had a slow disk, or was catching up after an absence.
     pub strained: bool,
     /// It is losing packets on most of its links.
-    pub losing: bool,
+    pub lossy: bool,
     pub disk_low: bool,
 }
 

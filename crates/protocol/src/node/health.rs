@@ -34,9 +34,9 @@ const SUSPECT_SAMPLES: u32 = 2;
 const LOSSY_SAMPLES: u32 = 4;
 /// How long after its losses a node goes on wanting to hand over. Long enough to step down if that fails.
 const AILING_FOR: Duration = Duration::from_millis(300);
-/// How long after them it is of no use even to a lossy leader. Longer, so that the end of a loss that all suffered moves
-/// nothing, but short, or one fault would leave the next without a cure.
-const NO_BETTER_FOR: Duration = Duration::from_millis(600);
+/// How long after them it is gone round, and of no use even to a lossy leader. Longer, so that the end of a loss that all
+/// suffered moves nothing, but short, or one fault would leave no way round the next.
+const SHUNNED_FOR: Duration = Duration::from_millis(600);
 
 /// What the other end said of a link holds this long: its next word has to cross that link.
 const HEARSAY_LIFE: Duration = Duration::from_millis(500);
@@ -193,9 +193,8 @@ impl Health {
         }
         cx.disk_behind = self.unflushed_bytes > MAX_UNFLUSHED_BYTES;
         cx.fit = !is_resting && !cx.disk_low && !misses_root && cx.now >= self.disk_slow_until;
-        cx.lossy = is_within(self.suspect_at, PENALTY, cx.now);
-        cx.losing = is_within(self.suspect_at, NO_BETTER_FOR, cx.now);
-        cx.strained = cx.lossy || cx.now < self.strained_until;
+        cx.lossy = is_within(self.suspect_at, SHUNNED_FOR, cx.now);
+        cx.strained = is_within(self.suspect_at, PENALTY, cx.now) || cx.now < self.strained_until;
 
         // Commits need not wait for a leader's own disk, until what it has yet to write is too much to hold.
         let is_backed_up = flush_wait > failover && self.unflushed_bytes > MAX_UNFLUSHED_BYTES / 4;
@@ -247,7 +246,7 @@ mod tests {
         second(&mut health, &[10, 0, 0], Now::ZERO);
         second(&mut health, &[0, 10, 0], Now::from_secs(1));
         assert_eq!(health.lossy_at, None);
-        assert!(!is_within(health.suspect_at, NO_BETTER_FOR, Now::from_millis(1700)));
+        assert!(!is_within(health.suspect_at, SHUNNED_FOR, Now::from_millis(1700)));
     }
 
     #[test]

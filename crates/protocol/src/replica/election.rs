@@ -56,7 +56,7 @@ pub(super) fn heartbeat_interval(cx: &Context) -> Duration {
 impl PeerState {
     /// It would do better than a leader that loses packets.
     fn is_sound(&self) -> bool {
-        !self.losing && !self.disk_low
+        !self.lossy && !self.disk_low
     }
 }
 

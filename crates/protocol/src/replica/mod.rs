@@ -105,7 +105,7 @@ struct PeerState {
     /// Of its heartbeats, or of its answers to ours.
     heartbeats: Rhythm,
     disk_low: bool,
-    losing: bool,
+    lossy: bool,
     fit_since: Option<Now>,
     /// Fit, and not strained either.
     well_since: Option<Now>,
@@ -230,7 +230,7 @@ impl Replica {
         self.notice_life(from, message.from_life, cx);
         let for_this_life = message.to_life == self.life;
         let peer = self.peers.entry(from).or_default();
-        (peer.disk_low, peer.losing) = (message.condition.disk_low, message.condition.losing);
+        (peer.disk_low, peer.lossy) = (message.condition.disk_low, message.condition.lossy);
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.now));
         let is_well = message.condition.fit && !message.condition.strained;
         peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.now));
@@ -314,7 +314,7 @@ impl Replica {
             condition: Condition {
                 fit: cx.fit && self.is_confirmed(),
                 strained: cx.strained,
-                losing: cx.losing,
+                lossy: cx.lossy,
                 disk_low: cx.disk_low,
             },
             body,
