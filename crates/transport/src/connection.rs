@@ -7,7 +7,7 @@
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::NodeId;
+use holdfast_protocol::{NodeId, Peer};
 use mio::net::TcpStream;
 use serde::Serialize;
 
@@ -53,7 +53,31 @@ pub enum Stage {
     AwaitingHello(NodeId),
     AwaitingVerdict(NodeId),
     /// The mark is the other end's: its dials up to there are void.
-    Link(holdfast_protocol::Peer, Mark),
+    Link(Peer, Mark),
+    Spare(Peer, Spare),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spare {
+    Connecting,
+    AwaitingHello,
+    Dialled,
+    Accepted,
+}
+
+impl Stage {
+    pub fn carries_messages(self) -> bool {
+        matches!(self, Stage::Link(..) | Stage::Spare(_, Spare::Dialled | Spare::Accepted))
+    }
+}
+
+/// Places in a link's two streams of frames, counted in bytes from the end of the greeting.
+#[derive(Default)]
+pub struct Offsets {
+    pub written: u64,
+    pub read: u64,
+    /// Ahead of `read` while a spare is quicker than the link.
+    pub delivered: u64,
 }
 
 enum Tls {
@@ -75,6 +99,9 @@ pub enum Received {
 pub struct Connection {
     pub stream: TcpStream,
     pub stage: Stage,
+    /// Of a link: its dialler's mark, by which both ends know it.
+    pub name: Mark,
+    pub offsets: Offsets,
     pub splitter: Splitter,
     tls: Tls,
     /// The start of a record.
@@ -99,6 +126,8 @@ impl Connection {
         Connection {
             stream,
             stage,
+            name: Mark::default(),
+            offsets: Offsets::default(),
             splitter: Splitter::default(),
             tls: Tls::Silent,
             unopened: Vec::new(),
@@ -117,15 +146,29 @@ impl Connection {
         matches!(self.tls, Tls::Silent)
     }
 
-    pub fn is_connected(&self) -> io::Result<bool> {
-        self.stream.take_error()?.map_or_else(|| Ok(self.stream.peer_addr().is_ok()), Err)
+    pub fn is_lossy(&self) -> bool {
+        self.haste.is_on()
     }
 
-    pub fn begin_handshake(&mut self, credentials: &Credentials) -> Result<(), Failure> {
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Begins the handshake on a socket that we dialled. False if TCP has yet to connect.
+    pub fn begin_handshake(
+        &mut self,
+        credentials: &Credentials,
+        counters: &mut Counters,
+    ) -> Result<bool, Failure> {
+        self.readable = false;
+        if !self.stream.take_error()?.map_or_else(|| Ok(self.stream.peer_addr().is_ok()), Err)? {
+            return Ok(false);
+        }
         let mut handshake = Handshake::dial(credentials)?;
         handshake.advance(&[], &mut self.unsent)?;
         self.tls = Tls::Handshake(handshake);
-        Ok(())
+        self.write_unsent(counters);
+        Ok(true)
     }
 
     /// Reads once.
@@ -184,9 +227,13 @@ impl Connection {
         self.writable
     }
 
-    /// Seals `plain` in `scratch` and writes it. Only after [`Connection::write_unsent`] returned true.
+    /// Seals `plain` in `scratch` and writes it, or keeps it if [`Connection::write_unsent`] has just returned false.
     pub fn write_plain(&mut self, plain: &[u8], scratch: &mut Vec<u8>, counters: &mut Counters) {
         let Tls::Secure(records) = &mut self.tls else { unreachable!("a link is secure") };
+        self.offsets.written += plain.len() as u64;
+        if !self.writable {
+            return records.seal(plain, &mut self.unsent);
+        }
         scratch.clear();
         records.seal(plain, scratch);
         self.write(scratch, counters);
@@ -212,7 +259,10 @@ impl Connection {
     /// so call it sparingly.
     pub fn check(&mut self, now: Instant) -> Duration {
         let delivery = socket::delivery(&self.stream);
-        if let Some(is_hasty) = self.haste.review(delivery.segments, now) {
+        if let Stage::Link(peer, _) = self.stage
+            && let Some(is_hasty) = self.haste.review(delivery.segments, now)
+        {
+            tracing::info!(?peer, "{}", if is_hasty { "losing packets" } else { "no longer losing packets" });
             socket::set_haste(&self.stream, is_hasty);
         }
         self.in_flight = !delivery.all_acked;

@@ -14,6 +14,13 @@ pub enum FrameError {
     Malformed(#[from] message::Malformed),
     #[error("a frame goes on after its message")]
     Trailing,
+    #[error("a frame ends within its heading")]
+    Short,
+}
+
+/// How much of the stream the frame with this body takes.
+pub fn size_of(body: &[u8]) -> u64 {
+    (LENGTH_BYTES + body.len()) as u64
 }
 
 /// Appends `value` to `out` as one frame, or nothing if it is too long.

@@ -14,10 +14,12 @@ pub struct Hello {
     pub cluster: ClusterId,
     pub from: Peer,
     pub mark: Mark,
+    /// From a dialler that does not want a new link, but a spare for the one whose dialler had this mark.
+    pub spare_for: Option<Mark>,
 }
 
 /// A moment in a process's life, by which to tell a new dial from one that its maker has given up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     /// Drawn at random when the process starts.
     pub life: u64,

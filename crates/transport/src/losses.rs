@@ -48,6 +48,10 @@ pub struct Haste {
 }
 
 impl Haste {
+    pub fn is_on(&self) -> bool {
+        self.until.is_some()
+    }
+
     /// Whether to make haste, if that has changed.
     pub fn review(&mut self, totals: Segments, now: Instant) -> Option<bool> {
         let last = replace(&mut self.last, totals);

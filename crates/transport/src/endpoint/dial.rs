@@ -90,12 +90,9 @@ impl Endpoint {
     /// An attempt's socket has news.
     pub(super) fn connected(&mut self, key: Key, node: NodeId) -> Result<(), Failure> {
         let connection = &mut self.connections[key];
-        connection.readable = false;
-        if !connection.is_connected()? {
+        if !connection.begin_handshake(&self.credentials, &mut self.counters)? {
             return Ok(());
         }
-        connection.begin_handshake(&self.credentials)?;
-        connection.write_unsent(&mut self.counters);
         connection.stage = Stage::AwaitingHello(node);
         let dial = self.dial_mut(node);
         dial.greeting = Some(key);

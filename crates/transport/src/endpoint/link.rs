@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use holdfast_protocol::Peer;
 use holdfast_protocol::node::LinkSample;
 
-use super::{Endpoint, Event, Key};
+use super::{Endpoint, Event, Key, spares};
 use crate::connection::{Failure, Stage};
 use crate::greeting::{Mark, Verdict};
 use crate::{Refusal, frames, socket};
@@ -34,6 +34,7 @@ impl Endpoint {
                     Peer::Compute(_) => return Err(Refusal::OtherCluster.into()),
                 }
                 self.hello.mark.dials += 1;
+                self.connections[key].name = self.hello.mark;
                 self.connections[key].say(&self.hello);
                 self.connections[key].stage = Stage::AwaitingVerdict(node);
             }
@@ -44,14 +45,19 @@ impl Endpoint {
             }
             Stage::Stranger => {
                 let hello = self.hello.read_other(body)?;
+                if let Some(name) = hello.spare_for {
+                    return self.accept_spare(key, hello.from, name);
+                }
                 if !self.welcomes(hello.from, hello.mark) {
                     self.connections[key].say(&Verdict::Crossed);
                     return Err(Failure::Redundant);
                 }
                 self.connections[key].say(&Verdict::Welcome(self.hello.mark));
+                self.connections[key].name = hello.mark;
                 self.forget_stranger(key);
                 self.begin_link(key, hello.from, hello.mark);
             }
+            Stage::Spare(peer, _) => self.greet_as_spare(key, peer, body)?,
             Stage::Connecting(_) | Stage::Link(..) => unreachable!("not greeting"),
         }
         Ok(())
@@ -94,7 +100,7 @@ impl Endpoint {
     pub(super) fn end_link(&mut self, peer: Peer) {
         let Some(mut route) = self.routes.remove(&peer) else { return };
         route.outbox.clear(&mut self.pool);
-        if let Some(key) = route.link {
+        for key in route.link.into_iter().chain(route.spares) {
             socket::discard_on_close(&self.remove_connection(key).stream);
         }
     }
@@ -111,6 +117,7 @@ impl Endpoint {
                 socket::discard_on_close(&self.remove_connection(key).stream);
                 self.dial_failed(node, Some(key), failure);
             }
+            Stage::Spare(peer, _) => self.close_spare(peer, key),
             Stage::Link(peer, _) => {
                 self.end_link(peer);
                 let closed = match &failure {
@@ -145,10 +152,14 @@ impl Endpoint {
 
     /// Looks at every connection that has something in flight.
     pub(super) fn check_links(&mut self, now: Instant) {
+        self.copy_bytes_left = spares::COPY_BYTES_PER_CHECK;
         let busy = self.connections.iter().filter(|(_, connection)| connection.in_flight);
         for key in busy.map(|(key, _)| key).collect::<Vec<_>>() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             let (silence, stage) = (connection.check(now), connection.stage);
+            if let Stage::Link(peer, _) = stage {
+                self.tend_spares(peer, now);
+            }
             match stage {
                 Stage::Link(..) if silence >= DROP_AFTER => self.fail(key, Failure::Stalled),
                 Stage::Link(Peer::Node(node), _) if silence >= REDIAL_AFTER => self.dial(node),

@@ -2,11 +2,12 @@
 //!
 //! A pair of processes has at most one *link*: the connection that carries their messages, both ways.
 //! This file moves the bytes. [`dial`] and [`accept`] make connections, and [`link`] decides which of them
-//! becomes the link and when it ends.
+//! becomes the link and when it ends. A link that loses packets gets [`spares`].
 
 mod accept;
 mod dial;
 mod link;
+mod spares;
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,7 +24,7 @@ use slab::Slab;
 
 use self::accept::Door;
 use self::dial::Dial;
-use crate::connection::{Connection, Failure, Received, Stage};
+use crate::connection::{Connection, Failure, Received, Spare, Stage};
 use crate::greeting::{Hello, Mark};
 use crate::outbox::{BATCH_BYTES, Outbox, Pool};
 use crate::resolver::Resolver;
@@ -98,6 +99,8 @@ impl Waker {
 #[derive(Default)]
 struct Route {
     link: Option<Key>,
+    /// Oldest first.
+    spares: Vec<Key>,
     outbox: Outbox,
     /// Whether the peer is in `Endpoint::unflushed`.
     unflushed: bool,
@@ -122,6 +125,8 @@ pub struct Endpoint {
     notices: Vec<Event>,
     dials_due: Option<Instant>,
     check_due: Option<Instant>,
+    /// What the spares may still carry before the next check.
+    copy_bytes_left: usize,
     pool: Pool,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -151,7 +156,7 @@ impl Endpoint {
         resolver.set_nodes(&cluster.nodes());
         let mark = Mark { life: unique_number(), dials: 0 };
         Ok(Endpoint {
-            hello: Hello { wire_version: WIRE_VERSION, cluster: cluster.id, from: me, mark },
+            hello: Hello { wire_version: WIRE_VERSION, cluster: cluster.id, from: me, mark, spare_for: None },
             credentials: Credentials::new(&cluster.secret),
             poll,
             events: Events::with_capacity(MAX_EVENTS_PER_POLL),
@@ -166,6 +171,7 @@ impl Endpoint {
             notices: Vec::new(),
             dials_due: None,
             check_due: None,
+            copy_bytes_left: 0,
             pool: Pool::default(),
             read_buffer: vec![0; BATCH_BYTES],
             write_buffer: Vec::new(),
@@ -242,16 +248,25 @@ impl Endpoint {
             }
             return false;
         };
-        let connection = &mut self.connections[key];
+        let (connection, has_spares, mut copies) =
+            (&mut self.connections[key], !route.spares.is_empty(), Vec::new());
+        let has_room =
+            |link: &Connection| link.writable || (has_spares && link.unsent_bytes() < spares::MAX_LAG_BYTES);
         for _ in 0..MAX_BATCHES_PER_TURN {
-            if !connection.write_unsent(&mut self.counters) || route.outbox.is_empty() {
+            connection.write_unsent(&mut self.counters);
+            if !has_room(connection) || route.outbox.is_empty() {
                 break;
             }
-            let (scratch, counters) = (&mut self.write_buffer, &mut self.counters);
-            route.outbox.take(&mut self.pool, |plain| connection.write_plain(plain, scratch, counters));
+            route.outbox.take(&mut self.pool, |plain, is_whole| {
+                copies.extend(
+                    (has_spares && is_whole).then(|| spares::copy_of(plain, connection.offsets.written)),
+                );
+                connection.write_plain(plain, &mut self.write_buffer, &mut self.counters);
+            });
         }
-        route.unflushed = connection.writable && !route.outbox.is_empty();
+        route.unflushed = has_room(connection) && !route.outbox.is_empty();
         let more = route.unflushed;
+        copies.iter().for_each(|copy| self.send_copy(peer, copy));
         self.check_soon();
         more
     }
@@ -302,7 +317,7 @@ impl Endpoint {
                     }
                     false
                 }
-                Stage::Connecting(_) => true,
+                Stage::Connecting(_) | Stage::Spare(_, Spare::Connecting) => true,
                 _ => unblocked,
             };
             if (wants_turn || event.is_readable() || connection.hung_up)
@@ -319,9 +334,9 @@ impl Endpoint {
         let mut unfinished = Vec::new();
         while let Some(key) = self.readable.pop_front() {
             let Some(connection) = self.connections.get(key) else { continue };
-            let is_link = matches!(connection.stage, Stage::Link(..));
-            greetings += usize::from(!is_link);
-            if (is_link || greetings <= MAX_GREETINGS_PER_POLL)
+            let is_greeted = connection.stage.carries_messages();
+            greetings += usize::from(!is_greeted);
+            if (is_greeted || greetings <= MAX_GREETINGS_PER_POLL)
                 && let Err(failure) = self.take_turn(key, &mut buffer, deliver)
             {
                 self.fail(key, failure);
@@ -341,15 +356,17 @@ impl Endpoint {
         buffer: &mut [u8],
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        if let Stage::Connecting(node) = self.connections[key].stage {
-            return self.connected(key, node);
+        match self.connections[key].stage {
+            Stage::Connecting(node) => return self.connected(key, node),
+            Stage::Spare(peer, Spare::Connecting) => return self.spare_connected(key, peer),
+            _ => {}
         }
         for _ in 0..MAX_BATCHES_PER_TURN {
             let connection = &mut self.connections[key];
             if !connection.readable {
                 break;
             }
-            let greeting = !matches!(connection.stage, Stage::Link(..));
+            let is_link = matches!(connection.stage, Stage::Link(..));
             let handled = match connection.read(buffer, &self.credentials, &mut self.counters)? {
                 Received::Nothing => Ok(()),
                 Received::Secured => {
@@ -365,8 +382,8 @@ impl Endpoint {
                     handled
                 }
             };
-            // Even after a failure: the other end is owed the verdict.
-            if greeting {
+            // Even after a failure: the other end is owed the verdict. What a link has left to write is for the flush.
+            if !is_link {
                 self.connections[key].write_unsent(&mut self.counters);
             }
             handled?;
@@ -380,11 +397,32 @@ impl Endpoint {
         body: &[u8],
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        let Stage::Link(peer, _) = self.connections[key].stage else {
-            return self.handle_greeting(key, body);
-        };
-        deliver(Event::Message(peer, frames::decode(body)?));
-        self.counters.messages_received += 1;
+        let connection = &mut self.connections[key];
+        match connection.stage {
+            Stage::Link(peer, _) => {
+                let offset = connection.offsets.read;
+                connection.offsets.read += frames::size_of(body);
+                self.deliver_if_next(key, peer, offset, body, deliver)
+            }
+            Stage::Spare(peer, Spare::Dialled | Spare::Accepted) => self.handle_copy(peer, body, deliver),
+            _ => self.handle_greeting(key, body),
+        }
+    }
+
+    fn deliver_if_next(
+        &mut self,
+        link: Key,
+        peer: Peer,
+        offset: u64,
+        body: &[u8],
+        deliver: &mut impl FnMut(Event),
+    ) -> Result<(), Failure> {
+        let offsets = &mut self.connections[link].offsets;
+        if offset == offsets.delivered {
+            deliver(Event::Message(peer, frames::decode(body)?));
+            offsets.delivered += frames::size_of(body);
+            self.counters.messages_received += 1;
+        }
         Ok(())
     }
 

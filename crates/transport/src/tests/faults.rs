@@ -13,17 +13,20 @@ use crate::Event;
 impl Process {
     /// Drops this share of the packets for its present sockets, and for those that it will accept.
     pub(super) fn lose(&self, percent: u32) {
-        const LOAD_RANDOM: (u32, i32) =
-            (libc::BPF_LD | libc::BPF_ABS, libc::SKF_AD_OFF + libc::SKF_AD_RANDOM);
-        let program = [
-            SockFilter::new(LOAD_RANDOM.0 as u16, 0, 0, LOAD_RANDOM.1 as u32),
-            SockFilter::new((libc::BPF_ALU | libc::BPF_MOD) as u16, 0, 0, 100),
-            SockFilter::new((libc::BPF_JMP | libc::BPF_JGE) as u16, 0, 1, percent),
-            SockFilter::new(libc::BPF_RET as u16, 0, 0, u32::MAX),
-            SockFilter::new(libc::BPF_RET as u16, 0, 0, 0),
-        ];
-        self.endpoint.sockets().for_each(|socket| socket.attach_filter(&program).unwrap());
+        self.endpoint.sockets().for_each(|socket| lose_at(&socket, percent));
     }
+}
+
+fn lose_at(socket: &Socket, percent: u32) {
+    const LOAD_RANDOM: (u32, i32) = (libc::BPF_LD | libc::BPF_ABS, libc::SKF_AD_OFF + libc::SKF_AD_RANDOM);
+    let program = [
+        SockFilter::new(LOAD_RANDOM.0 as u16, 0, 0, LOAD_RANDOM.1 as u32),
+        SockFilter::new((libc::BPF_ALU | libc::BPF_MOD) as u16, 0, 0, 100),
+        SockFilter::new((libc::BPF_JMP | libc::BPF_JGE) as u16, 0, 1, percent),
+        SockFilter::new(libc::BPF_RET as u16, 0, 0, u32::MAX),
+        SockFilter::new(libc::BPF_RET as u16, 0, 0, 0),
+    ];
+    socket.attach_filter(&program).unwrap();
 }
 
 /// Recent kernels let only a network's administrator filter TCP. Anybody else has all these tests run, once, in a
@@ -126,6 +129,66 @@ fn ten_percent_packet_loss_loses_no_message() {
     run([&mut low, &mut high], |pair| pair.iter().all(|process| process.heard.len() >= 500));
     let all_from = |node| (0..500).map(move |number| Event::Message(Peer::Node(node), numbered(number, 100)));
     assert!(low.heard.into_iter().eq(all_from(1)) && high.heard.into_iter().eq(all_from(0)));
+}
+
+/// A compute node and a node that have talked through a loss until their link has spares. The loss is over.
+fn pair_with_spares() -> [Process; 2] {
+    let cluster = cluster(1);
+    let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
+    deliver(&mut compute, &mut node);
+    lose_at(&node.endpoint.link_socket(compute.endpoint.me()), 10);
+    while [&node, &compute].iter().any(|process| process.endpoint.working_spares() < 2) {
+        deliver(&mut compute, &mut node);
+        assert!(compute.endpoint.counters().messages_sent < 5000, "no spares were made");
+    }
+    node.lose(0);
+    (0..100).for_each(|_| deliver(&mut compute, &mut node));
+    [node, compute]
+}
+
+#[test]
+fn spares_carry_on_both_ways_while_their_link_stands_still() {
+    if ran_in_namespace() {
+        return;
+    }
+    let [mut node, mut compute] = pair_with_spares();
+    lose_at(&node.endpoint.link_socket(compute.endpoint.me()), 100);
+    lose_at(&compute.endpoint.link_socket(Peer::Node(0)), 100);
+    for _ in 0..10 {
+        deliver(&mut compute, &mut node);
+        deliver(&mut node, &mut compute);
+    }
+    assert_eq!(compute.endpoint.counters().links_made, 1);
+
+    [&node, &compute].iter().for_each(|process| process.lose(0));
+    run([&mut node, &mut compute], |[node, compute]| {
+        deliver(compute, node);
+        node.endpoint.working_spares() + compute.endpoint.working_spares() == 0
+    });
+}
+
+#[test]
+fn messages_that_come_by_several_ways_arrive_once_and_in_order() {
+    if ran_in_namespace() {
+        return;
+    }
+    // Some are too long to be copied, and together they are more than the spares may carry.
+    let message = |number: u64| {
+        numbered(number, [600_000, 200_000, 50_000].get(number as usize % 40).copied().unwrap_or(100))
+    };
+    let [mut node, mut compute] = pair_with_spares();
+    for number in 0..400 {
+        // Each connection in turn falls behind the others.
+        let sockets = (0..).zip(node.endpoint.sockets());
+        sockets.for_each(|(nth, socket)| lose_at(&socket, if number / 25 == nth { 100 } else { 0 }));
+        compute.endpoint.send(Peer::Node(0), &message(number));
+        run_for([&mut node, &mut compute], Duration::from_millis(1));
+    }
+    node.lose(0);
+    run([&mut node, &mut compute], |[node, _]| node.heard.len() >= 400);
+    run_for([&mut node, &mut compute], Duration::from_millis(200));
+    let from = compute.endpoint.me();
+    assert!(node.heard.into_iter().eq((0..400).map(|number| Event::Message(from, message(number)))));
 }
 
 #[test]

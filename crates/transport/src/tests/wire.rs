@@ -42,13 +42,17 @@ fn connect_with(cluster: &ClusterFile, config: Arc<ClientConfig>) -> Stream {
     StreamOwned::new(ClientConnection::new(config, "holdfast".try_into().unwrap()).unwrap(), socket)
 }
 
-fn greet(cluster: &ClusterFile, wire_version: u32) -> io::Result<Stream> {
+const MARK: Mark = Mark { life: 1, dials: 1 };
+
+fn say_hello(cluster: &ClusterFile, wire_version: u32, spare_for: Option<Mark>) -> io::Result<Stream> {
     let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
     assert_eq!(receive::<Hello>(&mut stream)?.from, Peer::Node(0));
-    send(
-        &mut stream,
-        &Hello { wire_version, cluster: cluster.id, from: PEER, mark: Mark { life: 1, dials: 1 } },
-    );
+    send(&mut stream, &Hello { wire_version, cluster: cluster.id, from: PEER, mark: MARK, spare_for });
+    Ok(stream)
+}
+
+fn greet(cluster: &ClusterFile, wire_version: u32) -> io::Result<Stream> {
+    let mut stream = say_hello(cluster, wire_version, None)?;
     assert!(matches!(receive(&mut stream)?, Verdict::Welcome(_)));
     Ok(stream)
 }
@@ -84,6 +88,31 @@ fn our_records_are_tls_and_so_are_our_key_updates() {
         let message = numbered(1, 1_000_000);
         send(&mut stream, &message);
         assert!(receive::<Message>(&mut stream).unwrap() == message);
+    });
+}
+
+#[test]
+fn a_spare_brings_only_what_is_next_and_only_for_its_own_link() {
+    against_node(|cluster| {
+        let mut link = greet(cluster, WIRE_VERSION).unwrap();
+        let mut stale = say_hello(cluster, WIRE_VERSION, Some(Mark { dials: 0, ..MARK })).unwrap();
+        assert_hung_up(receive::<Message>(&mut stale));
+
+        let mut spare = say_hello(cluster, WIRE_VERSION, Some(MARK)).unwrap();
+        let mut copy = |numbers: &[u64]| {
+            let mut batch = Vec::new();
+            numbers.iter().for_each(|&number| send(&mut batch, &numbered(number, 9)));
+            let offset = numbers[0] * (batch.len() / numbers.len()) as u64;
+            spare
+                .write_all(
+                    &[&(8 + batch.len() as u32).to_le_bytes()[..], &offset.to_le_bytes(), &batch].concat(),
+                )
+                .unwrap();
+        };
+        [&[2][..], &[0], &[0, 1]].into_iter().for_each(&mut copy);
+        (0..2).for_each(|number| assert_eq!(receive::<Message>(&mut link).unwrap(), numbered(number, 9)));
+        (0..4).for_each(|number| send(&mut link, &numbered(number, 9)));
+        (2..4).for_each(|number| assert_eq!(receive::<Message>(&mut link).unwrap(), numbered(number, 9)));
     });
 }
 
