@@ -71,13 +71,13 @@ impl Stage {
     }
 }
 
-/// Places in a link's two streams of frames, counted in bytes from the end of the greeting.
+/// How far a link or a spare has got in the link's two streams.
 #[derive(Default)]
 pub struct Offsets {
     pub written: u64,
     pub read: u64,
-    /// Ahead of `read` while a spare is quicker than the link.
-    pub delivered: u64,
+    /// What a spare last said had been delivered.
+    pub told: u64,
 }
 
 enum Tls {
@@ -148,10 +148,6 @@ impl Connection {
 
     pub fn is_lossy(&self) -> bool {
         self.haste.is_on()
-    }
-
-    pub fn unsent_bytes(&self) -> usize {
-        self.unsent.len()
     }
 
     /// Begins the handshake on a socket that we dialled. False if TCP has yet to connect.
@@ -227,13 +223,9 @@ impl Connection {
         self.writable
     }
 
-    /// Seals `plain` in `scratch` and writes it, or keeps it if [`Connection::write_unsent`] has just returned false.
+    /// Seals `plain` in `scratch` and writes it. Only after [`Connection::write_unsent`] returned true.
     pub fn write_plain(&mut self, plain: &[u8], scratch: &mut Vec<u8>, counters: &mut Counters) {
         let Tls::Secure(records) = &mut self.tls else { unreachable!("a link is secure") };
-        self.offsets.written += plain.len() as u64;
-        if !self.writable {
-            return records.seal(plain, &mut self.unsent);
-        }
         scratch.clear();
         records.seal(plain, scratch);
         self.write(scratch, counters);

@@ -9,11 +9,12 @@
 //! - `socket`: TCP and its options; `losses`: what its counts say; `resolver`: host names
 //! - `tls`: the handshake, by rustls; `records`: TLS records after it
 //! - [`frames`]: messages within the stream; [`greeting`]: the first frames
-//! - `connection`: one socket with all of those; `outbox`: what waits to be sent
+//! - `connection`: one socket with all of those; `outbox`: what waits to be sent; `copies`: what may go by several
 //! - `endpoint`: who is linked to whom
 
 mod cluster_file;
 mod connection;
+mod copies;
 mod endpoint;
 pub mod frames;
 pub mod greeting;

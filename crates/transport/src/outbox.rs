@@ -60,13 +60,18 @@ impl Outbox {
         true
     }
 
-    /// Passes the next write's worth of bytes to `consume`, with whether they are whole frames, and forgets them.
-    pub fn take(&mut self, pool: &mut Pool, consume: impl FnOnce(&[u8], bool)) {
+    /// Whether the next write's worth is whole frames.
+    pub fn is_next_whole(&self) -> bool {
+        self.taken_bytes == 0 && self.batches.front().is_some_and(|batch| batch.len() < 2 * BATCH_BYTES)
+    }
+
+    /// Passes the next write's worth of bytes to `consume`, and forgets them.
+    pub fn take(&mut self, pool: &mut Pool, consume: impl FnOnce(&[u8])) {
         let Some(batch) = self.batches.front() else { return };
         let rest = &batch[self.taken_bytes..];
         // A batch ends with the message that fills it; that overhang is not worth a write of its own.
         let len = if rest.len() < 2 * BATCH_BYTES { rest.len() } else { BATCH_BYTES };
-        consume(&rest[..len], len == batch.len());
+        consume(&rest[..len]);
         self.taken_bytes += len;
         self.waiting_bytes -= len;
         pool.waiting_bytes -= len;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ const TCP_RTO_MIN_US: libc::c_int = 45;
 const MIN_RETRANSMIT_US: libc::c_int = 50_000;
 /// The kernel takes no less than two of its ticks, which are 10 ms at most.
 const HASTY_RETRANSMIT_US: [libc::c_int; 2] = [8_000, 20_000];
+/// What the kernel holds must all be sent, even if another connection has long since delivered it.
+const HASTY_UNSENT_BYTES: u32 = 32 << 10;
 
 /// Listens on `address`, or on every address if this machine does not have that one (as behind NAT).
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -59,15 +61,16 @@ fn open(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
-/// Sets how soon the kernel may repeat a segment. Its delay for acknowledgements follows.
-pub fn set_haste(socket: &impl AsRawFd, is_hasty: bool) {
+/// Sets how soon the kernel may repeat a segment, which its delay for acknowledgements follows, and how much it queues.
+pub fn set_haste(socket: &impl AsFd, is_hasty: bool) {
     let set = |value: &libc::c_int| {
-        let (fd, len) = (socket.as_raw_fd(), size_of_val(value) as libc::socklen_t);
+        let (fd, len) = (socket.as_fd().as_raw_fd(), size_of_val(value) as libc::socklen_t);
         // SAFETY: the pointer and the length describe `value`, which outlives the call.
         unsafe {
             libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, ptr::from_ref(value).cast(), len) == 0
         }
     };
+    let _ = SockRef::from(socket).set_tcp_notsent_lowat(if is_hasty { HASTY_UNSENT_BYTES } else { 0 });
     if !(is_hasty && HASTY_RETRANSMIT_US.iter().any(set)) {
         set(&MIN_RETRANSMIT_US);
     }

@@ -150,10 +150,13 @@ impl Endpoint {
         self.check_due.get_or_insert_with(|| Instant::now() + CHECK_INTERVAL);
     }
 
-    /// Looks at every connection that has something in flight.
+    /// Looks at every connection that has something in flight, or spares to think of.
     pub(super) fn check_links(&mut self, now: Instant) {
         self.copy_bytes_left = spares::COPY_BYTES_PER_CHECK;
-        let busy = self.connections.iter().filter(|(_, connection)| connection.in_flight);
+        let busy = self
+            .connections
+            .iter()
+            .filter(|(_, connection)| connection.in_flight || self.needs_tending(connection));
         for key in busy.map(|(key, _)| key).collect::<Vec<_>>() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             let (silence, stage) = (connection.check(now), connection.stage);

@@ -25,6 +25,7 @@ use slab::Slab;
 use self::accept::Door;
 use self::dial::Dial;
 use crate::connection::{Connection, Failure, Received, Spare, Stage};
+use crate::copies::{Copy, Tail};
 use crate::greeting::{Hello, Mark};
 use crate::outbox::{BATCH_BYTES, Outbox, Pool};
 use crate::resolver::Resolver;
@@ -102,8 +103,45 @@ struct Route {
     /// Oldest first.
     spares: Vec<Key>,
     outbox: Outbox,
+    tail: Tail,
+    /// How much of the link's incoming stream has been delivered, by whichever connection.
+    delivered: u64,
     /// Whether the peer is in `Endpoint::unflushed`.
     unflushed: bool,
+}
+
+impl Route {
+    /// Writes one batch on the link, or keeps it for the spares while the link is busy. False if neither can be done.
+    fn advance(
+        &mut self,
+        link: &mut Connection,
+        pool: &mut Pool,
+        scratch: &mut Vec<u8>,
+        counters: &mut Counters,
+    ) -> bool {
+        let is_writable = link.write_unsent(counters);
+        if is_writable && link.offsets.written < self.tail.end() {
+            let copies = self.tail.copies(&mut link.offsets.written, self.delivered);
+            link.write_plain(&copies, scratch, counters);
+            return true;
+        }
+        let is_kept = !self.spares.is_empty() && self.outbox.is_next_whole();
+        if self.outbox.is_empty() || !(is_writable || (is_kept && self.tail.has_room())) {
+            return false;
+        }
+        self.outbox.take(pool, |plain| {
+            if is_kept {
+                self.tail.keep(plain)
+            } else {
+                self.tail.pass(plain.len())
+            }
+            if is_writable {
+                link.write_plain(plain, scratch, counters);
+                link.offsets.written = self.tail.end();
+            }
+        });
+        true
+    }
 }
 
 pub struct Endpoint {
@@ -171,7 +209,7 @@ impl Endpoint {
             notices: Vec::new(),
             dials_due: None,
             check_due: None,
-            copy_bytes_left: 0,
+            copy_bytes_left: spares::COPY_BYTES_PER_CHECK,
             pool: Pool::default(),
             read_buffer: vec![0; BATCH_BYTES],
             write_buffer: Vec::new(),
@@ -248,25 +286,13 @@ impl Endpoint {
             }
             return false;
         };
-        let (connection, has_spares, mut copies) =
-            (&mut self.connections[key], !route.spares.is_empty(), Vec::new());
-        let has_room =
-            |link: &Connection| link.writable || (has_spares && link.unsent_bytes() < spares::MAX_LAG_BYTES);
-        for _ in 0..MAX_BATCHES_PER_TURN {
-            connection.write_unsent(&mut self.counters);
-            if !has_room(connection) || route.outbox.is_empty() {
-                break;
-            }
-            route.outbox.take(&mut self.pool, |plain, is_whole| {
-                copies.extend(
-                    (has_spares && is_whole).then(|| spares::copy_of(plain, connection.offsets.written)),
-                );
-                connection.write_plain(plain, &mut self.write_buffer, &mut self.counters);
-            });
+        let (link, scratch) = (&mut self.connections[key], &mut self.write_buffer);
+        let more = (0..MAX_BATCHES_PER_TURN)
+            .all(|_| route.advance(link, &mut self.pool, scratch, &mut self.counters));
+        route.unflushed = more;
+        if !route.spares.is_empty() {
+            self.feed_spares(peer);
         }
-        route.unflushed = has_room(connection) && !route.outbox.is_empty();
-        let more = route.unflushed;
-        copies.iter().for_each(|copy| self.send_copy(peer, copy));
         self.check_soon();
         more
     }
@@ -308,7 +334,7 @@ impl Endpoint {
             connection.hung_up |= event.is_read_closed() || event.is_error();
             let unblocked = event.is_writable() && !std::mem::replace(&mut connection.writable, true);
             let wants_turn = match connection.stage {
-                Stage::Link(peer, _) => {
+                Stage::Link(peer, _) | Stage::Spare(peer, Spare::Dialled | Spare::Accepted) => {
                     if unblocked
                         && let Some(route) = self.routes.get_mut(&peer)
                         && !std::mem::replace(&mut route.unflushed, true)
@@ -397,30 +423,29 @@ impl Endpoint {
         body: &[u8],
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        let connection = &mut self.connections[key];
-        match connection.stage {
-            Stage::Link(peer, _) => {
-                let offset = connection.offsets.read;
-                connection.offsets.read += frames::size_of(body);
-                self.deliver_if_next(key, peer, offset, body, deliver)
+        match self.connections[key].stage {
+            Stage::Link(peer, _) if !Copy::is_one(body) => self.handle_message(key, peer, body, deliver),
+            Stage::Link(peer, _) | Stage::Spare(peer, Spare::Dialled | Spare::Accepted) => {
+                self.handle_copy(key, peer, body, deliver)
             }
-            Stage::Spare(peer, Spare::Dialled | Spare::Accepted) => self.handle_copy(peer, body, deliver),
             _ => self.handle_greeting(key, body),
         }
     }
 
-    fn deliver_if_next(
+    /// Delivers it if it is the next in its link's stream.
+    fn handle_message(
         &mut self,
-        link: Key,
+        key: Key,
         peer: Peer,
-        offset: u64,
         body: &[u8],
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        let offsets = &mut self.connections[link].offsets;
-        if offset == offsets.delivered {
+        let (read, route) =
+            (&mut self.connections[key].offsets.read, self.routes.get_mut(&peer).expect("it has a link"));
+        let offset = std::mem::replace(read, read.saturating_add(frames::size_of(body)));
+        if offset == route.delivered {
             deliver(Event::Message(peer, frames::decode(body)?));
-            offsets.delivered += frames::size_of(body);
+            route.delivered = *read;
             self.counters.messages_received += 1;
         }
         Ok(())

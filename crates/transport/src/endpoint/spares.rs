@@ -1,18 +1,17 @@
 //! Further connections beside a link that loses packets.
 //!
 //! A few losses in a row stop one connection for a second, and nothing can hurry the kernel. But connections stop
-//! independently. So while a link is lossy, each batch also goes by its *spares*, as a copy that says where in the link's
-//! stream it belongs. A message is delivered from whichever brings it first, once, and in order.
-//!
-//! The link alone carries everything. A copy may be left out at any time, and one that comes after a gap is dropped.
+//! independently. So while a link is lossy, its stream also goes by *spares*, as [copies](crate::copies). A message is
+//! delivered from whichever brings it first, once, and in order. A spare may be closed at any time.
 
 use std::time::Instant;
 
 use holdfast_protocol::{NodeId, Peer};
 
 use super::{Endpoint, Event, Key};
-use crate::connection::{Failure, Spare, Stage};
-use crate::frames::{self, FrameError, Splitter};
+use crate::connection::{Connection, Failure, Spare, Stage};
+use crate::copies::Copy;
+use crate::frames::Splitter;
 use crate::greeting::{Hello, Mark};
 use crate::socket;
 
@@ -23,12 +22,15 @@ const MAX_SPARES_PER_LINK: usize = 2 * SPARES_PER_LINK;
 pub const COPY_BYTES_PER_CHECK: usize = 2 << 20;
 /// A small copy counts as this much, since a packet has its own cost.
 const LEAST_COPY_BYTES: usize = 1 << 10;
-/// How far a link may fall behind its spares, on top of what its socket holds.
-pub const MAX_LAG_BYTES: usize = 1 << 20;
 
 impl Endpoint {
+    pub(super) fn needs_tending(&self, link: &Connection) -> bool {
+        matches!(link.stage, Stage::Link(peer, _) if link.is_lossy() || !self.routes[&peer].spares.is_empty())
+    }
+
     /// Dials spares for a link that is lossy, and closes those that we dialled once it is not.
     pub(super) fn tend_spares(&mut self, peer: Peer, now: Instant) {
+        self.feed_spares(peer);
         let (Peer::Node(node), Some(route)) = (peer, self.routes.get(&peer)) else { return };
         let is_lossy = route.link.is_some_and(|key| self.connections[key].is_lossy());
         for key in route.spares.clone() {
@@ -77,6 +79,7 @@ impl Endpoint {
         let spare_for = Some(self.connections[self.link_of(peer)].name);
         self.connections[key].say(&Hello { spare_for, ..self.hello });
         self.connections[key].stage = Stage::Spare(peer, Spare::Dialled);
+        self.feed_spares(peer);
         Ok(())
     }
 
@@ -93,43 +96,51 @@ impl Endpoint {
         self.forget_stranger(key);
         self.connections[key].stage = Stage::Spare(peer, Spare::Accepted);
         socket::set_haste(&self.connections[key].stream, true);
+        self.feed_spares(peer);
         Ok(())
     }
 
-    /// Sends a copy by each spare that has room.
-    pub(super) fn send_copy(&mut self, peer: Peer, copy: &[u8]) {
-        for &key in &self.routes[&peer].spares {
+    /// Gives each spare as much as it will take, or at least word of what has been delivered here.
+    pub(super) fn feed_spares(&mut self, peer: Peer) {
+        let route = &self.routes[&peer];
+        for &key in &route.spares {
             let spare = &mut self.connections[key];
-            if spare.stage.carries_messages()
+            while spare.stage.carries_messages()
                 && spare.write_unsent(&mut self.counters)
-                && let Some(left) = self.copy_bytes_left.checked_sub(copy.len().max(LEAST_COPY_BYTES))
+                && self.copy_bytes_left > 0
             {
-                self.copy_bytes_left = left;
-                spare.write_plain(copy, &mut self.write_buffer, &mut self.counters);
+                let mut copies = Vec::new();
+                if route.tail.follows_on() && spare.offsets.written < route.tail.end() {
+                    copies = route.tail.copies(&mut spare.offsets.written, route.delivered);
+                } else if spare.offsets.told < route.delivered {
+                    Copy { delivered: route.delivered, offset: 0, frames: &[] }.encode(&mut copies);
+                } else {
+                    break;
+                }
+                spare.offsets.told = route.delivered;
+                self.copy_bytes_left =
+                    self.copy_bytes_left.saturating_sub(copies.len().max(LEAST_COPY_BYTES));
+                spare.write_plain(&copies, &mut self.write_buffer, &mut self.counters);
             }
         }
     }
 
     pub(super) fn handle_copy(
         &mut self,
+        key: Key,
         peer: Peer,
         body: &[u8],
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        let (offset, batch) = body.split_first_chunk().ok_or(FrameError::Short)?;
-        let (mut offset, link) = (u64::from_le_bytes(*offset), self.link_of(peer));
-        Splitter::default().feed(batch, |body| {
-            self.deliver_if_next(link, peer, offset, body, deliver)?;
-            offset = offset.saturating_add(frames::size_of(body));
-            Ok(())
-        })
+        let Copy { delivered, offset, frames } = Copy::decode(body)?;
+        let route = self.routes.get_mut(&peer).expect("it has a link");
+        route.tail.note_delivered(delivered);
+        if !route.outbox.is_empty() && !std::mem::replace(&mut route.unflushed, true) {
+            self.unflushed.push(peer);
+        }
+        self.connections[key].offsets.read = offset;
+        Splitter::default().feed(frames, |body| self.handle_message(key, peer, body, deliver))
     }
-}
-
-/// The frame that carries whole frames, which begin at `offset` in their link's stream.
-pub fn copy_of(batch: &[u8], offset: u64) -> Vec<u8> {
-    let len = (size_of_val(&offset) + batch.len()) as u32;
-    [&len.to_le_bytes()[..], &offset.to_le_bytes(), batch].concat()
 }
 
 #[cfg(test)]
