@@ -18,6 +18,9 @@ use crate::records::Records;
 use crate::tls::{self, Credentials, Handshake};
 use crate::{Counters, Refusal, socket};
 
+/// No network that a cluster can work on is this slow.
+const CRAWL_BYTES_PER_S: u64 = 1 << 20;
+
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -251,6 +254,11 @@ impl Connection {
     /// so call it sparingly.
     pub fn check(&mut self, now: Instant) -> Duration {
         let delivery = socket::delivery(&self.stream);
+        if (self.is_lossy() || matches!(self.stage, Stage::Spare(..)))
+            && delivery.bytes_per_s < CRAWL_BYTES_PER_S
+        {
+            socket::forget_congestion(&self.stream);
+        }
         if let Stage::Link(peer, _) = self.stage
             && let Some(is_hasty) = self.haste.review(delivery.segments, now)
         {

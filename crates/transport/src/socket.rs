@@ -76,6 +76,17 @@ pub fn set_haste(socket: &impl AsFd, is_hasty: bool) {
     }
 }
 
+/// Has congestion control start afresh. BBR takes heavy loss for a limit on the rate, and may keep to a few KB/s for
+/// many seconds after the loss is over.
+pub fn forget_congestion(stream: &TcpStream) {
+    let socket = SockRef::from(stream);
+    // Only a change of algorithm does it, and every kernel has this one.
+    let _ = socket.tcp_congestion().and_then(|own| {
+        socket.set_tcp_congestion(b"reno")?;
+        socket.set_tcp_congestion(&own)
+    });
+}
+
 /// Makes closing discard what is unsent, so that the kernel does not deliver it long after we gave up.
 pub fn discard_on_close(stream: &TcpStream) {
     let _ = SockRef::from(stream).set_linger(Some(Duration::ZERO));
@@ -87,6 +98,8 @@ pub struct Delivery {
     pub all_acked: bool,
     /// The other machine is not answering. That of a paused or busy process does, with a closed window.
     pub unanswered: bool,
+    /// How fast congestion control lets it send.
+    pub bytes_per_s: u64,
     pub segments: Segments,
 }
 
@@ -117,7 +130,8 @@ struct TcpInfo {
     unacked: u32,
     _timing: [u32; 18],
     total_retrans: u32,
-    _pacing: [u32; 4],
+    pacing_rate: u64,
+    _max_pacing_rate: u64,
     bytes_acked: u64,
     _received: [u32; 4],
     notsent_bytes: u32,
@@ -150,6 +164,7 @@ pub fn delivery(stream: &TcpStream) -> Delivery {
         acked_bytes: info.bytes_acked,
         all_acked: info.unacked == 0 && info.notsent_bytes == 0,
         unanswered: info.retransmits > 0 || info.probes > 1,
+        bytes_per_s: info.pacing_rate,
         segments: Segments {
             sent: info.data_segs_out,
             repeated: info.total_retrans,
