@@ -61,7 +61,7 @@ fn open(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
-/// Sets how soon the kernel may repeat a segment, which its delay for acknowledgements follows, and how much it queues.
+/// Tunes a socket for heavy loss, or for none. The kernel's delay for acknowledgements follows its wait before a repeat.
 pub fn set_haste(socket: &impl AsFd, is_hasty: bool) {
     let set = |value: &libc::c_int| {
         let (fd, len) = (socket.as_fd().as_raw_fd(), size_of_val(value) as libc::socklen_t);
@@ -70,6 +70,10 @@ pub fn set_haste(socket: &impl AsFd, is_hasty: bool) {
             libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, ptr::from_ref(value).cast(), len) == 0
         }
     };
+    if is_hasty {
+        // The others take each loss for congestion, and leave room for one segment at a time. This one stays.
+        let _ = SockRef::from(socket).set_tcp_congestion(b"bbr");
+    }
     let _ = SockRef::from(socket).set_tcp_notsent_lowat(if is_hasty { HASTY_UNSENT_BYTES } else { 0 });
     if !(is_hasty && HASTY_RETRANSMIT_US.iter().any(set)) {
         set(&MIN_RETRANSMIT_US);
