@@ -1,12 +1,12 @@
-//! Any stream gives the same frames and the same error wherever the reads cut it, and any frame may be a greeting.
+//! Any stream gives the same frames and the same error wherever the reads cut it, and any frame may be a greeting or an excerpt.
 
 #![no_main]
 
 use holdfast_protocol::Peer;
 use holdfast_protocol::message::WIRE_VERSION;
-use holdfast_transport::ClusterId;
 use holdfast_transport::frames::{self, FrameError, Splitter};
 use holdfast_transport::greeting::{Hello, Mark, Verdict};
+use holdfast_transport::{ClusterId, Excerpt};
 
 fn split(stream: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
     let (mut splitter, mut bodies) = (Splitter::default(), Vec::new());
@@ -25,11 +25,22 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert_eq!(split(stream, usize::from(cut) + 1), whole);
 
     let mark = Mark { life: 1, dials: 0 };
-    let ours = Hello { wire_version: WIRE_VERSION, cluster: ClusterId([0; 16]), from: Peer::Node(0), mark };
+    let ours = Hello {
+        wire_version: WIRE_VERSION,
+        cluster: ClusterId([0; 16]),
+        from: Peer::Node(0),
+        mark,
+        spare_for: None,
+    };
     for body in whole.0 {
         if let Ok(theirs) = ours.read_other(&body) {
             assert_eq!((theirs.wire_version, theirs.cluster), (ours.wire_version, ours.cluster));
         }
         let _ = frames::decode::<Verdict>(&body);
+        if let Ok(excerpt) = Excerpt::decode(&body) {
+            let mut again = Vec::new();
+            excerpt.encode(&mut again);
+            assert_eq!(split(&again, usize::MAX), (vec![body], true));
+        }
     }
 });

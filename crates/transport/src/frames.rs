@@ -14,8 +14,8 @@ pub enum FrameError {
     Malformed(#[from] message::Malformed),
     #[error("a frame goes on after its message")]
     Trailing,
-    #[error("a frame that should be a copy is none")]
-    NoCopy,
+    #[error("a frame that should be an excerpt is none")]
+    NoExcerpt,
 }
 
 /// How much of the stream the frame with this body takes.

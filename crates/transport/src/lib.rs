@@ -9,13 +9,13 @@
 //! - `socket`: TCP and its options; `losses`: what its counts say; `resolver`: host names
 //! - `tls`: the handshake, by rustls; `records`: TLS records after it
 //! - [`frames`]: messages within the stream; [`greeting`]: the first frames
-//! - `connection`: one socket with all of those; `outbox`: what waits to be sent; `copies`: what may go by several
+//! - `connection`: one socket with all of those; `outbox`: what waits to be sent; `excerpts`: what may go by several
 //! - `endpoint`: who is linked to whom
 
 mod cluster_file;
 mod connection;
-mod copies;
 mod endpoint;
+mod excerpts;
 pub mod frames;
 pub mod greeting;
 mod losses;
@@ -32,6 +32,7 @@ pub use cluster_file::{
     ClusterFile, ClusterFileError, ClusterId, InvalidLayout, check_layout, split_address,
 };
 pub use endpoint::{Counters, Endpoint, EndpointError, Event, Waker};
+pub use excerpts::Excerpt;
 pub use greeting::Refusal;
 pub use pacer::Pacer;
 pub use resolver::local_node;

@@ -152,7 +152,7 @@ impl Endpoint {
 
     /// Looks at every connection that has something in flight, or spares to think of.
     pub(super) fn check_links(&mut self, now: Instant) {
-        self.copy_bytes_left = spares::COPY_BYTES_PER_CHECK;
+        self.excerpt_bytes_left = spares::EXCERPT_BYTES_PER_CHECK;
         let busy = self
             .connections
             .iter()

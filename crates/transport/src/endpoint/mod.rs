@@ -25,7 +25,7 @@ use slab::Slab;
 use self::accept::Door;
 use self::dial::Dial;
 use crate::connection::{Connection, Failure, Received, Spare, Stage};
-use crate::copies::{Copy, Tail};
+use crate::excerpts::{Excerpt, Tail};
 use crate::greeting::{Hello, Mark};
 use crate::outbox::{BATCH_BYTES, Outbox, Pool};
 use crate::resolver::Resolver;
@@ -121,8 +121,8 @@ impl Route {
     ) -> bool {
         let is_writable = link.write_unsent(counters);
         if is_writable && link.offsets.written < self.tail.end() {
-            let copies = self.tail.copies(&mut link.offsets.written, self.delivered);
-            link.write_plain(&copies, scratch, counters);
+            let excerpts = self.tail.excerpts(&mut link.offsets.written, self.delivered);
+            link.write_plain(&excerpts, scratch, counters);
             return true;
         }
         let is_kept = !self.spares.is_empty() && self.outbox.is_next_whole();
@@ -164,7 +164,7 @@ pub struct Endpoint {
     dials_due: Option<Instant>,
     check_due: Option<Instant>,
     /// What the spares may still carry before the next check.
-    copy_bytes_left: usize,
+    excerpt_bytes_left: usize,
     pool: Pool,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -209,7 +209,7 @@ impl Endpoint {
             notices: Vec::new(),
             dials_due: None,
             check_due: None,
-            copy_bytes_left: spares::COPY_BYTES_PER_CHECK,
+            excerpt_bytes_left: spares::EXCERPT_BYTES_PER_CHECK,
             pool: Pool::default(),
             read_buffer: vec![0; BATCH_BYTES],
             write_buffer: Vec::new(),
@@ -424,9 +424,9 @@ impl Endpoint {
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
         match self.connections[key].stage {
-            Stage::Link(peer, _) if !Copy::is_one(body) => self.handle_message(key, peer, body, deliver),
+            Stage::Link(peer, _) if !Excerpt::is_one(body) => self.handle_message(key, peer, body, deliver),
             Stage::Link(peer, _) | Stage::Spare(peer, Spare::Dialled | Spare::Accepted) => {
-                self.handle_copy(key, peer, body, deliver)
+                self.handle_excerpt(key, peer, body, deliver)
             }
             _ => self.handle_greeting(key, body),
         }

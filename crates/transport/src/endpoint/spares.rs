@@ -1,7 +1,7 @@
 //! Further connections beside a link that loses packets.
 //!
 //! A few losses in a row stop one connection for a second, and nothing can hurry the kernel. But connections stop
-//! independently. So while a link is lossy, its stream also goes by *spares*, as [copies](crate::copies). A message is
+//! independently. So while a link is lossy, its stream also goes by *spares*, as [excerpts](crate::excerpts). A message is
 //! delivered from whichever brings it first, once, and in order. A spare may be closed at any time.
 
 use std::time::Instant;
@@ -10,7 +10,7 @@ use holdfast_protocol::{NodeId, Peer};
 
 use super::{Endpoint, Event, Key};
 use crate::connection::{Connection, Failure, Spare, Stage};
-use crate::copies::Copy;
+use crate::excerpts::Excerpt;
 use crate::frames::Splitter;
 use crate::greeting::{Hello, Mark};
 use crate::socket;
@@ -18,10 +18,10 @@ use crate::socket;
 const SPARES_PER_LINK: usize = 2;
 /// Both ends may dial at once.
 const MAX_SPARES_PER_LINK: usize = 2 * SPARES_PER_LINK;
-/// The losses may come from congestion, which copies must not make much worse. This is for all of a process's links.
-pub const COPY_BYTES_PER_CHECK: usize = 2 << 20;
-/// A small copy counts as this much, since a packet has its own cost.
-const LEAST_COPY_BYTES: usize = 1 << 10;
+/// The losses may come from congestion, which excerpts must not make much worse. This is for all of a process's links.
+pub const EXCERPT_BYTES_PER_CHECK: usize = 2 << 20;
+/// A small excerpt counts as this much, since a packet has its own cost.
+const LEAST_EXCERPT_BYTES: usize = 1 << 10;
 
 impl Endpoint {
     pub(super) fn needs_tending(&self, link: &Connection) -> bool {
@@ -71,7 +71,7 @@ impl Endpoint {
         self.routes[&peer].link.expect("spares end with their link")
     }
 
-    /// Answers the listener's hello on a spare that we dialled. Copies may follow at once.
+    /// Answers the listener's hello on a spare that we dialled. Excerpts may follow at once.
     pub(super) fn greet_as_spare(&mut self, key: Key, peer: Peer, body: &[u8]) -> Result<(), Failure> {
         if self.hello.read_other(body)?.from != peer {
             return Err(Failure::Redundant);
@@ -107,32 +107,32 @@ impl Endpoint {
             let spare = &mut self.connections[key];
             while spare.stage.carries_messages()
                 && spare.write_unsent(&mut self.counters)
-                && self.copy_bytes_left > 0
+                && self.excerpt_bytes_left > 0
             {
-                let mut copies = Vec::new();
+                let mut excerpts = Vec::new();
                 if route.tail.follows_on() && spare.offsets.written < route.tail.end() {
-                    copies = route.tail.copies(&mut spare.offsets.written, route.delivered);
+                    excerpts = route.tail.excerpts(&mut spare.offsets.written, route.delivered);
                 } else if spare.offsets.told < route.delivered {
-                    Copy { delivered: route.delivered, offset: 0, frames: &[] }.encode(&mut copies);
+                    Excerpt { delivered: route.delivered, offset: 0, frames: &[] }.encode(&mut excerpts);
                 } else {
                     break;
                 }
                 spare.offsets.told = route.delivered;
-                self.copy_bytes_left =
-                    self.copy_bytes_left.saturating_sub(copies.len().max(LEAST_COPY_BYTES));
-                spare.write_plain(&copies, &mut self.write_buffer, &mut self.counters);
+                self.excerpt_bytes_left =
+                    self.excerpt_bytes_left.saturating_sub(excerpts.len().max(LEAST_EXCERPT_BYTES));
+                spare.write_plain(&excerpts, &mut self.write_buffer, &mut self.counters);
             }
         }
     }
 
-    pub(super) fn handle_copy(
+    pub(super) fn handle_excerpt(
         &mut self,
         key: Key,
         peer: Peer,
         body: &[u8],
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        let Copy { delivered, offset, frames } = Copy::decode(body)?;
+        let Excerpt { delivered, offset, frames } = Excerpt::decode(body)?;
         let route = self.routes.get_mut(&peer).expect("it has a link");
         route.tail.note_delivered(delivered);
         if !route.outbox.is_empty() && !std::mem::replace(&mut route.unflushed, true) {

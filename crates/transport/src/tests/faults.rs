@@ -172,7 +172,7 @@ fn messages_that_come_by_several_ways_arrive_once_and_in_order() {
     if ran_in_namespace() {
         return;
     }
-    // Some are too long to be copied, and together they are more than the spares may carry.
+    // Some are too long for an excerpt, and together they are more than the spares may carry.
     let message = |number: u64| {
         numbered(number, [600_000, 200_000, 50_000].get(number as usize % 40).copied().unwrap_or(100))
     };

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{PATIENCE, Process, cluster, deliver, numbered, run};
-use crate::copies::Copy;
+use crate::excerpts::Excerpt;
 use crate::frames::{self, FrameError, Splitter};
 use crate::greeting::{Hello, Mark, Verdict};
 use crate::tls::Credentials;
@@ -100,20 +100,20 @@ fn a_spare_brings_only_what_is_next_and_only_for_its_own_link() {
         assert_hung_up(receive::<Message>(&mut stale));
 
         let mut spare = say_hello(cluster, WIRE_VERSION, Some(MARK)).unwrap();
-        let copy = |stream: &mut Stream, numbers: &[u64]| {
+        let excerpt = |stream: &mut Stream, numbers: &[u64]| {
             let (mut frames, mut out) = (Vec::new(), Vec::new());
             numbers.iter().for_each(|&number| send(&mut frames, &numbered(number, 9)));
             let offset = numbers[0] * (frames.len() / numbers.len()) as u64;
-            Copy { delivered: 0, offset, frames: &frames }.encode(&mut out);
+            Excerpt { delivered: 0, offset, frames: &frames }.encode(&mut out);
             stream.write_all(&out).unwrap();
         };
         let expect = |link: &mut Stream, numbers: std::ops::Range<u64>| {
             numbers.for_each(|number| assert_eq!(receive::<Message>(link).unwrap(), numbered(number, 9)));
         };
-        [&[2][..], &[0], &[0, 1, 2]].into_iter().for_each(|numbers| copy(&mut spare, numbers));
+        [&[2][..], &[0], &[0, 1, 2]].into_iter().for_each(|numbers| excerpt(&mut spare, numbers));
         expect(&mut link, 0..3);
         send(&mut link, &numbered(0, 9));
-        copy(&mut link, &[2, 3]);
+        excerpt(&mut link, &[2, 3]);
         send(&mut link, &numbered(4, 9));
         expect(&mut link, 3..5);
     });

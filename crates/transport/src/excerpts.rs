@@ -1,4 +1,4 @@
-//! Copies: frames that carry a piece of a link's stream, and say where it belongs.
+//! Excerpts: frames that carry a piece of a link's stream, and say where it belongs.
 //!
 //! While a link has spares, what it sends is kept until the other end says that it has been delivered. Each connection
 //! works through that at its own pace, and skips what a quicker one has brought meanwhile. If nothing is ever said to
@@ -16,7 +16,7 @@ const WINDOW_BYTES: u64 = 1 << 20;
 /// What a connection has been given cannot be skipped, so it gets little at a time.
 const HELPING_BYTES: usize = 32 << 10;
 
-pub struct Copy<'a> {
+pub struct Excerpt<'a> {
     /// How much of the opposite stream its sender has delivered.
     pub delivered: u64,
     pub offset: u64,
@@ -24,22 +24,22 @@ pub struct Copy<'a> {
     pub frames: &'a [u8],
 }
 
-impl Copy<'_> {
+impl Excerpt<'_> {
     pub fn is_one(body: &[u8]) -> bool {
         body.first() == Some(&TAG)
     }
 
-    pub fn decode(body: &[u8]) -> Result<Copy<'_>, FrameError> {
+    pub fn decode(body: &[u8]) -> Result<Excerpt<'_>, FrameError> {
         let fields = body.strip_prefix(&[TAG]).and_then(|rest| {
             let (delivered, rest) = rest.split_first_chunk()?;
             let (offset, frames) = rest.split_first_chunk()?;
-            Some(Copy {
+            Some(Excerpt {
                 delivered: u64::from_le_bytes(*delivered),
                 offset: u64::from_le_bytes(*offset),
                 frames,
             })
         });
-        fields.ok_or(FrameError::NoCopy)
+        fields.ok_or(FrameError::NoExcerpt)
     }
 
     /// Appends it to `out` as one frame.
@@ -75,7 +75,7 @@ impl Tail {
         self.end - self.start() < WINDOW_BYTES
     }
 
-    /// Whether all that went before has been delivered. If not, a spare's copies might come too soon, and be dropped.
+    /// Whether all that went before has been delivered. If not, a spare's excerpts might come too soon, and be dropped.
     pub fn follows_on(&self) -> bool {
         self.delivered >= self.start()
     }
@@ -102,11 +102,11 @@ impl Tail {
     }
 
     /// The next frames for a connection that has taken the stream up to `offset`, which is moved on. They say `delivered`,
-    /// and where the connection now stands, even if there is nothing to copy.
-    pub fn copies(&self, offset: &mut u64, delivered: u64) -> Vec<u8> {
+    /// and where the connection now stands, even if there is nothing to carry.
+    pub fn excerpts(&self, offset: &mut u64, delivered: u64) -> Vec<u8> {
         let mut out = Vec::new();
         for (at, batch) in self.batches.range(self.batches.partition_point(|(at, _)| at < offset)..) {
-            Copy { delivered, offset: *at, frames: batch }.encode(&mut out);
+            Excerpt { delivered, offset: *at, frames: batch }.encode(&mut out);
             *offset = at + batch.len() as u64;
             if out.len() >= HELPING_BYTES {
                 break;
@@ -114,7 +114,7 @@ impl Tail {
         }
         if out.is_empty() {
             *offset = self.end;
-            Copy { delivered, offset: self.end, frames: &[] }.encode(&mut out);
+            Excerpt { delivered, offset: self.end, frames: &[] }.encode(&mut out);
         }
         out
     }
@@ -125,12 +125,12 @@ mod tests {
     use super::*;
     use crate::frames::Splitter;
 
-    /// The offset and length of each copy that a connection at `offset` is given next.
+    /// The offset and length of each excerpt that a connection at `offset` is given next.
     fn next(tail: &Tail, offset: &mut u64) -> Vec<(u64, usize)> {
-        let mut copies = Vec::new();
-        let note = |body: &[u8]| Copy::decode(body).map(|it| copies.push((it.offset, it.frames.len())));
-        Splitter::default().feed(&tail.copies(offset, 0), note).unwrap();
-        copies
+        let mut excerpts = Vec::new();
+        let note = |body: &[u8]| Excerpt::decode(body).map(|it| excerpts.push((it.offset, it.frames.len())));
+        Splitter::default().feed(&tail.excerpts(offset, 0), note).unwrap();
+        excerpts
     }
 
     #[test]
