@@ -155,10 +155,10 @@ impl Health {
         self.links.retain(|_, link| link.busy != 0);
 
         let verdict = self.verdict();
-        let has_lasted = self.links_with(LOSSY_SAMPLES) >= 1 && self.links_with(LOSSY_SAMPLES - 1) >= 2;
         // A node that has handed everything over may have only one link in use.
         let goes_on = verdict != Verdict::Sound && is_within(self.lossy_at, PENALTY, now);
-        if (verdict == Verdict::Ours && has_lasted) || goes_on {
+        let is_shown = goes_on || (verdict == Verdict::Ours && self.links_with(LOSSY_SAMPLES - 1) >= 2);
+        if is_shown && self.links_with(LOSSY_SAMPLES) >= 1 {
             self.lossy_at = Some(now);
         }
         if verdict == Verdict::Ours || goes_on {

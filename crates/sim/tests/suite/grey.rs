@@ -83,6 +83,18 @@ fn nobody_hands_over_for_a_lossy_follower_or_when_all_are_lossy() {
 }
 
 #[test]
+fn nobody_hands_over_when_a_loss_that_all_suffer_comes_back() {
+    let (mut world, ..) = stage();
+    world.run_for(SECOND);
+    let before = terms(&world);
+    for _ in 0..3 {
+        lose_packets(&mut world, &[0, 1, 2, 3, 4], 2 * SECOND);
+        lose_packets(&mut world, &[], 2 * SECOND);
+    }
+    assert_eq!(terms(&world), before);
+}
+
+#[test]
 fn disks_that_are_all_erratic_cause_no_hand_over() {
     let (mut world, a, _) = stage();
     keep_busy(&mut world, a);
