@@ -12,6 +12,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
 - [grey-failures](grey-failures.md): when a leader that is alive should go
+- [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap
 - [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and five changes that did not help
 - [checkpoints](checkpoints.md): streams that end in the present
 - [moving-slots](moving-slots.md): a move cuts time in two

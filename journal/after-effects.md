@@ -65,12 +65,8 @@ More came out of the new tests, `no_link_or_node_is_needed_…` and the simulato
   A gateway that answers is now left only for one that has answered too. Our first version of that demanded a sound one, and so never left a gateway that was cut off: 20 seeds in 7,700. Now it need only be better.
   The slowest section under a single fault was 1.98 s in 5,000 seeds before, and 1.67 s in 20,000 after.
 
-## Still open: 2.28 s as a loss begins
-`holdfast chaos --nodes 9 --cells 3 --seed 76301`, on `8ac362a`: three sections took 2.06 to 2.28 s, all begun in the first 0.3 s of a 20% loss on the way from node 2, straight after `mayhem`.
-Node 2 led three homes. It gave up two of them about 0.8 s into the loss, if we have lined up the clocks rightly. The third went 0.23 s later, because a planned hand-back had just failed, and a leader waits a second between hand-overs.
-
-That wait should not apply to a leader that has since found itself lossy, but it explains only those 0.23 s. One try lasted 2.18 s, so the sections seem to have gone on waiting for about a second after the last hand-over. Node 2 may
-also have been their relay or a corner. Next: repeat `mayhem,outgoing-loss` with each slow section's steps traced, which is how the 1.69 s above was explained.
+## And 2.28 s as a loss began
+Seed 76301 broke the bound once more, again after a replacement. That has [an entry of its own](lost-packets.md).
 
 ## In the test itself
 `cut-compute-link` cut a compute node from some leader. With cells it has no link to one, unless that happens to be its gateway, and the run rightly failed as having tested nothing.

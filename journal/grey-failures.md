@@ -65,6 +65,7 @@ itself, and only `--failover-ms` can meet the aim. On paper we turned down a wai
 virtual machine has no forerunner. It only [grows](bugs-chaos.md#late-packets-looked-like-a-lost-root-fixed).
 
 ## What it does not catch
+The test for lost packets was [later made sharper, and the first two of these were made cheap](lost-packets.md).
 - A lossy compute node, or a single lossy link: no other leader would do better, or it cannot be told which would.
 - Loss among only two nodes, for the same reason.
 - The simulator has no TCP, so its tests feed the samples in by hand.
