@@ -26,7 +26,15 @@ Repeating the fault some 500 times showed three ways in which the hand-over fail
 | and letters likewise, and quicker repeats as below (`a3e8337`) | 0.6 s | 0.90 s |
 | with all of the next part (`f19fb8d`; the 39 losses of the worst seed) | 0.5 s | 0.98 s |
 
-The shorter memory had a bug of its own: when a loss that all suffered came back, nodes wanted to leave as soon as their followers turned suspect, and some won the race. That cost 45 needless hand-overs in 8 faults, and is fixed.
+**The price is more needless hand-overs.** The long memory had also damped them, which we had not seen. When a loss that all suffered came back, nodes wanted to leave just as their followers
+turned suspect: 45 hand-overs in 8 faults, now fixed. A reviewer then found that losses near the threshold kept homes going round. So a node with two spells in 20 s is shunned for 20 s.
+
+| elections in a simulated minute: 5 nodes, 3 groups of 5 replicas | the old rule | the new | and damped |
+|---|---|---|---|
+| 2% lost everywhere, under load | 0 to 1 | 81 | 18 |
+| 20% lost at two nodes, idle | 0 | 94 | 31 |
+
+A hand-over takes a few milliseconds and ends the long readers at that home. We pay that under a loss that lasts, rather than risk the bound.
 
 ## Making them cheap
 We then added the two faults that no hand-over cures, `lossy-compute` and `loss-everywhere`. **Both broke the bound at once**, and the healthy compute nodes waited too, behind the lossy one's claims.
@@ -44,8 +52,8 @@ We were tempted to call a process that loses a third of its round trips not "con
 
 From the third row on, every loss at the compute node was 20%.
 
-**Why not always.** Where packets are only late, as on a saturated machine, quick repeats and spares would add to the load. So all of this waits for one segment in 25 to be really lost, or to arrive after a gap,
-and ends 3 s after the last. Losses can come from congestion too, so a process's spares carry at most 10 MiB/s. A link that loses nothing pays one more table look-up for each message.
+**Why not always.** Where packets are only late, as on a saturated machine, quick repeats and spares would add to the load. So all of this waits until over one segment in 25 is really lost, or one in 12 arrives after a gap,
+and ends 3 s later. At first one loss on a quiet link was enough, and at 1% the spares were up 92% of the time; now it takes three. Losses can come from congestion too, so a process's spares carry at most 10 MiB/s. A link that loses nothing pays one more table look-up for each message.
 
 **Turned down on paper.**
 - *Our own repeats over UDP* would escape every one of these habits of TCP. But they need a second port and their own encryption, and would have to be fair to other traffic.

@@ -5,8 +5,11 @@ use std::time::{Duration, Instant};
 
 use crate::socket::Segments;
 
-/// A connection is lossy if one segment in this many is lost.
-const LOSSY_ONE_IN: u32 = 25;
+/// A connection is lossy if over one segment in this many is lost, or comes after a gap. One loss makes several do so.
+const LOST_ONE_IN: u32 = 25;
+const OUT_OF_ORDER_ONE_IN: u32 = 12;
+/// How many more than that it takes. On a quiet connection, a single loss would be a large share.
+const TELLING_EXCESS: u32 = 2;
 const HASTE_FOR: Duration = Duration::from_secs(3);
 
 /// Tells lost segments from late ones, however late.
@@ -36,6 +39,19 @@ impl Losses {
     }
 }
 
+/// By how much bad segments have lately outrun their allowed share, in the good ones that would make up for it.
+#[derive(Default)]
+struct Excess(u32);
+
+impl Excess {
+    /// Returns whether these have made it telling, or kept it so.
+    fn note(&mut self, all: u32, bad: u32, one_in: u32) -> bool {
+        let excess = self.0.saturating_add(bad.saturating_mul(one_in)).saturating_sub(all);
+        self.0 = excess.min(TELLING_EXCESS * one_in);
+        excess > self.0
+    }
+}
+
 /// Decides when the kernel is to repeat segments as soon as it can.
 ///
 /// Each loss in a row doubles its wait, so under heavy loss the first wait decides how long a link stands still. But where
@@ -44,6 +60,8 @@ impl Losses {
 pub struct Haste {
     losses: Losses,
     last: Segments,
+    outgoing: Excess,
+    incoming: Excess,
     until: Option<Instant>,
 }
 
@@ -56,12 +74,11 @@ impl Haste {
     pub fn review(&mut self, totals: Segments, now: Instant) -> Option<bool> {
         let last = replace(&mut self.last, totals);
         // The other end's acknowledgements share the fate of its segments, whose losses leave gaps.
-        let incoming = (
-            totals.received.wrapping_sub(last.received),
-            totals.out_of_order.wrapping_sub(last.out_of_order),
-        );
-        let is_lossy = |(all, lost): (u32, u32)| lost > 0 && lost.saturating_mul(LOSSY_ONE_IN) >= all;
-        if is_lossy(self.losses.take(totals)) || is_lossy(incoming) {
+        let received = totals.received.wrapping_sub(last.received);
+        let out_of_order = totals.out_of_order.wrapping_sub(last.out_of_order);
+        let incoming = self.incoming.note(received, out_of_order, OUT_OF_ORDER_ONE_IN);
+        let (sent, lost) = self.losses.take(totals);
+        if self.outgoing.note(sent, lost, LOST_ONE_IN) || incoming {
             return self.until.replace(now + HASTE_FOR).is_none().then_some(true);
         }
         self.until.take_if(|until| now >= *until).map(|_| false)
@@ -102,7 +119,7 @@ mod tests {
 
     #[test]
     fn heavy_loss_either_way_brings_haste_for_a_while_and_delay_does_not() {
-        let (troubles, expected) = ([1, 1, 10, 0, 0, 0, 0], [false, false, true, true, true, false, false]);
+        let (troubles, expected) = ([1, 5, 20, 0, 0, 0, 0], [false, false, true, true, true, false, false]);
         assert_eq!(haste_with(&troubles, |it, count| it.out_of_order += count), expected);
         assert_eq!(haste_with(&troubles, |it, count| it.repeated += count)[1..], expected[..6]);
         let late = |it: &mut Segments, count| {

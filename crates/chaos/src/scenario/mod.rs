@@ -122,7 +122,7 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    /// Those from this one on are not shuffled, so that seeds which once failed keep their order.
+    /// Those from this one on are not shuffled, so that seeds which once failed keep their first round.
     pub const FIRST_UNSHUFFLED: Scenario = Scenario::LossyCompute;
 
     fn needs_cells(self) -> bool {

@@ -38,6 +38,10 @@ const AILING_FOR: Duration = Duration::from_millis(300);
 /// suffered moves nothing, but short, or one fault would leave no way round the next.
 const SHUNNED_FOR: Duration = Duration::from_millis(600);
 
+/// Near the threshold, spells of loss come and go. A node whose last two were this close is shunned for this long, or
+/// homes would go round and round.
+const WAVERING: Duration = Duration::from_secs(20);
+
 /// What the other end said of a link holds this long: its next word has to cross that link.
 const HEARSAY_LIFE: Duration = Duration::from_millis(500);
 
@@ -101,6 +105,7 @@ pub(super) struct Health {
     /// When the losses were last this node's fault by the higher threshold, and by either.
     lossy_at: Option<Now>,
     suspect_at: Option<Now>,
+    wavers: bool,
     strained_until: Now,
 }
 
@@ -159,6 +164,9 @@ impl Health {
         let goes_on = verdict != Verdict::Sound && is_within(self.lossy_at, PENALTY, now);
         let is_shown = goes_on || (verdict == Verdict::Ours && self.links_with(LOSSY_SAMPLES - 1) >= 2);
         if is_shown && self.links_with(LOSSY_SAMPLES) >= 1 {
+            if !is_within(self.lossy_at, SHUNNED_FOR, now) {
+                self.wavers = is_within(self.lossy_at, WAVERING, now);
+            }
             self.lossy_at = Some(now);
         }
         if verdict == Verdict::Ours || goes_on {
@@ -193,8 +201,9 @@ impl Health {
         }
         cx.disk_behind = self.unflushed_bytes > MAX_UNFLUSHED_BYTES;
         cx.fit = !is_resting && !cx.disk_low && !misses_root && cx.now >= self.disk_slow_until;
-        cx.lossy = is_within(self.suspect_at, SHUNNED_FOR, cx.now);
-        cx.strained = is_within(self.suspect_at, PENALTY, cx.now) || cx.now < self.strained_until;
+        cx.lossy = is_within(self.suspect_at, SHUNNED_FOR, cx.now)
+            || (self.wavers && is_within(self.lossy_at, WAVERING, cx.now));
+        cx.strained = cx.lossy || is_within(self.suspect_at, PENALTY, cx.now) || cx.now < self.strained_until;
 
         // Commits need not wait for a leader's own disk, until what it has yet to write is too much to hold.
         let is_backed_up = flush_wait > failover && self.unflushed_bytes > MAX_UNFLUSHED_BYTES / 4;

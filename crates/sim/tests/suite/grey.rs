@@ -1,6 +1,7 @@
 //! Machines that are slow, lossy or just back: who hands over, and who does not.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use holdfast_protocol::compute::Mode;
@@ -8,7 +9,7 @@ use holdfast_protocol::message::{ReplicaBody, RootReply};
 use holdfast_protocol::node::LinkSample;
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::Letter;
-use holdfast_sim::{MILLI, Micros, SECOND, World};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use rand::Rng;
 
 use crate::stage::*;
@@ -92,6 +93,53 @@ fn nobody_hands_over_when_a_loss_that_all_suffer_comes_back() {
         lose_packets(&mut world, &[], 2 * SECOND);
     }
     assert_eq!(terms(&world), before);
+}
+
+/// The elections in a minute in which each letter is a segment, and each link repeats this share of them at random.
+fn elections_under(setup: Setup, is_busy: bool, percent: impl Fn([NodeId; 2]) -> u32) -> u64 {
+    let (mut world, a, _) = stage_with(setup);
+    if is_busy {
+        keep_busy(&mut world, a);
+    }
+    let letters = Rc::new(RefCell::new(BTreeMap::<[NodeId; 2], u32>::new()));
+    let counted = letters.clone();
+    world.intercept(move |letter| {
+        if let (Peer::Node(from), Peer::Node(to)) = (letter.from, letter.to) {
+            *counted.borrow_mut().entry([from, to]).or_default() += 1;
+        }
+        false
+    });
+    let elections = |world: &World| -> u64 {
+        world.replicas().values().filter_map(|group| group.iter().map(|(_, it)| it.term).max()).sum()
+    };
+    let before = elections(&world);
+    for _ in 0..600 {
+        world.run_for(100 * MILLI);
+        let letters = letters.take();
+        for me in world.nodes() {
+            let samples = letters.range([me, 0]..[me + 1, 0]).map(|(&link, &count)| {
+                let sent_again =
+                    (0..count).filter(|_| world.rng.random_ratio(percent(link), 100)).count() as u32;
+                LinkSample { node: link[1], sent: count + sent_again, sent_again }
+            });
+            let samples: Vec<_> = samples.collect();
+            world.report_links(me, samples.into_iter());
+        }
+    }
+    elections(&world) - before
+}
+
+#[test]
+fn losses_that_no_hand_over_cures_do_not_keep_homes_moving() {
+    for (replicas, is_busy) in [(3, true), (5, false), (5, true)] {
+        let setup = || Setup::new(5, 2, replicas);
+        let everywhere = [1, 2, 5].map(|percent| elections_under(setup(), is_busy, |_| percent));
+        let at_two = elections_under(setup(), is_busy, |link| {
+            20 * u32::from(link.iter().any(|it| [1, 4].contains(it)))
+        });
+        // Once in five seconds, for each of three groups.
+        assert!(everywhere.iter().all(|&it| it <= 36) && at_two <= 36, "{everywhere:?}, {at_two}");
+    }
 }
 
 #[test]

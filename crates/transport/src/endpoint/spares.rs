@@ -18,6 +18,8 @@ use crate::socket;
 const SPARES_PER_LINK: usize = 2;
 /// Both ends may dial at once.
 const MAX_SPARES_PER_LINK: usize = 2 * SPARES_PER_LINK;
+/// For all of a process's links.
+const MAX_SPARES: usize = 256;
 /// The losses may come from congestion, which excerpts must not make much worse. This is for all of a process's links.
 pub const EXCERPT_BYTES_PER_CHECK: usize = 2 << 20;
 /// A small excerpt counts as this much, since a packet has its own cost.
@@ -42,10 +44,14 @@ impl Endpoint {
                 _ => {}
             }
         }
-        while is_lossy && self.routes[&peer].spares.len() < SPARES_PER_LINK {
+        while is_lossy && self.routes[&peer].spares.len() < SPARES_PER_LINK && self.has_room_for_spare() {
             let Some(key) = self.dial_spare(node, now) else { return };
             self.routes.entry(peer).or_default().spares.push(key);
         }
+    }
+
+    fn has_room_for_spare(&self) -> bool {
+        self.routes.values().map(|route| route.spares.len()).sum::<usize>() < MAX_SPARES
     }
 
     fn dial_spare(&mut self, node: NodeId, now: Instant) -> Option<Key> {
@@ -63,7 +69,12 @@ impl Endpoint {
     }
 
     pub(super) fn close_spare(&mut self, peer: Peer, key: Key) {
-        self.routes.entry(peer).and_modify(|route| route.spares.retain(|&other| other != key));
+        let written = self.connections[self.link_of(peer)].offsets.written;
+        let route = self.routes.get_mut(&peer).expect("it has a link");
+        route.spares.retain(|&other| other != key);
+        if route.spares.is_empty() && written == route.tail.end() {
+            route.tail.pass(0);
+        }
         socket::discard_on_close(&self.remove_connection(key).stream);
     }
 
@@ -85,8 +96,9 @@ impl Endpoint {
 
     /// Refuses a spare of an earlier link, whose places in the stream would mean other messages.
     pub(super) fn accept_spare(&mut self, key: Key, peer: Peer, name: Mark) -> Result<(), Failure> {
-        let is_named = |link: Key| self.connections[link].name == name;
-        let route = self.routes.get_mut(&peer).filter(|route| route.link.is_some_and(is_named));
+        let (is_named, has_room) =
+            (|link: Key| self.connections[link].name == name, self.has_room_for_spare());
+        let route = self.routes.get_mut(&peer).filter(|route| has_room && route.link.is_some_and(is_named));
         let spares = &mut route.ok_or(Failure::Redundant)?.spares;
         spares.push(key);
         if spares.len() > MAX_SPARES_PER_LINK {
@@ -147,6 +159,12 @@ impl Endpoint {
 impl Endpoint {
     pub(crate) fn link_socket(&self, peer: Peer) -> socket2::SockRef<'_> {
         (&self.connections[self.link_of(peer)].stream).into()
+    }
+
+    pub(crate) fn close_a_spare(&mut self, peer: Peer) {
+        if let Some(&key) = self.routes[&peer].spares.first() {
+            self.close_spare(peer, key);
+        }
     }
 
     pub(crate) fn working_spares(&self) -> usize {

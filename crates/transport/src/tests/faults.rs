@@ -182,6 +182,9 @@ fn messages_that_come_by_several_ways_arrive_once_and_in_order() {
         let sockets = (0..).zip(node.endpoint.sockets());
         sockets.for_each(|(nth, socket)| lose_at(&socket, if number / 25 == nth { 100 } else { 0 }));
         compute.endpoint.send(Peer::Node(0), &message(number));
+        if number % 70 == 69 {
+            compute.endpoint.close_a_spare(Peer::Node(0));
+        }
         run_for([&mut node, &mut compute], Duration::from_millis(1));
     }
     node.lose(0);
