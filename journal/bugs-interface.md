@@ -18,3 +18,7 @@ a lock that is in doubt at a lost home, where `hf_run` must not go on for ever.
 
 That fix at first applied to `hf_wait_for_change` too, whose own short timeout then passed for a change, so a waiting pop never timed out. `a_waiting_pop_sleeps_…` hung on it. The fault runs do not wait for changes, and had all passed.
 It also caught the allocator, which sets deadlines of its own, and cost it a try. Both came from guessing whose deadline it was by how near it lay; a deadline now says whose it is.
+
+**That was not the end of it.** The last check saw it once more in 200,000 sections, and twice in older records: a first wait of 4.99 s left just over half of the timeout, so the second did not count as hurried, and overran.
+Moving the threshold would have left the short timeouts. So the home, which can tell a live section's claim from a lock, now says `Queued` when a waiting read is sent again, and running out of time after
+that is a conflict. It costs a message every 0.4 s of such a wait. A timeout shorter than that still ends as unavailable.

@@ -130,11 +130,13 @@ pub(super) struct Sheet {
     /// one piece and frees nothing that another thread allocated.
     pub gathered: Option<Vec<u8>>,
     pub expected_bytes: usize,
+    /// Running out of time behind another section is a conflict.
+    pub may_lose: bool,
 }
 
 impl Sheet {
     pub fn new(questions: Vec<Question>) -> Sheet {
-        Sheet { questions, gathered: None, expected_bytes: 0 }
+        Sheet { questions, gathered: None, expected_bytes: 0, may_lose: false }
     }
 
     /// The answers are about to be written.

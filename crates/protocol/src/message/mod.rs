@@ -18,7 +18,7 @@ use crate::ids::{GroupId, HomeId, NodeId, Term};
 use crate::status::NodeStatus;
 
 /// Raised whenever the encoding of a message changes.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 /// The most that one try may write, in bytes of packed ops over all its homes.
 pub const MAX_TRY_BYTES: usize = 48 << 20;
 /// No encoded message is longer.

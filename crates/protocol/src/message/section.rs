@@ -156,6 +156,8 @@ pub enum HomeReply {
         masks: Vec<LineMask>,
         bytes: Bytes,
     },
+    /// Not the answer. A read that was sent again waits behind an older section, and for no lock.
+    Queued(RequestId),
 }
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.

@@ -10,7 +10,7 @@ use holdfast_protocol::compute::{Cache, Config, Coordinator};
 use holdfast_protocol::{Message, Peer};
 
 use super::clock::Clock;
-use super::program::{Errand, Program, Ticket};
+use super::program::{Errand, Program, TIMEOUT, Ticket};
 use super::{Input, Process, World, unpack};
 use crate::{Micros, SECOND};
 
@@ -101,7 +101,8 @@ impl World {
         };
         let coordinator = Coordinator::new(config, cache, process.clock.read(self.now));
         let (shared, books) = (coordinator.shared(), self.books.clone());
-        let program = Program { desk: Rc::default(), shared, books, process: number as u16 };
+        let program =
+            Program { desk: Rc::default(), shared, books, process: number as u16, timeout: TIMEOUT };
         self.computes.push((process, Some(Compute { coordinator, program, threads: slab::Slab::new() })));
         self.wake(Peer::Compute(number), self.now);
         Peer::Compute(number)

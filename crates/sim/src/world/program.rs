@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::{Coverage, Micros, Seen};
 
 /// The longest that one call waits, as in the library.
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What all programs write down, outside the system and safe from its faults.
 #[derive(Default)]
@@ -63,6 +63,7 @@ pub struct Program {
     pub books: Rc<RefCell<Books>>,
     /// Its compute node's number.
     pub process: u16,
+    pub timeout: Duration,
 }
 
 impl Program {
@@ -113,7 +114,7 @@ impl Port for Program {
     }
 
     fn timeout(&self) -> Duration {
-        TIMEOUT
+        self.timeout
     }
 
     async fn call(&mut self, request: Request) -> Completion {

@@ -184,6 +184,7 @@ impl Wiretap {
             HomeReply::Data { .. }
             | HomeReply::Listing { .. }
             | HomeReply::Changes { .. }
+            | HomeReply::Queued(_)
             | HomeReply::Failed(..) => {}
         }
         Ok(())

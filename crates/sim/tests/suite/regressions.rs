@@ -1,5 +1,7 @@
 //! Bugs that random runs reach too seldom, staged on purpose. `journal/bugs-simulator.md` tells their stories.
 
+use std::time::Duration;
+
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::disk::Members;
 use holdfast_protocol::message::{ReplicaBody, decode};
@@ -268,13 +270,18 @@ fn a_copy_that_late_parts_have_set_back_is_given_up() {
 /// One read that reaches this far takes two fetches.
 const FAR: u64 = 4 << 20;
 
-/// A section that has claimed [`X`] and [`FAR`], and goes no further while the result is kept.
-fn slow_section(world: &mut World, peer: Peer, rival: Peer) -> impl Sized + use<> {
-    let (mut slow, _) = open_and_get(world, peer, Mode::Writing, X);
-    write(world, rival, X, 1);
+/// A section that has claimed these words, and goes no further while the result is kept.
+fn slow_section<const N: usize>(
+    world: &mut World,
+    peer: Peer,
+    rival: Peer,
+    words: [u64; N],
+) -> impl Sized + use<N> {
+    let (mut slow, _) = open_and_get(world, peer, Mode::Writing, words[0]);
+    write(world, rival, words[0], 1);
     let slow = world.perform(peer, async move |_| {
         for nth in 0..2 {
-            for at in [X, FAR] {
+            for at in words {
                 _ = get(&mut slow, at).await;
                 _ = slow.write(at, &[1]);
             }
@@ -290,19 +297,56 @@ fn slow_section(world: &mut World, peer: Peer, rival: Peer) -> impl Sized + use<
 }
 
 #[test]
-fn waiting_twice_behind_a_slow_section_does_not_make_a_home_unavailable() {
+fn waiting_once_or_twice_behind_a_slow_section_does_not_make_a_home_unavailable() {
+    for timeout_ms in [500, 1000, 3000, 4900, 5200, 7000, 10_000] {
+        let (mut world, a, b) = stage();
+        let _slow = slow_section(&mut world, a, b, [X, FAR]);
+        let read = world.perform(b, async move |mut program| {
+            program.timeout = Duration::from_millis(timeout_ms);
+            program.begin(Mode::Writing).read(X, &mut vec![0; FAR as usize + 8]).await
+        });
+        assert_eq!(read, Err(Failure::Conflict(None)), "with {timeout_ms} ms");
+    }
+}
+
+#[test]
+fn a_first_wait_that_takes_just_half_of_the_timeout_does_not_either() {
+    for first_wait_ms in (4980..5010).step_by(2) {
+        let (mut world, a, b) = stage();
+        let first = slow_section(&mut world, a, b, [X]);
+        let _second = slow_section(&mut world, a, b, [FAR]);
+        let read = world.spawn(b, async move |program| {
+            program.begin(Mode::Writing).read(X, &mut vec![0; FAR as usize + 8]).await
+        });
+        world.run_for(first_wait_ms * MILLI);
+        world.perform(a, async move |_| drop(first));
+        let read = world.finish(read);
+        assert!(matches!(read, Ok(()) | Err(Failure::Conflict(None))), "{read:?} after {first_wait_ms} ms");
+    }
+}
+
+#[test]
+fn everybody_who_waits_for_a_lock_that_is_in_doubt_at_a_lost_home_is_told_so() {
     let (mut world, a, b) = stage();
-    let _slow = slow_section(&mut world, a, b);
-    let read = world.perform(b, async |program| {
-        program.begin(Mode::Writing).read(X, &mut vec![0; FAR as usize + 8]).await
+    let mut attempt = write_both(&mut world, a);
+    [2, 3].into_iter().for_each(|node| world.pause(Peer::Node(node)));
+    world.spawn(a, async move |_| attempt.commit().await);
+    world.run_for(100 * MILLI);
+    let readers = [1, 3, 10].map(|seconds| {
+        world.spawn(b, async move |mut program| {
+            program.timeout = Duration::from_secs(seconds);
+            get(&mut program.begin(Mode::Writing), X).await
+        })
     });
-    assert_eq!(read, Err(Failure::Conflict(None)));
+    for reader in readers {
+        assert_eq!(world.finish(reader), Err(Failure::Unavailable(GroupId::Home(0))));
+    }
 }
 
 #[test]
 fn an_allocator_that_waits_behind_a_slow_section_keeps_its_try() {
     let (mut world, a, b) = stage();
-    let _slow = slow_section(&mut world, a, b);
+    let _slow = slow_section(&mut world, a, b, [X, FAR]);
     let reached = world.perform(b, async |program| program.begin(Mode::Writing).reach(&[(X, 8)]).await);
     assert!(reached.is_ok(), "{reached:?}");
 }

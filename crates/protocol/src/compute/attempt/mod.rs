@@ -32,8 +32,7 @@ pub use self::scratch::Scratch;
 use self::write_buffer::WriteBuffer;
 use super::Shared;
 use super::port::{
-    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Query, Question, Role, Sheet,
-    Task,
+    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Sheet, Task,
 };
 use super::shared::Chart;
 use crate::ids::{Age, GroupId, HomeId, TryId};
@@ -395,11 +394,11 @@ impl<P: Port> Try<P> {
         Ok(answered)
     }
 
-    async fn ask_once(&mut self, sheet: Sheet) -> Result<Sheet, Failure> {
+    async fn ask_once(&mut self, mut sheet: Sheet) -> Result<Sheet, Failure> {
         self.this.round_trips += 1;
+        sheet.may_lose = !matches!(self.this.deadline, Some(Deadline::Chosen(_)));
         // A call's earlier fetches may have used up its time behind slow sections. That says nothing against this home.
         let is_hurried = self.mode() == Mode::Writing
-            && matches!(sheet.questions[0].query, Query::Read(_))
             && matches!(self.this.deadline, Some(Deadline::Timeout(at)) if at < self.port.now() + self.port.timeout() / 2);
         let sheet = match self.call(Task::Ask(Some(self.this.caller), sheet)).await {
             Ok(Done::Answers(sheet)) => sheet,

@@ -241,7 +241,9 @@ impl<P: Port> Try<P> {
             let mut buffer = self.this.reads.lend_buffer();
             let expected_bytes = extents.iter().map(|extent| usize::from(extent.len) % PAGE_BYTES).sum();
             buffer.reserve(expected_bytes);
-            let sheet = self.ask_once(Sheet { questions, gathered: Some(buffer), expected_bytes }).await?;
+            let sheet = self
+                .ask_once(Sheet { gathered: Some(buffer), expected_bytes, ..Sheet::new(questions) })
+                .await?;
             let gathered = sheet.gathered.unwrap_or_default();
             let gathered_bytes = gathered.len();
             let held = self.this.reads.hold_gathered(gathered, extents.len());

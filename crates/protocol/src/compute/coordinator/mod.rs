@@ -230,6 +230,7 @@ impl<T> Coordinator<T> {
             HomeReply::Outcome(request, outcome) if self.commits.is_settling(request) => {
                 self.handle_outcome(request, outcome)
             }
+            HomeReply::Queued(request) => self.handle_queued(request),
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }
             | HomeReply::Listing { request, .. }

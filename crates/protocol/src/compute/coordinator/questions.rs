@@ -14,6 +14,8 @@ use crate::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
 use crate::time::Now;
 
 const LONGEST_RESEND: Duration = Duration::from_secs(2);
+/// A home's word that a read is queued holds until it would have been repeated.
+const QUEUED_FOR: Duration = Duration::from_millis(2500);
 /// A home sits on a watch for about this long.
 const WATCH_HELD_FOR: Duration = Duration::from_millis(1100);
 
@@ -30,6 +32,8 @@ pub struct Round<T> {
     due_at: Now,
     /// Set once they have been sent again.
     resend_at: Option<Now>,
+    /// When a home last said that one of them waits behind another section.
+    queued_at: Option<Now>,
     deadline: Now,
 }
 
@@ -52,9 +56,11 @@ impl<T> Coordinator<T> {
             question.sent_on = self.send(question.home, question.query.to_request(request));
         }
         let due_at = if is_watch { self.now + WATCH_HELD_FOR } else { self.now };
-        let (unanswered, resend_at) = (questions.len(), None);
-        self.questions
-            .insert(first, Round { ticket, caller, sheet, unanswered, due_at, resend_at, deadline });
+        let (unanswered, resend_at, queued_at) = (questions.len(), None, None);
+        self.questions.insert(
+            first,
+            Round { ticket, caller, sheet, unanswered, due_at, resend_at, queued_at, deadline },
+        );
     }
 
     fn note_claims(&mut self, caller: Caller, questions: &[Question]) {
@@ -100,6 +106,12 @@ impl<T> Coordinator<T> {
         }
     }
 
+    pub(super) fn handle_queued(&mut self, request: RequestId) {
+        if let Some(round) = self.questions.get_mut(&(request - request % MAX_QUESTIONS as u64)) {
+            round.queued_at = Some(self.now);
+        }
+    }
+
     pub(super) fn sweep_questions(&mut self) {
         let mut rounds = std::mem::take(&mut self.questions);
         let over: Vec<_> = rounds
@@ -127,6 +139,10 @@ impl<T> Coordinator<T> {
         }
         if expired {
             let culprit = needed().min_by_key(|question| self.is_alive(question.home))?;
+            let is_queued = round.queued_at.is_some_and(|at| self.since(at) < QUEUED_FOR);
+            if is_queued && round.sheet.may_lose && self.is_alive(culprit.home) {
+                return Some(Err(Failure::Conflict(None)));
+            }
             return Some(Err(Failure::Unavailable(GroupId::Home(culprit.home))));
         }
         let resend = round.resend_at.unwrap_or(round.due_at + self.patience.first_resend()) <= self.now;

@@ -86,9 +86,25 @@ impl Leader {
         state: &State,
         cx: &mut Context,
     ) {
-        let parked = self.waiting.take(waiter);
-        let (since, dismissed) = parked.map_or((cx.now, false), |parked| (parked.since, parked.dismissed));
+        let earlier = self.waiting.take(waiter).map(|parked| (parked.since, parked.dismissed));
+        let (since, dismissed) = earlier.unwrap_or((cx.now, false));
         self.attempt(waiter, Parked { request, since, pages: PageList::new(), dismissed }, state, cx);
+        if earlier.is_some() && self.is_queued(waiter) {
+            self.reply(waiter.0, HomeReply::Queued(waiter.1), cx);
+        }
+    }
+
+    /// A lock may be in doubt at a home that is lost, but a claim's section is alive.
+    fn is_queued(&self, waiter: Waiter) -> bool {
+        let Some(Parked { request: HomeRequest::Read(_, read), dismissed: false, .. }) =
+            self.waiting.requests.get(&waiter)
+        else {
+            return false;
+        };
+        let When::Latest { age, claim, .. } = read.when else { return false };
+        let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
+        all_lines().any(|lines| self.claims.must_wait(lines, age, claim))
+            && !all_lines().any(|lines| self.locks.blocks(lines, Mode::Write))
     }
 
     pub(super) fn serve_fresh_reads(&mut self, state: &State, cx: &mut Context) {
