@@ -101,3 +101,10 @@ Each of the following was corrected while the simulator was being written, to wh
 ## Two faults that passed for one (the test was wrong)
 Seed 50019445 had a section of 2.3 s under a single fault, a dead node in a group of three. But the fault before it, a slow disk, had begun a checkpoint write that took until 2.2 s *after* that death, and
 the log had filled behind it. So only one replica could flush. The next fault now waits for such a write, and the wait counts towards the slow disk's own time bound.
+
+## A newcomer deposed a healthy leader
+In seed 93001118 with `--cells --replaced`, a reader got a conflict with no fault near. The root was spreading replicas after the replacement, so a leader handed over just as a new replica was probing.
+Its peers' accounts, some from before the hand-over and some from after, showed no leader. It took that for a group that had restarted, and raised the term: 0.17 s without a leader, and the old versions gone.
+
+Calling the spreading a fault would have made the seed pass, and hidden this. A replica now raises the term only when a whole further round of accounts agrees. Waiting is always safe here, and costs a group that has really
+restarted 0.1 s. A reader that is open across the hand-over itself can still lose; curing that would take a successor that keeps old versions for a while before it leads.

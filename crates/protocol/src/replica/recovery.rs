@@ -41,6 +41,8 @@ pub(super) struct Recovery {
     votes_early: bool,
     /// Above every term in which an earlier life can have acknowledged anything. See [`Finding::TermStillOpen`].
     new_term: Option<Term>,
+    /// The round since which the accounts have shown no leader, and the term still open.
+    open_since: Option<u64>,
     lost: bool,
 }
 
@@ -161,7 +163,14 @@ impl Replica {
         {
             return;
         }
-        if finding == Finding::TermStillOpen && recovery.new_term.is_none() {
+        if finding != Finding::TermStillOpen {
+            recovery.open_since = None;
+        } else if recovery.new_term.is_none() {
+            // Accounts from before and after a hand-over may show no leader either, and a new term would depose it.
+            // So one whole round of fresh ones must agree.
+            if recovery.round < *recovery.open_since.get_or_insert(recovery.round) + 2 {
+                return;
+            }
             (recovery.new_term, recovery.probe_at) = (Some(term + 1), cx.now);
             return self.raft.raft.become_follower(term + 1, 0);
         }

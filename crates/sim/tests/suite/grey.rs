@@ -8,7 +8,7 @@ use holdfast_protocol::compute::Mode;
 use holdfast_protocol::message::{ReplicaBody, RootReply};
 use holdfast_protocol::node::LinkSample;
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
-use holdfast_sim::world::Letter;
+use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use rand::Rng;
 
@@ -323,6 +323,24 @@ fn a_hand_back_that_failed_does_not_keep_a_lossy_leader_in_its_place() {
     assert!(world.run_until_sent(10 * SECOND, is_hand_back).is_some());
     lose_packets(&mut world, &[1], 800 * MILLI);
     assert!(world.leader(HOME).is_some_and(|leader| leader != 1));
+}
+
+#[test]
+fn a_replica_that_is_catching_up_does_not_depose_the_leader_after_a_hand_over() {
+    for lead in (0..50).step_by(10) {
+        let (mut world, a, _) = stage_with(Setup::new(5, 2, 5));
+        keep_busy(&mut world, a);
+        world.run_for(SECOND);
+        world.kill(Peer::Node(4), Death::PowerLoss);
+        world.run_for(100 * MILLI);
+        world.intercept(|letter| letter.to == Peer::Node(4) && is_raft(letter, "append"));
+        world.start(4);
+        world.run_for(100 * MILLI + lead * MILLI);
+        let term = |world: &World| world.replicas()[&HOME].iter().map(|(_, it)| it.term).max().unwrap();
+        let before = term(&world);
+        lose_packets(&mut world, &[0], SECOND);
+        assert_eq!(term(&world), before + 1, "{lead} ms later");
+    }
 }
 
 #[test]
