@@ -106,5 +106,5 @@ the log had filled behind it. So only one replica could flush. The next fault no
 In seed 93001118 with `--cells --replaced`, a reader got a conflict with no fault near. The root was spreading replicas after the replacement, so a leader handed over just as a new replica was probing.
 Its peers' accounts, some from before the hand-over and some from after, showed no leader. It took that for a group that had restarted, and raised the term: 0.17 s without a leader, and the old versions gone.
 
-Calling the spreading a fault would have made the seed pass, and hidden this. A replica now raises the term only when a whole further round of accounts agrees. Waiting is always safe here, and costs a group that has really
+Calling the spreading a fault would have made the seed pass, and hidden this. A replica now raises the term only if that still holds two probes later (answers that are later still can fool it). Waiting is always safe here, and costs a group that has really
 restarted 0.1 s. A reader that is open across the hand-over itself can still lose; curing that would take a successor that keeps old versions for a while before it leads.
