@@ -167,7 +167,7 @@ impl Replica {
             recovery.open_since = None;
         } else if recovery.new_term.is_none() {
             // Accounts from before and after a hand-over may show no leader either, and a new term would depose it.
-            // So one whole round of fresh ones must agree.
+            // So fresh ones are given a whole round to arrive.
             if recovery.round < *recovery.open_since.get_or_insert(recovery.round) + 2 {
                 return;
             }
