@@ -1,4 +1,4 @@
-//! How Holdfast's processes talk: one authenticated, encrypted connection for each pair.
+//! How Holdfast's processes talk: one authenticated, encrypted link for each pair.
 //!
 //! A process loads the [`ClusterFile`], makes an [`Endpoint`], and then runs rounds: `poll` for what has
 //! arrived, `send` what it has to say, `flush`. Nothing blocks but `poll`. Messages may be lost when a
