@@ -1,7 +1,7 @@
 //! The leader of one home in one term: how it votes, testifies and answers as a witness.
 
-use crate::ledger::{Decision, Entry, Ledger, MAX_TRIES, Marks, Record, Time};
-use crate::{Rule, Scope};
+use super::ledger::{Decision, Entry, Ledger, MAX_TRIES, Marks, Record, Time};
+use super::{Rule, Scope};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Testimony {

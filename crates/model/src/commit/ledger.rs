@@ -1,6 +1,6 @@
 //! A home's replicated state, and the log entries that change it.
 
-use crate::{Rule, Scope};
+use super::{Rule, Scope};
 
 pub const MAX_HOMES: usize = 3;
 pub const MAX_TRIES: usize = 2;

@@ -1,6 +1,8 @@
 //! The protocol holds in every state of each scope, and fails without any one of its rules.
 
-use holdfast_model::{Rule, Scope};
+use holdfast_model::commit::{Rule, Scope};
+
+use crate::{fails, holds};
 
 const PLAIN: Scope = Scope {
     homes: 2,
@@ -14,12 +16,6 @@ const PLAIN: Scope = Scope {
 const FENCING: Scope = Scope { fencing: true, ..PLAIN };
 const OUTCOMES: Scope = Scope { outcomes: true, ..PLAIN };
 const FORGETTING: Scope = Scope { forgetting: true, ..PLAIN };
-
-fn holds(scope: Scope, threads: usize) {
-    let verdict = scope.check(threads);
-    println!("{} states in {scope:?}", verdict.states);
-    assert!(verdict.counterexample.is_none() && verdict.never_seen.is_empty(), "{verdict:#?}");
-}
 
 #[test]
 fn commit_and_fencing_hold() {
@@ -74,8 +70,6 @@ fn every_rule_is_needed() {
         (Rule::InquiryBelowTheMarkIsIgnored, FORGETTING),
         (Rule::MarksAreKeptWithTheState, Scope { elections: 2, ..FORGETTING }),
     ] {
-        let verdict = Scope { without: Some(rule), ..scope }.check(1);
-        let (property, steps) = verdict.counterexample.unwrap_or_else(|| panic!("{rule:?} is not needed"));
-        println!("without {rule:?}, \"{property}\" fails in {} steps: {steps:?}", steps.len());
+        fails(Scope { without: Some(rule), ..scope });
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 
-use crate::leader::{Leader, Reception, Testimony};
-use crate::ledger::{Decision, Entry, Ledger, MAX_HOMES, MAX_TRIES, Marks, Record, Time};
-use crate::{Rule, Scope};
+use super::leader::{Leader, Reception, Testimony};
+use super::ledger::{Decision, Entry, Ledger, MAX_HOMES, MAX_TRIES, Marks, Record, Time};
+use super::{Rule, Scope};
 
 const WITNESS: usize = 0;
 /// Each election takes a new stamp, which is above every time so far.

@@ -1,0 +1,46 @@
+//! Running a model, and what comes of it.
+
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+/// What a check found.
+#[derive(Debug)]
+pub struct Verdict<Step> {
+    pub states: usize,
+    pub counterexample: Option<Counterexample<Step>>,
+    /// Things that should be possible and were never seen: if there are any, the model is too tame.
+    pub never_seen: Vec<&'static str>,
+}
+
+/// A property that fails, and the steps that lead there.
+#[derive(Debug)]
+pub struct Counterexample<Step> {
+    pub property: &'static str,
+    pub steps: Vec<Step>,
+}
+
+/// Visits every state, or stops at the first counterexample. With one thread that is a shortest one, and the same each time.
+pub fn check<M>(model: M, threads: usize) -> Verdict<M::Action>
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + PartialEq,
+{
+    let properties = model.properties();
+    let checker =
+        model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let mut verdict =
+        Verdict { states: checker.unique_state_count(), counterexample: None, never_seen: Vec::new() };
+    for property in properties {
+        match (property.expectation, checker.discovery(property.name)) {
+            (Expectation::Sometimes, None) => verdict.never_seen.push(property.name),
+            (Expectation::Always, Some(path)) if verdict.counterexample.is_none() => {
+                let steps = path.into_actions();
+                verdict.counterexample = Some(Counterexample { property: property.name, steps });
+            }
+            _ => {}
+        }
+    }
+    verdict
+}
