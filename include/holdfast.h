@@ -19,7 +19,8 @@ typedef struct hf_range { hf_addr addr; size_t len; } hf_range;
 typedef struct hf_section_id { uint8_t bytes[32]; } hf_section_id;
 
 /* A process's membership of the cluster: it is one compute node. Shared by all its threads;
- * a forked child attaches anew. */
+ * a forked child attaches anew. It may be used in exit handlers and destructors. The library's own
+ * threads take none of the program's signals. */
 typedef struct hf_space hf_space;
 /* A failure-atomic section. Used by one thread at a time; a thread may hold several. */
 typedef struct hf_section hf_section;

@@ -2,7 +2,10 @@
  * docs/collections.md has their layout and their costs. They are the same as Rust's.
  *
  * Every call is part of its section, and fails the try if it fails. Each states the sizes that the
- * caller has in mind, and is HF_INVALID if the collection was created with others. */
+ * caller has in mind, and is HF_INVALID if the collection was created with others.
+ *
+ * A body may run many times, so no argument is both an input and an output, and a call that
+ * succeeds sets all of its outputs: where there is no value to give, they are zeros. */
 #ifndef HOLDFAST_COLLECTIONS_H
 #define HOLDFAST_COLLECTIONS_H
 #include <holdfast.h>
@@ -29,14 +32,17 @@ hf_status hf_array_locate(hf_section *section, const hf_collection *array, size_
 hf_status hf_array_destroy(hf_section *section, const hf_collection *array);
 
 /* A hash map that is quickest up to `expected` entries, and holds any number. Keys are compared as
- * bytes. Keys and values have at most 1,024 bytes. `found` says whether the key was there, and if it
- * was, `value` is left holding the value that it had. */
+ * bytes. Keys and values have at most 1,024 bytes. `found` says whether the key was there. */
 hf_status hf_map_create(hf_section *section, size_t key_len, size_t value_len, uint64_t expected,
                         hf_collection *map);
 hf_status hf_map_get(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
                      void *value, size_t value_len, bool *found);
 hf_status hf_map_insert(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
-                        void *value, size_t value_len, bool *found);
+                        const void *value, size_t value_len, bool *found);
+/* Inserts, and gives the value that the key had in `old`, which must not overlap `value`. */
+hf_status hf_map_exchange(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
+                          const void *value, size_t value_len, void *old, bool *found);
+/* Gives the value that the key had. */
 hf_status hf_map_remove(hf_section *section, const hf_collection *map, const void *key, size_t key_len,
                         void *value, size_t value_len, bool *found);
 hf_status hf_map_walk(hf_section *section, const hf_collection *map, size_t key_len, size_t value_len,

@@ -153,7 +153,10 @@ class Map {
   // Each of these returns the value that the key had.
   std::optional<V> get(Section& section, const K& key) const { return call(hf_map_get, section, key, {}); }
   std::optional<V> insert(Section& section, const K& key, const V& value) const {
-    return call(hf_map_insert, section, key, value);
+    V old = value;
+    bool found;
+    check(hf_map_exchange(section.handle(), &handle_, &key, sizeof(K), &value, sizeof(V), &old, &found));
+    return found ? std::optional(old) : std::nullopt;
   }
   std::optional<V> remove(Section& section, const K& key) const { return call(hf_map_remove, section, key, {}); }
 

@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use holdfast::bytemuck::Zeroable;
-use holdfast::collections::raw::{self, Contents, Handle, whole};
-use holdfast::{AsyncSection, Result, block_on};
+use holdfast::collections::raw::{self, Contents, Handle, MAX_ITEM_BYTES, whole};
+use holdfast::{AsyncSection, Error, Result, block_on};
+use smallvec::SmallVec;
 
 use crate::handle::{Out, SectionHandle, array, buffer, cleared, null, with_section};
 use crate::status::Status;
@@ -24,6 +25,29 @@ unsafe fn operate(
 
 fn given(collection: Option<&Handle>) -> Result<&Handle> {
     collection.ok_or_else(|| null("collection"))
+}
+
+fn check_item_len(len: usize, name: &str) -> Result<()> {
+    let too_long =
+        || Error::Invalid(format!("`{name}` has {len} bytes, and may have {MAX_ITEM_BYTES} at most"));
+    if len <= MAX_ITEM_BYTES { Ok(()) } else { Err(too_long()) }
+}
+
+/// A copy of a key or a value, since an output may lie in the same place. `start` must be as for [`array`].
+unsafe fn item(start: *const u8, len: usize, name: &str) -> Result<SmallVec<[u8; 64]>> {
+    check_item_len(len, name)?;
+    // SAFETY: the caller's promise.
+    unsafe { array(start, len, name) }.map(SmallVec::from_slice)
+}
+
+/// Room for a value that may not be found. Left alone, it would still hold what an earlier try found.
+/// `start` must be as for [`buffer`].
+unsafe fn zeroed<'a>(start: *mut u8, len: usize, name: &str) -> Result<&'a mut [u8]> {
+    check_item_len(len, name)?;
+    // SAFETY: the caller's promise.
+    let room = unsafe { buffer(start, len, name) }?;
+    room.fill(0);
+    Ok(room)
 }
 
 /// Checks the caller's idea of an entry before showing it any. `visit` must be safe to call with `arg`.
@@ -78,27 +102,43 @@ export! {
         section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
         found: Out<bool>
     ) {
+        let (map, key) = (*given(map)?, item(key, key_len, "key")?);
         let found = cleared(found, "found", false)?;
-        let (key, value) = (array(key, key_len, "key")?, buffer(value, value_len, "value")?);
-        raw::map::get(section, given(map)?, key, value).await.map(|was| *found = was)
+        raw::map::get(section, &map, &key, zeroed(value, value_len, "value")?).await.map(|was| *found = was)
     }
 
     fn hf_map_insert(
-        section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
+        section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *const u8, value_len: usize,
         found: Out<bool>
     ) {
+        let (map, key, mut value) = (*given(map)?, item(key, key_len, "key")?, item(value, value_len, "value")?);
         let found = cleared(found, "found", false)?;
-        let (key, value) = (array(key, key_len, "key")?, buffer(value, value_len, "value")?);
-        raw::map::insert(section, given(map)?, key, value).await.map(|was| *found = was)
+        raw::map::swap(section, &map, &key, &mut value).await.map(|was| *found = was)
+    }
+
+    fn hf_map_exchange(
+        section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *const u8, value_len: usize,
+        old: *mut u8, found: Out<bool>
+    ) {
+        if value_len > 0 && value.addr().abs_diff(old.addr()) < value_len {
+            return Err(Error::Invalid("`old` overlaps `value`, so a second try would store the old value".into()));
+        }
+        let (map, key, mut value) = (*given(map)?, item(key, key_len, "key")?, item(value, value_len, "value")?);
+        let (found, old) = (cleared(found, "found", false)?, zeroed(old, value_len, "old")?);
+        *found = raw::map::swap(section, &map, &key, &mut value).await?;
+        if *found {
+            old.copy_from_slice(&value);
+        }
+        Ok(())
     }
 
     fn hf_map_remove(
         section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
         found: Out<bool>
     ) {
+        let (map, key) = (*given(map)?, item(key, key_len, "key")?);
         let found = cleared(found, "found", false)?;
-        let (key, value) = (array(key, key_len, "key")?, buffer(value, value_len, "value")?);
-        raw::map::remove(section, given(map)?, key, value).await.map(|was| *found = was)
+        raw::map::remove(section, &map, &key, zeroed(value, value_len, "value")?).await.map(|was| *found = was)
     }
 
     fn hf_map_walk(
@@ -125,7 +165,7 @@ export! {
         found: Out<bool>
     ) {
         let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
-        let (value, wait) = (buffer(value, value_len, "value")?, Duration::from_millis(wait_ms.into()));
+        let (value, wait) = (zeroed(value, value_len, "value")?, Duration::from_millis(wait_ms.into()));
         let popped = raw::queue::pop_wait(section, given(queue)?, value, wait).await?;
         (*found, *priority) = (popped.is_some(), popped.unwrap_or(0));
         Ok(())
@@ -136,7 +176,7 @@ export! {
         found: Out<bool>
     ) {
         let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
-        let seen = raw::queue::peek(section, given(queue)?, buffer(value, value_len, "value")?).await?;
+        let seen = raw::queue::peek(section, given(queue)?, zeroed(value, value_len, "value")?).await?;
         (*found, *priority) = (seen.is_some(), seen.unwrap_or(0));
         Ok(())
     }

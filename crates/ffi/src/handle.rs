@@ -1,37 +1,18 @@
 //! C's pointers: the handles that we give out, and the arguments that we take in.
 //!
 //! A forked child has copies of its parent's handles but none of the threads behind them, so using one would
-//! hang. Each handle records how many forks deep it was made, and is refused anywhere else.
+//! hang. Each handle records the process that made it, and is refused anywhere else.
 
 use std::cell::UnsafeCell;
 use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
-use std::sync::Once;
-use std::sync::atomic::{AtomicU32, Ordering};
 
-use holdfast::{Error, Result, Section, Space};
+use holdfast::{Error, Process, Result, Section, Space};
 
 use crate::status::{Status, contain, report};
 
-static FORK_DEPTH: AtomicU32 = AtomicU32::new(0);
-
-extern "C" fn note_fork() {
-    FORK_DEPTH.fetch_add(1, Ordering::Relaxed);
-}
-
-/// Call before making a process's first handle.
-pub fn watch_forks() {
-    static WATCHING: Once = Once::new();
-    // SAFETY: the handler only adds to an atomic, which a forked child may do.
-    WATCHING.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(note_fork)) });
-    if FORK_DEPTH.load(Ordering::Relaxed) > 0 {
-        // Or else this thread would draw the same numbers as its parent and its siblings.
-        let _ = rand::rng().reseed();
-    }
-}
-
 pub struct Handle<T> {
-    fork_depth: u32,
+    process: Process,
     pub value: T,
 }
 
@@ -49,14 +30,14 @@ pub struct OpenSection {
 
 impl<T> Handle<T> {
     pub fn new(value: T) -> Box<Handle<T>> {
-        Box::new(Handle { fork_depth: FORK_DEPTH.load(Ordering::Relaxed), value })
+        Box::new(Handle { process: Process::current(), value })
     }
 
     /// `pointer` must be null or a live handle.
     pub unsafe fn open<'a>(pointer: *const Handle<T>, name: &str) -> Result<&'a T> {
         // SAFETY: the caller's promise.
         let handle = unsafe { pointer.as_ref() }.ok_or_else(|| null(name))?;
-        if handle.fork_depth != FORK_DEPTH.load(Ordering::Relaxed) {
+        if !handle.process.is_current() {
             return Err(Error::Invalid(format!(
                 "`{name}` is from before a fork; call hf_attach in the child"
             )));

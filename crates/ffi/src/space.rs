@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast::{Addr, Error, SectionId, Space};
 
-use crate::handle::{Handle, Out, SpaceHandle, cleared, string, watch_forks};
+use crate::handle::{Handle, Out, SpaceHandle, cleared, string};
 use crate::status::{Status, contain, report};
 
 /// For the functions that return no status. `space` must be null or a live space.
@@ -22,7 +22,6 @@ pub unsafe extern "C" fn hf_attach(cluster_file: *const c_char, space: Out<*mut 
         let space = cleared(space, "space", null_mut())?;
         // SAFETY: see the crate's rule.
         let path = OsStr::from_bytes(unsafe { string(cluster_file, "cluster_file") }?);
-        watch_forks();
         *space = Box::into_raw(Handle::new(Space::attach(path)?));
         Ok(())
     })

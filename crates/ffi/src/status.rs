@@ -1,7 +1,7 @@
 //! Results as C sees them: a status, and words kept for `hf_last_error`.
 
-use std::cell::RefCell;
-use std::ffi::{CStr, CString, c_char, c_uint};
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_uint};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use holdfast::{Error, Result};
@@ -60,8 +60,12 @@ impl Status {
     }
 }
 
+/// With the final zero. Longer words are cut short.
+const MAX_ERROR_BYTES: usize = 1024;
+
 thread_local! {
-    static LAST_ERROR: RefCell<CString> = RefCell::default();
+    /// Owns no memory, and so has no destructor: it is still there for exit handlers and other thread-locals' destructors.
+    static LAST_ERROR: Cell<[u8; MAX_ERROR_BYTES]> = const { Cell::new([0; MAX_ERROR_BYTES]) };
 }
 
 /// Turns a panic into an error.
@@ -74,15 +78,19 @@ pub fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 
 pub fn report(work: impl FnOnce() -> Result<()>) -> Status {
     let Err(error) = contain(work) else { return Status::OK };
-    let words = CString::new(error.to_string().replace('\0', " ")).unwrap_or_default();
-    // A thread that is exiting may have lost its place for the words already.
-    let _ = LAST_ERROR.try_with(|last| last.replace(words));
+    let mut words = error.to_string().replace('\0', " ");
+    while words.len() >= MAX_ERROR_BYTES {
+        words.pop();
+    }
+    let mut kept = [0; MAX_ERROR_BYTES];
+    kept[..words.len()].copy_from_slice(words.as_bytes());
+    LAST_ERROR.set(kept);
     Status::of(&error)
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn hf_last_error() -> *const c_char {
-    LAST_ERROR.try_with(|last| last.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+    LAST_ERROR.with(|last| last.as_ptr().cast_const().cast())
 }
 
 #[unsafe(no_mangle)]

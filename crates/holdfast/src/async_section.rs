@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_protocol::compute::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
-use crate::lane::LanePort;
+use crate::lane::{FORKED, LanePort};
 use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
 
 /// A failure-atomic section whose waits are futures, tied to no runtime. Dropping it drops whatever was not committed.
@@ -26,7 +26,10 @@ pub struct AsyncSection {
 impl AsyncSection {
     pub(crate) fn new(space: Space, port: LanePort, mode: Mode) -> AsyncSection {
         let shared = port.shared().clone();
-        let attempt = Try::begin(port, shared, mode);
+        let mut attempt = Try::begin(port, shared, mode);
+        if space.0.is_inherited() {
+            attempt.fail(FORKED);
+        }
         AsyncSection {
             attempt,
             heap: Default::default(),

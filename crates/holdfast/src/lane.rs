@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -15,21 +16,24 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::compute::{
-    Cache, Completion, Config, Coordinator, Note, Port, Request, Scratch, Shared,
+    Cache, Completion, Config, Coordinator, Failure, Note, Port, Request, Scratch, Shared,
 };
 use holdfast_protocol::prefetch::prefetch_to_write;
 use holdfast_protocol::{NodeId, Now};
-use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal};
+use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal, spawn_without_signals};
 
 use crate::bell::Bell;
 use crate::options::cores;
 use crate::wait::expect_many_sleepers;
-use crate::{Error, Result};
+use crate::{Error, Process, Result};
 
 /// With no more open sections than this, a pause would gather nothing.
 const FEW_SECTIONS: usize = 4;
 /// With this many, the kernel's table of sleepers needs enlarging.
 const MANY_SECTIONS: usize = 64;
+
+pub(crate) const FORKED: Failure =
+    Failure::Invalid("this space is from before a fork; attach again in the child");
 
 /// Keeps what many threads write off the cache lines of what they only read.
 #[derive(Default)]
@@ -38,6 +42,8 @@ struct Apart<T>(T);
 
 pub(crate) struct Lane {
     pub(crate) shared: Arc<Shared>,
+    /// The only one in which its thread runs.
+    pub(crate) process: Process,
     /// How many ports there are: about one for each open section.
     ports: Apart<AtomicUsize>,
     timeout_us: Arc<AtomicU64>,
@@ -88,6 +94,7 @@ impl Lane {
         let coordinator = Coordinator::new(config, cache, Now::ZERO);
         let lane = Arc::new(Lane {
             shared: coordinator.shared(),
+            process: Process::current(),
             ports: Apart::default(),
             timeout_us,
             origin: Instant::now(),
@@ -99,7 +106,7 @@ impl Lane {
             counters: Apart::default(),
         });
         let (its_lane, pacer) = (lane.clone(), Pacer::new(&cluster.layout));
-        let thread = thread::Builder::new().name("holdfast-lane".into()).spawn(move || {
+        let thread = spawn_without_signals("holdfast-lane", move || {
             let _abort = AbortOnPanic;
             its_lane.run(endpoint, pacer, coordinator);
         });
@@ -174,6 +181,9 @@ impl Lane {
     }
 
     fn post(&self, letter: Letter, urgent: bool) {
+        if !self.process.is_current() {
+            return;
+        }
         let mut inbox = lock(&self.inbox.0);
         inbox.letters.push(letter);
         if urgent && std::mem::take(&mut inbox.asleep) {
@@ -184,11 +194,16 @@ impl Lane {
 
     /// Leaves the cluster, and ends the thread.
     pub(crate) fn stop(&self) {
+        // A forked child has no thread to wait for, and the membership is its parent's.
+        if !self.process.is_current() {
+            return;
+        }
         lock(&self.inbox.0).closed = true;
         self.waker.wake();
         // A task that the lane itself woke and dropped may have held the last of the space.
-        if let Some(thread) =
-            lock(&self.thread).take().filter(|thread| thread.thread().id() != thread::current().id())
+        // SAFETY: `pthread_self` has no conditions.
+        let this_thread = unsafe { libc::pthread_self() };
+        if let Some(thread) = lock(&self.thread).take().filter(|thread| thread.as_pthread_t() != this_thread)
         {
             thread.join().expect("a panic on a lane ends the process");
         }
@@ -290,6 +305,9 @@ impl Port for LanePort {
     }
 
     async fn call(&mut self, request: Request) -> Completion {
+        if !self.lane.process.is_current() {
+            return Completion::failed(FORKED);
+        }
         let mailbox = self.mailbox.take().unwrap_or_default();
         self.lane.post(Letter::Request(mailbox.clone(), request), true);
         let completion = poll_fn(|context| {

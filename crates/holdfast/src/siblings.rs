@@ -12,14 +12,28 @@ use std::sync::{Arc, Weak};
 use holdfast_protocol::Time;
 use holdfast_protocol::compute::{Claimant, Port};
 
-use crate::AsyncSection;
 use crate::lane::{Lane, LanePort};
+use crate::{AsyncSection, Process};
 
 thread_local! {
     /// When the oldest of this thread's open writing sections was born. Each of them holds a clone.
-    static OLDEST_OPEN: Arc<AtomicU64> = Arc::default();
+    static OLDEST_OPEN: RefCell<(Process, Arc<AtomicU64>)> = RefCell::new((Process::current(), Arc::default()));
     /// The retries that this thread was the last to work on. At most one for each open section, and a dead one.
     static RETRIES: RefCell<Vec<Weak<Retry>>> = RefCell::default();
+}
+
+/// None once the thread's thread-locals are gone.
+fn oldest_open() -> Option<Arc<AtomicU64>> {
+    let clone = |open: &RefCell<(Process, Arc<AtomicU64>)>| {
+        let (process, oldest) = &mut *open.borrow_mut();
+        // The sections that were open at a fork never end in the child, whose own would grow older without end.
+        if !process.is_current() {
+            *process = Process::current();
+            *oldest = Arc::default();
+        }
+        oldest.clone()
+    };
+    OLDEST_OPEN.try_with(clone).ok()
 }
 
 struct Retry {
@@ -36,7 +50,7 @@ pub(crate) struct Siblings {
 
 impl Siblings {
     pub fn join(section: &mut AsyncSection) -> Siblings {
-        let oldest = if section.is_read_only() { None } else { OLDEST_OPEN.try_with(Arc::clone).ok() };
+        let oldest = if section.is_read_only() { None } else { oldest_open() };
         let mut siblings = Siblings { oldest, retry: None };
         siblings.begin_try(section);
         siblings

@@ -14,7 +14,7 @@ use holdfast_protocol::message::Outcome;
 use holdfast_protocol::{GroupId, Layout};
 use holdfast_transport::{ClusterFile, Counters, Refusal, local_node};
 
-use crate::lane::{Lane, LanePort};
+use crate::lane::{FORKED, Lane, LanePort};
 use crate::{
     Addr, AsyncSection, Error, Options, PAGE_BYTES, Result, SPACE_BASE, Section, SectionId, block_on,
 };
@@ -45,7 +45,6 @@ pub(crate) struct Attachment {
     more_lanes: Box<[OnceLock<Arc<Lane>>]>,
     /// How many of those somebody has set about starting.
     lanes_begun: AtomicUsize,
-    process: u32,
 }
 
 impl Space {
@@ -58,6 +57,7 @@ impl Space {
         if options.lanes == 0 || options.tries_in_flight == Some(0) {
             return Err(Error::Invalid("there must be at least one lane, and one try in flight".into()));
         }
+        crate::chance::reseed();
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
         let cache = Arc::new(Cache::new(cluster.layout.homes, options.cache_mib.saturating_mul(1 << 20)));
         let timeout_us = Arc::new(AtomicU64::new(DEFAULT_TIMEOUT.as_micros() as u64));
@@ -67,7 +67,6 @@ impl Space {
             first_lane: Lane::start(&cluster, config(&cluster, &options), cache.clone(), timeout_us.clone())?,
             more_lanes: (1..options.lanes).map(|_| OnceLock::new()).collect(),
             lanes_begun: AtomicUsize::new(0),
-            process: std::process::id(),
             cluster,
             options,
             cache,
@@ -136,6 +135,9 @@ impl Space {
     }
 
     fn begin_blocking(&self, mode: Mode) -> Result<Section> {
+        if self.0.is_inherited() {
+            return Err(self.describe(FORKED));
+        }
         let mut port = self.0.port();
         // A section keeps its lane, so thousands that begin at once would all queue on the first.
         for _ in 0..LANE_CHECKS {
@@ -266,6 +268,11 @@ impl Attachment {
         Error::Denied(format!("node {node} at {address}: {why}"))
     }
 
+    /// Whether this is a forked child's copy.
+    pub(crate) fn is_inherited(&self) -> bool {
+        !self.first_lane.process.is_current()
+    }
+
     fn lanes(&self) -> impl Iterator<Item = &Arc<Lane>> {
         std::iter::once(&self.first_lane).chain(self.more_lanes.iter().filter_map(OnceLock::get))
     }
@@ -294,6 +301,7 @@ impl Attachment {
     fn grow(&self, joined: usize) {
         let next = joined.wrapping_sub(1);
         if next < self.more_lanes.len()
+            && !self.is_inherited()
             && self.lanes_begun.compare_exchange(next, next + 1, Relaxed, Relaxed).is_ok()
             // If it cannot start, the lanes that there are do the work.
             && let Ok(lane) =
@@ -306,9 +314,6 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        // A forked child has no lanes to wait for, and the membership is its parent's.
-        if self.process == std::process::id() {
-            self.lanes().for_each(|lane| lane.stop());
-        }
+        self.lanes().for_each(|lane| lane.stop());
     }
 }

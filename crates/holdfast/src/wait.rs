@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::{Context, Poll, Wake, Waker};
 
+use holdfast_transport::spawn_without_signals;
 use rustix::thread::futex;
 
 const AWAKE: u32 = 0;
@@ -87,5 +88,5 @@ pub(crate) fn expect_many_sleepers() {
         }
     };
     // The kernel takes tens of milliseconds over it.
-    let _ = std::thread::Builder::new().name("holdfast-setup".into()).spawn(enlarge);
+    let _ = spawn_without_signals("holdfast-setup", enlarge);
 }

@@ -26,6 +26,7 @@ mod resolver;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod tls;
 
 pub use cluster_file::{
@@ -36,3 +37,4 @@ pub use excerpts::Excerpt;
 pub use greeting::Refusal;
 pub use pacer::Pacer;
 pub use resolver::local_node;
+pub use threads::spawn_without_signals;

@@ -3,13 +3,12 @@
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::NodeId;
 use holdfast_protocol::layout::NodeInfo;
 
-use crate::Waker;
+use crate::{Waker, spawn_without_signals};
 
 const MAX_LOOKUPS: usize = 32;
 /// A name is looked up again when it is dialled after this long, since a replaced machine may have moved.
@@ -69,7 +68,7 @@ impl Resolver {
         if self.lookups < MAX_LOOKUPS && entry.asked_at.is_none_or(|at| now >= at + REFRESH_AFTER) {
             let (address, answers, waker) =
                 (entry.address.clone(), self.answers.0.clone(), self.waker.clone());
-            let lookup = thread::Builder::new().name("holdfast-lookup".into()).spawn(move || {
+            let lookup = spawn_without_signals("holdfast-lookup", move || {
                 let _ = answers.send(Answer { node, found: look_up(&address), address });
                 waker.wake();
             });

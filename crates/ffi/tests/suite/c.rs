@@ -23,6 +23,18 @@ fn sections() {
 }
 
 #[test]
+fn signals_destructors_and_exit_handlers() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "process"), &[]);
+}
+
+#[test]
+fn a_try_leaves_nothing_in_the_arguments_for_the_next() {
+    let cluster = Cluster::start(1, 2);
+    run(&cluster, &compile_c(&cluster, "retries"), &[]);
+}
+
+#[test]
 fn the_benchmark_compiles() {
     compile(&Cluster::create(1, 1, |_| ()), "gcc -O2 -Wextra", &in_repository("bench/rewrite.c"), "holdfast");
 }

@@ -43,8 +43,9 @@ pub async fn get(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &m
     Ok(place.index.is_some())
 }
 
-/// Stores `value`. If the key was there, says so and leaves the old value in `value`.
-pub async fn insert(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
+/// Stores `value`. If the key was there, says so and leaves the old value in `value`. A body that runs again would store
+/// that, so give this a copy of what the program passed.
+pub async fn swap(section: &mut AsyncSection, map: &Handle, key: &[u8], value: &mut [u8]) -> Result<bool> {
     let Place { mut bucket, mut depth, index } = find(section, map, key, value.len()).await?;
     match index {
         Some(index) => bucket.entry_mut(index)[key.len()..].swap_with_slice(value),

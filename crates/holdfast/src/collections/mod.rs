@@ -34,7 +34,7 @@ pub mod raw {
         pub use crate::collections::array::{create, destroy, locate};
     }
     pub mod map {
-        pub use crate::collections::map::{create, destroy, get, insert, remove, walk};
+        pub use crate::collections::map::{create, destroy, get, remove, swap, walk};
     }
     pub mod queue {
         pub use crate::collections::queue::{MAX_SHARDS, create, destroy, peek, pop, pop_wait, push, walk};

@@ -13,7 +13,7 @@ use rand::seq::index::sample;
 use super::block::HEADER_BYTES;
 use super::handle::{Contents, Handle, Kind, invalid};
 use super::shard::{PRIORITY_BYTES, Shard};
-use crate::{Addr, AsyncSection, Error, Result};
+use crate::{Addr, AsyncSection, Error, Result, chance};
 
 /// An idle pop watches one line of each shard.
 pub const MAX_SHARDS: u64 = 1 << 16;
@@ -28,7 +28,7 @@ pub async fn create(section: &mut AsyncSection, value_bytes: usize, shards: u64)
 
 pub async fn push(section: &mut AsyncSection, queue: &Handle, priority: u64, value: &[u8]) -> Result<()> {
     check_value(queue, value)?;
-    let index = rand::rng().random_range(0..queue.count);
+    let index = chance::rng().random_range(0..queue.count);
     Shard::of(queue, index).push(section, priority, value).await
 }
 
@@ -65,7 +65,7 @@ pub async fn peek(section: &mut AsyncSection, queue: &Handle, value: &mut [u8]) 
 /// read the line of each that a push would change.
 pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option<u64>> {
     check(queue)?;
-    let pair = sample(&mut rand::rng(), queue.count as usize, queue.count.min(2) as usize);
+    let pair = sample(&mut chance::rng(), queue.count as usize, queue.count.min(2) as usize);
     let pair: Vec<u64> = pair.into_iter().map(|index| index as u64).collect();
     if let Some(index) = most_urgent(section, queue, &pair).await?
         && !Shard::of(queue, index).is_empty(section).await?

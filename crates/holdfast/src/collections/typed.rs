@@ -173,7 +173,7 @@ impl<K: Plain, V: Plain> Map<K, V> {
         /// Sets the key's value, and returns the one that it had.
         fn insert | insert_async(&self, section, key: &K, value: &V) -> Option<V> {
             let mut value = *value;
-            Ok(map::insert(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
+            Ok(map::swap(section, &self.0, bytes_of(key), bytes_of_mut(&mut value)).await?.then_some(value))
         }
 
         /// Takes the key out, and returns its value.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use holdfast_protocol::space::RUN_BYTES;
+use rand::Rng;
 
 use super::block::Block;
 use super::books::{Books, CELL, GRANULE, PAGE, widen};
@@ -15,7 +16,7 @@ use super::lane::Lane;
 use super::memory::{Bytes, Memory, Sight};
 use super::patch::{Hold, Kind, Patch};
 use super::survey;
-use crate::Result;
+use crate::{Result, chance};
 
 /// How many lanes a small block tries, and how many patches in each, before the whole space is searched.
 const MAX_LANES_TRIED: u64 = 8;
@@ -42,7 +43,7 @@ impl Heap {
         Arc::new(Heap {
             books,
             lanes,
-            turn: AtomicU64::new(rand::random::<u32>().into()),
+            turn: AtomicU64::new(chance::rng().random::<u32>().into()),
             crowding: 0.into(),
         })
     }
@@ -57,7 +58,7 @@ impl Heap {
     /// Where to look instead of at the `lowest` gap, if anywhere.
     fn away_from_crowd(&self, lowest: u64, len: u64) -> Option<u64> {
         let district = self.books.district_bytes();
-        let skipped = rand::random_range(0..=self.crowding.load(Ordering::Relaxed));
+        let skipped = chance::rng().random_range(0..=self.crowding.load(Ordering::Relaxed));
         (skipped > 0 && len <= district / 4).then_some((lowest / district + skipped) * district)
     }
 

@@ -6,12 +6,14 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use holdfast_protocol::space::RUN_BYTES;
+use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustc_hash::FxHashMap;
 
 use super::books::{Books, ENTRY_BYTES, FAN_OUT, Family, GRANULE, Node};
 use super::memory::Memory;
 use super::patch::{Hold, Kind, Patch};
+use crate::chance;
 
 /// Idle patches of one kind that a lane keeps.
 const MAX_STOCK: usize = 1024;
@@ -62,7 +64,7 @@ impl Stock {
             patch.suggest(len).is_some()
         });
         // Another process may be cutting up the same run.
-        patches.shuffle(&mut rand::rng());
+        patches.shuffle(&mut chance::rng());
         let first = patches.pop();
         patches.into_iter().for_each(|patch| self.push(patch));
         first
@@ -195,8 +197,8 @@ impl Lane {
             let [in_use, empty] = stock.candidates(books, parent, &family, len);
             // In a crowd, a run that is partly in use is probably being filled by someone else.
             let crowded =
-                empty.len() > 1 && rand::random_range(0..in_use.len() + empty.len()) >= in_use.len();
-            let sample = in_use.choose_multiple(&mut rand::rng(), if crowded { 0 } else { SAMPLED_RUNS });
+                empty.len() > 1 && chance::rng().random_range(0..in_use.len() + empty.len()) >= in_use.len();
+            let sample = in_use.choose_multiple(&mut chance::rng(), if crowded { 0 } else { SAMPLED_RUNS });
             sample.map(|&run| (run, stock.hold(run))).collect()
         };
         let ranges: Vec<_> = sample.iter().map(|&(run, _)| books.entries(&books.extent(run))).collect();
@@ -208,7 +210,7 @@ impl Lane {
             .find_map(|((run, hold), entries)| stock.cut(books.extent(*run).start, hold, entries, kind, len));
         Ok(patch.or_else(|| {
             let [_, empty] = stock.candidates(books, parent, &family, len);
-            let run = *empty.choose(&mut rand::rng())?;
+            let run = *empty.choose(&mut chance::rng())?;
             let hold = stock.hold(run);
             stock.cut(books.extent(run).start, &hold, &[], kind, len)
         }))

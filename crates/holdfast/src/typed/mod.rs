@@ -7,7 +7,7 @@ mod plain;
 mod ptr;
 
 use holdfast_protocol::space::LINE_BYTES;
-pub use plain::{Plain, fingerprint};
+pub use plain::{Plain, fingerprint, is_gapless};
 pub use ptr::Ptr;
 
 use crate::{Addr, AsyncSection, Error, Result, Section, block_on};

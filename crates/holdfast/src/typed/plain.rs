@@ -29,6 +29,20 @@ pub const fn fingerprint(name: &str, parts: &[u64]) -> u64 {
     hash
 }
 
+/// Whether `fields`, each an offset and a size, follow one another and fill `size` bytes.
+#[doc(hidden)]
+pub const fn is_gapless(size: usize, mut fields: &[(usize, usize)]) -> bool {
+    let mut end = 0;
+    while let [(offset, len), rest @ ..] = fields {
+        if *offset != end {
+            return false;
+        }
+        end += *len;
+        fields = rest;
+    }
+    end == size
+}
+
 macro_rules! plain_numbers {
     ($($number:ty),*) => {$(
         impl Plain for $number {
@@ -67,6 +81,35 @@ impl<T: Plain, const N: usize> Plain for [T; N] {
 /// ```compile_fail,E0080
 /// holdfast::plain! { struct Job { urgent: u8, weight: u64 } }
 /// ```
+///
+/// A struct is the same in every build, so `#[cfg]` cannot take a field away:
+///
+/// ```compile_fail,E0609
+/// holdfast::plain! { struct Job { urgent: u8, #[cfg(any())] gap: [u8; 7], weight: u64 } }
+/// ```
+///
+/// Nor can it swap the struct for one that is not plain:
+///
+/// ```compile_fail,E0308
+/// #[derive(Clone, Copy)]
+/// struct Job { label: &'static u8 }
+/// holdfast::plain! { #[cfg(any())] struct Job { label: u64 } }
+/// ```
+///
+/// ```compile_fail
+/// #[derive(Clone, Copy)]
+/// enum Never {}
+/// #[derive(Clone, Copy)]
+/// struct Job { weight: u64, never: Never }
+/// holdfast::plain! { #[cfg(any())] struct Job { weight: u64 } }
+/// ```
+///
+/// Nor is the check of padding left to a macro that the program may have replaced:
+///
+/// ```compile_fail,E0080
+/// macro_rules! assert { ($($ignored:tt)*) => { () } }
+/// holdfast::plain! { struct Job { urgent: u8, weight: u64 } }
+/// ```
 #[macro_export]
 macro_rules! plain {
     ($(
@@ -82,20 +125,33 @@ macro_rules! plain {
             $($(#[$field_meta])* $field_vis $field: $type),+
         }
 
-        const _: () = assert!(
-            ::core::mem::size_of::<$name>() == 0 $(+ ::core::mem::size_of::<$type>())+,
-            concat!(stringify!($name), " has padding: reorder its fields, or add one that fills the gap"),
+        // An attribute may have changed the struct, or removed it so that its name means another. So these look at
+        // the type that the compiler sees. First: it has the listed fields and no others, of the listed types.
+        const _: fn($name) = |value| {
+            $(let _: *const $type = &raw const value.$field;)+
+            let $name { $($field: _),+ } = value;
+        };
+        // Second: each of them begins where the last one ends.
+        const _: () = ::core::assert!(
+            $crate::is_gapless(
+                ::core::mem::size_of::<$name>(),
+                &[$((::core::mem::offset_of!($name, $field), ::core::mem::size_of::<$type>())),+],
+            ),
+            ::core::concat!(
+                ::core::stringify!($name),
+                " has padding: reorder its fields, or add one that fills the gap",
+            ),
         );
 
         // SAFETY: `SHAPE` below compiles only if every field is `Plain`, and so valid when zeroed.
         unsafe impl $crate::bytemuck::Zeroable for $name {}
-        // SAFETY: it is `repr(C)`, its fields are `Plain`, and the assertion above rules out padding.
+        // SAFETY: by the checks above it consists of `Plain` fields, in order and with no padding.
         unsafe impl $crate::bytemuck::Pod for $name {}
 
         impl $crate::Plain for $name {
-            const NAME: u64 = $crate::fingerprint(stringify!($name), &[]);
+            const NAME: u64 = $crate::fingerprint(::core::stringify!($name), &[]);
             const SHAPE: u64 = $crate::fingerprint(
-                concat!(stringify!($name) $(, " ", stringify!($field))+),
+                ::core::concat!(::core::stringify!($name) $(, " ", ::core::stringify!($field))+),
                 &[$(<$type as $crate::Plain>::SHAPE),+],
             );
         }

@@ -4,6 +4,7 @@ mod bytes;
 mod cache;
 mod contention;
 mod faults;
+mod forks;
 mod rules;
 
 use std::sync::atomic::{AtomicBool, Ordering};

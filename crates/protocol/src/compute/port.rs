@@ -216,6 +216,13 @@ pub(super) type Shares = SmallVec<[(HomeId, u32); 12]>;
 #[derive(Debug)]
 pub struct Completion(pub(super) Result<Done, Failure>);
 
+impl Completion {
+    /// For a request that never reached a coordinator.
+    pub fn failed(failure: Failure) -> Completion {
+        Completion(Err(failure))
+    }
+}
+
 #[derive(Debug)]
 pub(super) enum Done {
     Nothing,

@@ -77,7 +77,7 @@ fn blocks_of_one_size_fill_the_space_and_give_it_all_back() {
 #[test]
 fn freed_memory_is_reused_before_fresh() {
     let cluster = Cluster::new(8192 * MIB, 3);
-    let (mut process, mut rng) = (cluster.process(), rand::rng());
+    let (mut process, mut rng) = (cluster.process(), crate::chance::rng());
     let (mut live, mut lowest) = (Vec::new(), u64::MAX);
     for turn in 0..60_000 {
         if turn % 5000 == 0 {

@@ -1,0 +1,111 @@
+/* The library as a guest in somebody's process: its signals, and the ends of its threads and of itself. */
+#include "check.h"
+#include <dirent.h>
+#include <holdfast/collections.h>
+#include <signal.h>
+
+static hf_collection queue;
+
+static hf_status create_queue(hf_section *section, void *unused) {
+  (void)unused;
+  return hf_queue_create(section, 8, 4, &queue);
+}
+
+/* All that draws a random number or keeps something for its thread. */
+static hf_status use_everything(hf_section *section, void *unused) {
+  uint64_t job = 7, priority;
+  hf_addr small, large;
+  bool found;
+  (void)unused;
+  TRY(hf_alloc(section, 24, 0, &small));
+  TRY(hf_alloc(section, MIB, 0, &large));
+  TRY(hf_free(section, small));
+  TRY(hf_free(section, large));
+  TRY(hf_queue_push(section, &queue, 1, &job, sizeof job));
+  TRY(hf_queue_pop(section, &queue, 0, &priority, &job, sizeof job, &found));
+  CHECK(found && job == 7);
+  return HF_OK;
+}
+
+static void work(void) {
+  hf_space *another;
+  hf_section *section;
+  OK(hf_run(space, 0, use_everything, NULL));
+  IS(HF_INVALID, hf_begin(space, 99, &section));
+  CHECK(strstr(hf_last_error(), "flags"));
+  OK(hf_attach(cluster_file, &another));
+  OK(hf_run(another, 0, use_everything, NULL));
+  hf_detach(another);
+}
+
+static pthread_key_t key;
+static size_t destructors_run;
+
+/* It comes back in each round of destructors, so that in the last it runs after all of the library's. */
+static void last_words(void *rounds_left) {
+  work();
+  ++destructors_run;
+  pthread_setspecific(key, (void *)((size_t)rounds_left - 1));
+}
+
+static void *work_and_end(void *unused) {
+  work();
+  pthread_setspecific(key, (void *)3);
+  return unused;
+}
+
+static void sections_run_as_a_thread_ends(void) {
+  OK(hf_run(space, 0, create_queue, NULL));
+  CHECK(pthread_key_create(&key, last_words) == 0);
+  in_threads(1, work_and_end);
+  CHECK(destructors_run == 3);
+}
+
+static void work_at_exit(void) {
+  work();
+  hf_detach(space);
+  _exit(0);
+}
+
+static void sections_run_at_exit(void) {
+  OK(hf_run(space, 0, create_queue, NULL));
+  work();
+  atexit(work_at_exit);
+  exit(1);
+}
+
+static int blocks(const char *thread, int signal) {
+  char path[300], line[200];
+  unsigned long long mask = 0;
+  snprintf(path, sizeof path, "/proc/self/task/%s/status", thread);
+  FILE *status = fopen(path, "r");
+  CHECK(status);
+  while (fgets(line, sizeof line, status)) sscanf(line, "SigBlk: %llx", &mask);
+  fclose(status);
+  return mask >> (signal - 1) & 1;
+}
+
+static void signals_are_left_to_the_program(void) {
+  size_t others = 0;
+  DIR *threads = opendir("/proc/self/task");
+  for (struct dirent *thread; (thread = readdir(threads));) {
+    if (thread->d_name[0] == '.') continue;
+    const int is_ours = atoi(thread->d_name) == getpid();
+    CHECK(blocks(thread->d_name, SIGINT) == !is_ours && blocks(thread->d_name, SIGRTMAX) == !is_ours);
+    CHECK(!blocks(thread->d_name, SIGSEGV));
+    others += !is_ours;
+  }
+  closedir(threads);
+  CHECK(others > 0);
+
+  sigset_t wanted;
+  int got;
+  sigemptyset(&wanted);
+  sigaddset(&wanted, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &wanted, NULL);
+  kill(getpid(), SIGTERM);
+  fresh(8);
+  CHECK(sigwait(&wanted, &got) == 0 && got == SIGTERM);
+}
+
+MAIN(CASE(signals_are_left_to_the_program), CASE(sections_run_as_a_thread_ends), CASE(sections_run_at_exit))

@@ -1,0 +1,45 @@
+//! Starting a thread inside somebody else's program.
+//!
+//! The kernel gives a process's signal to any thread that does not block it. A program that blocks SIGTERM in all of
+//! its own threads, to take it with `sigwait`, would be killed by way of ours.
+
+use std::mem::MaybeUninit;
+use std::thread::{Builder, JoinHandle};
+use std::{io, ptr};
+
+/// A thread raises these itself. Blocking one would only bypass the program's crash handler.
+const FAULTS: [libc::c_int; 6] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS];
+
+/// Starts a thread that never takes a signal that was sent to the process.
+pub fn spawn_without_signals(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    // A thread inherits its maker's mask. One that set its own would be open to signals until it had.
+    let _blocked = BlockedSignals::new();
+    Builder::new().name(name.into()).spawn(work)
+}
+
+/// Holds the mask that this thread had before.
+struct BlockedSignals(libc::sigset_t);
+
+impl BlockedSignals {
+    fn new() -> BlockedSignals {
+        let mut blocked = MaybeUninit::<libc::sigset_t>::zeroed();
+        let mut before = MaybeUninit::<libc::sigset_t>::zeroed();
+        // SAFETY: both pointers are to live sets, for which zeros are valid. With these arguments no call can fail.
+        unsafe {
+            libc::sigfillset(blocked.as_mut_ptr());
+            for fault in FAULTS {
+                libc::sigdelset(blocked.as_mut_ptr(), fault);
+            }
+            libc::pthread_sigmask(libc::SIG_BLOCK, blocked.as_ptr(), before.as_mut_ptr());
+            BlockedSignals(before.assume_init())
+        }
+    }
+}
+
+impl Drop for BlockedSignals {
+    fn drop(&mut self) {
+        // SAFETY: the pointer is to a live set.
+        unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.0, ptr::null_mut()) };
+    }
+}
