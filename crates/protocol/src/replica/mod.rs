@@ -358,7 +358,8 @@ impl Replica {
         if let (Machine::Home(home), true) = (&self.machine, self.is_confirmed()) {
             let new = self.log().after(self.reported).take_while(|entry| entry.at.index <= flushed);
             // An entry of an earlier term can sit on a majority and still be replaced.
-            for entry in new.filter(|entry| entry.at.term == term && !entry.reconfigures) {
+            let of_this_term = new.filter(|entry| entry.at.term == term || planted(Bug::OldEntryReported));
+            for entry in of_this_term.filter(|entry| !entry.reconfigures) {
                 home.report_held(&entry.data, cx);
             }
         }

@@ -10,6 +10,7 @@ mod orders;
 #[cfg(debug_assertions)]
 mod planted;
 mod regressions;
+mod rules;
 mod scale;
 mod seeds;
 mod stage;

@@ -1,16 +1,15 @@
-//! Every planted bug is caught: by the trap that is meant for it, or by the seeds that the suite runs anyway.
-
-use std::panic::catch_unwind;
+//! Every planted bug is caught: by the staged test that is meant for it. Seeds do not count: one that stood
+//! in for a test would hide that the test no longer stages what it says.
 
 use holdfast_protocol::planted::{Bug, plant};
 use holdfast_sim::seed::{Options, run};
 
-use crate::seeds::SEEDS;
+use crate::rules::*;
 use crate::traps::*;
 
-/// None for the bugs that about one seed in twenty catches, or more.
-fn trap_for(bug: Bug) -> Option<fn()> {
-    Some(match bug {
+/// Each of these is also a test by itself, and so is known to pass without its bug.
+fn trap_for(bug: Bug) -> fn() {
+    match bug {
         Bug::CoordinatorAbortsOnTimeout => trap_01_a_coordinator_never_aborts_on_a_timeout,
         Bug::PrepareAcceptedInAnyTerm => trap_02_a_no_is_final_under_the_next_leader,
         Bug::CommitForgottenEarly => trap_03_a_commit_is_kept_until_every_participant_has_it,
@@ -25,22 +24,25 @@ fn trap_for(bug: Bug) -> Option<fn()> {
         Bug::SkippedFlush => trap_10_what_was_acknowledged_survives_losing_unflushed_writes,
         Bug::AddAppliedTwice => trap_11_a_snapshot_sees_adds_by_commit_time,
         Bug::CheckpointMissesWrites => trap_11_replay_over_a_checkpoint_adds_nothing_twice,
-        _ => return None,
-    })
+        Bug::FollowerAnswersBeforeFlush => no_commit_returns_while_every_disk_stalls,
+        Bug::WitnessAcceptsClosedId => a_try_that_was_said_to_have_aborted_cannot_commit,
+        Bug::ReadIgnoresPreparedWrite => a_reader_waits_for_a_commit_that_has_returned_and_is_not_enacted,
+        Bug::ClockNotRaisedByCommit => a_write_comes_after_the_commit_that_read_what_it_overwrites,
+        Bug::CacheNotTold => a_cache_learns_of_a_write,
+        Bug::OldEntryReported => a_follower_does_not_report_a_yes_from_an_earlier_term,
+        Bug::DeposedLeaderDeniesYes => a_deposed_leader_does_not_deny_its_successors_yes,
+        Bug::ReadFromBeforeMoveAccepted => a_new_home_does_not_vouch_for_a_read_from_before_the_move,
+    }
 }
 
 #[test]
 fn every_planted_bug_is_caught() {
-    let is_caught = |bug| {
+    let spring = |bug| {
         plant(bug);
-        if trap_for(bug).is_some_and(|trap| catch_unwind(trap).is_err()) {
-            println!("{bug:?} is caught by its trap");
-            return true;
-        }
-        let seed = (0..SEEDS).find(|&seed| run(seed, Options::default()).failure.is_some());
-        seed.inspect(|seed| println!("{bug:?} is caught by seed {seed}")).is_some()
+        println!("{bug:?}:");
+        trap_for(bug)();
     };
-    let missed = Bug::ALL.iter().filter(|&&bug| !std::thread::spawn(move || is_caught(bug)).join().unwrap());
+    let missed = Bug::ALL.iter().filter(|&&bug| std::thread::spawn(move || spring(bug)).join().is_ok());
     assert_eq!(missed.collect::<Vec<_>>(), [] as [&Bug; 0]);
 }
 

@@ -156,7 +156,9 @@ impl Leader {
         let Tenure::Held { since, .. } = state.books.tenures.of_slot(slot) else {
             return Err(Refusal::WrongHome);
         };
-        if self.is_frozen(slot) || (validate && prepare.read_at < since) {
+        // A page that was emptied before the slot came may have left no trace here.
+        let is_from_before = prepare.read_at < since && !planted(Bug::ReadFromBeforeMoveAccepted);
+        if self.is_frozen(slot) || (validate && is_from_before) {
             Err(Refusal::Stale)
         } else if mode != Mode::Read && self.seat.out_of_room {
             Err(Refusal::NoSpace)

@@ -9,6 +9,7 @@ use crate::home::claims::Waiter;
 use crate::home::state::{Command, State};
 use crate::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
 use crate::message::{Decision, HomeReply, HomeRequest, Message, Outcome, Participant, Testimony, Way};
+use crate::planted::{Bug, planted};
 use crate::replica::generation;
 use crate::time::Time;
 
@@ -102,11 +103,10 @@ impl Leader {
         if let Some(time) = state.books.commits.time_of(key) {
             return Some(Testimony::Decided(Decision::Commit(time)));
         }
+        // A later leader than this one may have said yes.
+        let is_deposed = self.term < term && !planted(Bug::DeposedLeaderDeniesYes);
         // From below its own mark the asker must be deposed, and the commit may be forgotten here.
-        if self.term < term
-            || self.open.contains_key(&key)
-            || proposal < state.books.commits.settled_below(asker)
-        {
+        if is_deposed || self.open.contains_key(&key) || proposal < state.books.commits.settled_below(asker) {
             return None;
         }
         // No earlier leader's yes survived. This makes sure that this one gives none either.

@@ -1,0 +1,177 @@
+//! The rules that commits rest on, each staged so that the test fails without it. `planted.rs` shows that they do.
+
+use std::time::Duration;
+
+use holdfast_protocol::compute::{Failure, Mode, Try};
+use holdfast_protocol::message::{HomeRequest, Outcome, RaftMessage, ReplicaBody, RootReply, RootRequest};
+use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::status::Standing;
+use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_sim::world::{Letter, Program};
+use holdfast_sim::{MILLI, SECOND, Setup, load};
+
+use crate::stage::*;
+
+/// Raft's message in the letter, if it is about home 0.
+fn raft_of(letter: &Letter) -> Option<&RaftMessage> {
+    let Message::Replica(message) = &letter.message else { return None };
+    let ReplicaBody::Raft(raft) = &message.body else { return None };
+    (message.group == GroupId::Home(0)).then_some(raft)
+}
+
+/// Whether it is Raft's message about home 0, from or to this node.
+fn involves(letter: &Letter, node: Peer) -> bool {
+    raft_of(letter).is_some() && (letter.from == node || letter.to == node)
+}
+
+/// Figure 8 of the Raft paper, with the coordinator counting the copies.
+#[test]
+pub fn a_follower_does_not_report_a_yes_from_an_earlier_term() {
+    let (mut world, a, b) = stage();
+    let [first, second, follower] = [0, 1, 2].map(Peer::Node);
+    let mut attempt = write_both(&mut world, a);
+    // Only the first leader has the yes, and reports it. The second is elected, and keeps its entry to itself.
+    world
+        .intercept(move |letter| involves(letter, first) || is_raft(letter, "append") || is_settling(letter));
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    let leads = move |letter: &Letter| letter.from == second && is_raft(letter, "append");
+    assert!(world.run_until_sent(2 * SECOND, leads).is_some());
+
+    // The first is elected again, and sends the follower its old yes.
+    let has_commands = |letter: &Letter| {
+        raft_of(letter).is_some_and(|raft| raft.entries.iter().any(|entry| !entry.data.is_empty()))
+    };
+    world.intercept(move |letter| involves(letter, second) || has_commands(letter) || is_settling(letter));
+    let resends =
+        move |letter: &Letter| letter.from == first && letter.to == follower && has_commands(letter);
+    let term_of = |letter: &Letter| raft_of(letter).map(|raft| raft.term);
+    let second_term = world.intercepted().iter().filter(|letter| leads(letter)).find_map(term_of);
+    let mut append = world
+        .run_until_sent(4 * SECOND, move |letter| resends(letter) && term_of(letter) > second_term)
+        .expect("the first leader is elected again");
+    world.intercept(move |letter| involves(letter, first) || is_settling(letter));
+    // A long log goes in parts, and only the first arrives: the one with no entry of the present term.
+    let Message::Replica(message) = &mut append.message else { unreachable!() };
+    let ReplicaBody::Raft(raft) = &mut message.body else { unreachable!() };
+    raft.entries.retain(|entry| entry.at.term < raft.term);
+    world.deliver(&append);
+    assert!(world.run_until_sent(SECOND, |letter| is_raft(letter, "appended")).is_some());
+
+    // The yes is on two disks of three. Yet the second leader's log is the newer, and replaces it.
+    assert!(world.run_until(4 * SECOND, |world| world.leader(GroupId::Home(0)) == Some(1)));
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Err(Failure::Conflict(None)));
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+}
+
+#[test]
+pub fn a_deposed_leader_does_not_deny_its_successors_yes() {
+    let (mut world, a, b) = stage();
+    let deposed = Peer::Node(0);
+    world.isolate(&[deposed]);
+    world.pause(deposed);
+    write(&mut world, a, Z, 1);
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_decision(letter, 1) || is_settling(letter));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+
+    // Home 1 asks every replica of home 0, and the sleeper is the first to answer.
+    let inquiry = world.run_until_sent(SECOND, move |letter| is_settling(letter) && letter.to == deposed);
+    let sleeper = world.node(0).unwrap().status(false).replicas;
+    assert!(sleeper.iter().any(|it| it.group == GroupId::Home(0) && it.standing == Standing::Leading));
+    world.deliver(&inquiry.expect("home 1 settles the try"));
+    world.resume(deposed);
+    let is_testimony =
+        |letter: &Letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
+    let testimony = world.run_until_sent(100 * MILLI, is_testimony);
+    assert!(testimony.is_none(), "it cannot know: {testimony:?}");
+    world.stop_intercepting();
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+}
+
+#[test]
+pub fn a_new_home_does_not_vouch_for_a_read_from_before_the_move() {
+    let age_step = Some(Duration::from_millis(100));
+    let (mut world, a, b) = stage_with(Setup { age_step, ..Setup::new(5, 2, 3) });
+    write(&mut world, b, X, 1);
+    let (mut attempt, x) = open_and_get(&mut world, a, Mode::Writing, X);
+    put(&mut attempt, Y, x);
+    // A try that zeroes commits by the newest map, so its read of X will go to the new home.
+    attempt.zero(2 * RUN_BYTES / PAGE_BYTES as u64, 1).unwrap();
+
+    // The page is emptied and its record swept away, so nothing that is shipped says that it has changed.
+    let wipe = async |attempt: &mut Try<Program>| attempt.zero(0, 1);
+    assert_eq!(world.perform(b, async move |program| run(&program, Mode::Writing, wipe).await), Ok(()));
+    fail_over(&mut world, 0);
+    world.run_for(5 * SECOND);
+    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
+    let order = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 });
+    world.deliver(&Letter { from: b, to: root, message: order });
+    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.home_of(0) == 1)));
+    world.run_for(SECOND / 2);
+    let committed = commit(&mut world, a, attempt);
+    assert!(matches!(committed, Err(Failure::Conflict(_))), "{committed:?}");
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+}
+
+#[test]
+pub fn no_commit_returns_while_every_disk_stalls() {
+    let (mut world, a, _) = stage();
+    let mut attempt = write_both(&mut world, a);
+    let until = world.now() + 200 * MILLI;
+    world.nodes().for_each(|node| world.drive(node).stalled_until = until);
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    world.run_for(150 * MILLI);
+    assert!(!job.is_done(), "a loss of power would now lose a commit that has returned");
+    assert_eq!(world.finish(job), Ok(()));
+}
+
+#[test]
+pub fn a_try_that_was_said_to_have_aborted_cannot_commit() {
+    let (mut world, a, b) = stage();
+    let mut attempt = write_both(&mut world, a);
+    let id = attempt.id();
+    let outcome = world.perform(b, async move |program| load::outcome(&program, id).await);
+    assert_eq!(outcome, Some(Outcome::Aborted));
+    assert_eq!(commit(&mut world, a, attempt), Err(Failure::Conflict(None)));
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+}
+
+#[test]
+pub fn a_reader_waits_for_a_commit_that_has_returned_and_is_not_enacted() {
+    let (mut world, a, b) = stage();
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+}
+
+#[test]
+pub fn a_write_comes_after_the_commit_that_read_what_it_overwrites() {
+    // Home 1 is on other nodes than the root, so without pulses its clock moves only with what it is asked.
+    let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    let c = world.attach();
+    assert_eq!(read(&mut world, c, [Z]), Ok([0]));
+    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Pulse(_))));
+    let (mut first, _) = open_and_get(&mut world, a, Mode::Writing, Y);
+    put(&mut first, X, 1);
+    let (mut second, _) = open_and_get(&mut world, b, Mode::Writing, Y + Z);
+    put(&mut second, Y, 1);
+    world.run_for(5 * MILLI);
+
+    // The reader's stamp is newer than both of theirs, and makes home 0 propose a later time for the first.
+    let (mut reader, _) = open_and_get(&mut world, c, Mode::ReadOnly, Z);
+    assert_eq!(commit(&mut world, a, first), Ok(()));
+    world.run_for(5 * MILLI);
+    assert_eq!(commit(&mut world, b, second), Ok(()));
+    let seen = world.perform(c, async move |_| (get(&mut reader, X).await, get(&mut reader, Y).await));
+    assert_eq!(seen, (Ok(0), Ok(0)), "the second must not be seen without the first");
+}
+
+#[test]
+pub fn a_cache_learns_of_a_write() {
+    let (mut world, a, b) = stage();
+    (0..3).for_each(|_| assert_eq!(read(&mut world, a, [X]), Ok([0])));
+    write(&mut world, b, X, 1);
+    assert_eq!(read(&mut world, a, [X]), Ok([1]));
+}
