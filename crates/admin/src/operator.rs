@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::message::RootRequest;
-use holdfast_protocol::orders::Step;
+use holdfast_protocol::orders::{Order, Step};
 use holdfast_protocol::placement::{Planner, Presence};
 use holdfast_protocol::{Layout, Message, NodeId, View};
 use holdfast_transport::{ClusterFile, EndpointError};
@@ -23,6 +23,11 @@ pub enum OrderError {
     Survey(#[from] SurveyError),
     #[error("{0}")]
     Refused(String),
+    #[error(
+        "another command has given an order since this one began, so this one orders nothing more. Look at \
+         `holdfast status`, and run it again if it is still wanted"
+    )]
+    Overtaken,
     #[error("the root has not confirmed the order. Run this again once it has a leader:\n{0}")]
     Unconfirmed(Box<Status>),
 }
@@ -43,14 +48,21 @@ impl Operator {
         Ok((survey, status))
     }
 
-    /// Orders the steps that `wish` finds lacking, until it finds none in a view that is current.
+    /// Orders the steps that `wish` finds lacking in a view that is current, and returns once they have taken effect.
+    ///
+    /// They do so at most once, and only if no other command's order has since the first look. A command that was paused
+    /// would otherwise find its wish undone by a later one, and order it again.
     pub fn order(
         &mut self,
         mut wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
     ) -> Result<View, OrderError> {
         let (began, mut led_since) = (Instant::now(), None);
+        let (ticket, mut first_seen) = (holdfast_transport::unique_number(), None);
         loop {
             let (Survey { view, .. }, status) = self.look()?;
+            if view.last_ticket == ticket {
+                return Ok(view);
+            }
             led_since = status.root.leader.map(|_| led_since.unwrap_or_else(Instant::now));
             if let Some(leader) = status.root.leader
                 && led_since.is_some_and(|since| since.elapsed() >= VIEW_LAG)
@@ -59,7 +71,26 @@ impl Operator {
                 if steps.is_empty() {
                     return Ok(view);
                 }
-                self.surveyor.tell(leader, &Message::ToRoot(RootRequest::Order(view.order(steps))));
+                if *first_seen.get_or_insert(view.last_ticket) != view.last_ticket {
+                    return Err(OrderError::Overtaken);
+                }
+                let order = Order { ticket: Some(ticket), ..view.order(steps) };
+                self.surveyor.tell(leader, &Message::ToRoot(RootRequest::Order(order)));
+            }
+            if began.elapsed() > ORDER_TIMEOUT {
+                return Err(OrderError::Unconfirmed(status.into()));
+            }
+            std::thread::sleep(ORDER_INTERVAL);
+        }
+    }
+
+    /// Returns the first view that is new enough. Later looks see no older one.
+    pub fn await_view(&mut self, is_new_enough: impl Fn(&View) -> bool) -> Result<View, OrderError> {
+        let began = Instant::now();
+        loop {
+            let (Survey { view, .. }, status) = self.look()?;
+            if is_new_enough(&view) {
+                return Ok(view);
             }
             if began.elapsed() > ORDER_TIMEOUT {
                 return Err(OrderError::Unconfirmed(status.into()));

@@ -125,7 +125,10 @@ fn a_thousand_nodes_without_a_root_fit_on_a_screen() {
     let mut scene = Scene::new(1000, 1000, 2000);
     scene.survey.answers[..100].fill(Answer::Silent);
     for peer in 0..2000 {
-        scene.survey.view.apply(&Change::Joined(ComputeView { peer, name: format!("solver {}", peer / 2) }));
+        scene.survey.view.apply(&Change::Joined(
+            ComputeView { peer, name: format!("solver {}", peer / 2) },
+            Default::default(),
+        ));
     }
     let status = scene.status();
     assert_eq!((status.computes.len(), &status.computes[0].epochs[..]), (1000, &[1, 2][..]));

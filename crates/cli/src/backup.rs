@@ -2,22 +2,27 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, Error, bail, ensure};
 use bytesize::ByteSize;
 use holdfast::Space;
-use holdfast::backup::{self, Backup, Summary};
-use holdfast_admin::{Operator, Status};
-use holdfast_protocol::View;
+use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
+use holdfast_admin::{Operator, Survey};
 use holdfast_protocol::orders::Step;
+use holdfast_protocol::{Epoch, View};
+use rustix::fs::{FlockOperation, flock};
+use tempfile::NamedTempFile;
 
 use crate::options::ClusterOption;
 use crate::progress::meter;
 
 const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";
+const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast status` says RESTORING)";
 
 /// Copy the whole space, as of one moment, into a file, while programs go on
 ///
@@ -62,6 +67,7 @@ fn describe(Summary { data_bytes, later_passes, changed_bytes, blocks, roots, ch
 }
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
+    let replaced = version_of(&args.out);
     let (space, out, began) = (Space::attach(&args.cluster.path)?, args.out.display(), Instant::now());
     ensure!(
         args.out.is_file() || !args.out.exists(),
@@ -74,9 +80,35 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     let trickle = Trickle { file: draft.as_file(), unflushed_bytes: 0 };
     let summary = backup::take(&space, trickle, &meter("copied")).with_context(cannot_write)?;
     draft.as_file().sync_all().with_context(cannot_write)?;
-    draft.persist(&args.out).with_context(cannot_write)?;
-    File::open(folder)?.sync_all()?;
+    publish(draft, &args.out, folder, replaced).with_context(cannot_write)?;
     crate::print(&format!("Wrote {out} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
+}
+
+/// Tells one file under this name from another. The inode's number alone may be used again.
+fn version_of(path: &Path) -> Option<(u64, i64, i64)> {
+    path.metadata().ok().map(|file| (file.ino(), file.mtime(), file.mtime_nsec()))
+}
+
+/// Replaces only the file that was there when the backup began. One that has appeared since may hold later commits.
+fn publish(
+    draft: NamedTempFile,
+    out: &Path,
+    folder: &Path,
+    replaced: Option<(u64, i64, i64)>,
+) -> anyhow::Result<()> {
+    let folder = File::open(folder)?;
+    // Some network file systems cannot lock a folder, and a backup is better made unlocked than not at all.
+    let _ = flock(&folder, FlockOperation::LockExclusive);
+    if version_of(out).is_some_and(|found| Some(found) != replaced) {
+        let (_, kept) = draft.keep()?;
+        folder.sync_all()?;
+        bail!(
+            "another file was put there while this backup ran, and may be a later one. This one is whole, in {}",
+            kept.display()
+        );
+    }
+    draft.persist(out)?;
+    Ok(folder.sync_all()?)
 }
 
 /// Flushes as it goes. One flush of gigabytes at the end would stall any node that has the same disk.
@@ -111,53 +143,66 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
     let restore = backup.fit(&file.layout).with_context(cannot_restore)?;
     let mut operator = Operator::new(&file)?;
-    close(&mut operator, summary.checksum, file.layout.timing.fence() * 3)?;
-    restore
-        .write(&args.cluster.path, &meter("restored"))
-        .context("the restore is not finished, and the cluster stays closed to programs. Run this again")?;
-    open(&mut operator)?;
+    let last_restorer = await_vacancy(&mut operator, summary.checksum, file.layout.timing.fence() * 3)?;
+    let turn = Turn::take(&args.cluster.path, last_restorer).with_context(cannot_restore)?;
+    close(&mut operator, &turn, summary.checksum)?;
+    restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
+    open(&mut operator, &turn).context(UNFINISHED)?;
     crate::print(&format!("Restored {from} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
 }
 
-fn open(operator: &mut Operator) -> anyhow::Result<()> {
-    operator.order(|view, _| Ok(view.restoring.map(|_| Step::Restore(None)).into_iter().collect()))?;
-    Ok(())
+/// Whether the cluster holds part of this backup. It is an error if it holds part of another.
+fn has_begun(view: &View, checksum: u64) -> Result<bool, String> {
+    match view.restoring {
+        Some(begun) if begun != checksum => Err(format!(
+            "the cluster holds part of another backup, with checksum {begun:016x}. Finish restoring that one, or make \
+             a new cluster"
+        )),
+        begun => Ok(begun.is_some()),
+    }
 }
 
-fn why_not_empty(status: &Status) -> Option<String> {
-    if !status.healthy {
-        Some(format!("the cluster is not healthy, so it may not be empty:\n{status}"))
-    } else if status.used_bytes > 0 {
-        Some("the cluster is not empty. Restore into a new one, from `holdfast init`".into())
-    } else {
-        status.computes.first().map(|it| format!("a program is attached: {}. Stop it first", it.name))
+/// Waits until an earlier restore has been fenced, and returns its epoch. It also refuses a cluster that is plainly in use
+/// without disturbing it. Nothing rests on that, since it is all checked again once the turn is taken.
+fn await_vacancy(operator: &mut Operator, checksum: u64, patience: Duration) -> anyhow::Result<Epoch> {
+    let began = Instant::now();
+    loop {
+        let (Survey { view, .. }, status) = operator.look()?;
+        if !has_begun(&view, checksum).map_err(Error::msg)? {
+            ensure!(status.healthy, "the cluster is not healthy, so it may not be empty:\n{status}");
+            ensure!(status.used_bytes == 0, NOT_EMPTY);
+        }
+        let Some((&epoch, other)) = view.computes.first_key_value() else { return Ok(view.restorer) };
+        ensure!(view.is_restorer(epoch), "a program is attached: {}. Stop it first", other.name);
+        ensure!(began.elapsed() < patience, "another restore is running: {}", other.name);
+        std::thread::sleep(LOOK_INTERVAL);
     }
 }
 
 /// Closes the cluster to programs, if it is empty or holds part of this very backup.
-fn close(operator: &mut Operator, checksum: u64, patience: Duration) -> anyhow::Result<()> {
-    let mut was_open = false;
-    operator.order(|view: &View, status| match view.restoring {
-        Some(begun) if begun == checksum => Ok(Vec::new()),
-        Some(begun) => Err(format!(
-            "the cluster holds part of another backup, with checksum {begun:016x}. Finish restoring that one, or \
-             make a new cluster"
-        )),
-        None => {
-            was_open = true;
-            why_not_empty(status).map_or(Ok(vec![Step::Restore(Some(checksum))]), Err)
-        }
-    })?;
-    // A program may have slipped in before the order, and an earlier restore counts until it is fenced.
-    let began = Instant::now();
-    loop {
-        let (_, status) = operator.look()?;
-        if was_open && let Some(why) = why_not_empty(&status) {
-            open(operator)?;
-            bail!(why);
-        }
-        let Some(other) = status.computes.first() else { return Ok(()) };
-        ensure!(began.elapsed() < patience, "another restore is running: {}", other.name);
-        std::thread::sleep(LOOK_INTERVAL);
+fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()> {
+    let restorer = turn.epoch();
+    // Nobody else can close or open it during the turn, but an older view says nothing.
+    let view = operator.await_view(|view| view.next_epoch > restorer)?;
+    ensure!(view.is_restorer(restorer), BackupError::LostTurn);
+    if has_begun(&view, backup).map_err(Error::msg)? {
+        return Ok(());
     }
+    ensure!(turn.finds_space_empty()?, NOT_EMPTY);
+    operator.order(|view, _| match view.restoring {
+        _ if !view.is_restorer(restorer) => Err(BackupError::LostTurn.to_string()),
+        None => Ok(vec![Step::BeginRestore { restorer, backup }]),
+        Some(_) => Ok(Vec::new()),
+    })?;
+    Ok(())
+}
+
+fn open(operator: &mut Operator, turn: &Turn) -> anyhow::Result<()> {
+    let restorer = turn.epoch();
+    operator.order(|view, _| match view.restoring {
+        None => Ok(Vec::new()),
+        Some(_) if view.is_restorer(restorer) => Ok(vec![Step::EndRestore { restorer }]),
+        Some(_) => Err(BackupError::LostTurn.to_string()),
+    })?;
+    Ok(())
 }

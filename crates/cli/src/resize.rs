@@ -75,7 +75,7 @@ pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
 }
 
 fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::Result<()> {
-    let (mut file, path) = (common.cluster.load()?, &common.cluster.path);
+    let (file, path) = (common.cluster.load()?, &common.cluster.path);
     ensure!(
         joining.iter().all(|node| !node.domain.is_empty())
             || file.nodes().iter().any(|it| it.domain.is_empty()),
@@ -90,8 +90,12 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
         |&node: &NodeId| joining.iter().any(|it| it.address == view.nodes[node as usize].address);
     let newcomers: Vec<NodeId> = view.node_ids().filter(is_joining).collect();
     if !newcomers.is_empty() {
-        file.added = view.nodes[file.layout.nodes.len()..].to_vec();
-        file.save(path)?;
+        // A later command may have written more nodes into the file since this one read it.
+        let mut file = common.cluster.load()?;
+        if file.nodes().len() <= view.nodes.len() {
+            file.added = view.nodes[file.layout.nodes.len()..].to_vec();
+            file.save(path)?;
+        }
     }
     for &node in &newcomers {
         let (address, path) = (&view.nodes[node as usize].address, path.display());

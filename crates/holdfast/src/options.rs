@@ -4,6 +4,7 @@ use std::env;
 use std::str::FromStr;
 
 pub use holdfast_protocol::compute::Direct;
+use holdfast_protocol::restores::Purpose;
 
 use crate::{Error, Result};
 
@@ -24,7 +25,7 @@ pub struct Options {
     pub cache_mib: usize,
     /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
     pub direct: Direct,
-    pub(crate) restores: bool,
+    pub(crate) purpose: Purpose,
 }
 
 impl Default for Options {
@@ -35,7 +36,7 @@ impl Default for Options {
             tries_in_flight: None,
             cache_mib: 256,
             direct: Direct::WhenLight,
-            restores: false,
+            purpose: Purpose::Program,
         }
     }
 }
@@ -61,7 +62,7 @@ impl Options {
             tries_in_flight: setting("HOLDFAST_TRIES_IN_FLIGHT")?,
             cache_mib: setting("HOLDFAST_CACHE_MIB")?.unwrap_or(defaults.cache_mib),
             direct,
-            restores: false,
+            purpose: Purpose::Program,
         })
     }
 }

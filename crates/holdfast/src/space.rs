@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use holdfast_protocol::compute::{self, Cache, Config, Failure, Mode};
 use holdfast_protocol::message::Outcome;
-use holdfast_protocol::{GroupId, Layout};
+use holdfast_protocol::restores::Purpose;
+use holdfast_protocol::{Epoch, GroupId, Layout};
 use holdfast_transport::{ClusterFile, Counters, Refusal, local_node};
 
 use crate::lane::{FORKED, Lane, LanePort};
@@ -231,7 +232,7 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
     let local_node = (cluster.layout.cells > 0).then(|| local_node(&cluster.layout.nodes)).flatten();
     Config {
         added: cluster.added.clone(),
-        restores: options.restores,
+        purpose: options.purpose,
         tries_in_flight: options.tries_in_flight,
         direct: options.direct,
         local_node,
@@ -249,7 +250,10 @@ impl Attachment {
             // One refusal may come from a stranger that has taken a dead node's port.
             match refusals.first_key_value().filter(|_| is_late || refusals.len() > root.len() / 2) {
                 Some((node, why)) => return Err(self.denied(*node, why)),
-                None if self.first_lane.shared.is_shut_out() => {
+                None if self.is_shut_out() && self.options.purpose != Purpose::Program => {
+                    return Err(Error::Fenced);
+                }
+                None if self.is_shut_out() => {
                     return Err(Error::Unavailable(
                         "a backup is being restored into this cluster; wait for `holdfast restore` to end, or run it \
                          again if it was cut short"
@@ -261,6 +265,15 @@ impl Attachment {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn is_shut_out(&self) -> bool {
+        self.first_lane.shared.is_shut_out()
+    }
+
+    /// The first lane's.
+    pub(crate) fn epoch(&self) -> Option<Epoch> {
+        self.first_lane.shared.epoch()
     }
 
     fn denied(&self, node: u32, why: &Refusal) -> Error {

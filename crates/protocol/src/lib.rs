@@ -28,6 +28,7 @@ pub mod placement;
 pub mod planted;
 pub mod prefetch;
 mod replica;
+pub mod restores;
 mod rhythm;
 mod root;
 pub mod space;

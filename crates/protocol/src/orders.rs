@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::NodeId;
+use crate::ids::{Epoch, NodeId};
 use crate::layout::NodeInfo;
+use crate::planted::{Bug, planted};
 use crate::view::{Change, View};
 
 /// What a node is there for.
@@ -46,6 +47,9 @@ impl Duty {
 pub struct Order {
     /// [`View::ordered_at`], as the sender saw it.
     pub after: u64,
+    /// A command's random name for its order, by which it tells in [`View::last_ticket`] that the order has taken effect,
+    /// or that another command's has. The cluster's orders to itself have none.
+    pub ticket: Option<u64>,
     pub steps: Vec<Step>,
 }
 
@@ -53,8 +57,15 @@ pub struct Order {
 pub enum Step {
     Add(NodeId, NodeInfo),
     Assign(NodeId, Duty),
-    /// Sets [`View::restoring`].
-    Restore(Option<u64>),
+    /// Sets [`View::restoring`] to the backup's checksum.
+    BeginRestore {
+        restorer: Epoch,
+        backup: u64,
+    },
+    /// Clears it, and ends the restore's epoch.
+    EndRestore {
+        restorer: Epoch,
+    },
 }
 
 impl View {
@@ -79,7 +90,7 @@ impl View {
     }
 
     pub fn order(&self, steps: Vec<Step>) -> Order {
-        Order { after: self.ordered_at, steps }
+        Order { after: self.ordered_at, ticket: None, steps }
     }
 
     /// The steps that have `joining` serve and `leaving` drain. An address that is known keeps its number.
@@ -135,22 +146,35 @@ impl View {
     /// The root logs no other order. A sender's copy may list nodes that the root never added.
     pub(crate) fn accepts(&self, order: &Order) -> bool {
         let mut nodes = self.nodes.len() as NodeId;
-        order.after == self.ordered_at
+        self.is_current(order)
             && order.steps.iter().all(|step| match *step {
                 Step::Add(node, _) => {
                     nodes += 1;
                     node == nodes - 1
                 }
                 Step::Assign(node, _) => node < nodes,
-                Step::Restore(_) => true,
+                Step::BeginRestore { .. } | Step::EndRestore { .. } => true,
+            })
+    }
+
+    /// Whether nothing has overtaken the order: neither another order, nor the fence of the restore that gave it.
+    fn is_current(&self, order: &Order) -> bool {
+        order.after == self.ordered_at
+            && order.steps.iter().all(|step| match *step {
+                Step::BeginRestore { restorer, backup } => {
+                    self.is_restorer(restorer) && self.restoring.is_none_or(|begun| begun == backup)
+                }
+                Step::EndRestore { restorer } => self.is_restorer(restorer) || planted(Bug::AnyRestoreOpens),
+                _ => true,
             })
     }
 
     pub(crate) fn obey(&mut self, order: &Order) {
-        if order.after != self.ordered_at {
+        if !self.is_current(order) {
             return;
         }
         self.ordered_at = self.version;
+        self.last_ticket = order.ticket.unwrap_or(self.last_ticket);
         for step in &order.steps {
             match *step {
                 // A copy may know of the node already, from its cluster file.
@@ -160,7 +184,11 @@ impl View {
                 },
                 Step::Assign(node, Duty::Serving) => drop(self.duties.remove(&node)),
                 Step::Assign(node, duty) => drop(self.duties.insert(node, duty)),
-                Step::Restore(backup) => self.restoring = backup,
+                Step::BeginRestore { backup, .. } => self.restoring = Some(backup),
+                Step::EndRestore { restorer } => {
+                    self.restoring = None;
+                    self.computes.remove(&restorer);
+                }
             }
         }
     }

@@ -11,6 +11,7 @@ use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
 use crate::message::Stray;
 use crate::orders::{Duty, Order};
+use crate::restores::Purpose;
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
 
@@ -78,8 +79,12 @@ pub struct View {
     pub duties: BTreeMap<NodeId, Duty>,
     /// The version that the last order made, or 0.
     pub ordered_at: u64,
+    /// The last [`Order::ticket`] that took effect, or 0.
+    pub last_ticket: u64,
     /// The checksum of a backup whose restore has begun and not ended. Programs may not attach meanwhile.
     pub restoring: Option<u64>,
+    /// The last epoch that was given to a [restore](crate::restores), or 0. While it is live, no other is.
+    pub restorer: Epoch,
     pub root: GroupView,
     /// Indexed by [`HomeId`].
     pub homes: Vec<GroupView>,
@@ -96,8 +101,8 @@ pub struct View {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Begins epoch `next_epoch`.
-    Joined(ComputeView),
+    /// Begins epoch `next_epoch`, if the view [admits](View::admits) it.
+    Joined(ComputeView, Purpose),
     /// Ends an epoch, because its compute node left or fell silent.
     Fenced(Epoch),
     Led {
@@ -188,7 +193,9 @@ impl View {
             nodes: layout.nodes.clone(),
             duties: BTreeMap::new(),
             ordered_at: 0,
+            last_ticket: 0,
             restoring: None,
+            restorer: 0,
             root: GroupView::new(layout.place_root()),
             homes: layout.place_homes().into_iter().map(GroupView::new).collect(),
             slots: (0..layout.homes * SLOTS_PER_HOME).map(|slot| slot % layout.homes).collect(),
@@ -250,10 +257,7 @@ impl View {
     pub fn apply(&mut self, change: &Change) {
         self.version += 1;
         match change {
-            Change::Joined(compute) => {
-                self.computes.insert(self.next_epoch, compute.clone());
-                self.next_epoch += 1;
-            }
+            Change::Joined(compute, purpose) => self.begin_epoch(compute, *purpose),
             Change::Fenced(epoch) => {
                 self.computes.remove(epoch);
             }

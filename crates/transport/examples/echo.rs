@@ -32,8 +32,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut endpoint = Endpoint::dial_only(&cluster)?;
     println!("messages   bytes   round trip   MB/s each way   CPU a message, one end");
     for (count, len) in SHAPES {
-        let message =
-            Message::ToRoot(RootRequest::Join { name: "x".repeat(len), view_version: 1, restores: false });
+        let message = Message::ToRoot(RootRequest::Join {
+            name: "x".repeat(len),
+            view_version: 1,
+            purpose: Default::default(),
+        });
         let (start, cpu_before, mut rounds) = (Instant::now(), cpu_time()?, 0);
         while start.elapsed() < RUN_TIME {
             (0..count).for_each(|_| endpoint.send(Peer::Node(0), &message));

@@ -32,7 +32,7 @@ mod tls;
 pub use cluster_file::{
     ClusterFile, ClusterFileError, ClusterId, InvalidLayout, check_layout, split_address,
 };
-pub use endpoint::{Counters, Endpoint, EndpointError, Event, Waker};
+pub use endpoint::{Counters, Endpoint, EndpointError, Event, Waker, unique_number};
 pub use excerpts::Excerpt;
 pub use greeting::Refusal;
 pub use pacer::Pacer;

@@ -4,12 +4,10 @@ use std::fs;
 use std::io::{self, Write};
 
 use holdfast::{Addr, Allocation, Error, SPACE_BASE, Space};
-use holdfast_admin::Operator;
-use holdfast_protocol::orders::Step;
 use holdfast_testbed::{Cluster, Status};
-use holdfast_transport::ClusterFile;
 
 use crate::load::{audit, under_load};
+use crate::mistakes::Stepped;
 use crate::*;
 
 const LINKS: u64 = 300;
@@ -161,7 +159,7 @@ fn a_backup_outlasts_its_old_versions_and_a_leader() {
 fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out() {
     let source = Cluster::start(1, 2);
     build(&attach(source.folder()));
-    let printed = succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
     let (file, bad) = (source.folder().join("a.backup"), source.folder().join("bad.backup"));
     let small = Cluster::create(1, 1, |layout| layout.space_bytes = 512 << 20);
     fails(small.folder(), &restore_words(&file), "--space");
@@ -176,17 +174,10 @@ fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out(
     assert!(target.status().used_bytes == 0 && !target.status().restoring);
 
     // What a restore leaves if it dies before its last step: a closed cluster, with data in it.
-    succeeds(&folder, &restore_words(&file));
-    let checksum = u64::from_str_radix(&printed.split_once("checksum ").unwrap().1[..16], 16).unwrap();
-    let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
-    let mut close = |checksum| {
-        let step =
-            |view: &holdfast_protocol::View| (view.restoring != checksum).then_some(Step::Restore(checksum));
-        operator.order(|view, _| Ok(step(view).into_iter().collect())).unwrap();
-    };
-    close(Some(!checksum));
-    fails(&folder, &restore_words(&file), "another backup");
-    close(Some(checksum));
+    Stepped::until(&folder, &restore_words(&file), || target.status().used_bytes > 0).kill();
+    count(&attach(source.folder()), 1);
+    succeeds(source.folder(), "backup --cluster cluster.toml --out b.backup");
+    fails(&folder, &restore_words(&source.folder().join("b.backup")), "another backup");
     target.start_all();
     assert_contains(&succeeds(&folder, "status --cluster cluster.toml --wait 60"), "RESTORING");
     assert!(

@@ -6,6 +6,7 @@ mod fleet;
 mod force;
 mod init;
 mod load;
+mod mistakes;
 mod resize;
 mod status;
 mod up;

@@ -16,7 +16,7 @@ use holdfast_protocol::compute::{Changes, Copied, Copier};
 use holdfast_protocol::space::PAGE_BYTES;
 
 use self::file::Writer;
-pub use self::restore::{Backup, Restore};
+pub use self::restore::{Backup, Restore, Turn};
 use crate::heap::Transcript;
 use crate::{Error, Space, block_on};
 
@@ -51,6 +51,8 @@ pub enum BackupError {
         "its data reaches up to byte {0}, and addresses never change. Make the cluster with a --space of at least that"
     )]
     TooLarge(u64),
+    #[error("this restore has lost its turn: it was silent for too long, or another has begun")]
+    LostTurn,
 }
 
 /// Told the bytes done, and the bytes in all.
@@ -120,7 +122,9 @@ fn copy(
                     return Err(BackupError::Outrun);
                 }
             }
-            Err(error) if fetched_at.elapsed() > PATIENCE => return Err(error.into()),
+            Err(error) if fetched_at.elapsed() > PATIENCE || space.0.is_shut_out() => {
+                return Err(error.into());
+            }
             Err(Error::Conflict(_) | Error::Fenced | Error::Unavailable(_)) => {
                 if std::mem::replace(&mut has_failed, true) {
                     thread::sleep(RETRY_PAUSE);

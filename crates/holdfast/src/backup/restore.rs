@@ -1,8 +1,9 @@
 //! Checking a backup, and writing it into an empty cluster.
 //!
-//! Everything that can be refused is, before the first write. The writes are the same each time, pass after pass,
-//! so a restore that was cut short is simply run again.
+//! Everything that can be refused is, before the first write. The writing starts from a zeroed space, so a restore that
+//! was cut short is simply run again. [`holdfast_protocol::restores`] says why no other can write meanwhile.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::path::Path;
@@ -12,11 +13,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::channel;
 use std::thread;
 
-use holdfast_protocol::Layout;
-use holdfast_protocol::space::{Extent, Lines, PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::restores::Purpose;
+use holdfast_protocol::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::{Epoch, Layout};
 
 use super::file::{self, Pages};
-use super::{BackupError, Progress, Summary};
+use super::{BackupError, Progress, Summary, copy};
 use crate::heap::{Contents, Transcript};
 use crate::lane::lock;
 use crate::{Error, Options, Space};
@@ -73,10 +75,54 @@ impl Backup {
     }
 }
 
+/// A restore's one epoch. While it lasts, nobody else is attached.
+pub struct Turn {
+    space: Space,
+    epoch: Epoch,
+}
+
+impl Turn {
+    /// `after` is the last restore's epoch, by a view in which nobody was attached.
+    pub fn take(cluster_file: &Path, after: Epoch) -> Result<Turn, BackupError> {
+        let options = Options { purpose: Purpose::Restore { after }, lanes: 1, ..Options::from_env()? };
+        let space = Space::attach_with(cluster_file, options).map_err(|error| explain(error.into()))?;
+        let epoch = space.0.epoch().ok_or(BackupError::LostTurn)?;
+        Ok(Turn { space, epoch })
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Reads the space, since a count of pages would miss the tries that a dead program left undecided.
+    pub fn finds_space_empty(&self) -> Result<bool, BackupError> {
+        let is_empty = Cell::new(true);
+        let copied = copy(&self.space, &|_, _| {}, |_, changes| {
+            is_empty.set(changes.iter().all(|it| it.bytes.iter().all(|&byte| byte == 0)));
+            is_empty.get()
+        });
+        copied.map_err(explain)?;
+        Ok(is_empty.get())
+    }
+}
+
+fn explain(error: BackupError) -> BackupError {
+    match error {
+        BackupError::Cluster(Error::Fenced) => BackupError::LostTurn,
+        other => other,
+    }
+}
+
 impl Restore {
-    /// The caller sees to it that the cluster is empty, and closed to programs, as `holdfast restore` does.
-    pub fn write(mut self, cluster_file: &Path, progress: Progress<'_>) -> Result<(), BackupError> {
-        let space = Space::attach_with(cluster_file, Options { restores: true, ..Options::from_env()? })?;
+    /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
+    pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<(), BackupError> {
+        // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
+        let zeroed = turn.space.run(|section| section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE));
+        zeroed.map_err(|error| explain(error.into()))?;
+        self.fill(&turn.space, progress).map_err(explain)
+    }
+
+    fn fill(mut self, space: &Space, progress: Progress<'_>) -> Result<(), BackupError> {
         let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
         let (done, all) = (AtomicU64::new(0), data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE);
         let put = |pages: Vec<(Lines, &[u8])>| {

@@ -102,7 +102,7 @@ impl Shared {
         Some(self.epoch.load(Acquire)).filter(|&epoch| epoch != 0)
     }
 
-    /// Whether the root gives it no epoch because a backup is being restored.
+    /// Whether the root gives it no epoch because a backup is being restored or, if it is a restore, because its turn is over.
     pub fn is_shut_out(&self) -> bool {
         self.shut_out.load(Relaxed)
     }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::Activity;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::orders::Order;
+use crate::restores::Purpose;
 use crate::time::Time;
 use crate::view::{View, ViewUpdate};
 
@@ -15,9 +16,9 @@ pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(
 pub enum RootRequest {
     /// To every replica of the root; see [`crate::stamps`]. The stamp must exceed `above`.
     AskStamp { ask: u64, epoch: Option<Epoch>, above: Time },
-    /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` while a backup is
-    /// being restored and the sender is not who `restores` it.
-    Join { name: String, view_version: u64, restores: bool },
+    /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
+    /// [admit](View::admits) the sender.
+    Join { name: String, view_version: u64, purpose: Purpose },
     /// Ends the sender's epoch. Not answered.
     Leave(Epoch),
     /// Answered by `Beaten`.

@@ -16,6 +16,7 @@ use crate::message::{
     Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
 };
 use crate::replica::{Batch, Seat};
+use crate::restores::Purpose;
 use crate::time::{Now, Time};
 use crate::view::{Change, ComputeView};
 
@@ -130,13 +131,10 @@ impl Leader {
                 if let (Change::Moved { since, .. }, Some(issued)) = (change, &mut self.issued) {
                     *issued = since.stamp_count().max(*issued);
                 }
-                if let Change::Joined(compute) = change
+                if let Change::Joined(compute, _) = change
                     && let Some(version) = self.joining.remove(&compute.peer)
+                    && let Some(joined) = state.joined(compute.peer, version)
                 {
-                    let joined = RootReply::Joined {
-                        epoch: state.view.next_epoch - 1,
-                        view: state.update_after(version),
-                    };
                     cx.send(Peer::Compute(compute.peer), Message::FromRoot(joined));
                 }
             }
@@ -146,13 +144,8 @@ impl Leader {
 
     pub fn handle_request(&mut self, from: Peer, request: RootRequest, state: &State, cx: &mut Context) {
         let reply = match (from, request) {
-            (_, RootRequest::Join { view_version, restores: false, .. })
-                if state.view.restoring.is_some() =>
-            {
-                Some(RootReply::Beaten { latest: self.latest(), view: state.update_after(view_version) })
-            }
-            (Peer::Compute(peer), RootRequest::Join { name, view_version, .. }) => {
-                self.join(peer, &name, view_version, state)
+            (Peer::Compute(peer), RootRequest::Join { name, view_version, purpose }) => {
+                self.join(peer, &name, purpose, view_version, state)
             }
             (Peer::Compute(peer), RootRequest::Leave(epoch))
                 if state.view.computes.get(&epoch).is_some_and(|compute| compute.peer == peer) =>
@@ -192,15 +185,23 @@ impl Leader {
         }
     }
 
-    fn join(&mut self, peer: u64, name: &str, view_version: u64, state: &State) -> Option<RootReply> {
-        if let Some((&epoch, _)) = state.view.computes.iter().rfind(|(_, compute)| compute.peer == peer) {
-            return Some(RootReply::Joined { epoch, view: state.update_after(view_version) });
+    fn join(
+        &mut self,
+        peer: u64,
+        name: &str,
+        purpose: Purpose,
+        view_version: u64,
+        state: &State,
+    ) -> Option<RootReply> {
+        if let Some(joined) = state.joined(peer, view_version) {
+            return Some(joined);
+        }
+        if !state.view.admits(purpose) {
+            return Some(RootReply::Beaten { latest: self.latest(), view: state.update_after(view_version) });
         }
         if self.joining.insert(peer, view_version).is_none() {
-            self.propose(Change::Joined(ComputeView {
-                peer,
-                name: name.chars().take(MAX_NAME_BYTES).collect(),
-            }));
+            let name = name.chars().take(MAX_NAME_BYTES).collect();
+            self.propose(Change::Joined(ComputeView { peer, name }, purpose));
         }
         None
     }

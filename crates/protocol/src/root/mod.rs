@@ -15,7 +15,7 @@ use self::leader::Leader;
 use crate::context::Context;
 use crate::ids::{Epoch, NodeId, Peer, Term};
 use crate::layout::Layout;
-use crate::message::{Grant, Malformed, RootRequest, decode, encode};
+use crate::message::{Grant, Malformed, RootReply, RootRequest, decode, encode};
 use crate::replica::{Seat, generation};
 use crate::status::NodeStatus;
 use crate::time::Time;
@@ -61,6 +61,12 @@ impl State {
                 self.recent.clear();
             }
         }
+    }
+
+    /// The answer to a join, if the compute node has a live epoch.
+    fn joined(&self, peer: u64, view_version: u64) -> Option<RootReply> {
+        let (&epoch, _) = self.view.computes.iter().rfind(|(_, compute)| compute.peer == peer)?;
+        Some(RootReply::Joined { epoch, view: self.update_after(view_version) })
     }
 
     fn update_after(&self, version: u64) -> ViewUpdate {

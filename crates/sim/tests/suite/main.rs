@@ -10,6 +10,7 @@ mod orders;
 #[cfg(debug_assertions)]
 mod planted;
 mod regressions;
+mod restores;
 mod rules;
 mod scale;
 mod seeds;

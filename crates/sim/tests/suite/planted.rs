@@ -10,6 +10,8 @@ use crate::traps::*;
 /// Each of these is also a test by itself, and so is known to pass without its bug.
 fn trap_for(bug: Bug) -> fn() {
     match bug {
+        Bug::RestoreRejoins => crate::restores::a_fenced_restore_gets_no_second_epoch,
+        Bug::AnyRestoreOpens => crate::restores::only_the_open_restore_can_open_the_cluster,
         Bug::CoordinatorAbortsOnTimeout => trap_01_a_coordinator_never_aborts_on_a_timeout,
         Bug::PrepareAcceptedInAnyTerm => trap_02_a_no_is_final_under_the_next_leader,
         Bug::CommitForgottenEarly => trap_03_a_commit_is_kept_until_every_participant_has_it,

@@ -53,3 +53,9 @@ fn a_seed_replays_exactly() {
         hashes.push(first.hash);
     }
 }
+
+#[test]
+fn restores_that_are_paused_repeated_and_raced_undo_nothing() {
+    let summary = run_all(0..SEEDS / 2, threads(), 3, Options { restores: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--restores`: {:#?}", summary.failures);
+}

@@ -479,6 +479,6 @@ impl Endpoint {
 }
 
 /// From the kernel, since a forked child would repeat its parent's generator.
-fn unique_number() -> u64 {
+pub fn unique_number() -> u64 {
     rand::TryRngCore::try_next_u64(&mut rand::rngs::OsRng).expect("the kernel gives random bytes")
 }

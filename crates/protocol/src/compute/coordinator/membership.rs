@@ -6,6 +6,7 @@ use super::Coordinator;
 use crate::compute::port::{Done, Failure};
 use crate::ids::{Epoch, GroupId, NodeId, Peer};
 use crate::message::{BEAT_INTERVAL, Beat, Message, RootReply, RootRequest};
+use crate::restores::Purpose;
 use crate::time::Now;
 use crate::view::ViewUpdate;
 
@@ -67,7 +68,9 @@ impl<T> Coordinator<T> {
 
     pub(super) fn sweep_joiners(&mut self) {
         for (ticket, deadline) in std::mem::take(&mut self.membership.joiners) {
-            if self.has_passed(deadline) {
+            if self.config.purpose != Purpose::Program && self.shared.is_shut_out() {
+                self.complete(ticket, Err(Failure::Fenced));
+            } else if self.has_passed(deadline) {
                 self.complete(ticket, Err(Failure::Unavailable(GroupId::Root)));
             } else {
                 self.await_epoch(ticket, deadline);
@@ -91,7 +94,7 @@ impl<T> Coordinator<T> {
             None => RootRequest::Join {
                 name: self.config.name.clone(),
                 view_version,
-                restores: self.config.restores,
+                purpose: self.config.purpose,
             },
         };
         self.tell_root(request);
@@ -139,10 +142,18 @@ impl<T> Coordinator<T> {
                     self.sweep_now();
                 }
                 self.update_view(&view);
-                self.shared.set_shut_out(self.view.restoring.is_some() && !self.config.restores);
+                self.shared.set_shut_out(self.is_shut_out());
             }
             RootReply::Hearsay(view) => self.update_view(&ViewUpdate::Whole(view)),
             RootReply::Pulse(_) | RootReply::CellPulse(_) => {}
+        }
+    }
+
+    /// Whether waiting for an epoch is of no use: for a program until a restore has ended, for a restore ever again.
+    fn is_shut_out(&self) -> bool {
+        match self.config.purpose {
+            Purpose::Program => self.view.restoring.is_some(),
+            Purpose::Restore { after } => self.membership.epoch.is_none() && self.view.restorer != after,
         }
     }
 

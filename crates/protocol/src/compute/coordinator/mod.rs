@@ -39,6 +39,7 @@ use crate::cells::Uplink;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
 use crate::layout::{Layout, NodeInfo};
 use crate::message::{Contents, HomeReply, Message, Parcel, RequestId};
+use crate::restores::Purpose;
 use crate::time::Now;
 use crate::view::View;
 
@@ -60,8 +61,7 @@ pub struct Config {
     /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
     pub stamp_asks_in_flight: usize,
     pub direct: Direct,
-    /// It is restoring a backup, and so may join while nobody else may.
-    pub restores: bool,
+    pub purpose: Purpose,
     /// A node on this machine. Matters only in a cluster with cells.
     pub local_node: Option<NodeId>,
 }
@@ -71,7 +71,7 @@ impl Config {
         Config {
             layout,
             added: Vec::new(),
-            restores: false,
+            purpose: Purpose::Program,
             name,
             tries_in_flight: None,
             stamp_asks_in_flight: 2,

@@ -1,0 +1,200 @@
+//! Commands that are paused, repeated, raced, or woken long after they were wanted.
+
+use std::fs;
+use std::path::PathBuf;
+
+use holdfast::SPACE_BASE;
+use holdfast_testbed::Cluster;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::*;
+
+/// More than a restore has under way at once.
+const MIBS: u64 = 48;
+const MIB: u64 = 1 << 20;
+
+/// A command that is stopped, as by Ctrl-Z.
+pub struct Stepped(Background);
+
+impl Stepped {
+    /// Runs it a millisecond at a time, so that it is stopped just after `reached` has come true.
+    pub fn until(folder: &Path, words: &str, mut reached: impl FnMut() -> bool) -> Stepped {
+        let mut stepped = Stepped(Background(command(folder, words).spawn().unwrap()));
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            stepped.signal(Signal::STOP);
+            if reached() {
+                return stepped;
+            }
+            assert!(Instant::now() < deadline, "`holdfast {words}` did not get far enough");
+            assert!(stepped.0.0.try_wait().unwrap().is_none(), "`holdfast {words}` ended too soon");
+            stepped.signal(Signal::CONT);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0.0), signal).unwrap();
+    }
+
+    /// Lets it run to its end, and returns whether it succeeded.
+    fn wake(mut self) -> bool {
+        self.signal(Signal::CONT);
+        eventually("the woken command ends", || self.0.0.try_wait().unwrap().is_some());
+        self.0.0.wait().unwrap().success()
+    }
+
+    pub fn kill(self) {}
+}
+
+/// A backup of `MIBS` from `first_mib` on, in which every word is 1.
+struct Ones {
+    _source: Cluster,
+    file: PathBuf,
+}
+
+impl Ones {
+    fn from(first_mib: u64) -> Ones {
+        let source = Cluster::start(1, 1);
+        let (space, ones) = (attach(source.folder()), 1u64.to_le_bytes().repeat(MIB as usize / 8));
+        for mib in first_mib..first_mib + MIBS {
+            space.run(|section| section.write(Addr(SPACE_BASE + mib * MIB), &ones)).unwrap();
+        }
+        succeeds(source.folder(), "backup --cluster cluster.toml --out ones");
+        Ones { file: source.folder().join("ones"), _source: source }
+    }
+
+    fn restore(&self) -> String {
+        format!("restore --cluster cluster.toml --from {}", self.file.display())
+    }
+}
+
+/// Sets the first word of each of the first `MIBS`.
+fn put(folder: &Path, value: u64) {
+    let space = attach(folder);
+    let put = space.run(|section| {
+        (0..MIBS).try_for_each(|mib| section.write(Addr(SPACE_BASE + mib * MIB), &value.to_le_bytes()))
+    });
+    put.unwrap();
+}
+
+#[track_caller]
+fn assert_words(folder: &Path, first_mib: u64, value: u64) {
+    let words = attach(folder).run_read_only(|section| {
+        let mut words = [[0; 8]; MIBS as usize];
+        for (mib, word) in (first_mib..).zip(&mut words) {
+            section.read(Addr(SPACE_BASE + mib * MIB), word)?;
+        }
+        Ok::<_, Error>(words.map(u64::from_le_bytes))
+    });
+    assert_eq!(words.unwrap(), [value; MIBS as usize]);
+}
+
+#[test]
+fn a_restore_that_wakes_after_another_has_finished_writes_nothing() {
+    let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
+    let folder = target.folder();
+    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes > 0);
+    succeeds(folder, &ones.restore());
+    put(folder, 2);
+    first.wake();
+    assert_words(folder, 0, 2);
+}
+
+#[test]
+fn a_restore_that_waited_for_another_does_not_write_into_the_open_cluster() {
+    let (ones, target) = (Ones::from(0), Cluster::start_with(3, 3, |layout| layout.timing.fence_ms = 20_000));
+    let folder = target.folder();
+    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes > 0);
+    // Long enough to check the file, and to find the first at work.
+    let mut steps = 0;
+    let second = Stepped::until(folder, &ones.restore(), || {
+        steps += 1;
+        steps > 1500
+    });
+    assert!(first.wake());
+    put(folder, 2);
+    assert!(!second.wake());
+    assert_words(folder, 0, 2);
+}
+
+#[test]
+fn a_restore_that_gives_up_does_not_open_the_cluster() {
+    let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
+    let folder = target.folder();
+    let first = Stepped::until(folder, &ones.restore(), || target.status().restoring);
+    let before = target.status().used_bytes;
+    Stepped::until(folder, &ones.restore(), || target.status().used_bytes > before).kill();
+    assert!(!first.wake());
+    assert!(target.status().restoring);
+    assert!(matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(_))));
+    succeeds(folder, &ones.restore());
+    assert_words(folder, 0, 1);
+}
+
+#[test]
+fn what_a_restore_read_from_an_overwritten_file_does_not_stay() {
+    let (ones, others, target) = (Ones::from(0), Ones::from(MIBS), Cluster::start(3, 3));
+    let (folder, right_bytes) = (target.folder(), fs::read(&ones.file).unwrap());
+    let other_bytes = fs::read(&others.file).unwrap();
+    let first = Stepped::until(folder, &ones.restore(), || {
+        let status = target.status();
+        status.restoring || !status.computes.is_empty()
+    });
+    fs::write(&ones.file, other_bytes).unwrap();
+    assert!(!first.wake());
+    fs::write(&ones.file, right_bytes).unwrap();
+    succeeds(folder, &ones.restore());
+    assert_words(folder, 0, 1);
+    assert_words(folder, MIBS, 0);
+}
+
+#[test]
+fn a_restore_leaves_a_cluster_alone_that_a_program_has_used_since_it_looked() {
+    let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
+    let folder = target.folder();
+    let space = attach(folder);
+    fails(folder, &ones.restore(), "a program is attached");
+    drop(space);
+    await_vacancy(&target);
+    // It has found the cluster empty and has joined, and is fenced before it has closed it.
+    let restore = Stepped::until(folder, &ones.restore(), || !target.status().computes.is_empty());
+    await_vacancy(&target);
+    put(folder, 2);
+    assert!(!restore.wake());
+    assert_words(folder, 0, 2);
+}
+
+fn await_vacancy(target: &Cluster) {
+    eventually("nobody is attached", || target.status().computes.is_empty());
+}
+
+#[test]
+fn a_backup_that_wakes_late_does_not_replace_a_later_one() {
+    const BACKUP: &str = "backup --cluster cluster.toml --out nightly";
+    let source = Cluster::start(1, 1);
+    let folder = source.folder();
+    let is_draft = |entry: fs::DirEntry| entry.file_name().to_string_lossy().starts_with("unfinished");
+    let ones = vec![1; MIB as usize];
+    let space = attach(folder);
+    (0..MIBS).for_each(|mib| space.run(|it| it.write(Addr(SPACE_BASE + mib * MIB), &ones)).unwrap());
+    let first = Stepped::until(folder, BACKUP, || fs::read_dir(folder).unwrap().flatten().any(is_draft));
+    put(folder, 2);
+    succeeds(folder, BACKUP);
+    let later = fs::read(folder.join("nightly")).unwrap();
+    put(folder, 3);
+    assert!(!first.wake());
+    assert!(fs::read(folder.join("nightly")).unwrap() == later);
+    succeeds(folder, BACKUP);
+}
+
+#[test]
+fn a_removal_that_wakes_after_it_was_undone_is_not_ordered_again() {
+    let cluster = Cluster::start(4, 2);
+    let folder = cluster.folder();
+    let serves = || cluster.status().nodes.iter().any(|node| node.id == 3 && node.duty.is_none());
+    let removal = Stepped::until(folder, "remove --cluster cluster.toml --id 3 --timeout 30", || !serves());
+    succeeds(folder, &format!("add --cluster cluster.toml --nodes {}", cluster.layout().nodes[3].address));
+    assert!(!removal.wake());
+    assert!(serves());
+}

@@ -1,0 +1,57 @@
+//! Who may write while a backup is being restored.
+//!
+//! A restore writes without reading, so nothing but its fence keeps a stale one from overwriting later commits. Its right
+//! to write is therefore **one epoch**, which it holds alone and which is never renewed:
+//!
+//! 1. It joins while no other epoch is live, and names the last restore that it knows of. The join makes it the last
+//!    itself, so the same join cannot succeed twice. Nobody else joins until its epoch ends.
+//! 2. Now that nobody can write, it checks that the space is empty. If not it leaves, and has changed nothing.
+//! 3. It marks the cluster as [`View::restoring`], which keeps programs out even after its epoch has ended.
+//! 4. It zeroes the whole space, which removes whatever an earlier restore left, and writes the backup.
+//! 5. It clears the mark, and ends its epoch with the same change.
+//!
+//! Steps 3 and 5 take effect only while its epoch is live. No other step clears the mark, so a restore that gives up, or
+//! that wakes after its fence, can neither write nor open the cluster.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Epoch;
+use crate::planted::{Bug, planted};
+use crate::view::{ComputeView, View};
+
+/// What a compute node joins for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Program,
+    /// `after` is [`View::restorer`], as the restore saw it before it first joined.
+    Restore { after: Epoch },
+}
+
+impl View {
+    /// Whether an epoch may begin now.
+    pub fn admits(&self, purpose: Purpose) -> bool {
+        match purpose {
+            Purpose::Program => self.restoring.is_none() && !self.computes.contains_key(&self.restorer),
+            Purpose::Restore { .. } if planted(Bug::RestoreRejoins) => true,
+            Purpose::Restore { after } => after == self.restorer && self.computes.is_empty(),
+        }
+    }
+
+    /// Whether the epoch is that of the one open restore.
+    pub fn is_restorer(&self, epoch: Epoch) -> bool {
+        epoch == self.restorer && self.computes.contains_key(&epoch)
+    }
+
+    /// The root's leader has asked [`View::admits`] too, but other changes may have been in its log by then.
+    pub(crate) fn begin_epoch(&mut self, compute: &ComputeView, purpose: Purpose) {
+        if !self.admits(purpose) {
+            return;
+        }
+        if purpose != Purpose::Program {
+            self.restorer = self.next_epoch;
+        }
+        self.computes.insert(self.next_epoch, compute.clone());
+        self.next_epoch += 1;
+    }
+}

@@ -1,0 +1,116 @@
+//! Only the one open restore may write, or open the cluster. `--restores` tries the same at random.
+
+use holdfast_protocol::compute::{self, Failure, Mode};
+use holdfast_protocol::message::RootRequest;
+use holdfast_protocol::orders::Step;
+use holdfast_protocol::restores::Purpose;
+use holdfast_protocol::{Epoch, Message, Peer};
+use holdfast_sim::{SECOND, Setup, World};
+
+use crate::stage::*;
+
+const BACKUP: u64 = 7;
+
+fn empty_cluster() -> World {
+    let mut world = World::new(Setup::new(5, 2, 3), 1);
+    await_whole(&mut world);
+    world
+}
+
+fn join(world: &mut World, peer: Peer) -> Result<Epoch, Failure> {
+    world.perform(peer, async |mut program| {
+        compute::joined(&mut program).await.map(|()| program.epoch().expect("it has joined"))
+    })
+}
+
+fn order(world: &mut World, step: Step) {
+    let view = world.view().unwrap().clone();
+    world.order(&view, vec![step]);
+    world.run_for(SECOND);
+}
+
+fn begin_restore(world: &mut World) -> (Peer, Epoch) {
+    let peer = world.attach_for(Purpose::Restore { after: world.view().unwrap().restorer });
+    let restorer = join(world, peer).unwrap();
+    order(world, Step::BeginRestore { restorer, backup: BACKUP });
+    assert_eq!(world.view().unwrap().restoring, Some(BACKUP));
+    (peer, restorer)
+}
+
+fn pause_until_fenced(world: &mut World, peer: Peer) {
+    world.pause(peer);
+    assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().computes.is_empty()));
+}
+
+#[test]
+pub fn a_fenced_restore_gets_no_second_epoch() {
+    let mut world = empty_cluster();
+    let (first, _) = begin_restore(&mut world);
+    pause_until_fenced(&mut world, first);
+    let (second, restorer) = begin_restore(&mut world);
+    write(&mut world, second, X, 1);
+    order(&mut world, Step::EndRestore { restorer });
+    let program = world.attach();
+    write(&mut world, program, X, 2);
+
+    world.resume(first);
+    world.run_for(SECOND);
+    for stale in [first, second] {
+        let written = world.perform(stale, async |program| {
+            run(&program, Mode::Writing, async |attempt| attempt.write(X, &1u64.to_le_bytes())).await
+        });
+        assert_eq!(written, Err(Failure::Fenced));
+    }
+    assert_eq!(read(&mut world, program, [X]), Ok([2]));
+}
+
+#[test]
+pub fn only_the_open_restore_can_open_the_cluster() {
+    let mut world = empty_cluster();
+    let (first, superseded) = begin_restore(&mut world);
+    pause_until_fenced(&mut world, first);
+    order(&mut world, Step::EndRestore { restorer: superseded });
+    let (_, restorer) = begin_restore(&mut world);
+    order(&mut world, Step::EndRestore { restorer: superseded });
+    order(&mut world, Step::BeginRestore { restorer, backup: BACKUP + 1 });
+    assert_eq!(world.view().unwrap().restoring, Some(BACKUP));
+    let program = world.attach();
+    assert!(join(&mut world, program).is_err());
+
+    order(&mut world, Step::EndRestore { restorer });
+    order(&mut world, Step::BeginRestore { restorer, backup: BACKUP });
+    assert_eq!(world.view().unwrap().restoring, None);
+    assert!(join(&mut world, program).is_ok());
+}
+
+#[test]
+fn of_joins_that_share_a_log_entry_only_the_first_kind_gets_in() {
+    let restore = Purpose::Restore { after: 0 };
+    for purposes in [[restore, restore], [restore, Purpose::Program], [Purpose::Program, restore]] {
+        let mut world = empty_cluster();
+        world.intercept(|letter| matches!(letter.message, Message::ToRoot(RootRequest::Join { .. })));
+        purposes.into_iter().for_each(|purpose| _ = world.attach_for(purpose));
+        world.run_for(SECOND / 20);
+        world.stop_intercepting().iter().for_each(|join| world.deliver(join));
+        world.run_for(SECOND);
+        assert_eq!(world.view().unwrap().computes.len(), 1, "{purposes:?}");
+    }
+}
+
+#[test]
+fn a_prepare_of_an_earlier_restore_does_not_land_on_a_later_one() {
+    let mut world = empty_cluster();
+    let (first, _) = begin_restore(&mut world);
+    let mut attempt = write_both(&mut world, first);
+    world.intercept(|letter| is_prepare(letter, 0) || is_prepare(letter, 1));
+    world.spawn(first, async move |_| attempt.commit().await);
+    assert!(world.run_until(SECOND, |world| world.intercepted().len() == 2));
+    pause_until_fenced(&mut world, first);
+    let prepares = world.stop_intercepting();
+
+    let (second, _) = begin_restore(&mut world);
+    write(&mut world, second, X, 2);
+    world.run_for(SECOND);
+    assert_refused(&mut world, &prepares);
+    assert_eq!(read(&mut world, second, [X, Y]), Ok([2, 0]));
+}
