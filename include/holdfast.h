@@ -108,7 +108,8 @@ hf_section_id hf_id(const hf_section *section);
 /* From any node, for a try that wrote. Asking settles a try that is still open, so it may make
  * it fail. HF_OK: it committed. HF_CONFLICT: it did not and never will. HF_UNAVAILABLE: ask
  * again. HF_FORGOTTEN: not within 2 minutes of the try, nor, for the tries of a fenced node's
- * last 2 minutes, within a day. */
+ * last 2 minutes, within a day, nor while a live process that got HF_UNKNOWN for it has not yet
+ * been able to learn the answer, however long the outage. */
 hf_status hf_outcome(hf_space *space, hf_section_id id);
 
 /* Runs body and commits, retrying on HF_CONFLICT and HF_FENCED and settling a lost answer,

@@ -118,7 +118,13 @@ impl Space {
                 "this is not the id of a section of this cluster; pass all 32 bytes, unchanged".into(),
             )
         })?;
-        match compute::outcome(&mut self.0.port(), id).await.map_err(|failure| self.describe(failure))? {
+        // A fork may have caught the lanes' locks held.
+        if self.0.is_inherited() {
+            return Err(self.describe(FORKED));
+        }
+        let owner = self.0.lanes().find(|lane| lane.shared.is_in_doubt(id));
+        let mut port = owner.map_or_else(|| self.0.port(), LanePort::new);
+        match compute::outcome(&mut port, id).await.map_err(|failure| self.describe(failure))? {
             Outcome::Committed => Ok(true),
             Outcome::Aborted => Ok(false),
             Outcome::Forgotten => Err(Error::Forgotten),

@@ -31,6 +31,7 @@ mod replica;
 pub mod restores;
 mod rhythm;
 mod root;
+pub mod serials;
 pub mod space;
 pub mod stamps;
 pub mod status;

@@ -240,6 +240,8 @@ pub struct Note(pub(super) News);
 pub(super) enum News {
     /// The program has the try's id, so its outcome must be kept.
     Named(Caller, TryId),
+    /// The try's outcome is unknown, and the program has dropped it without taking its id.
+    Unasked(TryId),
     Ended {
         number: TryNo,
         urgent: bool,

@@ -1,9 +1,9 @@
 //! What tries can learn of their coordinator without asking it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use super::Cache;
 use super::port::TryNo;
@@ -29,6 +29,8 @@ pub struct Shared {
     shut_out: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
+    /// The tries that ended as unknown, until the program has learnt their outcomes.
+    doubts: Mutex<BTreeSet<TryId>>,
     pub(super) cache: Arc<Cache>,
     pub(super) tally: Tally,
 }
@@ -92,6 +94,7 @@ impl Shared {
             crowded: AtomicBool::new(false),
             shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
+            doubts: Mutex::default(),
             cache,
             tally: Tally::default(),
         }
@@ -109,6 +112,24 @@ impl Shared {
 
     pub(super) fn set_shut_out(&self, shut_out: bool) {
         self.shut_out.store(shut_out, Relaxed);
+    }
+
+    /// If so, ask about the try through this coordinator, which then lets the witness forget it.
+    pub fn is_in_doubt(&self, id: TryId) -> bool {
+        self.doubts().contains(&id)
+    }
+
+    pub(super) fn add_doubt(&self, id: TryId) {
+        self.doubts().insert(id);
+    }
+
+    /// Returns whether there was one.
+    pub(super) fn remove_doubt(&self, id: TryId) -> bool {
+        self.doubts().remove(&id)
+    }
+
+    fn doubts(&self) -> MutexGuard<'_, BTreeSet<TryId>> {
+        self.doubts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {

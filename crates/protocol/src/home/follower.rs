@@ -54,7 +54,6 @@ pub fn apply_entries<'a>(state: &mut State, entries: impl Iterator<Item = &'a By
     for command in entries.inspect(|entry| warm_entry(entry)).flat_map(|entry| Command::decode_all(entry)) {
         match command {
             Command::Prepare(yes) => {
-                state.books.note_prepare(&yes);
                 undecided.insert(yes.key, yes);
             }
             Command::Decide(key, decision) => {

@@ -1,45 +1,85 @@
 //! What a home remembers of decided tries, and when it may forget.
 //!
-//! As a witness it keeps one bit for each try, for programs that ask. As a participant it keeps each commit's
-//! time, for the other participants, until none of them can need it.
+//! As a witness it keeps one bit for each try, for programs that ask, until some time after the try's coordinator has
+//! acknowledged it. As a participant it keeps each commit's time, for the other participants, until none of them can need it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, HomeId, TryKey};
-use crate::message::{Outcome, Participant, Participants, Settled};
+use crate::message::{Acks, Outcome, Participant, Participants, Settled};
 use crate::planted::{Bug, planted};
+use crate::serials::Serials;
 use crate::time::Time;
 
 /// Ended epochs grow older in logged steps, so that a failover delays their forgetting by one step at most.
 pub const AGE_STEP: Duration = Duration::from_secs(600);
 /// A day, and an hour of slack.
-const STEPS_TO_FORGET: u16 = 150;
+const STEPS_TO_FORGET: u32 = 150;
+/// An acknowledgement that comes later than that is acted on after so many more steps.
+const STEPS_OF_GRACE: u32 = 2;
+/// After its day, a ledger that knows of no try in doubt shrinks to one number, by which the witness can still say "no"
+/// to a try that never reached it. So many of those are kept, in about 3 MiB.
+const MAX_SPENT_LEDGERS: usize = 1 << 14;
 const BLOCK_BITS: u64 = 512;
 
 /// One epoch's tries at one witness.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Ledger {
-    forgotten_below: u64,
-    /// One bit for each serial, in blocks.
+    /// [`Acks::ended`]. No other try is ever forgotten.
+    acknowledged: Serials,
+    forgotten: Serials,
+    /// One bit for each serial that is not forgotten, in blocks. No block is all zeros.
     committed: BTreeMap<u64, [u64; 8]>,
     /// Asked about before they were prepared, so they never may be.
     closed: BTreeSet<u64>,
-    steps_since_end: u16,
+    steps_since_end: u32,
 }
 
 fn bit(serial: u64) -> (u64, usize, u64) {
     (serial / BLOCK_BITS, (serial % BLOCK_BITS / 64) as usize, 1 << (serial % 64))
 }
 
+impl Ledger {
+    fn has_committed(&self, serial: u64) -> bool {
+        let (block, word, mask) = bit(serial);
+        self.committed.get(&block).is_some_and(|block| block[word] & mask != 0)
+    }
+
+    fn commit(&mut self, serial: u64) {
+        if !self.forgotten.contains(serial) {
+            let (block, word, mask) = bit(serial);
+            self.committed.entry(block).or_default()[word] |= mask;
+        }
+    }
+
+    fn forget(&mut self, serials: &Serials) {
+        self.forgotten.insert_all(serials);
+        let gaps = self.forgotten.gaps().iter().copied();
+        let bound = self.forgotten.bound();
+        let rest_of_block = bound..bound.saturating_add(BLOCK_BITS - bound % BLOCK_BITS);
+        let kept: Vec<u64> = gaps.chain(rest_of_block).filter(|&serial| self.has_committed(serial)).collect();
+        self.committed = self.committed.split_off(&(bound / BLOCK_BITS + 1));
+        kept.into_iter().for_each(|serial| self.commit(serial));
+        self.closed.retain(|&serial| !self.forgotten.contains(serial));
+    }
+
+    /// Whether its day is over, and it knows of no try that may be in doubt.
+    fn is_spent(&self) -> bool {
+        self.steps_since_end > STEPS_TO_FORGET
+            && self.committed.is_empty()
+            && self.forgotten.gaps().is_empty()
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
-    /// An epoch up to this one that has no ledger ended over a day ago.
+    /// An epoch up to this one may have had a ledger that was dropped.
     forgotten_up_to: Epoch,
 }
 
@@ -49,10 +89,9 @@ impl Ledgers {
         let Some(ledger) = self.by_epoch.get(&epoch) else {
             return (epoch <= self.forgotten_up_to).then_some(Outcome::Forgotten);
         };
-        let (block, word, mask) = bit(serial);
-        if serial < ledger.forgotten_below {
+        if ledger.forgotten.contains(serial) {
             Some(Outcome::Forgotten)
-        } else if ledger.committed.get(&block).is_some_and(|block| block[word] & mask != 0) {
+        } else if ledger.has_committed(serial) {
             Some(Outcome::Committed)
         } else {
             ledger.closed.contains(&serial).then_some(Outcome::Aborted)
@@ -69,8 +108,7 @@ impl Ledgers {
 
     pub fn commit(&mut self, epoch: Epoch, serial: u64) {
         if let Some(ledger) = self.ledger(epoch) {
-            let (block, word, mask) = bit(serial);
-            ledger.committed.entry(block).or_default()[word] |= mask;
+            ledger.commit(serial);
         }
     }
 
@@ -80,28 +118,40 @@ impl Ledgers {
         }
     }
 
-    pub fn forget_below(&mut self, epoch: Epoch, serial: u64) {
-        if let Some(ledger) = self.ledger(epoch).filter(|ledger| ledger.forgotten_below < serial) {
-            ledger.forgotten_below = serial;
-            ledger.committed = ledger.committed.split_off(&(serial / BLOCK_BITS));
-            ledger.closed = ledger.closed.split_off(&serial);
+    pub fn acknowledge(&mut self, acks: &Acks) {
+        let Some(ledger) = self.ledger(acks.epoch) else { return };
+        let before = ledger.acknowledged.clone();
+        ledger.acknowledged.insert_all(&acks.ended);
+        if ledger.acknowledged != before {
+            ledger.steps_since_end = ledger.steps_since_end.min(STEPS_TO_FORGET - STEPS_OF_GRACE);
+        }
+        if acks.expired != ledger.forgotten {
+            ledger.forget(&acks.expired);
         }
     }
 
     /// Every epoch below `next_epoch` that is not `live` has ended.
     pub fn age(&mut self, live: &[Epoch], next_epoch: Epoch) {
-        // A live epoch needs a ledger even if it is empty, or forgetting a later epoch would forget it too.
+        // A live epoch needs a ledger even if it is empty, or dropping a later epoch's would forget it too.
         for &epoch in live {
             self.ledger(epoch);
         }
-        self.by_epoch.retain(|&epoch, ledger| {
-            ledger.steps_since_end += u16::from(epoch < next_epoch && !live.contains(&epoch));
-            let keep = ledger.steps_since_end <= STEPS_TO_FORGET;
-            if !keep {
-                self.forgotten_up_to = self.forgotten_up_to.max(epoch);
+        let mut spent = Vec::new();
+        for (&epoch, ledger) in
+            self.by_epoch.range_mut(..next_epoch).filter(|(epoch, _)| !live.contains(epoch))
+        {
+            ledger.steps_since_end = ledger.steps_since_end.saturating_add(1);
+            if ledger.steps_since_end == STEPS_TO_FORGET + 1 {
+                ledger.forget(&ledger.acknowledged.clone());
             }
-            keep
-        });
+            spent.extend(ledger.is_spent().then_some((ledger.steps_since_end, epoch)));
+        }
+        // Those that ended last come first.
+        spent.sort_unstable_by_key(|&(steps, epoch)| (steps, Reverse(epoch)));
+        for &(_, epoch) in spent.iter().skip(MAX_SPENT_LEDGERS) {
+            self.by_epoch.remove(&epoch);
+            self.forgotten_up_to = self.forgotten_up_to.max(epoch);
+        }
     }
 }
 
@@ -174,6 +224,7 @@ mod tests {
     fn an_ended_epoch_is_remembered_for_a_day_and_then_forgotten_not_denied() {
         let mut ledgers = Ledgers::default();
         ledgers.commit(2, 7);
+        ledgers.acknowledge(&Acks { epoch: 2, ended: (0..=7).collect(), expired: Serials::default() });
         let steps_in_a_day = 24 * 3600 / AGE_STEP.as_secs();
         (0..steps_in_a_day).for_each(|_| ledgers.age(&[1], 3));
         assert_eq!(ledgers.outcome(2, 7), Some(Outcome::Committed));
@@ -181,6 +232,48 @@ mod tests {
         ledgers.close(2, 7);
         assert_eq!(ledgers.outcome(2, 7), Some(Outcome::Forgotten));
         assert_eq!(ledgers.outcome(1, 0), None, "the older epoch is still live");
+    }
+
+    fn pass_a_day(ledgers: &mut Ledgers, next_epoch: Epoch) {
+        (0..=STEPS_TO_FORGET).for_each(|_| ledgers.age(&[], next_epoch));
+    }
+
+    #[test]
+    fn tries_in_doubt_are_kept_and_hold_back_no_others() {
+        let (committed, closed, unseen, count) = (5, 6, 7, 100_000);
+        let mut ledgers = Ledgers::default();
+        (0..=count)
+            .filter(|&serial| serial != closed && serial != unseen)
+            .for_each(|serial| ledgers.commit(1, serial));
+        ledgers.close(1, closed);
+        let ended: Serials = (0..count).filter(|serial| !(committed..=unseen).contains(serial)).collect();
+        ledgers.acknowledge(&Acks { epoch: 1, expired: ended.clone(), ended });
+        pass_a_day(&mut ledgers, 2);
+        let outcomes =
+            [4, committed, closed, unseen, count - 1, count].map(|serial| ledgers.outcome(1, serial));
+        let [yes, no, forgotten] = [Outcome::Committed, Outcome::Aborted, Outcome::Forgotten].map(Some);
+        assert_eq!(outcomes, [forgotten, yes, no, None, forgotten, yes]);
+        assert_eq!(ledgers.by_epoch[&1].committed.len(), 2);
+
+        ledgers.acknowledge(&Acks { epoch: 1, ended: (0..=count).collect(), expired: Serials::default() });
+        ledgers.age(&[], 2);
+        assert_eq!(ledgers.outcome(1, committed), yes);
+        (0..STEPS_OF_GRACE).for_each(|_| ledgers.age(&[], 2));
+        assert!(ledgers.by_epoch[&1].is_spent());
+    }
+
+    #[test]
+    fn of_the_ended_epochs_only_those_with_a_try_in_doubt_are_kept_without_limit() {
+        let mut ledgers = Ledgers::default();
+        let next_epoch = MAX_SPENT_LEDGERS as Epoch + 100;
+        (1..next_epoch).for_each(|epoch| ledgers.commit(epoch, 0));
+        for epoch in 2..next_epoch {
+            ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: Serials::default() });
+        }
+        pass_a_day(&mut ledgers, next_epoch);
+        assert_eq!(ledgers.by_epoch.len(), MAX_SPENT_LEDGERS + 1);
+        assert_eq!(ledgers.outcome(1, 0), Some(Outcome::Committed));
+        assert_eq!(ledgers.outcome(2, 0), Some(Outcome::Forgotten));
     }
 
     #[test]

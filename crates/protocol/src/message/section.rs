@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
+use crate::serials::Serials;
 use crate::space::{Extent, LineMask, Lines, PageNo};
 use crate::time::{Span, Time};
 
@@ -78,6 +79,8 @@ pub enum HomeRequest {
         pages: Vec<PageNo>,
         max_bytes: u32,
     },
+    /// To the witness. Not answered.
+    Acknowledge(Box<Acks>),
 }
 
 /// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
@@ -295,8 +298,17 @@ pub struct Prepare {
 pub struct Witness {
     /// [`TryId::serial`].
     pub serial: u64,
-    /// The epoch's tries here with lower serials ended over two minutes ago, and may be forgotten.
-    pub forget_below: u64,
+}
+
+/// What a witness may forget of an epoch's tries. Both sets only grow, so these may be lost, repeated or reordered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acks {
+    pub epoch: Epoch,
+    /// The tries that have ended, and about which the program is not in doubt. They may be forgotten a day after
+    /// the epoch ends.
+    pub ended: Serials,
+    /// Those among them of which this has been true for over two minutes. They may be forgotten now.
+    pub expired: Serials,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod backups;
 mod confused;
+mod doubts;
 mod golden;
 mod grey;
 mod members;

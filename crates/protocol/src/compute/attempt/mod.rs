@@ -87,6 +87,8 @@ struct Progress {
     caller: Caller,
     state: State,
     id: Option<TryId>,
+    /// The program has taken the id.
+    is_named: bool,
     stamp: Option<Time>,
     reads: ReadSet,
     writes: WriteBuffer,
@@ -143,6 +145,7 @@ impl Progress {
             chart,
             state: State::Open,
             id: None,
+            is_named: false,
             stamp: None,
             reads,
             writes,
@@ -242,8 +245,20 @@ impl<P: Port> Try<P> {
         }
     }
 
+    /// Call when the program can no longer take the try's id.
+    fn let_go(&mut self) {
+        self.end();
+        if self.this.state == State::Failed(Failure::Unknown)
+            && !self.this.is_named
+            && let Some(id) = self.this.id
+        {
+            self.port.tell(Note(News::Unasked(id)));
+        }
+    }
+
     /// The try's id. The first call fixes its witness.
     pub fn id(&mut self) -> TryId {
+        self.this.is_named = true;
         if let Some(id) = self.this.id {
             return id;
         }
@@ -349,6 +364,7 @@ impl<P: Port> Try<P> {
         }
         let joined = if self.shared.epoch().is_none() { port::joined(&mut self.port).await } else { Ok(()) };
         let age = (self.history.failed_tries > 0).then_some(age);
+        self.let_go();
         self.this = Progress::new(&self.shared, mode, age, self.this.take_scratch());
         self.this.caller.was_beaten = was_beaten;
         joined.map_err(|failure| self.fail(failure))
@@ -423,7 +439,7 @@ impl<P: Port> Try<P> {
 
 impl<P: Port> Drop for Try<P> {
     fn drop(&mut self) {
-        self.end();
+        self.let_go();
         self.port.keep_scratch(self.this.take_scratch());
     }
 }

@@ -115,7 +115,8 @@ impl<T> Commits<T> {
 impl<T> Coordinator<T> {
     pub(super) fn commit(&mut self, ticket: T, deadline: Now, caller: Caller, commit: Commit) {
         if let Some(open) = self.tries.get_mut(caller.number) {
-            (open.committing, open.id) = (true, Some(commit.id));
+            open.committing = true;
+            open.id = None;
         }
         self.send_when_ready(Unsent { ticket, caller, commit, since: self.now, deadline });
     }
@@ -135,7 +136,7 @@ impl<T> Coordinator<T> {
 
     fn send_when_ready(&mut self, unsent: Unsent<T>) {
         let Some(first_ask) = self.tries.get_mut(unsent.caller.number).map(|open| open.first_ask) else {
-            return self.complete(unsent.ticket, Err(Failure::Fenced));
+            return self.end_commit(unsent.ticket, unsent.caller, unsent.commit.id, Err(Failure::Fenced));
         };
         let (mut missing, mut is_needed) = (None, false);
         for &(home, len_bytes) in &unsent.commit.shares {
@@ -160,7 +161,7 @@ impl<T> Coordinator<T> {
             (Some(home), _) if expired => Failure::Unavailable(GroupId::Home(home)),
             (Some(_), _) => return self.commits.unrouted.push(unsent),
         };
-        self.end_commit(unsent.ticket, unsent.caller, Err(failure));
+        self.end_commit(unsent.ticket, unsent.caller, unsent.commit.id, Err(failure));
     }
 
     fn send_prepares(&mut self, Unsent { ticket, caller, commit, deadline, .. }: Unsent<T>, stamp: Time) {
@@ -183,9 +184,8 @@ impl<T> Coordinator<T> {
             forced => forced == Direct::Always,
         };
         let read_at = read_at.unwrap_or(stamp);
-        let forget_below =
-            if planted(Bug::OutcomeForgottenEarly) { id.serial } else { self.tries.forget_below(id.witness) };
-        let witness = Witness { serial: id.serial, forget_below };
+        self.expect_outcome(id);
+        let witness = Witness { serial: id.serial };
         let mut ballots = Vec::with_capacity(shares.len());
         for (home, len_bytes) in shares {
             let ops = unsent_ops.split_off(..len_bytes as usize).expect("the shares add up");
@@ -320,10 +320,17 @@ impl<T> Coordinator<T> {
             self.commits.large.remove(place);
             self.send_oversize_commits();
         }
-        self.end_commit(sent.ticket, sent.caller, result);
+        self.end_commit(sent.ticket, sent.caller, sent.id, result);
     }
 
-    fn end_commit(&mut self, ticket: T, caller: Caller, result: Result<Done, Failure>) {
+    fn end_commit(&mut self, ticket: T, caller: Caller, id: TryId, result: Result<Done, Failure>) {
+        match result {
+            Err(Failure::Unknown) => self.shared.add_doubt(id),
+            _ => self.acknowledge(id),
+        }
+        if self.commits.sent.len() < LIGHT_LOAD {
+            self.flush_acks();
+        }
         if let Some(open) = self.tries.get_mut(caller.number) {
             open.committing = false;
         }

@@ -56,6 +56,7 @@ impl<T> Coordinator<T> {
             self.tell_root(RootRequest::Leave(epoch));
             self.fence();
         }
+        self.flush_acks();
         self.membership.has_left = true;
     }
 

@@ -4,6 +4,7 @@
 //! drains. Every request completes, by its deadline at the latest. The common path keeps no timers: while anything
 //! is outstanding a sweep runs every [`SWEEP_EVERY`], or at once when a leader changes, and finds what is late.
 
+mod acks;
 mod admission;
 mod commits;
 mod limit;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
+use self::acks::Witnesses;
 use self::admission::Admission;
 use self::commits::Commits;
 use self::membership::Membership;
@@ -104,6 +106,7 @@ pub struct Coordinator<T> {
     routes: Routes,
     uplink: Option<Uplink>,
     tries: OpenTries,
+    witnesses: Witnesses,
     admission: Admission<T>,
     patience: Patience,
     questions: Questions<T>,
@@ -131,6 +134,7 @@ impl<T> Coordinator<T> {
             stamper: Stamper::new(),
             routes: Routes::new(view.homes.len()),
             tries: OpenTries::default(),
+            witnesses: Witnesses::default(),
             admission: Admission::new(config.tries_in_flight),
             patience: Patience::default(),
             questions: Questions::default(),
@@ -156,6 +160,9 @@ impl<T> Coordinator<T> {
 
     pub fn submit(&mut self, now: Now, ticket: T, request: Request) {
         self.set_clock(now);
+        if let Task::Commit(caller, commit) = &request.task {
+            self.name(*caller, commit.id);
+        }
         match request.task {
             Task::Ask(Some(caller), _) | Task::Commit(caller, _) => self.admit(caller, ticket, request),
             _ => self.start(ticket, request),
@@ -179,11 +186,8 @@ impl<T> Coordinator<T> {
     pub fn tell(&mut self, now: Now, note: Note) {
         self.set_clock(now);
         match note.0 {
-            News::Named(caller, id) => {
-                if let Some(open) = self.open(caller) {
-                    open.id = Some(id);
-                }
-            }
+            News::Named(caller, id) => self.name(caller, id),
+            News::Unasked(id) => self.end_doubt(id),
             News::Ended { number, .. } => self.end_try(number),
             News::StandsAside(number) => self.stand_aside(number),
         }

@@ -1,8 +1,6 @@
-//! What the cluster must be told about the open tries: their claims, the old versions that they need, and the
-//! outcomes that must be kept.
+//! What the cluster must be told about the open tries: their claims, and the old versions that they need.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -18,11 +16,6 @@ use crate::time::{Now, Time};
 const READER_LIFE: Duration = Duration::from_secs(600);
 /// Stamps listed one by one in a beat. With more readers than that, the horizon waits for them.
 const MAX_OLDER_READERS: usize = 256;
-/// Programs are promised two minutes.
-const KEEP_OUTCOMES_FOR: Duration = Duration::from_secs(150);
-/// A try that has been open for longer no longer keeps its witness from forgetting.
-const NAMED_TRY_LIFE: Duration = Duration::from_secs(3600);
-const MARK_EVERY: Duration = Duration::from_secs(10);
 
 /// The present epoch's tries that the coordinator has heard of, and that have not ended.
 #[derive(Default)]
@@ -31,13 +24,11 @@ pub struct OpenTries {
     /// Never decreases.
     horizon: Time,
     renewed_at: Now,
-    /// From time to time, for each witness: the serial below which no try was open. Oldest first.
-    marks: VecDeque<(Now, Vec<u64>)>,
-    forget_below: Vec<u64>,
 }
 
 pub struct OpenTry {
     pub first_ask: u64,
+    /// Until it commits: from then on the commit answers for it.
     pub id: Option<TryId>,
     /// It has been let in, and does not queue again.
     pub admitted: bool,
@@ -48,7 +39,7 @@ pub struct OpenTry {
     /// The homes at which it holds or awaits claims.
     pub claims: SmallVec<[HomeId; 8]>,
     age: Age,
-    /// By the time spent awake, as are the marks.
+    /// By the time spent awake.
     opened_at: Now,
     reads_at: Option<Time>,
 }
@@ -66,10 +57,6 @@ impl OpenTries {
         if let Some(open) = self.open.get_mut(&number) {
             open.reads_at = Some(stamp);
         }
-    }
-
-    pub fn forget_below(&self, witness: HomeId) -> u64 {
-        self.forget_below.get(witness as usize).copied().unwrap_or(0)
     }
 }
 
@@ -91,10 +78,19 @@ impl<T> Coordinator<T> {
         })
     }
 
+    pub(super) fn name(&mut self, caller: Caller, id: TryId) {
+        match self.open(caller) {
+            Some(open) => open.id = Some(id),
+            None => self.acknowledge(id),
+        }
+    }
+
     pub(super) fn end_try(&mut self, number: TryNo) {
         if self.tries.open.get(&number).is_some_and(|open| !open.committing) {
             self.stand_aside(number);
-            self.tries.open.remove(&number);
+            if let Some(id) = self.tries.open.remove(&number).and_then(|open| open.id) {
+                self.acknowledge(id);
+            }
         }
     }
 
@@ -122,6 +118,8 @@ impl<T> Coordinator<T> {
     pub(super) fn end_all_tries(&mut self) {
         let numbers: Vec<TryNo> = self.tries.open.keys().copied().collect();
         numbers.into_iter().for_each(|number| self.stand_aside(number));
+        let ids: Vec<TryId> = self.tries.open.values().filter_map(|open| open.id).collect();
+        ids.into_iter().for_each(|id| self.acknowledge(id));
         self.tries = OpenTries { horizon: self.tries.horizon, ..OpenTries::default() };
     }
 
@@ -151,33 +149,5 @@ impl<T> Coordinator<T> {
         self.tries.horizon = horizon;
         older.retain(|&stamp| stamp < horizon);
         Readers { horizon, older }
-    }
-
-    /// A serial may be forgotten once every mark of the last [`KEEP_OUTCOMES_FOR`] has passed it. One mark would not
-    /// do, since a thread takes its id a moment before the coordinator hears of it.
-    pub(super) fn mark_ended_tries(&mut self) {
-        if self.membership.epoch.is_none()
-            || self.tries.marks.back().is_some_and(|(at, _)| self.awake - *at < MARK_EVERY)
-        {
-            return;
-        }
-        let mut mark: Vec<u64> = self.shared.chart().serials.iter().map(|next| next.load(Relaxed)).collect();
-        let young = self.tries.open.values().filter(|open| self.awake - open.opened_at < NAMED_TRY_LIFE);
-        for id in young.filter_map(|open| open.id) {
-            mark[id.witness as usize] = mark[id.witness as usize].min(id.serial);
-        }
-        let (marks, now) = (&mut self.tries.marks, self.awake);
-        let is_old =
-            |marked: Option<&(Now, Vec<u64>)>| marked.is_some_and(|(at, _)| *at + KEEP_OUTCOMES_FOR <= now);
-        while is_old(marks.get(1)) {
-            marks.pop_front();
-        }
-        if is_old(marks.front()) {
-            let lowest = |(witness, &serial): (usize, &u64)| {
-                marks.iter().map(|(_, m)| m[witness]).fold(serial, u64::min)
-            };
-            self.tries.forget_below = mark.iter().enumerate().map(lowest).collect();
-        }
-        marks.push_back((now, mark));
     }
 }

@@ -97,12 +97,19 @@ impl<T> Coordinator<T> {
             gathered.extend_from_slice(&std::mem::take(bytes));
             question.gathered = Some(start as u32..gathered.len() as u32);
         }
+        let learnt = match (&question.query, &answer) {
+            (&Query::Outcome(id), HomeReply::Outcome(..)) => Some(id),
+            _ => None,
+        };
         question.answer = Some(answer);
         round.unanswered -= 1;
         if (settles_it || round.unanswered == 0)
             && let Some(round) = self.questions.remove(&(request - place))
         {
             self.complete(round.ticket, Ok(Done::Answers(round.sheet)));
+        }
+        if let Some(id) = learnt {
+            self.end_doubt(id);
         }
     }
 

@@ -11,6 +11,7 @@ use crate::compute::{Mode, Port, Try};
 use crate::layout::NodeInfo;
 use crate::message::{Grant, HomeRequest, Prepare, Readers, RootReply, RootRequest, Vote};
 use crate::ops::Op;
+use crate::serials::Serials;
 use crate::space::RUN_BYTES;
 use crate::time::{Span, Time};
 use crate::view::ViewUpdate;
@@ -25,6 +26,7 @@ struct World {
     readers: Readers,
     silent_home: Option<HomeId>,
     votes: bool,
+    expired: Serials,
 }
 
 #[derive(Clone)]
@@ -69,6 +71,10 @@ impl World {
                 self.prepares.push(prepare.clone());
                 let yes = Vote::Yes(prepare.after.next().filter(|_| self.votes)?);
                 Message::FromHome(home, HomeReply::Vote(prepare.key, yes))
+            }
+            Message::ToHome(0, HomeRequest::Acknowledge(acks)) => {
+                self.expired.insert_all(&acks.expired);
+                return None;
             }
             Message::ToHome(home, HomeRequest::Read(request, read)) => {
                 let bytes = vec![0; read.extents[0].len.into()].into();
@@ -124,6 +130,7 @@ impl Bench {
             readers,
             silent_home: None,
             votes: true,
+            expired: Serials::default(),
         };
         let bench = Bench(Rc::new(RefCell::new(world)));
         bench.wait(1);
@@ -156,6 +163,13 @@ impl Bench {
         attempt
     }
 
+    /// The serials that home 0 has been told that it may forget.
+    fn forgettable(&self) -> Vec<u64> {
+        self.wait(1);
+        let expired = &self.0.borrow().expired;
+        (0..expired.bound()).filter(|&serial| expired.contains(serial)).collect()
+    }
+
     fn commit(&self, mut attempt: Try<Bench>) -> Prepare {
         self.run(attempt.commit()).unwrap();
         self.0.borrow_mut().prepares.pop().unwrap()
@@ -165,30 +179,46 @@ impl Bench {
 #[test]
 fn a_witness_may_forget_only_tries_that_ended_two_minutes_ago() {
     let bench = Bench::new();
-    let forget_below = || bench.commit(bench.begin_writing(&[0])).witness.unwrap().forget_below;
-    assert_eq!(forget_below(), 0);
+    bench.commit(bench.begin_writing(&[0]));
     let mut open = bench.begin_writing(&[0]);
     assert_eq!(open.id().serial, 1);
     bench.wait(120);
-    assert_eq!(forget_below(), 0);
+    assert_eq!(bench.forgettable(), [0; 0]);
+    bench.commit(bench.begin_writing(&[0]));
     bench.wait(600);
-    assert_eq!(forget_below(), 1);
+    assert_eq!(bench.forgettable(), [0, 2]);
+    bench.commit(bench.begin_writing(&[0]));
     drop(open);
     bench.wait(120);
-    assert_eq!(forget_below(), 1);
+    assert_eq!(bench.forgettable(), [0, 2]);
+    bench.commit(bench.begin_writing(&[0]));
     bench.wait(60);
-    assert_eq!(forget_below(), 4);
+    assert_eq!(bench.forgettable(), [0, 1, 2, 3]);
 }
 
 #[test]
 fn a_clock_that_leaps_ahead_lets_nothing_be_forgotten() {
     let bench = Bench::new();
-    let forget_below = || bench.commit(bench.begin_writing(&[0])).witness.unwrap().forget_below;
-    assert_eq!(forget_below(), 0);
+    bench.commit(bench.begin_writing(&[0]));
     bench.wait(20);
     bench.0.borrow_mut().now += Duration::from_secs(3600);
     bench.wait(20);
-    assert_eq!(forget_below(), 0);
+    bench.commit(bench.begin_writing(&[0]));
+    assert_eq!(bench.forgettable(), [0; 0]);
+}
+
+#[test]
+fn a_try_in_doubt_is_kept_only_while_the_program_can_ask_about_it() {
+    let bench = Bench::new();
+    bench.0.borrow_mut().votes = false;
+    let [mut named, mut held, mut dropped] = [(); 3].map(|()| bench.begin_writing(&[0]));
+    for attempt in [&mut named, &mut held, &mut dropped] {
+        assert_eq!(bench.run(attempt.commit()), Err(Failure::Unknown));
+    }
+    named.id();
+    drop((named, dropped));
+    bench.wait(600);
+    assert_eq!(bench.forgettable(), [2]);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! It acts on its whole log, not only on what is applied: a try holds its locks from the moment its yes is
 //! queued, and loses them when its decision is enacted, which is before any later yes in the log.
 
+mod acks;
 mod backups;
 mod commits;
 mod gathering;
@@ -79,6 +80,7 @@ pub struct Leader {
     /// Who asked for the outcome of which id, while the answer is on its way through the log.
     askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
     strangers: Strangers,
+    acks: acks::UnloggedAcks,
     /// When the last [`Command::Age`] was logged, by both clocks.
     aged_at: (Now, Time),
     departure: Option<Departure>,
@@ -122,6 +124,7 @@ impl Leader {
             orders_pruned_below: 0,
             witnessed: FxHashMap::default(),
             askers: BTreeMap::new(),
+            acks: Default::default(),
             strangers: Strangers::default(),
             aged_at: (cx.now, Time::ZERO),
             departure: None,
@@ -175,6 +178,7 @@ impl Leader {
             }
             HomeRequest::Release(age) => self.claims.release(age, |_| false),
             HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.now)),
+            HomeRequest::Acknowledge(acks) => self.acks.add(*acks),
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
             HomeRequest::Inquire { key, term, asker, proposal, way } => {
                 if let Some(testimony) = self.testify(key, term, asker, proposal, state) {
@@ -272,6 +276,7 @@ impl Leader {
             self.expire_waiting(state, cx);
             self.settle_overdue(state, cx);
             self.age(cx);
+            self.acks.take_due(cx).into_iter().for_each(|command| self.batch.push(command));
         }
         self.answer_strangers(state, cx);
         self.take_second_look(state, cx);
@@ -288,7 +293,10 @@ impl Leader {
 
     fn age(&mut self, cx: &Context) {
         if cx.now >= self.aged_at.0 + cx.config.age_step {
-            let (live, next_epoch) = (cx.view.computes.keys().copied().collect(), cx.view.next_epoch);
+            // An epoch's day does not run while one of its tries is undecided.
+            let undecided = self.witnessed.keys().map(|&(epoch, _)| epoch);
+            let live: BTreeSet<Epoch> = cx.view.computes.keys().copied().chain(undecided).collect();
+            let (live, next_epoch) = (Vec::from_iter(live), cx.view.next_epoch);
             self.batch.push(Command::Age { live, next_epoch, sweep_below: self.aged_at.1 });
             self.aged_at = (cx.now, self.clock);
             self.orders.retain(|&epoch, _| !cx.view.is_fenced(epoch));

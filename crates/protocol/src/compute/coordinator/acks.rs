@@ -1,0 +1,144 @@
+//! Telling each witness which outcomes it need not keep.
+//!
+//! A witness cannot tell a dead program from one that is cut off and still wants its answer. So it keeps an outcome
+//! until the coordinator acknowledges that the program has it. A try that ends as unknown stays unacknowledged, across
+//! fences too, until the program has asked and been answered. It is a gap in a [`Serials`], and holds back no other try.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::ids::{Epoch, HomeId, TryId};
+use crate::message::{Acks, HomeRequest};
+use crate::planted::{Bug, planted};
+use crate::serials::Serials;
+use crate::time::Now;
+
+/// Programs are promised two minutes.
+const KEEP_OUTCOMES_FOR: Duration = Duration::from_secs(150);
+/// How often the acknowledgements are noted down, and repeated in case they were lost.
+const MARK_EVERY: Duration = Duration::from_secs(10);
+/// Under load, a witness is told once so many tries have ended. That bounds what a crash leaves unacknowledged.
+const BATCH: usize = 32;
+
+#[derive(Default)]
+pub struct Witnesses {
+    /// Those of an ended epoch stay for as long as they have gaps or are repeated.
+    accounts: BTreeMap<(Epoch, HomeId), Account>,
+    /// The accounts with news, and perhaps some whose news has been sent since.
+    with_news: Vec<(Epoch, HomeId)>,
+    /// By the time spent awake, as are all times here.
+    marked_at: Now,
+}
+
+/// One epoch's dealings with one witness.
+#[derive(Default)]
+struct Account {
+    ended: Serials,
+    /// What `ended` was at each mark that is not yet [`KEEP_OUTCOMES_FOR`] old, if it had changed. Oldest first.
+    marks: VecDeque<(Now, Serials)>,
+    expired: Serials,
+    has_changed_since_mark: bool,
+    /// How many tries have ended since the witness was last told.
+    untold: usize,
+    is_listed: bool,
+}
+
+impl Account {
+    /// Returns whether the witness has anything to learn from this mark, or may have missed something lately.
+    fn mark(&mut self, now: Now) -> bool {
+        if std::mem::take(&mut self.has_changed_since_mark) {
+            self.marks.push_back((now, self.ended.clone()));
+        }
+        let is_recent = !self.marks.is_empty();
+        while let Some((at, ended)) = self.marks.front()
+            && *at + KEEP_OUTCOMES_FOR <= now
+        {
+            self.expired.clone_from(ended);
+            self.marks.pop_front();
+        }
+        is_recent
+    }
+}
+
+impl<T> Coordinator<T> {
+    /// None if the epoch is over and its account is closed.
+    fn account(&mut self, id: TryId) -> Option<&mut Account> {
+        if self.membership.epoch == Some(id.epoch) {
+            return Some(self.witnesses.accounts.entry((id.epoch, id.witness)).or_default());
+        }
+        self.witnesses.accounts.get_mut(&(id.epoch, id.witness))
+    }
+
+    /// The try's prepares are about to be sent. Its gap keeps the account open, whatever becomes of the epoch.
+    pub(super) fn expect_outcome(&mut self, id: TryId) {
+        if let Some(account) = self.account(id) {
+            assert!(!account.ended.contains(id.serial), "a try that has ended is being committed");
+            account.ended.extend_to(id.serial);
+        }
+    }
+
+    /// The try has ended, and the program is not in doubt about how.
+    pub(super) fn acknowledge(&mut self, id: TryId) {
+        let Some(account) = self.account(id) else { return };
+        account.ended.insert(id.serial);
+        account.has_changed_since_mark = true;
+        account.untold += 1;
+        // A message lists the gaps, so it must serve as many tries.
+        if account.untold >= BATCH.max(account.ended.gaps().len()) {
+            self.send_acks(id.epoch, id.witness);
+        } else if !std::mem::replace(&mut account.is_listed, true) {
+            self.witnesses.with_news.push((id.epoch, id.witness));
+        }
+    }
+
+    /// The program has asked about this try and is being answered, or can never ask.
+    pub(super) fn end_doubt(&mut self, id: TryId) {
+        if self.shared.remove_doubt(id) {
+            self.acknowledge(id);
+            self.flush_acks();
+        }
+    }
+
+    /// For when the program may be about to exit. Accounts with long lists of gaps wait for the next mark.
+    pub(super) fn flush_acks(&mut self) {
+        while let Some((epoch, witness)) = self.witnesses.with_news.pop() {
+            let Some(account) = self.witnesses.accounts.get_mut(&(epoch, witness)) else { continue };
+            account.is_listed = false;
+            if account.untold > 0 && account.ended.gaps().len() <= BATCH {
+                self.send_acks(epoch, witness);
+            }
+        }
+    }
+
+    pub(super) fn mark_ended_tries(&mut self) {
+        if self.awake < self.witnesses.marked_at + MARK_EVERY {
+            return;
+        }
+        self.witnesses.marked_at = self.awake;
+        let mut due = Vec::new();
+        self.witnesses.accounts.retain(|&(epoch, witness), account| {
+            let is_recent = account.mark(self.awake);
+            due.extend(is_recent.then_some((epoch, witness)));
+            is_recent || self.membership.epoch == Some(epoch) || !account.ended.gaps().is_empty()
+        });
+        for (epoch, witness) in due {
+            self.send_acks(epoch, witness);
+        }
+    }
+
+    fn send_acks(&mut self, epoch: Epoch, witness: HomeId) {
+        let account =
+            self.witnesses.accounts.get_mut(&(epoch, witness)).expect("its caller has just seen it");
+        account.untold = 0;
+        let expired = if planted(Bug::OutcomeForgottenEarly) {
+            account.ended.clone()
+        } else if self.membership.epoch == Some(epoch) {
+            account.expired.clone()
+        } else {
+            Serials::default()
+        };
+        let acks = Acks { epoch, ended: account.ended.clone(), expired };
+        self.send(witness, HomeRequest::Acknowledge(Box::new(acks)));
+    }
+}

@@ -1,0 +1,52 @@
+//! Logging the coordinators' acknowledgements, a batch at a time. They are repeated, so a failover may lose some.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::home::state::Command;
+use crate::ids::Epoch;
+use crate::message::Acks;
+use crate::serials::Serials;
+use crate::time::Now;
+
+const LOG_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct UnloggedAcks {
+    by_epoch: BTreeMap<Epoch, Acks>,
+    due_at: Now,
+}
+
+impl UnloggedAcks {
+    pub fn add(&mut self, acks: Acks) {
+        if !acks.ended.is_valid() || !acks.expired.is_valid() {
+            return;
+        }
+        let Some(known) = self.by_epoch.get_mut(&acks.epoch) else {
+            self.by_epoch.insert(acks.epoch, acks);
+            return;
+        };
+        known.ended.insert_all(&acks.ended);
+        known.expired.insert_all(&acks.expired);
+    }
+
+    pub fn take_due(&mut self, cx: &Context) -> Vec<Command> {
+        if cx.now < self.due_at {
+            return Vec::new();
+        }
+        self.due_at = cx.now + LOG_EVERY;
+        let mut commands = Vec::new();
+        // The ledger of an invented epoch would never age.
+        let begun =
+            std::mem::take(&mut self.by_epoch).into_values().filter(|acks| acks.epoch < cx.view.next_epoch);
+        for mut acks in begun {
+            // A fenced compute node's last tries are kept for a day, even if it has not heard of its fence.
+            if cx.view.is_fenced(acks.epoch) {
+                acks.expired = Serials::default();
+            }
+            commands.push(Command::Acknowledge(Box::new(acks)));
+        }
+        commands
+    }
+}

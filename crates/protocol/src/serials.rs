@@ -1,0 +1,79 @@
+//! A set of one epoch's serials at one witness.
+
+use serde::{Deserialize, Serialize};
+
+/// All serials below a bound, with exceptions. Tries end nearly in order, so there are about as many of those as
+/// tries that are open or in doubt, however long ago those began.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serials {
+    below: u64,
+    /// Ascending, and all below the bound.
+    except: Vec<u64>,
+}
+
+impl Serials {
+    #[inline]
+    pub fn contains(&self, serial: u64) -> bool {
+        serial < self.below && self.except.binary_search(&serial).is_err()
+    }
+
+    /// No serial from this one on is in the set.
+    pub fn bound(&self) -> u64 {
+        self.below
+    }
+
+    /// The serials below the bound that are not in the set, ascending.
+    pub fn gaps(&self) -> &[u64] {
+        &self.except
+    }
+
+    /// Raises the bound past `serial`, and leaves the set as it is.
+    pub fn extend_to(&mut self, serial: u64) {
+        self.except.extend(self.below..=serial);
+        self.below = self.below.max(serial + 1);
+    }
+
+    pub fn insert(&mut self, serial: u64) {
+        self.extend_to(serial);
+        if let Ok(place) = self.except.binary_search(&serial) {
+            self.except.remove(place);
+        }
+    }
+
+    pub fn insert_all(&mut self, other: &Serials) {
+        let (shorter, longer) = if self.below < other.below { (&*self, other) } else { (other, &*self) };
+        let except = longer.except.iter().copied().filter(|&serial| !shorter.contains(serial)).collect();
+        *self = Serials { below: longer.below, except };
+    }
+
+    /// For one that came over the network.
+    pub fn is_valid(&self) -> bool {
+        self.except.is_sorted_by(|a, b| a < b) && self.except.last().is_none_or(|&last| last < self.below)
+    }
+}
+
+#[cfg(test)]
+impl FromIterator<u64> for Serials {
+    fn from_iter<I: IntoIterator<Item = u64>>(serials: I) -> Serials {
+        let mut set = Serials::default();
+        serials.into_iter().for_each(|serial| set.insert(serial));
+        set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_union_of_small_sets_is_right() {
+        let set = |bits: u64| (0..5).rev().filter(|serial| bits >> serial & 1 == 1).collect::<Serials>();
+        for (a, b) in (0..32).flat_map(|a| (0..32).map(move |b| (a, b))) {
+            let mut union = set(a);
+            union.extend_to(b % 7);
+            union.insert_all(&set(b));
+            assert!(union.is_valid());
+            assert!((0..8).all(|serial| union.contains(serial) == ((a | b) >> serial & 1 == 1)));
+        }
+    }
+}

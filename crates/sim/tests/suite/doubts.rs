@@ -1,0 +1,150 @@
+//! Commits whose answers were lost: the outcome is kept for as long as the program has not learnt it.
+
+use std::time::Duration;
+
+use holdfast_protocol::Peer;
+use holdfast_protocol::compute::{Failure, Mode};
+use holdfast_protocol::ids::TryId;
+use holdfast_protocol::message::Outcome::{self, Aborted, Committed, Forgotten};
+use holdfast_sim::world::Death;
+use holdfast_sim::{Micros, SECOND, Setup, World, load};
+
+use crate::stage::*;
+
+/// A witness counts a day in 150 steps.
+const QUICK_AGE_STEP: Duration = Duration::from_millis(100);
+const QUICK_DAY: Micros = 16 * SECOND;
+
+fn stage_with_quick_days() -> (World, Peer, Peer) {
+    stage_with(Setup { age_step: Some(QUICK_AGE_STEP), ..Setup::new(5, 2, 3) })
+}
+
+fn ask(world: &mut World, peer: Peer, id: TryId) -> Outcome {
+    world
+        .perform(peer, async move |program| load::outcome(&program, id).await)
+        .expect("it asks until it is told")
+}
+
+/// Commits a try that home 0 witnesses, and returns its id.
+fn commit_at_home_0(world: &mut World, peer: Peer) -> TryId {
+    world.perform(peer, async |program| {
+        let body = async |attempt: &mut holdfast_protocol::compute::Try<_>| {
+            put(attempt, Z, 1);
+            Ok(attempt.id())
+        };
+        run(&program, Mode::Writing, body).await.expect("home 0 serves")
+    })
+}
+
+/// Home 1 logs its yes and loses its majority before anybody hears of that. The root and home 0 keep theirs.
+fn leave_in_doubt_at_home_1(world: &mut World, peer: Peer) -> TryId {
+    let mut attempt = write_both(world, peer);
+    let id = attempt.id();
+    world.intercept(|letter| is_yes(letter) || is_settling(letter));
+    let commit = world.spawn(peer, async move |_| attempt.commit().await);
+    world.run_for(SECOND / 10);
+    for node in [3, 4] {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+    }
+    world.run_for(2 * SECOND);
+    world.stop_intercepting();
+    assert_eq!(world.finish(commit), Err(Failure::Unknown));
+    id
+}
+
+#[test]
+fn an_outcome_outlasts_a_majority_that_is_away_for_minutes() {
+    for keeps_asking in [true, false] {
+        let (mut world, a, b) = stage();
+        let id = leave_in_doubt_at_home_1(&mut world, a);
+        let asking =
+            keeps_asking.then(|| world.spawn(a, async move |program| load::outcome(&program, id).await));
+        let later = commit_at_home_0(&mut world, a);
+        world.run_for(200 * SECOND);
+        commit_at_home_0(&mut world, a);
+        assert_eq!(ask(&mut world, b, later), Forgotten, "the try in doubt holds back no other");
+        world.intercept(move |letter| letter.to == a);
+        start_all(&mut world, [3, 4]);
+        await_whole(&mut world);
+        assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+        assert_eq!(ask(&mut world, b, id), Committed);
+        world.stop_intercepting();
+        let answer = match asking {
+            Some(asking) => world.finish(asking),
+            None => Some(ask(&mut world, a, id)),
+        };
+        assert_eq!(answer, Some(Committed));
+    }
+}
+
+#[test]
+fn an_outcome_is_kept_until_its_owner_has_asked_and_for_two_minutes_more() {
+    let (mut world, a, b) = stage();
+    let id = leave_in_doubt_at_home_1(&mut world, a);
+    start_all(&mut world, [3, 4]);
+    world.run_for(200 * SECOND);
+    commit_at_home_0(&mut world, a);
+    assert_eq!(ask(&mut world, a, id), Committed);
+    world.run_for(120 * SECOND);
+    assert_eq!(ask(&mut world, b, id), Committed);
+    world.run_for(60 * SECOND);
+    assert_eq!(ask(&mut world, b, id), Forgotten);
+}
+
+#[test]
+fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
+    for (arrives, outcome) in [(true, Committed), (false, Aborted)] {
+        let (mut world, a, b) = stage_with_quick_days();
+        let earlier = commit_at_home_0(&mut world, a);
+        let mut attempt = write_both(&mut world, a);
+        let id = attempt.id();
+        world.intercept(move |letter| if arrives { is_yes(letter) } else { is_prepare(letter, 0) });
+        let commit = world.spawn(a, async move |_| attempt.commit().await);
+        world.run_for(SECOND / 100);
+        let links = world.isolate(&[a]);
+        assert!(!world.stop_intercepting().is_empty());
+        assert_eq!(world.finish(commit), Err(Failure::Unknown));
+        world.run_for(2 * QUICK_DAY);
+        fail_over(&mut world, 0);
+        assert_eq!(ask(&mut world, b, earlier), Forgotten);
+        assert_eq!(ask(&mut world, b, id), outcome);
+        world.run_for(2 * QUICK_DAY);
+
+        world.mend(&links);
+        commit_at_home_0(&mut world, a);
+        world.run_for(2 * QUICK_DAY);
+        assert_eq!(ask(&mut world, a, id), outcome);
+        world.run_for(QUICK_DAY);
+        assert_eq!(ask(&mut world, b, id), Forgotten, "once it is learnt, nothing is kept for it");
+    }
+}
+
+/// As in `hf_run` with a long timeout.
+#[test]
+fn a_commit_that_waits_for_days_gets_its_answer() {
+    let (mut world, a, _) = stage_with_quick_days();
+    world.intercept(is_yes);
+    let commit = world.spawn(a, async move |mut program| {
+        program.timeout = Duration::from_secs(3600);
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, X, 1);
+        attempt.commit().await
+    });
+    world.run_for(SECOND / 100);
+    let links = world.isolate(&[a]);
+    assert!(!world.stop_intercepting().is_empty());
+    world.run_for(2 * QUICK_DAY);
+    world.mend(&links);
+    assert_eq!(world.finish(commit), Ok(()));
+}
+
+#[test]
+fn a_fenced_compute_node_that_has_not_heard_of_it_lets_nothing_be_forgotten() {
+    let (mut world, a, b) = stage();
+    let id = commit_at_home_0(&mut world, a);
+    world.intercept(move |letter| {
+        letter.to == a || letter.from == a && matches!(letter.message, holdfast_protocol::Message::ToRoot(_))
+    });
+    world.run_for(200 * SECOND);
+    assert_eq!(ask(&mut world, b, id), Committed);
+}
