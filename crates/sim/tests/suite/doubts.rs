@@ -53,7 +53,7 @@ fn leave_in_doubt_at_home_1(world: &mut World, peer: Peer) -> TryId {
 }
 
 #[test]
-fn an_outcome_outlasts_a_majority_that_is_away_for_minutes() {
+pub fn an_outcome_outlasts_a_majority_that_is_away_for_minutes() {
     for keeps_asking in [true, false] {
         let (mut world, a, b) = stage();
         let id = leave_in_doubt_at_home_1(&mut world, a);

@@ -16,6 +16,7 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::PrepareAcceptedInAnyTerm => trap_02_a_no_is_final_under_the_next_leader,
         Bug::CommitForgottenEarly => trap_03_a_commit_is_kept_until_every_participant_has_it,
         Bug::OutcomeForgottenEarly => trap_03_a_forgotten_outcome_is_never_a_no,
+        Bug::DoubtAcknowledged => crate::doubts::an_outcome_outlasts_a_majority_that_is_away_for_minutes,
         Bug::ReadLocksLostOnFailover => trap_04_read_locks_survive_a_failover,
         Bug::StampReused => trap_06_unrelated_pages_keep_real_time_order,
         Bug::NoCeiling | Bug::StampWithoutMajority => trap_07_a_deposed_leader_cannot_mislead_a_reader,

@@ -325,7 +325,7 @@ impl<T> Coordinator<T> {
 
     fn end_commit(&mut self, ticket: T, caller: Caller, id: TryId, result: Result<Done, Failure>) {
         match result {
-            Err(Failure::Unknown) => self.shared.add_doubt(id),
+            Err(Failure::Unknown) if !planted(Bug::DoubtAcknowledged) => self.shared.add_doubt(id),
             _ => self.acknowledge(id),
         }
         if self.commits.sent.len() < LIGHT_LOAD {
