@@ -1,9 +1,25 @@
 //! Models of Holdfast's protocol, each small enough for every state to be visited.
 //!
-//! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. The rules on which safety rests can be
-//! left out one by one, and the tests demand a counterexample for each: a model that could not fail would show nothing.
+//! | model | what it shows | what it takes from the others |
+//! |---|---|---|
+//! | [`commit`] | a try has one outcome, whoever tells it | |
+//! | [`stamps`] | a believed stamp is above every time that was known when it was asked for | |
+//! | [`reads`] | spans are true, and tries fall in one serial order that respects real time | `commit`, `stamps` |
+//! | [`cache`] | every cached page is true | `commit`, `stamps` |
+//! | [`fences`] | what a fenced epoch commits comes before every try that begins after the fence | `commit`, `stamps` |
+//! | [`moves`] | a slot's new home has every committed write, and spans stay true across the move | `commit`, `stamps` |
+//!
+//! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
+//! the homes of [`cluster`]. The rules on which safety rests can be left out one by one, and the tests demand a
+//! counterexample for each: a model that could not fail would show nothing.
 
+pub mod cache;
+pub mod cluster;
 pub mod commit;
+pub mod fences;
+pub mod moves;
+pub mod reads;
+pub mod stamps;
 
 mod verdict;
 

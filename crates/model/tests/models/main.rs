@@ -1,13 +1,51 @@
 //! Each model holds in every state of its scopes, and fails without any one of its rules.
 
+mod cache;
 mod commit;
+mod fences;
+mod moves;
+mod reads;
+mod stamps;
 
 use std::fmt::Debug;
 use std::hash::Hash;
 use std::time::Instant;
 
+use holdfast_model::cluster::{Budget, Rule, Rules};
+use holdfast_model::reads::tries::Program;
 use holdfast_model::{Counterexample, check};
 use stateright::Model;
+
+/// The rules as they were when `stale-cache`, `stale-shipper`, `late-fenced-write` and `unheard-fence` were found.
+const FORMER_RULES: Rules = Rules::ALL
+    .without(Rule::NoticeStopsAtTheCeiling)
+    .without(Rule::CacheBelievesNoTimePastTheNotice)
+    .without(Rule::OnlyTheSourceShips)
+    .without(Rule::NewHomeChecksTheSource)
+    .without(Rule::ProposalIsWithinALease)
+    .without(Rule::FenceLeapsPastTheLeases);
+
+const fn budget(elections: u8, stamps: u8) -> Budget {
+    Budget { elections, stamps, pulses: true }
+}
+
+/// Clocks rise only by what the model's own tries send.
+const fn quiet(elections: u8) -> Budget {
+    Budget { elections, stamps: 0, pulses: false }
+}
+
+const fn writing(reads: &'static [usize], writes: &'static [usize]) -> Program {
+    Program::Writing { reads, writes }
+}
+
+/// Demands that a counterexample has steps which match the patterns, in that order.
+macro_rules! assert_story {
+    ($found:expr, $($step:pat),+ $(,)?) => {{
+        let mut steps = $found.steps.iter().copied();
+        $(assert!(steps.any(|step| matches!(step, $step)), "{:?} lacks {}", $found, stringify!($step));)+
+    }};
+}
+use assert_story;
 
 /// Demands that every property holds, and that all that should be possible is seen.
 fn holds<M>(scope: M, threads: usize)

@@ -1,0 +1,89 @@
+//! Fences and leases.
+
+use holdfast_model::cluster::{Budget, Rule, Rules};
+use holdfast_model::fences::{FENCED, FENCED_WRITE_COMES_FIRST, Scope, Step};
+use holdfast_model::reads::tries::Program::{self, ReadOnly};
+use holdfast_model::reads::tries::Step::{Begin, Commit, Decide, Prepare, Read};
+
+use crate::{FORMER_RULES, assert_story, budget, fails, holds, quiet, writing};
+
+const READ_AFTER: &[Program] = &[writing(&[0], &[0]), ReadOnly(&[0])];
+const WRITE_AFTER: &[Program] = &[writing(&[], &[0]), writing(&[], &[0])];
+const TWO_HOMES: &[Program] = &[writing(&[], &[0, 1]), ReadOnly(&[0, 1])];
+/// The second writes at another home, after the fence. The third may have begun before, and sees both pages.
+const THROUGH_ANOTHER: &[Program] = &[writing(&[], &[0]), writing(&[], &[1]), writing(&[1, 0], &[])];
+
+const fn scope(tries: &'static [Program], budget: Budget) -> Scope {
+    Scope { tries, budget, rules: Rules::ALL }
+}
+
+#[test]
+fn fences_hold_at_one_home() {
+    holds(scope(READ_AFTER, budget(1, 1)), 2);
+    holds(scope(WRITE_AFTER, budget(1, 1)), 2);
+}
+
+#[test]
+fn fences_hold_at_two_homes() {
+    holds(scope(TWO_HOMES, budget(0, 0)), 2);
+    holds(scope(THROUGH_ANOTHER, quiet(0)), 2);
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn larger_scopes_hold() {
+    holds(scope(READ_AFTER, budget(2, 1)), 4);
+    holds(scope(TWO_HOMES, budget(0, 1)), 4);
+    holds(scope(TWO_HOMES, budget(1, 0)), 4);
+    holds(scope(THROUGH_ANOTHER, budget(0, 0)), 4);
+    holds(scope(THROUGH_ANOTHER, quiet(1)), 4);
+}
+
+#[test]
+fn the_former_rules_have_late_fenced_write() {
+    let found = fails(Scope { rules: FORMER_RULES, ..scope(READ_AFTER, quiet(0)) });
+    assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
+    // A reader that begins after the fence finds the word unchanged. Then the fenced try's prepare arrives.
+    assert_story!(
+        found,
+        Step::Try(Begin(FENCED)),
+        Step::Fence,
+        Step::Try(Begin(1)),
+        Step::Try(Read(1, _)),
+        Step::Try(Prepare(FENCED, ..)),
+        Step::Try(Commit(FENCED)),
+    );
+    assert!(!found.steps.iter().any(|step| matches!(step, Step::LearnFence(_))));
+}
+
+#[test]
+fn the_former_rules_have_unheard_fence() {
+    let found = fails(Scope { rules: FORMER_RULES, ..scope(WRITE_AFTER, quiet(0)) });
+    assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
+    // The fenced write is applied over one that began after the fence.
+    assert_story!(
+        found,
+        Step::Try(Begin(FENCED)),
+        Step::Fence,
+        Step::Try(Begin(1)),
+        Step::Try(Commit(1)),
+        Step::Try(Decide(1, _)),
+        Step::Try(Prepare(FENCED, ..)),
+        Step::Try(Commit(FENCED)),
+    );
+    assert!(!found.steps.iter().any(|step| matches!(step, Step::LearnFence(_))));
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for rule in [
+        Rule::FencedEpochGetsNoStamp,
+        Rule::HomeRefusesAFencedEpoch,
+        Rule::ProposalIsWithinALease,
+        Rule::FenceLeapsPastTheLeases,
+        Rule::LeaseIsTakenOnlyWithItsView,
+    ] {
+        let found = fails(Scope { rules: Rules::ALL.without(rule), ..scope(READ_AFTER, quiet(0)) });
+        assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
+    }
+}
