@@ -141,9 +141,16 @@ impl Finder<'_> {
         words.join(" ").replace(" .", ".").chars().take(MAX_QUOTED_CHARS).collect()
     }
 
+    fn is_planted(&self, condition: &Expr) -> bool {
+        matches!(condition, Expr::Call(call) if self.quote(&call.func) == "planted")
+    }
+
     fn is_fixed(&self, expr: &Expr) -> bool {
-        matches!(expr, Expr::Let(_) | Expr::Lit(_))
-            || self.quote(expr).trim_start_matches('!').starts_with("planted(")
+        match expr {
+            Expr::Let(_) | Expr::Lit(_) => true,
+            Expr::Unary(not) => self.is_planted(&not.expr),
+            _ => self.is_planted(expr),
+        }
     }
 
     /// `before` is given the number of the first mutant.
@@ -216,6 +223,7 @@ impl Finder<'_> {
     /// Makes a mutant without each step of an expression whose value is not used.
     fn add_steps(&mut self, expr: &Expr) {
         match expr {
+            Expr::If(it) if self.is_planted(&it.cond) => {}
             Expr::Block(it) => self.add_last_step(&it.block),
             Expr::If(it) => {
                 self.add_last_step(&it.then_branch);
@@ -329,6 +337,9 @@ impl Visit<'_> for Finder<'_> {
 
     fn visit_expr(&mut self, expr: &Expr) {
         match expr {
+            Expr::If(it) if self.is_planted(&it.cond) => {
+                return it.else_branch.iter().for_each(|(_, sound)| self.visit_expr(sound));
+            }
             Expr::If(it) => self.add_condition(&it.cond),
             Expr::While(it) => self.add_condition(&it.cond),
             Expr::Macro(it) if it.mac.path.is_ident("matches") => self.add_condition(expr),
