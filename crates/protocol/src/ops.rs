@@ -36,6 +36,14 @@ pub(crate) fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S:
 }
 
 impl Op<'_> {
+    /// None for a range of pages.
+    pub(crate) fn page(self) -> Option<PageNo> {
+        match self {
+            Op::Read(Lines { page, .. }) | Op::Write { page, .. } | Op::Add { page, .. } => Some(page),
+            Op::Zero { .. } => None,
+        }
+    }
+
     fn is_valid(&self) -> bool {
         match *self {
             Op::Read(lines) => lines.mask != 0,

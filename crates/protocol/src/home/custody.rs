@@ -252,4 +252,52 @@ mod tests {
         drop(chores);
         helper.join().unwrap();
     }
+
+    fn is_last(streamed: Streamed) -> bool {
+        matches!(streamed, Streamed::Last(_))
+    }
+
+    #[test]
+    fn nothing_piles_up_or_waits_for_ever_if_no_chore_is_run() {
+        let mut custody = Custody::new(State::new(0, 1));
+        for order in 1..1000 {
+            custody.apply_later(entry(order), 100);
+            let stacked: usize = lock(&custody.shelf.entries).iter().map(Bytes::len).sum();
+            assert!(stacked <= (MAX_CHORES_BEHIND + 1) * 100);
+        }
+        custody.get().pages.open_stream(1, None);
+        let has_ended = (1000..1100).any(|order| {
+            custody.apply_later(entry(order), usize::MAX / MAX_CHORES_BEHIND);
+            is_last(custody.stream(1, 1 << 30))
+        });
+        assert!(has_ended);
+        assert!(lock(&custody.shelf.errands).is_empty());
+    }
+
+    #[test]
+    fn a_chore_does_what_was_asked_and_tells_what_it_found() {
+        let mut custody = Custody::new(State::new(0, 1));
+        let run_chore = |custody: &mut Custody| custody.offer(1).expect("there is work").run();
+        (1..10).for_each(|order| custody.apply_later(entry(order), 1 << 20));
+        run_chore(&mut custody);
+        assert!(custody.offer(1).is_none());
+        assert_eq!((custody.pages(), custody.shelf.entry_bytes.load(Relaxed)), (9, 0));
+
+        // The asker sets the pace of a stream.
+        custody.get().pages.open_stream(1, None);
+        custody.apply_later(Bytes::new(), 1 << 20);
+        (0..CHUNKS_PER_CHORE).for_each(|_| assert!(!is_last(custody.stream(1, 1))));
+        run_chore(&mut custody);
+        assert!(matches!(custody.stream(1, 1), Streamed::More(chunks) if chunks.len() == CHUNKS_PER_CHORE));
+        custody.close_stream(1);
+        assert!(lock(&custody.shelf.errands).is_empty());
+        assert!(custody.get().pages.stream(1, 1).is_none());
+
+        // The next entry commits this try.
+        let prepared = custody.get().prepared.values_mut().next().unwrap();
+        prepared.enacted = Some(Decision::Abort);
+        custody.apply_later(entry(10), 1 << 20);
+        run_chore(&mut custody);
+        assert!(custody.is_contradicted());
+    }
 }

@@ -83,3 +83,41 @@ fn warm_entry(entry: &[u8]) {
     const MAX_PARTS: usize = 64;
     entry.chunks(MAX_WARMED_BYTES).take(MAX_PARTS).for_each(warm);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::home::state::Yes;
+    use crate::ids::TryKey;
+    use crate::message::{Decision, Participants, encode};
+    use crate::ops::{Op, OpsBuilder};
+
+    #[test]
+    fn a_run_of_entries_leaves_what_each_command_in_turn_would() {
+        let mut entry = Vec::new();
+        for order in 1..100 {
+            let key = TryKey { epoch: 1, order };
+            let mut ops = OpsBuilder::default();
+            ops.push(Op::Add { page: order % 3, start: 0, delta: 1 });
+            let yes = Yes {
+                key,
+                proposal: Time(order),
+                participants: Participants::from_iter([]),
+                witness: None,
+                report: None,
+                ops: ops.finish(),
+            };
+            encode(&Command::Prepare(yes), &mut entry);
+            if order % 10 != 0 {
+                encode(&<Command>::Decide(key, Decision::Commit(Time(order))), &mut entry);
+            }
+        }
+        let mut in_turn = State::new(0, 1);
+        Command::decode_all(&entry).for_each(|command| in_turn.apply(command));
+        let mut at_once = State::new(0, 1);
+        apply_entries(&mut at_once, [Bytes::from(entry)].iter());
+        let summary =
+            |state: &State| (state.pages.digest(), state.prepared.len(), format!("{:?}", state.books));
+        assert_eq!(summary(&at_once), summary(&in_turn));
+    }
+}

@@ -30,12 +30,6 @@ pub enum Access {
     Zero(Range<PageNo>),
 }
 
-impl Access {
-    pub fn page(self) -> Option<PageNo> {
-        if let Access::Lines { lines, .. } = self { Some(lines.page) } else { None }
-    }
-}
-
 pub fn accesses(ops: &Ops) -> impl Iterator<Item = Access> {
     ops.iter().map(|op| match op {
         Op::Read(lines) => Access::Lines { lines, mode: Mode::Read, validate: true },
@@ -147,6 +141,78 @@ impl Locks {
                     (_, 1) => drop(holds.swap_remove(at)),
                     _ => _ = holds[at].proposals.remove(nth),
                 }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Some lines of each of some pages. A zero has no mode.
+    #[derive(Clone)]
+    struct Lock {
+        pages: Range<PageNo>,
+        mask: LineMask,
+        mode: Option<Mode>,
+        proposal: Time,
+    }
+
+    impl Lock {
+        fn draw(rng: &mut SmallRng) -> Lock {
+            let (page, proposal) = (rng.random_range(0..8), Time(rng.random_range(0..100)));
+            match [Mode::Read, Mode::Write, Mode::Add].get(rng.random_range(0..4)) {
+                Some(&mode) => {
+                    Lock { pages: page..page + 1, mask: rng.random_range(1..4), mode: Some(mode), proposal }
+                }
+                None => Lock { pages: page..page + rng.random_range(1..4), mask: !0, mode: None, proposal },
+            }
+        }
+
+        fn lines(&self) -> Lines {
+            Lines { page: self.pages.start, mask: self.mask }
+        }
+
+        fn access(&self) -> Access {
+            match self.mode {
+                Some(mode) => Access::Lines { lines: self.lines(), mode, validate: false },
+                None => Access::Zero(self.pages.clone()),
+            }
+        }
+
+        fn covers(&self, lines: Lines) -> bool {
+            self.pages.contains(&lines.page) && self.mask & lines.mask != 0
+        }
+    }
+
+    #[test]
+    fn the_table_answers_as_a_plain_list_would() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let (mut locks, mut list) = (Locks::default(), Vec::<Lock>::new());
+        for _ in 0..10_000 {
+            if rng.random_range(0..12) < list.len() {
+                let old = list.swap_remove(rng.random_range(0..list.len()));
+                locks.unlock(&old.access(), old.proposal);
+            } else {
+                let new = Lock::draw(&mut rng);
+                locks.lock(new.access(), new.proposal);
+                list.push(new);
+            }
+            let asked = Lock::draw(&mut rng);
+            let (lines, mode) = (asked.lines(), asked.mode.unwrap_or(Mode::Write));
+            let in_the_way = || list.iter().filter(|held| held.covers(lines));
+            let shares = |held: &Lock| held.mode == Some(mode) && mode != Mode::Write;
+            assert_eq!(locks.blocks(lines, mode), !in_the_way().all(shares));
+            let writes = in_the_way().filter(|held| held.mode != Some(Mode::Read));
+            assert_eq!(locks.earliest_write(lines), writes.map(|held| held.proposal).min());
+            let is_locked = |page: &PageNo| list.iter().any(|held| held.pages.contains(page));
+            match locks.first_in(asked.pages.clone()) {
+                Some(page) => assert!(asked.pages.contains(&page) && is_locked(&page)),
+                None => assert!(!asked.pages.clone().any(|page| is_locked(&page))),
             }
         }
     }

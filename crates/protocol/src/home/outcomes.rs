@@ -287,4 +287,32 @@ mod tests {
         commits.forget(&Settled { below: Time(99), laggards: vec![(2, Time(50))] }, 3);
         assert_eq!((commits.time_of(with), commits.time_of(without)), (Some(Time(50)), None));
     }
+
+    #[test]
+    fn a_commit_is_forgotten_exactly_when_it_is_below_every_participants_mark() {
+        let key = TryKey { epoch: 1, order: 1 };
+        let homes = Participants::from_iter([0, 1].map(|home| Participant { home, term: 1 }));
+        // Home 2 takes no part.
+        for (below, laggard, mark, is_forgotten) in
+            [(51, 2, 9, true), (50, 2, 9, false), (99, 1, 51, true), (99, 1, 50, false)]
+        {
+            let mut commits = Commits::default();
+            commits.record(key, Time(50), homes.clone());
+            let settled = Settled { below: Time(below), laggards: vec![(laggard, Time(mark))] };
+            assert_eq!(commits.would_forget(&settled), is_forgotten);
+            commits.forget(&settled, 3);
+            assert_eq!(commits.time_of(key).is_none(), is_forgotten);
+        }
+    }
+
+    /// A mark is what keeps a forgotten commit from being denied.
+    #[test]
+    fn a_mark_rises_and_never_falls() {
+        let mut commits = Commits::default();
+        let marks = [50, 9, 60].map(|below| {
+            commits.forget(&Settled { below: Time(below), laggards: Vec::new() }, 1);
+            commits.settled_below(0)
+        });
+        assert_eq!(marks, [50, 50, 60].map(Time));
+    }
 }

@@ -117,13 +117,8 @@ impl<P: Port> Try<P> {
                 }
                 Err(failure) => return Err(self.fail(failure)),
             };
-            for watch in &mut watches {
-                if let (Query::Watch { read_at, .. }, Some(HomeReply::Confirmed { until, .. })) =
-                    (&mut watch.query, watch.answer.take())
-                {
-                    *read_at = until.max(*read_at);
-                }
-            }
+            // A home keeps a watch only for a while, and then has to be asked again.
+            watches.iter_mut().for_each(|watch| watch.answer = None);
         }
     }
 }

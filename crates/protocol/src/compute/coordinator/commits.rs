@@ -147,11 +147,11 @@ impl<T> Coordinator<T> {
         }
         self.note_stall(unsent.caller, unsent.since);
         let expired = self.has_passed(unsent.deadline);
+        let has_room = self.commits.has_room_for(unsent.commit.ops.len());
         let failure = match (missing, self.stamper.stamp_for(first_ask, self.now)) {
-            (None, Some(stamp)) if self.commits.has_room_for(unsent.commit.ops.len()) => {
-                return self.send_prepares(unsent, stamp);
-            }
-            (None, Some(_)) if expired => Failure::Overloaded,
+            (None, Some(stamp)) if has_room => return self.send_prepares(unsent, stamp),
+            // A stamp grows old while its try waits for room, and the root is not to blame for that.
+            (None, _) if expired && !has_room => Failure::Overloaded,
             (None, Some(_)) => return self.commits.oversize.push(unsent),
             (None, None) if expired => Failure::Unavailable(GroupId::Root),
             (None, None) => return self.commits.unstamped.push(unsent),

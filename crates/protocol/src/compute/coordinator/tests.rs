@@ -8,8 +8,9 @@ use std::task::{Context, Poll, Waker};
 
 use super::*;
 use crate::compute::{Mode, Port, Try};
+use crate::ids::TryKey;
 use crate::layout::NodeInfo;
-use crate::message::{Grant, HomeRequest, Prepare, Readers, RootReply, RootRequest, Vote};
+use crate::message::{Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
 use crate::ops::Op;
 use crate::serials::Serials;
 use crate::space::RUN_BYTES;
@@ -27,6 +28,7 @@ struct World {
     silent_home: Option<HomeId>,
     votes: bool,
     expired: Serials,
+    timeout: Duration,
 }
 
 #[derive(Clone)]
@@ -92,7 +94,7 @@ impl Port for Bench {
     }
 
     fn timeout(&self) -> Duration {
-        Duration::from_secs(10)
+        self.0.borrow().timeout
     }
 
     async fn call(&mut self, request: Request) -> Completion {
@@ -131,6 +133,7 @@ impl Bench {
             silent_home: None,
             votes: true,
             expired: Serials::default(),
+            timeout: Duration::from_secs(10),
         };
         let bench = Bench(Rc::new(RefCell::new(world)));
         bench.wait(1);
@@ -299,4 +302,64 @@ fn zeroing_keeps_its_place_among_writes() {
         Op::Add { page: 2, start: 0, delta: 7 },
     ];
     assert!(bench.commit(attempt).ops.iter().eq(expected));
+}
+
+impl Bench {
+    /// Begins to commit a try of each size, with no home voting.
+    fn send_unanswered(&self, sizes_mib: &[usize]) {
+        self.commit(self.begin_writing(&[0, RUN_BYTES]));
+        self.0.borrow_mut().votes = false;
+        for size_mib in sizes_mib {
+            let mut attempt = self.begin(Mode::Writing);
+            attempt.write(0, &vec![1; size_mib << 20]).unwrap();
+            assert!(pin!(attempt.commit()).poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        }
+    }
+
+    /// The unanswered tries that have been sent, and their sizes in MiB.
+    fn sent(&self) -> Vec<(TryKey, u8)> {
+        let world = self.0.borrow();
+        let once_each = world.prepares.iter().filter(|it| it.key.order > 1 && it.witness.is_some());
+        once_each.map(|prepare| (prepare.key, prepare.patience)).collect()
+    }
+}
+
+#[test]
+fn large_tries_are_sent_in_order_as_room_is_freed() {
+    let bench = Bench::new();
+    // The third does not fit beside the second, the fourth would, and the last fits beside nothing.
+    bench.send_unanswered(&[2, 20, 15, 1, 33]);
+    (0..10).for_each(|_| bench.0.borrow_mut().step());
+    let refuse = |nth: usize| {
+        let key = bench.sent()[nth].0;
+        let mut world = bench.0.borrow_mut();
+        world.coordinator.handle_vote(0, key, Vote::No(Refusal::Stale));
+        world.step();
+    };
+    let sizes = || bench.sent().into_iter().map(|(_, size_mib)| size_mib).collect::<Vec<_>>();
+    assert_eq!(sizes(), [2, 20]);
+    refuse(1);
+    assert_eq!(sizes(), [2, 20, 15, 1]);
+    [0, 2, 3].into_iter().for_each(refuse);
+    assert_eq!(sizes(), [2, 20, 15, 1, 33]);
+}
+
+#[test]
+fn a_large_try_that_gets_no_turn_fails_by_its_deadline() {
+    let bench = Bench::new();
+    bench.send_unanswered(&[20]);
+    bench.0.borrow_mut().timeout = Duration::from_secs(1);
+    let mut attempt = bench.begin(Mode::Writing);
+    attempt.write(0, &vec![1; 20 << 20]).unwrap();
+    assert_eq!(bench.run(attempt.commit()), Err(Failure::Overloaded));
+}
+
+#[test]
+fn nothing_is_kept_of_a_commit_whose_witness_was_asked() {
+    let bench = Bench::new();
+    bench.0.borrow_mut().votes = false;
+    assert_eq!(bench.run(bench.begin_writing(&[0]).commit()), Err(Failure::Unknown));
+    let coordinator = &bench.0.borrow().coordinator;
+    let mut requests = (0..=coordinator.requests).map(|nth| nth * crate::compute::port::MAX_QUESTIONS as u64);
+    assert!(!requests.any(|request| coordinator.commits.is_settling(request)));
 }

@@ -6,11 +6,11 @@ use bytes::Bytes;
 
 use super::Leader;
 use crate::context::Context;
-use crate::home::locks::{Access, accesses};
 use crate::home::state::{Command, State};
 use crate::home::warming::warm;
 use crate::ids::{Peer, TryKey};
 use crate::message::HomeRequest;
+use crate::ops::Op;
 use crate::space::{Extent, PageNo};
 use crate::time::Time;
 
@@ -53,9 +53,8 @@ impl Leader {
         for (_, request) in requests {
             match request {
                 HomeRequest::Decide(key, _) => decided.push(*key),
-                HomeRequest::Prepare(prepare) => {
-                    validated.extend(accesses(&prepare.ops).filter_map(Access::page))
-                }
+                // The ops are not known to be valid yet, so nothing is worked out from them.
+                HomeRequest::Prepare(prepare) => validated.extend(prepare.ops.iter().filter_map(Op::page)),
                 _ => {}
             }
         }

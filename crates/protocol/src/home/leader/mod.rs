@@ -277,6 +277,7 @@ impl Leader {
             self.settle_overdue(state, cx);
             self.age(cx);
             self.acks.take_due(cx).into_iter().for_each(|command| self.batch.push(command));
+            debug_assert!(self.witnessed.len() <= self.open.len() + state.prepared.len());
         }
         self.answer_strangers(state, cx);
         self.take_second_look(state, cx);

@@ -1,0 +1,448 @@
+//! What a home's leader does with the tries that it has open.
+//!
+//! Most of its steps have a fallback: whoever is not answered asks again, and whatever is left is settled. A step that
+//! is missing then costs half a second and no wrong answer, so these tests take the fallback away.
+
+use std::time::Duration;
+
+use holdfast_protocol::compute::{self, Failure, Mode, Try};
+use holdfast_protocol::ids::TryId;
+use holdfast_protocol::message::{
+    Decision, HomeReply, HomeRequest, Outcome, Participant, Prepare, Refusal, ReplicaBody, RootReply, Vote,
+};
+use holdfast_protocol::ops::{Op, OpsBuilder};
+use holdfast_protocol::status::ReplicaStatus;
+use holdfast_protocol::{GroupId, HomeId, Message, Peer, Time};
+use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::{MILLI, SECOND, Setup, World, load};
+use holdfast_storage::MemoryDisk;
+
+use crate::stage::*;
+
+/// Home 1 is on nodes 3 to 5, away from the root and home 0.
+fn stage_apart() -> (World, Peer, Peer) {
+    stage_with(Setup::new(6, 2, 3).on_machines(3))
+}
+
+fn status_of(world: &World, home: HomeId) -> ReplicaStatus {
+    let leader = world.leader(GroupId::Home(home));
+    let mut replicas = world.replicas().remove(&GroupId::Home(home)).unwrap().into_iter();
+    replicas.find(|&(node, _)| Some(node) == leader).expect("the home has a leader").1
+}
+
+fn is_inquiry(letter: &Letter) -> bool {
+    matches!(letter.message, Message::ToHome(_, HomeRequest::Inquire { .. }))
+}
+
+fn is_testimony(letter: &Letter) -> bool {
+    matches!(letter.message, Message::ToHome(_, HomeRequest::Testimony { .. }))
+}
+
+fn is_report(letter: &Letter) -> bool {
+    matches!(letter.message, Message::FromHome(_, HomeReply::Held { .. }))
+}
+
+fn is_pulse(letter: &Letter) -> bool {
+    matches!(letter.message, Message::FromRoot(RootReply::Pulse(_)))
+}
+
+fn prepare_in(letter: &mut Letter) -> &mut Prepare {
+    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut letter.message else { panic!("no prepare") };
+    prepare
+}
+
+/// Lets the first such letter pass, and no repeat of it.
+fn forbid_repeats(world: &mut World, is_request: impl Fn(&Letter) -> bool + 'static) {
+    let mut was_sent = false;
+    world.intercept(move |letter| is_request(letter) && std::mem::replace(&mut was_sent, true));
+}
+
+fn blind_write(world: &mut World, peer: Peer, at: u64, value: u64) -> Try<Program> {
+    world.perform(peer, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, at, value);
+        attempt
+    })
+}
+
+/// A try on both homes that home 1 has prepared. Returns home 0's prepare, which has not arrived.
+fn half_prepared(world: &mut World, peer: Peer) -> Letter {
+    let mut attempt = write_both(world, peer);
+    world.intercept(|letter| is_prepare(letter, 0));
+    world.spawn(peer, async move |_| attempt.commit().await);
+    world.run_for(10 * MILLI);
+    world.stop_intercepting().remove(0)
+}
+
+#[test]
+fn the_leaders_votes_are_enough() {
+    let (mut world, a, _) = stage();
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_report(letter) || is_settling(letter));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+}
+
+/// A report names a quorum of today's voters, and the entry before it may make those too few.
+#[test]
+fn nobody_reports_a_yes_that_follows_a_change_of_members() {
+    let (mut world, a, _) = stage();
+    resize(&mut world, 0, &[1]);
+    let reconfigures = |letter: &Letter| {
+        let Message::Replica(message) = &letter.message else { return false };
+        let ReplicaBody::Raft(raft) = &message.body else { return false };
+        is_raft(letter, "append") && raft.entries.iter().any(|entry| entry.reconfigures)
+    };
+    assert!(world.run_until_sent(10 * SECOND, reconfigures).is_some());
+    world.intercept(|letter| is_raft(letter, "appended"));
+    let mut attempt = blind_write(&mut world, a, X, 1);
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    assert!(world.run_until_sent(20 * MILLI, |letter| is_prepare(letter, 0)).is_some());
+    assert!(world.run_until_sent(50 * MILLI, is_report).is_none());
+    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    assert_eq!(world.finish(job), Ok(()));
+}
+
+#[test]
+fn a_late_pulse_does_not_set_the_clock_back() {
+    let (mut world, a, b) = stage_apart();
+    world.intercept(is_pulse);
+    let is_for_home_1 = |letter: &Letter| letter.to == Peer::Node(3);
+    assert!(world.run_until(SECOND, |world| world.intercepted().iter().any(is_for_home_1)));
+    let pulse = world.intercepted().iter().find(|letter| is_for_home_1(letter)).unwrap().clone();
+    let (mut writer, _) = open_and_get(&mut world, a, Mode::Writing, Y + 2 * Z);
+    [Y + Z, Y + 3 * Z].into_iter().for_each(|at| put(&mut writer, at, 1));
+    world.run_for(5 * MILLI);
+    let (mut reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, Y + Z);
+    world.deliver(&pulse);
+    assert_eq!(commit(&mut world, a, writer), Ok(()));
+    assert_eq!(world.perform(b, async move |_| get(&mut reader, Y + 3 * Z).await), Ok(0));
+}
+
+#[test]
+fn a_decision_below_the_proposal_does_not_change_the_past() {
+    let (mut world, a, b) = stage();
+    let (mut reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, Y + Z);
+    world.run_for(5 * MILLI);
+    let mut attempt = write_both(&mut world, a);
+    put(&mut attempt, 5 * Z, 1);
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    let mut letter = world.stop_intercepting().remove(0);
+    let Message::ToHome(_, HomeRequest::Decide(_, decision)) = &mut letter.message else { unreachable!() };
+    *decision = Decision::Commit(Time(1));
+    world.deliver(&letter);
+    assert_eq!(world.perform(b, async move |_| get(&mut reader, 5 * Z).await), Ok(0));
+}
+
+#[test]
+fn a_prepare_that_makes_no_sense_is_refused() {
+    let spoilers: [fn(&mut Prepare); 2] = [
+        |prepare| {
+            let mut ops = OpsBuilder::default();
+            ops.push(Op::Add { page: 0, start: 4095, delta: 1 });
+            prepare.ops = ops.finish();
+        },
+        |prepare| {
+            let one_too_many = Participant { home: 2, term: 1 };
+            prepare.participants = prepare.participants.iter().chain([one_too_many]).collect();
+        },
+    ];
+    for spoil in spoilers {
+        let (mut world, a, _) = stage();
+        let mut letter = half_prepared(&mut world, a);
+        spoil(prepare_in(&mut letter));
+        world.deliver(&letter);
+        let is_refusal = |letter: &Letter| {
+            matches!(letter.message, Message::FromHome(0, HomeReply::Vote(_, Vote::No(Refusal::Malformed))))
+        };
+        assert!(world.run_until_sent(10 * MILLI, is_refusal).is_some());
+    }
+}
+
+#[test]
+fn a_home_without_room_refuses_writes_and_still_vouches_for_reads() {
+    let (mut world, a, _) = stage_apart();
+    for node in 3..6 {
+        let disk = &world.drive(node).disk;
+        disk.set_capacity(disk.used_bytes());
+    }
+    world.run_for(5 * SECOND);
+    let attempt = blind_write(&mut world, a, Y, 1);
+    assert_eq!(commit(&mut world, a, attempt), Err(Failure::NoSpace));
+    let (mut attempt, y) = open_and_get(&mut world, a, Mode::Writing, Y);
+    put(&mut attempt, X, y + 1);
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+}
+
+#[test]
+fn a_section_that_lost_does_not_lose_to_a_younger_one() {
+    let (mut world, a, b) = stage();
+    let (mut older, _) = open_and_get(&mut world, a, Mode::Writing, X);
+    write(&mut world, b, X, 1);
+    let older = world.perform(a, async move |_| {
+        put(&mut older, X, 1);
+        assert_eq!(older.commit().await, Err(Failure::Conflict(Some(X))));
+        older.retry().await.unwrap();
+        let x = get(&mut older, X).await.unwrap();
+        put(&mut older, X, x + 1);
+        older
+    });
+    let younger = blind_write(&mut world, b, X, 7);
+    assert_eq!(commit(&mut world, b, younger), Err(Failure::Conflict(Some(X))));
+    assert_eq!(commit(&mut world, a, older), Ok(()));
+}
+
+#[test]
+fn a_blind_write_does_not_lose_to_a_commit_that_is_over() {
+    let (mut world, a, _) = stage();
+    let earlier = write_both(&mut world, a);
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, a, earlier), Ok(()));
+    let decision = world.stop_intercepting().remove(0);
+    world.run_for(10 * MILLI);
+    // Their prepares overtake the decision. The second meets no lock, but must not overtake the first.
+    world.intercept(|letter| is_prepare(letter, 0));
+    let jobs = [X, Z].map(|at| {
+        let mut attempt = blind_write(&mut world, a, at, 2);
+        world.spawn(a, async move |_| attempt.commit().await)
+    });
+    world.run_for(10 * MILLI);
+    world.stop_intercepting().iter().chain([&decision]).for_each(|letter| world.deliver(letter));
+    jobs.into_iter().for_each(|job| assert_eq!(world.finish(job), Ok(())));
+}
+
+#[test]
+fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
+    // It waits for a lock.
+    let (mut world, a, b) = stage();
+    let mut attempt = write_both(&mut world, a);
+    put(&mut attempt, Z, 1);
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    let decision = world.stop_intercepting().remove(0);
+    let is_read = |letter: &Letter| matches!(letter.message, Message::ToHome(0, HomeRequest::Read(..)));
+    forbid_repeats(&mut world, is_read);
+    let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
+    world.run_for(10 * MILLI);
+    world.deliver(&decision);
+    assert_eq!(world.finish(reader), Ok(1));
+
+    // It waits for the ceiling.
+    let (mut world, a, b) = stage_with(Setup { ceiling_step: 4, ..Setup::new(5, 2, 3) });
+    world.intercept(|letter| is_raft(letter, "appended"));
+    (0..10).for_each(|_| assert_eq!(read(&mut world, a, [Y]), Ok([0])));
+    let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
+    world.run_for(10 * MILLI);
+    assert!(!reader.is_done());
+    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    world.intercept(is_read);
+    world.run_for(50 * MILLI);
+    assert!(reader.is_done());
+}
+
+#[test]
+fn a_watch_is_not_kept_for_ever() {
+    let (mut world, a, _) = stage();
+    let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
+    forbid_repeats(&mut world, |letter| {
+        matches!(letter.message, Message::ToHome(_, HomeRequest::Watch { .. }))
+    });
+    world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_secs(60)).await);
+    let is_answer =
+        |letter: &Letter| matches!(letter.message, Message::FromHome(_, HomeReply::Confirmed { .. }));
+    assert!(world.run_until_sent(2 * SECOND, is_answer).is_some());
+}
+
+#[test]
+fn a_dead_coordinators_try_is_settled_without_waiting_for_the_timeout() {
+    // Its connection closes, or else it is fenced.
+    for (death, within) in [(Death::Killed, 500 * MILLI), (Death::PowerLoss, 5 * SECOND)] {
+        let mut setup = Setup::new(5, 2, 3);
+        setup.layout.timing.settle_ms = 60_000;
+        let (mut world, a, b) = stage_with(setup);
+        half_prepared(&mut world, a);
+        // Another's try, on other lines, must be left alone.
+        let mut other = blind_write(&mut world, b, Z, 1);
+        put(&mut other, Y + Z, 1);
+        world.intercept(|letter| is_prepare(letter, 0));
+        let other = world.spawn(b, async move |_| other.commit().await);
+        world.run_for(10 * MILLI);
+        assert_eq!(status_of(&world, 1).prepared, 2);
+        world.kill(a, death);
+        world.run_for(within);
+        assert_eq!(status_of(&world, 1).prepared, 1);
+        world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
+        assert_eq!(world.finish(other), Ok(()));
+    }
+}
+
+#[test]
+fn a_large_try_is_given_longer_before_it_is_settled() {
+    let (mut world, a, b) = stage();
+    let mut attempt = write_both(&mut world, a);
+    attempt.write(1 << 20, &vec![1; 8 << 20]).unwrap();
+    world.intercept(|letter| is_prepare(letter, 1));
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    let usual = world.setup.layout.timing.settle_ms * MILLI;
+    assert!(world.run_until_sent(usual + 150 * MILLI, is_settling).is_none());
+    world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
+    assert_eq!(world.finish(job), Ok(()));
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+}
+
+#[test]
+fn a_try_is_given_longer_where_commits_are_slow() {
+    let (mut world, a, _) = stage();
+    world.nodes().for_each(|node| world.drive(node).latency = 100 * MILLI);
+    (0..200).for_each(|value| write(&mut world, a, X, value));
+    let mut attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_prepare(letter, 1));
+    world.spawn(a, async move |_| attempt.commit().await);
+    let usual = world.setup.layout.timing.settle_ms * MILLI;
+    assert!(world.run_until_sent(usual + 150 * MILLI, is_settling).is_none());
+}
+
+#[test]
+fn a_silent_participant_is_asked_again_and_again_but_not_flooded() {
+    let (mut world, a, _) = stage();
+    half_prepared(&mut world, a);
+    world.kill(a, Death::PowerLoss);
+    world.intercept(is_inquiry);
+    world.run_for(20 * SECOND);
+    let inquiries = world.stop_intercepting().into_iter().filter(|letter| letter.to == Peer::Node(1)).count();
+    assert!((50..150).contains(&inquiries), "{inquiries} in 20 s");
+}
+
+#[test]
+fn a_commit_is_forgotten_though_the_other_participant_is_idle() {
+    let (mut world, a, _) = stage_apart();
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_decision(letter, 1));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    let to_leader = |letter: &Letter| is_inquiry(letter) && letter.to == Peer::Node(0);
+    let inquiry = world.run_until_sent(SECOND, to_leader).expect("home 1 settles the try");
+    assert!(world.run_until_sent(SECOND, is_testimony).is_some());
+    write(&mut world, a, Z, 1);
+    world.run_for(5 * SECOND);
+    world.deliver(&inquiry);
+    assert!(world.run_until_sent(SECOND, is_testimony).is_none());
+}
+
+#[test]
+fn a_forced_home_settles_a_try_that_the_others_have_forgotten() {
+    let (mut world, a, b) = stage_apart();
+    // Node 5 has the yes and never gets the decision.
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_decision(letter, 1));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    world.run_for(50 * MILLI);
+    world.kill(Peer::Node(5), Death::Killed);
+    world.stop_intercepting().iter().for_each(|decision| world.deliver(decision));
+    write(&mut world, a, Z, 1);
+    world.kill(a, Death::Killed);
+    world.run_for(5 * SECOND);
+
+    for node in [3, 4] {
+        world.kill(Peer::Node(node), Death::Killed);
+        world.drive(node).disk = MemoryDisk::new(1);
+    }
+    start_all(&mut world, 3..6);
+    for _ in 0..5 {
+        world.run_for(SECOND);
+        world.force_a_lost_group();
+    }
+    await_whole(&mut world);
+    world.demand_agreement(5 * SECOND);
+
+    // That is for the tries from before. A deposed leader that asked so about a later one could be told anything.
+    write(&mut world, b, Y, 2);
+    half_prepared(&mut world, b);
+    world.kill(b, Death::Killed);
+    let inquiry = world.run_until_sent(SECOND, is_inquiry).expect("home 1 settles the try");
+    let Message::ToHome(_, HomeRequest::Inquire { proposal, .. }) = inquiry.message else { unreachable!() };
+    assert!(proposal < Time::MAX);
+}
+
+fn ask(world: &mut World, peer: Peer, id: TryId) -> Result<Outcome, Failure> {
+    forbid_repeats(world, |letter| matches!(letter.message, Message::ToHome(_, HomeRequest::AskOutcome(..))));
+    world.perform(peer, async move |mut program| compute::outcome(&mut program, id).await)
+}
+
+#[test]
+fn a_witness_answers_the_first_time_that_it_is_asked() {
+    let (mut world, a, b) = stage();
+    let id = write_both(&mut world, a).id();
+    assert_eq!(ask(&mut world, b, id), Ok(Outcome::Aborted));
+
+    let mut attempt = write_both(&mut world, a);
+    let id = attempt.id();
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    assert_eq!(ask(&mut world, b, id), Ok(Outcome::Committed));
+}
+
+#[test]
+fn only_the_witness_tells_an_outcome() {
+    let (mut world, a, b) = stage();
+    let mut attempt = write_both(&mut world, a);
+    let id = attempt.id();
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    world.intercept(is_settling);
+    world.spawn(b, async move |program| load::outcome(&program, id).await);
+    world.run_for(10 * MILLI);
+    let Message::ToHome(0, question) = world.intercepted()[0].message.clone() else { unreachable!() };
+    world.deliver(&Letter { from: b, to: Peer::Node(2), message: Message::ToHome(1, question) });
+    let is_answer = |letter: &Letter| matches!(letter.message, Message::FromHome(_, HomeReply::Outcome(..)));
+    assert!(world.run_until_sent(SECOND, is_answer).is_none());
+}
+
+#[test]
+fn each_question_about_an_unknown_epoch_waits_for_a_newer_view() {
+    let (mut world, a, _) = stage_apart();
+    world.run_for(SECOND);
+    let next_epoch = world.view().unwrap().next_epoch;
+    let id = TryId { epoch: next_epoch, witness: 1, serial: 0 };
+    assert!(matches!(ask(&mut world, a, id), Err(Failure::Invalid(_))));
+
+    // The epoch begins, and the witness hears nothing of that until after it is asked again.
+    world.intercept(is_pulse);
+    let newcomer = world.attach();
+    world.perform(newcomer, async |program| load::join(&program).await);
+    assert_eq!(ask(&mut world, a, id), Ok(Outcome::Aborted));
+}
+
+#[test]
+fn an_ended_epochs_outcomes_are_kept_for_many_steps_and_then_forgotten() {
+    let (mut world, a, b) =
+        stage_with(Setup { age_step: Some(Duration::from_millis(200)), ..Setup::new(5, 2, 3) });
+    let mut attempt = write_both(&mut world, a);
+    let id = attempt.id();
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    // It has time to acknowledge the outcome.
+    world.run_for(30 * SECOND);
+    world.kill(a, Death::Killed);
+    world.run_for(25 * SECOND);
+    assert_eq!(ask(&mut world, b, id), Ok(Outcome::Committed));
+    world.run_for(15 * SECOND);
+    assert_eq!(ask(&mut world, b, id), Ok(Outcome::Forgotten));
+}
+
+#[test]
+fn the_status_counts_commits_and_names_the_hottest_of_many_lines() {
+    let (mut world, a, b) = stage();
+    let hot = 5 * 64;
+    let lines: Vec<u64> = (0..400).flat_map(|line| [line * 64, hot]).collect();
+    for &at in &lines {
+        let (mut loser, _) = open_and_get(&mut world, a, Mode::Writing, at);
+        write(&mut world, b, at, 1);
+        put(&mut loser, at, 2);
+        put(&mut loser, Y, 2);
+        assert_eq!(commit(&mut world, a, loser), Err(Failure::Conflict(Some(at))));
+    }
+    let status = status_of(&world, 0);
+    assert_eq!((status.commits, status.conflicts), (800, 800));
+    assert_eq!(status_of(&world, 1).commits, 0);
+    // Its count was halved once, to make room.
+    assert!(status.hottest[0].0 == hot && (200..400).contains(&status.hottest[0].1), "{:?}", status.hottest);
+    assert_eq!(status.hottest.len(), 16);
+}

@@ -1,0 +1,131 @@
+//! What a coordinator makes of votes that come twice, late or never.
+
+use holdfast_protocol::compute::{Failure, Mode};
+use holdfast_protocol::ids::TryKey;
+use holdfast_protocol::message::{HomeReply, HomeRequest, Refusal, RootReply, Vote};
+use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::{MILLI, SECOND, Setup, load};
+
+use crate::stage::*;
+
+fn is_report(letter: &Letter) -> bool {
+    matches!(letter.message, Message::FromHome(_, HomeReply::Held { .. }))
+}
+
+fn asks_witness(letter: &Letter) -> bool {
+    matches!(letter.message, Message::ToHome(_, HomeRequest::AskOutcome(..)))
+}
+
+#[test]
+fn a_yes_needs_reports_from_a_quorum_of_different_nodes() {
+    let (mut world, a, _) = stage();
+    world.intercept(is_yes);
+    let job = world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, X, 1);
+        attempt.commit().await
+    });
+    world.run_for(20 * MILLI);
+    let reports: Vec<_> = world.stop_intercepting().into_iter().filter(is_report).collect();
+    assert_eq!(reports.len(), 3);
+    (0..3).for_each(|_| world.deliver(&reports[0]));
+    world.run_for(MILLI);
+    assert!(!job.is_done());
+    world.deliver(&reports[1]);
+    world.run_for(MILLI);
+    assert!(job.is_done());
+}
+
+#[test]
+fn the_witness_tells_of_a_commit_whose_votes_were_lost() {
+    let (mut world, a, _) = stage();
+    let attempt = write_both(&mut world, a);
+    world.intercept(is_yes);
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+}
+
+#[test]
+fn a_prepare_that_is_a_little_late_is_not_given_up() {
+    let (mut world, a, _) = stage();
+    let mut attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_prepare(letter, 1));
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    let patience = world.setup.layout.timing.settle_ms * MILLI;
+    assert!(world.run_until_sent(patience * 3 / 4, is_settling).is_none());
+    world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
+    assert_eq!(world.finish(job), Ok(()));
+}
+
+#[test]
+fn a_silent_witness_is_asked_again_but_not_flooded() {
+    let (mut world, a, _) = stage();
+    let attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_yes(letter) || asks_witness(letter));
+    assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unknown));
+    let asks = world.stop_intercepting().into_iter().filter(asks_witness).count();
+    assert!((10..100).contains(&asks), "{asks} in 10 s");
+}
+
+#[test]
+fn a_commit_without_a_stamp_fails_by_its_deadline() {
+    let (mut world, a, _) = stage();
+    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Stamp { .. })));
+    let attempt = write_both(&mut world, a);
+    assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unavailable(GroupId::Root)));
+}
+
+#[test]
+fn a_lost_home_fails_only_the_tries_that_need_it() {
+    // Homes 1 and 2 are on nodes 3 to 8.
+    let (mut world, a, _) = stage_with(Setup::new(9, 3, 3).on_machines(3));
+    let lost_too = 2 * Y;
+    let mut with_lost_witness = |at| {
+        world.perform(a, async move |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            attempt.zero(lost_too / Z, 1).unwrap();
+            attempt.retry().await.unwrap();
+            assert_eq!(attempt.id().witness, 2);
+            put(&mut attempt, at, 1);
+            attempt
+        })
+    };
+    let [elsewhere, on_lost_home] = [X, Y].map(&mut with_lost_witness);
+    (3..9).for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    world.run_for(100 * MILLI);
+
+    // The next try will pick another witness.
+    let began = world.now();
+    assert_eq!(commit(&mut world, a, elsewhere), Err(Failure::Conflict(None)));
+    assert!(world.now() - began < SECOND);
+    assert!(matches!(commit(&mut world, a, on_lost_home), Err(Failure::Unavailable(GroupId::Home(_)))));
+}
+
+#[test]
+fn a_commit_that_a_fence_aborted_says_so() {
+    let (mut world, a, _) = stage();
+    let mut attempt = write_both(&mut world, a);
+    world.intercept(|letter| is_prepare(letter, 1) || asks_witness(letter));
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    world.run_for(10 * MILLI);
+    world.pause(a);
+    world.run_for(5 * SECOND);
+    world.resume(a);
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Err(Failure::Fenced));
+}
+
+#[test]
+fn a_late_refusal_of_an_earlier_epoch_does_not_end_the_present_one() {
+    let (mut world, a, _) = stage();
+    world.pause(a);
+    world.run_for(5 * SECOND);
+    world.resume(a);
+    world.run_for(SECOND);
+    world.perform(a, async |program| load::join(&program).await);
+    let attempt = write_both(&mut world, a);
+    let refusal = HomeReply::Vote(TryKey { epoch: 1, order: 1 }, Vote::No(Refusal::Fenced(1)));
+    world.deliver(&Letter { from: Peer::Node(0), to: a, message: Message::FromHome(0, refusal) });
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+}
