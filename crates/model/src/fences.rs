@@ -3,7 +3,7 @@
 //! P4 is judged by what programs see, with no clock: if the fenced try commits, then there is a serial order in which it
 //! comes before every try that began after the fence. So such a try sees its write, or the write never happens. The tries
 //! are those of [`reads`](crate::reads). Only the first is held to its lease, since refusing the others would hide runs.
-//! For the same reason the model leaves out that a failover of the root voids the leases.
+//! For the same reason the model leaves out `Lease::since`, by which a new leader of the root shortens leases.
 
 use stateright::{Model, Property};
 
@@ -50,6 +50,8 @@ pub enum Step {
     Cluster(cluster::Step),
     Try(tries::Step),
     Fence,
+    /// The program ends its epoch itself, and the stamps do not leap.
+    Leave,
     /// The view with the fence reaches a leader.
     LearnFence(At),
     /// A pulse from before the fence reaches a leader, however late, with a lease that ends then.
@@ -86,11 +88,11 @@ impl World {
         Some(())
     }
 
-    fn fence(&mut self, rules: Rules) {
+    fn end_epoch(&mut self, leaps: bool) {
         self.is_fenced = true;
         self.tries.fence(FENCED);
         self.leased_until = self.next_lease();
-        if rules.has(Rule::FenceLeapsPastTheLeases) {
+        if leaps {
             // The next stamp may be this very one, if it is granted in the same round.
             self.cluster.issued = self.leased_until.stamp_count() - 1;
         }
@@ -122,7 +124,11 @@ impl Model for Scope {
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         world.cluster.steps(self.rules, |step| steps.push(Step::Cluster(step)));
         world.tries.steps(&world.cluster, |step| steps.push(Step::Try(step)));
-        steps.extend((!world.is_fenced).then_some(Step::Fence));
+        if !world.is_fenced {
+            steps.push(Step::Fence);
+            let may_leave = world.tries.has_ended(FENCED) || !self.rules.has(Rule::LeaverInDoubtIsFenced);
+            steps.extend(may_leave.then_some(Step::Leave));
+        }
         // Views and leases matter only to a leader that may yet log the fenced try's yes.
         for at in world.tries.unprepared(FENCED).map(|page| world.cluster.current(page)) {
             let heard = world.cluster.leader(at).extra;
@@ -149,12 +155,14 @@ impl Model for Scope {
                 }
             }
             Step::Try(step) => world.take_try(step, self.rules)?,
-            Step::Fence => world.fence(self.rules),
+            Step::Fence => world.end_epoch(self.rules.has(Rule::FenceLeapsPastTheLeases)),
+            Step::Leave => world.end_epoch(false),
             Step::LearnFence(at) => world.hear_root(at),
             Step::Renew(at, lease) => world.cluster.leader_mut(at).extra.lease = lease,
             Step::RenewWithoutView(at) => world.cluster.leader_mut(at).extra.lease = world.next_lease(),
         }
         world.cluster.update_the_deposed();
+        // What no longer matters would only tell states apart.
         for at in world.cluster.leaders().collect::<Vec<_>>() {
             if world.cluster.is_deposed(at) || world.tries.unprepared(FENCED).all(|page| page != at.home) {
                 world.cluster.leader_mut(at).extra = Heard::default();

@@ -4,6 +4,8 @@
 //! answer from its home, and [`reads`](crate::reads) shows the rest. Every page and notice that was ever sent may arrive
 //! at any time, any number of times, or never. The home's other pages appear only as what they do to the feed.
 //!
+//! The code also drops a shelf on which two versions contradict each other. If all are true, that never happens.
+//!
 //! Asks may name any cursor, so nothing that the cache does affects the home. Every run can therefore be put in an order
 //! in which the home acts first, and all messages arrive after. The model keeps to that order, and forgets the home at the
 //! turn, which makes it many times smaller.

@@ -12,11 +12,24 @@ pub enum Decision {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Access {
+    Read,
+    Write,
+    /// Of a range that has the page in it, and pages of other slots. So it may come to a home that does not hold the page.
+    Zero,
+}
+
+impl Access {
+    pub fn changes_page(self, tenure: Tenure) -> bool {
+        self == Access::Write || (self == Access::Zero && tenure.is_held())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Yes {
     pub by: TryNo,
     pub proposal: Time,
-    /// Otherwise it has only read the page.
-    pub writes: bool,
+    pub access: Access,
 }
 
 /// Names one stream of a slot's pages. A later one has a greater name.
@@ -38,6 +51,10 @@ pub enum Tenure {
 
 impl Tenure {
     pub const FROM_THE_START: Tenure = Tenure::Held { by_move: 0, since: Time::ZERO };
+
+    pub fn is_held(self) -> bool {
+        matches!(self, Tenure::Held { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,7 +82,8 @@ impl Stored {
         match entry {
             Entry::Prepare(yes) => self.prepared.push(yes),
             Entry::Decide(by, decision) => {
-                if let (Some(Yes { writes: true, .. }), Decision::Commit(time)) = (self.yes_of(by), decision)
+                if let Decision::Commit(time) = decision
+                    && self.yes_of(by).is_some_and(|yes| yes.access.changes_page(self.tenure))
                 {
                     self.page = Version { time: time.max(self.page.time), value: Some(by) };
                 }

@@ -2,7 +2,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use super::home::{Decision, Entry, Stored, Tenure, Yes};
+use super::home::{Access, Decision, Entry, Stored, Tenure, Yes};
 use super::{Claim, Rule, Rules, Span, Time, TryNo, Version};
 
 /// A try that holds a lock.
@@ -31,7 +31,7 @@ pub struct Prepare {
     pub after: Time,
     /// Set if the try has read the page.
     pub read_at: Option<Time>,
-    pub writes: bool,
+    pub access: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -127,7 +127,7 @@ impl<X> Leader<X> {
     }
 
     pub fn earliest_write(&self) -> Option<Time> {
-        self.open.iter().filter(|open| open.yes.writes).map(|open| open.yes.proposal).min()
+        self.open.iter().filter(|open| open.yes.access != Access::Read).map(|open| open.yes.proposal).min()
     }
 
     /// How long the page is sure to stay as it is, unless a prepared write may fall at or before `time`.
@@ -192,9 +192,16 @@ impl<X> Leader<X> {
 
     /// Validates and locks. The yes is still to be logged.
     pub fn prepare(&mut self, prepare: Prepare, rules: Rules) -> Option<Yes> {
-        let Tenure::Held { since, .. } = self.tenure else { return None };
+        let since = match self.tenure {
+            Tenure::Held { since, .. } => since,
+            _ if prepare.access == Access::Zero => Time::ZERO,
+            _ => return None,
+        };
         let is_frozen = self.giving.is_some() && rules.has(Rule::GivingRefusesPrepares);
-        let blocks = |open: &Open| open.yes.writes || (prepare.writes && rules.has(Rule::ReadsAreLocked));
+        let blocks = |open: &Open| {
+            open.yes.access != Access::Read
+                || (prepare.access != Access::Read && rules.has(Rule::ReadsAreLocked))
+        };
         let is_stale = |read_at| read_at < since || read_at < self.page().time;
         let is_stale = prepare.read_at.is_some_and(is_stale) && rules.has(Rule::ReadsAreValidated);
         if is_frozen || is_stale || self.open.iter().any(blocks) {
@@ -203,7 +210,7 @@ impl<X> Leader<X> {
         if rules.has(Rule::ProposalIsAboveTheStamp) {
             self.clock = self.clock.max(prepare.after);
         }
-        let yes = Yes { by: prepare.by, proposal: self.clock.next()?, writes: prepare.writes };
+        let yes = Yes { by: prepare.by, proposal: self.clock.next()?, access: prepare.access };
         self.open.push(Open { yes, is_applied: false });
         Some(yes)
     }
@@ -216,7 +223,7 @@ impl<X> Leader<X> {
             if !is_applied {
                 return None;
             }
-            if yes.writes {
+            if yes.access.changes_page(self.tenure) {
                 self.versions.push(Version { time: time.max(self.page().time), value: Some(by) });
             }
             if rules.has(Rule::CommitRaisesTheClock) {

@@ -16,7 +16,7 @@ mod truth;
 pub mod writes;
 
 pub use self::home::Decision;
-pub(crate) use self::home::{Entry, Home, Shipment, Tenure};
+pub(crate) use self::home::{Access, Entry, Home, Shipment, Tenure};
 pub(crate) use self::leader::{Leader, Prepare, When};
 pub use self::rules::{Rule, Rules};
 pub use self::time::{Span, Time};

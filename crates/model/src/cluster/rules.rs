@@ -40,6 +40,8 @@ pub enum Rule {
     ProposalIsWithinALease,
     FenceLeapsPastTheLeases,
     LeaseIsTakenOnlyWithItsView,
+    /// The root saves the leap only for a program that knows how all its tries have ended.
+    LeaverInDoubtIsFenced,
 
     // home/feed.rs
     /// A proposal or a cut may lie above the ceiling, and a deposed leader's never takes effect.
@@ -80,6 +82,9 @@ pub enum Rule {
     NewHomeWaitsForItsOwnMove,
     NewHomeStartsAtTheCut,
     PurgeNamesItsMove,
+    ZeroNeedsTheHomesOwnMap,
+    ZeroWaitsUntilTenureAndMapAgree,
+    ArrivalWaitsForZeroes,
 }
 
 /// The rules that are in force: all, but for a few.

@@ -3,7 +3,7 @@
 
 use smallvec::SmallVec;
 
-use super::{At, Cluster, Decision, Prepare, Rules, Time, Truth, TryNo, Version};
+use super::{Access, At, Cluster, Decision, Prepare, Rules, Time, Truth, TryNo, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -52,7 +52,11 @@ impl Writes {
             Step::Prepare(at) => {
                 // Its stamp would only raise the clock, which another step does.
                 let by = self.outcomes.len() as TryNo;
-                cluster.prepare(at, Prepare { by, after: Time::ZERO, read_at: None, writes: true }, rules)?;
+                cluster.prepare(
+                    at,
+                    Prepare { by, after: Time::ZERO, read_at: None, access: Access::Write },
+                    rules,
+                )?;
                 self.outcomes.push(None);
             }
             Step::Decide(at, by, decision) => {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::serial::{Record, has_order};
 use crate::cluster::{
-    At, Claim, Cluster, Decision, Prepare, Rule, Rules, Span, Time, Truth, TryNo, Version, When,
+    Access, At, Claim, Cluster, Decision, Prepare, Rule, Rules, Span, Time, Truth, TryNo, Version, When,
 };
 
 pub const MAX_PAGES: usize = 2;
@@ -193,6 +193,10 @@ impl Tries {
         })
     }
 
+    pub fn has_ended(&self, by: TryNo) -> bool {
+        self.tries[usize::from(by)].outcome.is_some()
+    }
+
     pub fn has_committed(&self, by: TryNo) -> bool {
         self.tries[usize::from(by)].has_committed()
     }
@@ -288,7 +292,7 @@ impl Tries {
                     by,
                     after: read_at.max(stamp),
                     read_at: it.seen[at.home].map(|_| read_at),
-                    writes: it.program.writes().contains(&at.home),
+                    access: if it.program.writes().contains(&at.home) { Access::Write } else { Access::Read },
                 };
                 cluster.prepare(at, prepare, rules)?;
                 it.is_prepared[at.home] = true;

@@ -6,13 +6,22 @@ use holdfast_model::moves::{NO_WRITE_IS_LOST, ONE_HOLDER, SPANS_ARE_TRUE, STAMPS
 
 use crate::{FORMER_RULES, assert_story, budget, fails, holds, quiet};
 
-const ONCE: Scope =
-    Scope { route: &[0, 1], writes: 1, restarts: 0, purges: false, budget: budget(1, 0), rules: Rules::ALL };
+const ONCE: Scope = Scope {
+    route: &[0, 1],
+    writes: 1,
+    restarts: 0,
+    purges: false,
+    zeroing: false,
+    budget: budget(1, 0),
+    rules: Rules::ALL,
+};
 const RESTARTED: Scope = Scope { writes: 2, restarts: 1, purges: true, budget: budget(0, 1), ..ONCE };
 const ONWARDS: Scope = Scope { route: &[0, 1, 2], budget: quiet(1), ..ONCE };
 const BACK: Scope = Scope { route: &[0, 1, 0], purges: true, budget: quiet(1), ..ONCE };
 /// The first home is the source again, while its deposed leader still has the slot from the first time.
 const BACK_AND_ON: Scope = Scope { route: &[0, 1, 0, 1], budget: quiet(1), ..ONCE };
+
+const ZEROED: Scope = Scope { zeroing: true, budget: quiet(0), ..ONCE };
 
 #[test]
 fn one_move_holds() {
@@ -27,6 +36,12 @@ fn two_moves_hold() {
 }
 
 #[test]
+fn zeroing_across_moves_holds() {
+    holds(Scope { budget: quiet(1), ..ZEROED }, 2);
+    holds(Scope { route: BACK.route, ..ZEROED }, 2);
+}
+
+#[test]
 #[ignore = "takes minutes; run with --release"]
 fn larger_scopes_hold() {
     holds(Scope { budget: budget(1, 0), ..RESTARTED }, 4);
@@ -34,6 +49,9 @@ fn larger_scopes_hold() {
     holds(Scope { budget: budget(1, 0), ..ONWARDS }, 4);
     holds(Scope { writes: 2, ..ONWARDS }, 4);
     holds(Scope { budget: quiet(2), ..ONWARDS }, 4);
+    holds(Scope { budget: budget(1, 0), ..ZEROED }, 4);
+    holds(Scope { route: ONWARDS.route, ..ZEROED }, 4);
+    holds(Scope { zeroing: true, purges: false, ..BACK }, 4);
     holds(BACK_AND_ON, 4);
     holds(Scope { rules: Rules::ALL.without(Rule::OnlyTheSourceShips), ..BACK_AND_ON }, 4);
 }
@@ -81,6 +99,9 @@ fn every_other_rule_is_needed() {
         (Rule::NewHomeWaitsForItsOwnMove, calm_back, NO_WRITE_IS_LOST),
         (Rule::GivenSlotTakesNoEarlierShipment, calm_back, NO_WRITE_IS_LOST),
         (Rule::PurgeNamesItsMove, calm_back, NO_WRITE_IS_LOST),
+        (Rule::ZeroNeedsTheHomesOwnMap, ZEROED, NO_WRITE_IS_LOST),
+        (Rule::ZeroWaitsUntilTenureAndMapAgree, ZEROED, SPANS_ARE_TRUE),
+        (Rule::ArrivalWaitsForZeroes, ZEROED, NO_WRITE_IS_LOST),
     ] {
         let found = fails(Scope { rules: Rules::ALL.without(rule), ..scope });
         assert_eq!(found.property, property, "without {rule:?}");

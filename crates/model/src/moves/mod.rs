@@ -5,9 +5,13 @@
 //! acknowledgement. Readers may ask any home, whatever their map. Freezing only makes room for the cut, and a leader that
 //! happens to get no prepare does as well, so the model has no such phase.
 
+mod zeroing;
+
 use smallvec::{SmallVec, smallvec};
 use stateright::{Model, Property};
 
+pub use self::zeroing::Step as ZeroStep;
+use self::zeroing::Zeroing;
 use crate::cluster::writes::{self, Writes};
 use crate::cluster::{self, At, Budget, Cluster, Entry, Rule, Rules, Shipment, Tenure, Time, Version};
 
@@ -25,6 +29,8 @@ pub struct Scope {
     pub restarts: u8,
     /// Whether old homes drop their pages.
     pub purges: bool,
+    /// Whether a try zeroes a range that has the page in it, and pages of every home.
+    pub zeroing: bool,
     pub budget: Budget,
     pub rules: Rules,
 }
@@ -56,6 +62,7 @@ struct Stream {
 pub struct World {
     cluster: Cluster<()>,
     writes: Writes,
+    zeroing: Zeroing,
     /// How many moves the root has listed.
     begun: u8,
     /// The cut of each move that the root has completed.
@@ -69,6 +76,7 @@ pub struct World {
 pub enum Step {
     Cluster(cluster::Step),
     Write(writes::Step),
+    Zero(ZeroStep),
     /// The root lists the next move.
     Begin,
     /// A leader sees the move in its view, and starts a shipment.
@@ -206,6 +214,10 @@ impl World {
         {
             return None;
         }
+        // Only a zero can have a lock on a slot that is not held.
+        if home.current().is_locked() && rules.has(Rule::ArrivalWaitsForZeroes) {
+            return None;
+        }
         if rules.has(Rule::NewHomeStartsAtTheCut) {
             let leader = home.current();
             leader.clock = leader.clock.max(since);
@@ -230,7 +242,7 @@ impl World {
 
     fn holders(&self) -> impl Iterator<Item = At> {
         let current = self.cluster.leaders().filter(|&at| !self.cluster.is_deposed(at));
-        current.filter(|&at| matches!(self.cluster.leader(at).tenure, Tenure::Held { .. }))
+        current.filter(|&at| self.cluster.leader(at).tenure.is_held())
     }
 }
 
@@ -262,6 +274,7 @@ impl Model for Scope {
         vec![World {
             cluster: Cluster::new(tenures, self.budget, self.rules),
             writes: Writes::new(),
+            zeroing: Zeroing::default(),
             begun: 0,
             cuts: SmallVec::new(),
             streams: Vec::new(),
@@ -272,6 +285,9 @@ impl Model for Scope {
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         world.cluster.steps(self.rules, |step| steps.push(Step::Cluster(step)));
         world.writes.steps(&world.cluster, self.writes, |step| steps.push(Step::Write(step)));
+        if self.zeroing {
+            world.zero_steps(|step| steps.push(Step::Zero(step)));
+        }
         let completed = world.cuts.len() as u8;
         if world.begun == completed && usize::from(completed) + 1 < self.route.len() {
             steps.push(Step::Begin);
@@ -300,6 +316,7 @@ impl Model for Scope {
             // It would only take a lock that keeps it from answering and from giving.
             Step::Write(writes::Step::Prepare(at)) if world.cluster.is_deposed(at) => return None,
             Step::Write(step) => world.writes.take(step, &mut world.cluster, self.rules)?,
+            Step::Zero(step) => world.take_zero_step(step, self)?,
             Step::Begin => world.begun += 1,
             Step::Depart { from, by_move } => world.depart(from, by_move, self)?,
             Step::Load { from, by_move, attempt, part } => {
