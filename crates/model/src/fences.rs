@@ -20,6 +20,8 @@ const LEASE_STAMPS: u8 = 2;
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
     pub tries: &'static [Program],
+    /// Only the runs in which the fenced try's prepares arrive after the second try has ended.
+    pub prepares_come_last: bool,
     pub budget: Budget,
     pub rules: Rules,
 }
@@ -153,6 +155,11 @@ impl Model for Scope {
                 if let cluster::Step::Elect { home, .. } = step {
                     world.hear_root(world.cluster.current(home));
                 }
+            }
+            Step::Try(tries::Step::Prepare(FENCED, ..))
+                if self.prepares_come_last && !world.tries.has_ended(1) =>
+            {
+                return None;
             }
             Step::Try(step) => world.take_try(step, self.rules)?,
             Step::Fence => world.end_epoch(self.rules.has(Rule::FenceLeapsPastTheLeases)),

@@ -14,7 +14,7 @@ const TWO_HOMES: &[Program] = &[writing(&[], &[0, 1]), ReadOnly(&[0, 1])];
 const THROUGH_ANOTHER: &[Program] = &[writing(&[], &[0]), writing(&[], &[1]), writing(&[1, 0], &[])];
 
 const fn scope(tries: &'static [Program], budget: Budget) -> Scope {
-    Scope { tries, budget, rules: Rules::ALL }
+    Scope { tries, prepares_come_last: false, budget, rules: Rules::ALL }
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn larger_scopes_hold() {
 
 #[test]
 fn the_former_rules_have_late_fenced_write() {
-    let found = fails(Scope { rules: FORMER_RULES, ..scope(READ_AFTER, quiet(0)) });
+    let found = fails(Scope { rules: FORMER_RULES, prepares_come_last: true, ..scope(READ_AFTER, quiet(0)) });
     assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
     // A reader that begins after the fence finds the word unchanged. Then the fenced try's prepare arrives.
     assert_story!(
@@ -50,6 +50,7 @@ fn the_former_rules_have_late_fenced_write() {
         Step::Fence,
         Step::Try(Begin(1)),
         Step::Try(Read(1, _)),
+        Step::Try(Commit(1)),
         Step::Try(Prepare(FENCED, ..)),
         Step::Try(Commit(FENCED)),
     );
