@@ -128,6 +128,7 @@ impl Lane {
                 inbox.closed
             };
             let now = self.origin.elapsed();
+            coordinator.set_newest_name(endpoint.newest_name());
             submit(&mut letters, &mut coordinator, now);
             if closed {
                 coordinator.leave();

@@ -21,7 +21,7 @@ pub type Epoch = u64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Peer {
     Node(NodeId),
-    /// A compute node or a command, by a random number that it drew when it started.
+    /// A compute node or a command, by the name that a node gave its connection; see [`crate::copies`].
     Compute(u64),
 }
 
@@ -47,6 +47,8 @@ pub struct TryKey {
     pub epoch: Epoch,
     /// Counts the epoch's commits from 1, in the order in which their prepares are sent.
     pub order: u64,
+    /// Tells it from the try of a [copy](crate::copies) of its program, which counts alike.
+    pub tag: u32,
 }
 
 /// A try as programs know it: the name to ask its outcome by.

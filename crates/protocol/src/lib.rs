@@ -16,6 +16,7 @@ pub mod activity;
 pub mod cells;
 pub mod compute;
 mod context;
+pub mod copies;
 pub mod disk;
 mod home;
 pub mod ids;

@@ -33,6 +33,8 @@ pub enum Verdict {
     Welcome(Mark),
     /// Both ends dialled at once, and the other connection won.
     Crossed,
+    /// As `Welcome`, to a compute node: the name that the listener knows it by on this link.
+    Named(u64),
 }
 
 /// Why the process at a node's address will never do, as opposed to not answering.

@@ -96,3 +96,14 @@ fn other_homes_go_on_without_one() {
     Running::start(&cluster, &compile_c(&cluster, "outages"), "other_homes_go_on_without_one")
         .finish_through_an_outage(&mut cluster);
 }
+
+#[test]
+fn two_copies_resume_from_one_snapshot_before_its_fence_and_after() {
+    for (fence_ms, asleep_s) in [(60_000, "0"), (1_000, "3")] {
+        let cluster = Cluster::start_with(3, 2, |layout| layout.timing.fence_ms = fence_ms);
+        let printed = run(&cluster, &compile_c(&cluster, "copies"), &[asleep_s]);
+        assert_eq!(printed, "its count is right\n".repeat(2));
+        let were_found_out = (0..3).any(|node| cluster.log(node).contains("copies of one program"));
+        assert!(were_found_out || asleep_s != "0", "the copies went on sharing an epoch");
+    }
+}

@@ -293,7 +293,7 @@ pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure
         unreachable!("questions are answered with answers")
     };
     match answers.questions.pop().and_then(|question| question.answer) {
-        Some(HomeReply::Outcome(_, outcome)) => Ok(outcome),
+        Some(HomeReply::Outcome(_, outcome, _)) => Ok(outcome),
         Some(HomeReply::Failed(_, Refusal::Malformed)) => {
             Err(Failure::Invalid("no section of this cluster has had this id"))
         }

@@ -212,7 +212,7 @@ mod tests {
         let (mut entry, mut ops) = (Vec::new(), OpsBuilder::default());
         ops.push(Op::Write { page: 1 + order * 7 % 300, start: 0, read: false, bytes: &order.to_le_bytes() });
         ops.push(Op::Add { page: 0, start: 0, delta: 1 });
-        let (key, ops) = (TryKey { epoch: 1, order }, ops.finish());
+        let (key, ops) = (TryKey { epoch: 1, order, tag: 0 }, ops.finish());
         let participants = Participants::from_iter([]);
         let yes = Yes { key, proposal: Time(order), participants, witness: None, report: None, ops };
         encode(

@@ -96,7 +96,7 @@ mod tests {
     fn a_run_of_entries_leaves_what_each_command_in_turn_would() {
         let mut entry = Vec::new();
         for order in 1..100 {
-            let key = TryKey { epoch: 1, order };
+            let key = TryKey { epoch: 1, order, tag: 0 };
             let mut ops = OpsBuilder::default();
             ops.push(Op::Add { page: order % 3, start: 0, delta: 1 });
             let yes = Yes {

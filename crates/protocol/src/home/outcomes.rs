@@ -35,7 +35,9 @@ struct Ledger {
     forgotten: Serials,
     /// One bit for each serial that is not forgotten, in blocks. No block is all zeros.
     committed: BTreeMap<u64, [u64; 8]>,
-    /// Asked about before they were prepared, so they never may be.
+    /// Of the commits that are not acknowledged, by serial. A [copy](crate::copies) may be in doubt about the same id.
+    tags: BTreeMap<u64, u32>,
+    /// Somebody has been told that they did not commit, so no try may be prepared under them.
     closed: BTreeSet<u64>,
     steps_since_end: u32,
 }
@@ -112,6 +114,16 @@ impl Ledgers {
         }
     }
 
+    pub fn keep_tag(&mut self, key: TryKey, serial: u64) {
+        if let Some(ledger) = self.ledger(key.epoch).filter(|ledger| !ledger.acknowledged.contains(serial)) {
+            ledger.tags.insert(serial, key.tag);
+        }
+    }
+
+    pub fn tag(&self, epoch: Epoch, serial: u64) -> Option<u32> {
+        self.by_epoch.get(&epoch)?.tags.get(&serial).copied()
+    }
+
     pub fn close(&mut self, epoch: Epoch, serial: u64) {
         if let Some(ledger) = self.ledger(epoch) {
             ledger.closed.insert(serial);
@@ -123,6 +135,7 @@ impl Ledgers {
         let before = ledger.acknowledged.clone();
         ledger.acknowledged.insert_all(&acks.ended);
         if ledger.acknowledged != before {
+            ledger.tags.retain(|&serial, _| !ledger.acknowledged.contains(serial));
             ledger.steps_since_end = ledger.steps_since_end.min(STEPS_TO_FORGET - STEPS_OF_GRACE);
         }
         if acks.expired != ledger.forgotten {
@@ -281,7 +294,7 @@ mod tests {
         let mut commits = Commits::default();
         let homes =
             |homes: [HomeId; 2]| Participants::from_iter(homes.map(|home| Participant { home, term: 1 }));
-        let (with, without) = (TryKey { epoch: 1, order: 1 }, TryKey { epoch: 1, order: 2 });
+        let (with, without) = (TryKey { epoch: 1, order: 1, tag: 0 }, TryKey { epoch: 1, order: 2, tag: 0 });
         commits.record(with, Time(50), homes([0, 2]));
         commits.record(without, Time(50), homes([0, 1]));
         commits.forget(&Settled { below: Time(99), laggards: vec![(2, Time(50))] }, 3);
@@ -290,7 +303,7 @@ mod tests {
 
     #[test]
     fn a_commit_is_forgotten_exactly_when_it_is_below_every_participants_mark() {
-        let key = TryKey { epoch: 1, order: 1 };
+        let key = TryKey { epoch: 1, order: 1, tag: 0 };
         let homes = Participants::from_iter([0, 1].map(|home| Participant { home, term: 1 }));
         // Home 2 takes no part.
         for (below, laggard, mark, is_forgotten) in

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
+use crate::copies::Voice;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::orders::Order;
 use crate::restores::Purpose;
@@ -72,6 +73,7 @@ pub struct Grant {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
     pub epoch: Epoch,
+    pub voice: Voice,
     pub view_version: u64,
     pub readers: Readers,
     pub open_sections: u32,

@@ -144,7 +144,8 @@ pub enum HomeReply {
         proposal: Time,
         quorum: u8,
     },
-    Outcome(RequestId, Outcome),
+    /// With the [tag](TryKey::tag) of the try that committed under the id, unless that has been acknowledged.
+    Outcome(RequestId, Outcome, Option<u32>),
     /// The slots that the home answers for at the stamp, and their runs, each with a bit for each page. In the
     /// `vague` ones, a page that is not listed may have been zeroed.
     Listing {

@@ -11,10 +11,12 @@ use super::strays::Strays;
 use super::{Command, State};
 use crate::activity::Activity;
 use crate::context::Context;
+use crate::copies::{Voice, process_of};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
 use crate::message::{
     Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
 };
+use crate::planted::{Bug, planted};
 use crate::replica::{Batch, Seat};
 use crate::restores::Purpose;
 use crate::time::{Now, Time};
@@ -29,6 +31,8 @@ struct Member {
     heard_at: Now,
     readers: Readers,
     open_sections: u32,
+    /// Of its last beat.
+    voice: Option<Voice>,
 }
 
 #[derive(Debug)]
@@ -148,7 +152,11 @@ impl Leader {
                 self.join(peer, &name, purpose, view_version, state)
             }
             (Peer::Compute(peer), RootRequest::Leave(epoch))
-                if state.view.computes.get(&epoch).is_some_and(|compute| compute.peer == peer) =>
+                if state
+                    .view
+                    .computes
+                    .get(&epoch)
+                    .is_some_and(|compute| process_of(compute.peer) == process_of(peer)) =>
             {
                 self.propose(Change::Fenced(epoch));
                 None
@@ -211,6 +219,7 @@ impl Leader {
             heard_at: now,
             readers: Readers::default(),
             open_sections: 0,
+            voice: None,
         })
     }
 
@@ -223,6 +232,14 @@ impl Leader {
             (member.heard_at, member.open_sections) = (cx.now, beat.open_sections);
             if beat.readers.horizon >= member.readers.horizon {
                 member.readers = beat.readers;
+            }
+            let is_copied = member.voice.is_some_and(|known| known.contradicts(&beat.voice));
+            if member.voice.is_none_or(|known| known.until < beat.voice.until) {
+                member.voice = Some(beat.voice);
+            }
+            if is_copied && !planted(Bug::CopiesShareEpoch) {
+                tracing::warn!(epoch = beat.epoch, "fencing an epoch that copies of one program share");
+                self.propose(Change::Fenced(beat.epoch));
             }
         }
     }

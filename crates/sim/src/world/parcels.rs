@@ -25,7 +25,7 @@ impl World {
         for (label, body) in parcel.letters() {
             let is_own = matches!(from, Peer::Compute(_)) || label.from.peer() == from;
             let message = is_own.then(|| message_in(body)).flatten();
-            let to = label.to.map_or(next, |to| to.peer());
+            let to = label.to.map_or(next, |to| super::names::behind(to.peer()));
             if message.is_none_or(|message| self.lets_pass(&Letter { from, to, message })) {
                 label.write(Body::Sealed(body), &mut kept);
             }

@@ -17,6 +17,8 @@ use crate::coverage::{Coverage, Seen};
 pub struct Wiretap {
     /// The operator has accepted a loss, so the nodes may contradict what they said before.
     pub tolerant: bool,
+    /// Copies of one program may send different tries under one id.
+    pub has_copies: bool,
     /// The first that was heard of each try's fate.
     decisions: FxHashMap<TryKey, Decision>,
     /// Each participant's durable proposal.
@@ -115,11 +117,11 @@ impl Wiretap {
     ) -> Result<(), String> {
         match *request {
             HomeRequest::Prepare(ref prepare) => match prepare.witness {
-                Some(witness) => {
+                Some(witness) if !self.has_copies => {
                     let id = TryId { epoch: prepare.key.epoch, witness: home, serial: witness.serial };
                     agree(&mut self.keys, id, prepare.key, "keys")
                 }
-                None => Ok(()),
+                _ => Ok(()),
             },
             HomeRequest::Decide(key, decision) => {
                 match (from, decision) {
@@ -164,8 +166,8 @@ impl Wiretap {
                 }
                 return self.decided(key, Decision::Abort);
             }
-            HomeReply::Outcome(_, Outcome::Forgotten) => coverage.note(Seen::OutcomeForgotten),
-            HomeReply::Outcome(request, outcome) => {
+            HomeReply::Outcome(_, Outcome::Forgotten, _) => coverage.note(Seen::OutcomeForgotten),
+            HomeReply::Outcome(request, outcome, _) => {
                 let committed = outcome == Outcome::Committed;
                 coverage.note(if committed { Seen::OutcomeCommitted } else { Seen::OutcomeAborted });
                 let id = self.questions[&(to, request)];

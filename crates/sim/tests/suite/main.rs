@@ -2,6 +2,7 @@
 
 mod backups;
 mod confused;
+mod copies;
 mod doubts;
 mod golden;
 mod grey;

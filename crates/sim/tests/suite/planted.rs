@@ -10,6 +10,11 @@ use crate::traps::*;
 /// Each of these is also a test by itself, and so is known to pass without its bug.
 fn trap_for(bug: Bug) -> fn() {
     match bug {
+        Bug::CopiesShareKeys => crate::copies::halves_of_two_copies_tries_make_no_commit,
+        Bug::CopiesShareIds => crate::copies::a_witness_has_one_try_open_under_an_id,
+        Bug::CopiesShareEpoch => crate::copies::copies_of_a_live_program_soon_have_epochs_of_their_own,
+        Bug::CopiesShareOutcomes => crate::copies::a_copy_in_doubt_does_not_take_the_others_commit,
+        Bug::AbortLeavesIdOpen => crate::copies::an_id_that_was_said_to_have_aborted_is_closed_to_a_copy,
         Bug::RestoreRejoins => crate::restores::a_fenced_restore_gets_no_second_epoch,
         Bug::AnyRestoreOpens => crate::restores::only_the_open_restore_can_open_the_cluster,
         Bug::CoordinatorAbortsOnTimeout => trap_01_a_coordinator_never_aborts_on_a_timeout,

@@ -59,3 +59,9 @@ fn restores_that_are_paused_repeated_and_raced_undo_nothing() {
     let summary = run_all(0..SEEDS / 2, threads(), 3, Options { restores: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--restores`: {:#?}", summary.failures);
 }
+
+#[test]
+fn copies_of_a_program_are_told_only_their_own_outcomes() {
+    let summary = run_all(0..SEEDS / 2, threads(), 3, Options { copies: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--copies`: {:#?}", summary.failures);
+}

@@ -125,7 +125,7 @@ fn a_late_refusal_of_an_earlier_epoch_does_not_end_the_present_one() {
     world.run_for(SECOND);
     world.perform(a, async |program| load::join(&program).await);
     let attempt = write_both(&mut world, a);
-    let refusal = HomeReply::Vote(TryKey { epoch: 1, order: 1 }, Vote::No(Refusal::Fenced(1)));
+    let refusal = HomeReply::Vote(TryKey { epoch: 1, order: 1, tag: 0 }, Vote::No(Refusal::Fenced(1)));
     world.deliver(&Letter { from: Peer::Node(0), to: a, message: Message::FromHome(0, refusal) });
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
 }

@@ -4,6 +4,8 @@
 //! dial is older than the link. When two nodes' hellos cross, the dial of the lower number wins. No message
 //! is sent before the verdict, so the losing connection takes none with it.
 //!
+//! A compute node gets a new name with each link, so that a [copy](holdfast_protocol::copies) of it gets none of its answers.
+//!
 //! A link whose other machine stops acknowledging is not left to TCP's back-off: we dial around it, and
 //! after a while drop it. A paused or busy process is different, since its kernel still answers; its link
 //! stays, and only the bound on its outbox applies.
@@ -11,12 +13,14 @@
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::Peer;
+use holdfast_protocol::copies::{connection_name, process_of};
+use holdfast_protocol::message::HomeReply;
 use holdfast_protocol::node::LinkSample;
+use holdfast_protocol::{Message, NodeId, Peer};
 
-use super::{Endpoint, Event, Key, spares};
+use super::{Endpoint, Event, Key, spares, unique_number};
 use crate::connection::{Failure, Stage};
-use crate::greeting::{Mark, Verdict};
+use crate::greeting::{Hello, Mark, Verdict};
 use crate::{Refusal, frames, socket};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,11 +39,20 @@ impl Endpoint {
                 }
                 self.hello.mark.dials += 1;
                 self.connections[key].name = self.hello.mark;
-                self.connections[key].say(&self.hello);
+                let hello = Hello { from: self.name_at(node), ..self.hello };
+                self.connections[key].say(&hello);
                 self.connections[key].stage = Stage::AwaitingVerdict(node);
             }
             Stage::AwaitingVerdict(node) => {
-                let Verdict::Welcome(mark) = frames::decode(body)? else { return Err(Failure::Redundant) };
+                let mark = match frames::decode(body)? {
+                    Verdict::Welcome(mark) => mark,
+                    Verdict::Crossed => return Err(Failure::Redundant),
+                    Verdict::Named(name) => {
+                        self.names.insert(node, name);
+                        self.newest_name = name;
+                        Mark::default()
+                    }
+                };
                 self.dial_mut(node).greeting = None;
                 self.begin_link(key, Peer::Node(node), mark);
             }
@@ -52,15 +65,48 @@ impl Endpoint {
                     self.connections[key].say(&Verdict::Crossed);
                     return Err(Failure::Redundant);
                 }
-                self.connections[key].say(&Verdict::Welcome(self.hello.mark));
+                let (peer, verdict) = self.welcome(hello.from);
+                self.connections[key].say(&verdict);
                 self.connections[key].name = hello.mark;
                 self.forget_stranger(key);
-                self.begin_link(key, hello.from, hello.mark);
+                self.begin_link(key, peer, hello.mark);
             }
             Stage::Spare(peer, _) => self.greet_as_spare(key, peer, body)?,
             Stage::Connecting(_) | Stage::Link(..) => unreachable!("not greeting"),
         }
         Ok(())
+    }
+
+    /// A compute node's word for who it is may be a copy's, so it only says which link the new one replaces.
+    fn welcome(&mut self, claimed: Peer) -> (Peer, Verdict) {
+        let Peer::Compute(old_name) = claimed else { return (claimed, Verdict::Welcome(self.hello.mark)) };
+        self.end_link(claimed);
+        let name = connection_name(old_name, unique_number());
+        self.newest_links.insert(process_of(name), name);
+        (Peer::Compute(name), Verdict::Named(name))
+    }
+
+    /// What the node calls this process.
+    pub fn name_at(&self, node: NodeId) -> Peer {
+        self.names.get(&node).map_or(self.me(), |&name| Peer::Compute(name))
+    }
+
+    /// The last name that a node gave this process, or 0. No copy of the process can have been given it since they parted.
+    pub fn newest_name(&self) -> u64 {
+        self.newest_name
+    }
+
+    /// A follower reports to the name that the coordinator has at the leader. That may reach a copy, or a stranger, which
+    /// is harmless: the report says which try it is about.
+    pub(super) fn addressee(&self, to: Peer, message: &Message) -> Peer {
+        match (to, message) {
+            (Peer::Compute(name), Message::FromHome(_, HomeReply::Held { .. }))
+                if !self.routes.contains_key(&to) =>
+            {
+                self.newest_links.get(&process_of(name)).map_or(to, |&name| Peer::Compute(name))
+            }
+            _ => to,
+        }
     }
 
     fn welcomes(&self, peer: Peer, mark: Mark) -> bool {
@@ -100,6 +146,11 @@ impl Endpoint {
     pub(super) fn end_link(&mut self, peer: Peer) {
         let Some(mut route) = self.routes.remove(&peer) else { return };
         route.outbox.clear(&mut self.pool);
+        if let Peer::Compute(name) = peer
+            && self.newest_links.get(&process_of(name)) == Some(&name)
+        {
+            self.newest_links.remove(&process_of(name));
+        }
         for key in route.link.into_iter().chain(route.spares) {
             socket::discard_on_close(&self.remove_connection(key).stream);
         }

@@ -155,6 +155,11 @@ pub struct Endpoint {
     connections: Slab<Connection>,
     routes: FxHashMap<Peer, Route>,
     dials: FxHashMap<NodeId, Dial>,
+    /// Of a compute node: the name that each node last gave it, and the last of them all.
+    names: FxHashMap<NodeId, u64>,
+    newest_name: u64,
+    /// Of a node: the name of each compute node's newest link, by what its names have in common.
+    newest_links: FxHashMap<u64, u64>,
     /// The peers that the next flush may have something to do for.
     unflushed: Vec<Peer>,
     /// The connections that are marked readable.
@@ -204,6 +209,9 @@ impl Endpoint {
             connections: Slab::new(),
             routes: FxHashMap::default(),
             dials: FxHashMap::default(),
+            names: FxHashMap::default(),
+            newest_name: 0,
+            newest_links: FxHashMap::default(),
             unflushed: Vec::new(),
             readable: VecDeque::new(),
             notices: Vec::new(),
@@ -250,6 +258,7 @@ impl Endpoint {
 
     /// Queues a message for the next flush. It is lost if the peer cannot be reached soon.
     pub fn send(&mut self, to: Peer, message: &Message) {
+        let to = self.addressee(to, message);
         let route = match to {
             Peer::Node(node) if to != self.me() && self.resolver.knows(node) => {
                 Some(self.routes.entry(to).or_default())

@@ -88,7 +88,9 @@ impl Endpoint {
             return Err(Failure::Redundant);
         }
         let spare_for = Some(self.connections[self.link_of(peer)].name);
-        self.connections[key].say(&Hello { spare_for, ..self.hello });
+        let Peer::Node(node) = peer else { unreachable!("only nodes are dialled") };
+        let hello = Hello { from: self.name_at(node), spare_for, ..self.hello };
+        self.connections[key].say(&hello);
         self.connections[key].stage = Stage::Spare(peer, Spare::Dialled);
         self.feed_spares(peer);
         Ok(())
@@ -159,6 +161,10 @@ impl Endpoint {
 impl Endpoint {
     pub(crate) fn link_socket(&self, peer: Peer) -> socket2::SockRef<'_> {
         (&self.connections[self.link_of(peer)].stream).into()
+    }
+
+    pub(crate) fn has_links(&self) -> bool {
+        self.routes.values().any(|route| route.link.is_some())
     }
 
     pub(crate) fn close_a_spare(&mut self, peer: Peer) {

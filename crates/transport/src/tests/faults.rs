@@ -136,7 +136,7 @@ fn pair_with_spares() -> [Process; 2] {
     let cluster = cluster(1);
     let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
     deliver(&mut compute, &mut node);
-    lose_at(&node.endpoint.link_socket(compute.endpoint.me()), 10);
+    lose_at(&node.endpoint.link_socket(compute.endpoint.name_at(0)), 10);
     while [&node, &compute].iter().any(|process| process.endpoint.working_spares() < 2) {
         deliver(&mut compute, &mut node);
         assert!(compute.endpoint.counters().messages_sent < 5000, "no spares were made");
@@ -152,7 +152,7 @@ fn spares_carry_on_both_ways_while_their_link_stands_still() {
         return;
     }
     let [mut node, mut compute] = pair_with_spares();
-    lose_at(&node.endpoint.link_socket(compute.endpoint.me()), 100);
+    lose_at(&node.endpoint.link_socket(compute.endpoint.name_at(0)), 100);
     lose_at(&compute.endpoint.link_socket(Peer::Node(0)), 100);
     for _ in 0..10 {
         deliver(&mut compute, &mut node);
@@ -190,7 +190,7 @@ fn messages_that_come_by_several_ways_arrive_once_and_in_order() {
     node.lose(0);
     run([&mut node, &mut compute], |[node, _]| node.heard.len() >= 400);
     run_for([&mut node, &mut compute], Duration::from_millis(200));
-    let from = compute.endpoint.me();
+    let from = compute.endpoint.name_at(0);
     assert!(node.heard.into_iter().eq((0..400).map(|number| Event::Message(from, message(number)))));
 }
 

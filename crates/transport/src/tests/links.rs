@@ -15,12 +15,12 @@ fn messages_of_every_size_arrive_in_order_both_ways() {
     let messages: Vec<_> = sizes.enumerate().map(|(number, len)| numbered(number as u64, len)).collect();
     for message in &messages {
         compute.endpoint.send(Peer::Node(0), message);
-        node.endpoint.send(compute.endpoint.me(), message);
+        node.endpoint.send(compute.endpoint.name_at(0), message);
     }
     run([&mut node, &mut compute], |all| all.iter().all(|process| process.heard.len() == messages.len()));
     let from =
         |peer| messages.iter().map(|message| Event::Message(peer, message.clone())).collect::<Vec<_>>();
-    assert!(node.heard == from(compute.endpoint.me()) && compute.heard == from(Peer::Node(0)));
+    assert!(node.heard == from(compute.endpoint.name_at(0)) && compute.heard == from(Peer::Node(0)));
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn the_largest_message_passes_and_a_larger_one_is_dropped() {
     deliver(&mut compute, &mut node);
     compute.endpoint.send(Peer::Node(0), &largest);
     run([&mut node, &mut compute], |[node, _]| !node.heard.is_empty());
-    assert!(node.heard == [Event::Message(compute.endpoint.me(), largest)]);
+    assert!(node.heard == [Event::Message(compute.endpoint.name_at(0), largest)]);
     assert_eq!(compute.endpoint.counters().messages_dropped, 1);
 }
 
@@ -76,7 +76,7 @@ fn a_dead_node_is_reported_and_its_next_life_is_reached() {
     let cluster = cluster(1);
     let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
     deliver(&mut compute, &mut node);
-    node.endpoint.send(compute.endpoint.me(), &numbered(1, 1));
+    node.endpoint.send(compute.endpoint.name_at(0), &numbered(1, 1));
     node.endpoint.flush();
     drop(node);
     run([&mut compute], |[compute]| compute.heard.len() == 2);
@@ -91,7 +91,7 @@ fn a_dead_node_is_reported_and_its_next_life_is_reached() {
 
     let mut node = Process::node(&cluster, 0);
     deliver(&mut compute, &mut node);
-    let peer = compute.endpoint.me();
+    let peer = compute.endpoint.name_at(0);
     drop(compute);
     run([&mut node], |[node]| node.heard == [Event::LinkDown(peer)]);
 }
@@ -154,4 +154,24 @@ fn the_waker_ends_a_poll() {
     std::thread::spawn(move || waker.wake());
     endpoint.poll(PATIENCE, |_| {});
     assert!(start.elapsed() < PATIENCE);
+}
+
+#[test]
+fn only_a_followers_report_finds_a_process_by_the_name_that_it_has_elsewhere() {
+    use holdfast_protocol::ids::TryKey;
+    use holdfast_protocol::message::HomeReply;
+    use holdfast_protocol::{Message, Time};
+
+    let cluster = cluster(2);
+    let (mut leader, mut follower) = (Process::node(&cluster, 0), Process::node(&cluster, 1));
+    let mut compute = Process::compute(&cluster);
+    deliver(&mut compute, &mut leader);
+    deliver(&mut compute, &mut follower);
+    let held =
+        HomeReply::Held { key: TryKey { epoch: 1, order: 1, tag: 1 }, proposal: Time::ZERO, quorum: 2 };
+    let report = Message::FromHome(0, held);
+    follower.endpoint.send(compute.endpoint.name_at(0), &numbered(1, 1));
+    follower.endpoint.send(compute.endpoint.name_at(0), &report);
+    run([&mut follower, &mut compute], |[_, compute]| !compute.heard.is_empty());
+    assert_eq!(compute.heard, [Event::Message(Peer::Node(1), report)]);
 }

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use crate::{ClusterFile, Endpoint, Event};
+use holdfast_protocol::Peer;
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::message::RootRequest;
 use holdfast_protocol::{Layout, Message};
@@ -62,6 +63,14 @@ impl Process {
         Process { endpoint: Endpoint::dial_only(cluster).unwrap(), heard: Vec::new() }
     }
 
+    /// What the other calls this one.
+    fn name_for(&self, other: &Process) -> Peer {
+        match other.endpoint.me() {
+            Peer::Node(node) => self.endpoint.name_at(node),
+            Peer::Compute(_) => self.endpoint.me(),
+        }
+    }
+
     fn poll(&mut self) {
         self.endpoint.poll(Duration::ZERO, |event| self.heard.push(event));
     }
@@ -84,7 +93,7 @@ fn run_for<const N: usize>(all: [&mut Process; N], time: Duration) {
 
 /// Sends one message, and checks that it is the next thing that `to` hears.
 fn deliver(from: &mut Process, to: &mut Process) {
-    from.endpoint.send(to.endpoint.me(), &numbered(7, 10));
+    from.endpoint.send(to.name_for(from), &numbered(7, 10));
     run([from, to], |[_, to]| !to.heard.is_empty());
-    assert_eq!(std::mem::take(&mut to.heard), [Event::Message(from.endpoint.me(), numbered(7, 10))]);
+    assert_eq!(std::mem::take(&mut to.heard), [Event::Message(from.name_for(to), numbered(7, 10))]);
 }

@@ -45,17 +45,27 @@ fn connect_with(cluster: &ClusterFile, config: Arc<ClientConfig>) -> Stream {
 
 const MARK: Mark = Mark { life: 1, dials: 1 };
 
-fn say_hello(cluster: &ClusterFile, wire_version: u32, spare_for: Option<Mark>) -> io::Result<Stream> {
+fn say_hello(
+    cluster: &ClusterFile,
+    wire_version: u32,
+    from: Peer,
+    spare_for: Option<Mark>,
+) -> io::Result<Stream> {
     let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
     assert_eq!(receive::<Hello>(&mut stream)?.from, Peer::Node(0));
-    send(&mut stream, &Hello { wire_version, cluster: cluster.id, from: PEER, mark: MARK, spare_for });
+    send(&mut stream, &Hello { wire_version, cluster: cluster.id, from, mark: MARK, spare_for });
     Ok(stream)
 }
 
 fn greet(cluster: &ClusterFile, wire_version: u32) -> io::Result<Stream> {
-    let mut stream = say_hello(cluster, wire_version, None)?;
-    assert!(matches!(receive(&mut stream)?, Verdict::Welcome(_)));
-    Ok(stream)
+    greet_as(cluster, wire_version, PEER).map(|(stream, _)| stream)
+}
+
+/// Also returns the name that it was given.
+fn greet_as(cluster: &ClusterFile, wire_version: u32, from: Peer) -> io::Result<(Stream, Peer)> {
+    let mut stream = say_hello(cluster, wire_version, from, None)?;
+    let Verdict::Named(name) = receive(&mut stream)? else { panic!("it was given no name") };
+    Ok((stream, Peer::Compute(name)))
 }
 
 fn assert_hung_up<T>(result: io::Result<T>) {
@@ -75,7 +85,7 @@ fn against_node(peer: impl FnOnce(&ClusterFile) + Send) {
                     node.endpoint.send(from, &message);
                 }
             }
-            peer.is_finished() && !node.endpoint.is_linked(PEER)
+            peer.is_finished() && !node.endpoint.has_links()
         });
     });
     deliver(&mut Process::compute(&cluster), &mut node);
@@ -93,13 +103,36 @@ fn our_records_are_tls_and_so_are_our_key_updates() {
 }
 
 #[test]
+fn copies_of_a_process_get_names_of_their_own_and_keep_their_links() {
+    against_node(|cluster| {
+        let (mut original, name) = greet_as(cluster, WIRE_VERSION, PEER).unwrap();
+        // A later dial than the original's, or the node would take it for one that was given up.
+        let dial = || {
+            let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
+            let hello =
+                Hello { from: name, mark: Mark { dials: 2, ..MARK }, ..receive(&mut stream).unwrap() };
+            send(&mut stream, &hello);
+            let verdict: Verdict = receive(&mut stream).unwrap();
+            (stream, verdict)
+        };
+        let mut copies = [dial(), dial()];
+        assert_ne!(copies[0].1, copies[1].1);
+        assert_hung_up(receive::<Message>(&mut original));
+        (0..).zip(&mut copies).for_each(|(number, (stream, _))| send(stream, &numbered(number, 9)));
+        for (number, (stream, _)) in (0..).zip(&mut copies) {
+            assert_eq!(receive::<Message>(stream).unwrap(), numbered(number, 9));
+        }
+    });
+}
+
+#[test]
 fn a_spare_brings_only_what_is_next_and_only_for_its_own_link() {
     against_node(|cluster| {
-        let mut link = greet(cluster, WIRE_VERSION).unwrap();
-        let mut stale = say_hello(cluster, WIRE_VERSION, Some(Mark { dials: 0, ..MARK })).unwrap();
+        let (mut link, name) = greet_as(cluster, WIRE_VERSION, PEER).unwrap();
+        let mut stale = say_hello(cluster, WIRE_VERSION, name, Some(Mark { dials: 0, ..MARK })).unwrap();
         assert_hung_up(receive::<Message>(&mut stale));
 
-        let mut spare = say_hello(cluster, WIRE_VERSION, Some(MARK)).unwrap();
+        let mut spare = say_hello(cluster, WIRE_VERSION, name, Some(MARK)).unwrap();
         let excerpt = |stream: &mut Stream, numbers: &[u64]| {
             let (mut frames, mut out) = (Vec::new(), Vec::new());
             numbers.iter().for_each(|&number| send(&mut frames, &numbered(number, 9)));

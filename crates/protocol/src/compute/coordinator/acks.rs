@@ -94,6 +94,7 @@ impl<T> Coordinator<T> {
 
     /// The program has asked about this try and is being answered, or can never ask.
     pub(super) fn end_doubt(&mut self, id: TryId) {
+        self.commits.doubted.remove(&id);
         if self.shared.remove_doubt(id) {
             self.acknowledge(id);
             self.flush_acks();

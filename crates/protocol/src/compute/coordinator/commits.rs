@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::{Coordinator, Direct};
 use crate::compute::port::{Caller, Commit, Done, Failure};
+use crate::copies::{own_outcome, try_tag};
 use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
 use crate::message::{
     Decision, HomeRequest, Outcome, PATIENCE_STEP, Participant, Participants, Prepare, Refusal, RequestId,
@@ -46,6 +47,8 @@ pub struct Commits<T> {
     /// The requests by which witnesses were asked.
     settling: FxHashMap<RequestId, TryKey>,
     last_key: TryKey,
+    /// The tags of the tries that are in doubt, or whose ids a [copy](crate::copies) of this program has committed under.
+    pub doubted: FxHashMap<TryId, u32>,
 }
 
 struct Unsent<T> {
@@ -89,7 +92,8 @@ impl<T> Commits<T> {
             large: Vec::new(),
             sent: FxHashMap::default(),
             settling: FxHashMap::default(),
-            last_key: TryKey { epoch: 0, order: 0 },
+            doubted: FxHashMap::default(),
+            last_key: TryKey { epoch: 0, order: 0, tag: 0 },
         }
     }
 
@@ -171,6 +175,11 @@ impl<T> Coordinator<T> {
         let key = TryKey {
             epoch: caller.epoch,
             order: if last.epoch == caller.epoch { last.order + 1 } else { 1 },
+            tag: if planted(Bug::CopiesShareKeys) {
+                0
+            } else {
+                try_tag(id, &ops, &self.membership.voice, self.now)
+            },
         };
         self.commits.last_key = key;
         let participants: Participants =
@@ -283,10 +292,13 @@ impl<T> Coordinator<T> {
         }
     }
 
-    pub(super) fn handle_outcome(&mut self, request: RequestId, outcome: Outcome) {
+    pub(super) fn handle_outcome(&mut self, request: RequestId, answer: Outcome, tag: Option<u32>) {
         let Some(&key) = self.commits.settling.get(&request) else { return };
+        let outcome = own_outcome(answer, tag, key.tag);
         if let Some(sent) = self.commits.sent.get(&key) {
             self.patience.note_commit(self.since(sent.sent_at), self.now);
+            // The copy that did commit may still need the witness to remember that.
+            self.commits.doubted.extend((outcome != answer).then_some((sent.id, key.tag)));
         }
         match outcome {
             // Whoever settled it knows the time, and has told the participants.
@@ -320,13 +332,17 @@ impl<T> Coordinator<T> {
             self.commits.large.remove(place);
             self.send_oversize_commits();
         }
+        if matches!(result, Err(Failure::Unknown)) {
+            self.commits.doubted.insert(sent.id, key.tag);
+        }
         self.end_commit(sent.ticket, sent.caller, sent.id, result);
     }
 
     fn end_commit(&mut self, ticket: T, caller: Caller, id: TryId, result: Result<Done, Failure>) {
-        match result {
-            Err(Failure::Unknown) if !planted(Bug::DoubtAcknowledged) => self.shared.add_doubt(id),
-            _ => self.acknowledge(id),
+        if self.commits.doubted.contains_key(&id) && !planted(Bug::DoubtAcknowledged) {
+            self.shared.add_doubt(id);
+        } else {
+            self.acknowledge(id);
         }
         if self.commits.sent.len() < LIGHT_LOAD {
             self.flush_acks();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Coordinator;
 use crate::compute::port::{Done, Failure};
+use crate::copies::Voice;
 use crate::ids::{Epoch, GroupId, NodeId, Peer};
 use crate::message::{BEAT_INTERVAL, Beat, Message, RootReply, RootRequest};
 use crate::restores::Purpose;
@@ -24,7 +25,8 @@ pub struct Membership<T> {
     knows_time: bool,
     root_leader: Option<NodeId>,
     heard_at: Now,
-    beats: usize,
+    /// It also counts the beats.
+    pub voice: Voice,
     /// Tickets that wait for an epoch, with their deadlines.
     joiners: Vec<(T, Now)>,
 }
@@ -39,7 +41,7 @@ impl<T> Membership<T> {
             knows_time: false,
             root_leader: None,
             heard_at: now,
-            beats: 0,
+            voice: Voice::default(),
             joiners: Vec::new(),
         }
     }
@@ -58,6 +60,18 @@ impl<T> Coordinator<T> {
         }
         self.flush_acks();
         self.membership.has_left = true;
+    }
+
+    /// The name that a node gave this process's newest connection. Call before the round's requests.
+    pub fn set_newest_name(&mut self, name: u64) {
+        let voice = &mut self.membership.voice;
+        if voice.name != name {
+            voice.name = name;
+            voice.since = voice.until + 1;
+            if self.membership.epoch.is_some() {
+                self.beat_now();
+            }
+        }
     }
 
     pub(super) fn await_epoch(&mut self, ticket: T, deadline: Now) {
@@ -84,13 +98,20 @@ impl<T> Coordinator<T> {
             return;
         }
         self.membership.next_beat = self.now + BEAT_INTERVAL;
-        self.membership.beats += 1;
+        self.membership.voice.until += 1;
         let view_version = self.view.version;
         let request = match self.membership.epoch {
             Some(epoch) => {
                 let (readers, open_sections) = (self.readers(), self.tries.len() as u32);
                 let activity = self.shared.tally.take();
-                RootRequest::Beat(Beat { epoch, view_version, readers, open_sections, activity })
+                RootRequest::Beat(Beat {
+                    epoch,
+                    voice: self.membership.voice,
+                    view_version,
+                    readers,
+                    open_sections,
+                    activity,
+                })
             }
             None => RootRequest::Join {
                 name: self.config.name.clone(),
@@ -113,7 +134,7 @@ impl<T> Coordinator<T> {
             nodes.extend(self.view.root.hosts());
         }
         if silence > if self.membership.last_epoch == 0 { LEADER_SILENCE } else { ROOT_SILENCE } {
-            nodes.extend(self.view.any_node(self.membership.beats as u64));
+            nodes.extend(self.view.any_node(self.membership.voice.until));
         }
         nodes.sort_unstable();
         nodes.dedup();

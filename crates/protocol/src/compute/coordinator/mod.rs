@@ -231,8 +231,8 @@ impl<T> Coordinator<T> {
             HomeReply::Vote(key, vote) => self.handle_vote(home, key, vote),
             HomeReply::Held { key, proposal, quorum } => self.handle_held(from, home, key, proposal, quorum),
             HomeReply::Notice(request, notice) => self.handle_notice(home, request, &notice),
-            HomeReply::Outcome(request, outcome) if self.commits.is_settling(request) => {
-                self.handle_outcome(request, outcome)
+            HomeReply::Outcome(request, outcome, tag) if self.commits.is_settling(request) => {
+                self.handle_outcome(request, outcome, tag)
             }
             HomeReply::Queued(request) => self.handle_queued(request),
             HomeReply::Data { request, .. }
@@ -240,7 +240,7 @@ impl<T> Coordinator<T> {
             | HomeReply::Listing { request, .. }
             | HomeReply::Changes { request, .. }
             | HomeReply::Failed(request, _)
-            | HomeReply::Outcome(request, _) => self.handle_answer(home, request, reply),
+            | HomeReply::Outcome(request, ..) => self.handle_answer(home, request, reply),
         }
     }
 

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::Coordinator;
 use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
+use crate::copies::own_outcome;
 use crate::ids::{GroupId, HomeId};
 use crate::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
 use crate::time::Now;
@@ -97,10 +98,13 @@ impl<T> Coordinator<T> {
             gathered.extend_from_slice(&std::mem::take(bytes));
             question.gathered = Some(start as u32..gathered.len() as u32);
         }
-        let learnt = match (&question.query, &answer) {
-            (&Query::Outcome(id), HomeReply::Outcome(..)) => Some(id),
-            _ => None,
-        };
+        let mut learnt = None;
+        if let (&Query::Outcome(id), HomeReply::Outcome(_, outcome, tag)) = (&question.query, &mut answer) {
+            let told = *outcome;
+            *outcome = self.commits.doubted.get(&id).map_or(told, |&own| own_outcome(told, *tag, own));
+            // If a copy of the program has used the id, later answers must be put right as well.
+            learnt = Some(id).filter(|_| *outcome == told);
+        }
         question.answer = Some(answer);
         round.unanswered -= 1;
         if (settles_it || round.unanswered == 0)

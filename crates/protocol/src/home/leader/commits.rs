@@ -94,7 +94,7 @@ impl Leader {
 
     /// Whether this leader, and no other, is seeing the prepare for the first and last time.
     fn take_order(&mut self, prepare: &Prepare, cx: &Context) -> bool {
-        let TryKey { epoch, order } = prepare.key;
+        let TryKey { epoch, order, .. } = prepare.key;
         let named = prepare.participants.iter().any(|to| (to.home, to.term) == (self.home, self.term));
         let named = named || planted(Bug::PrepareAcceptedInAnyTerm);
         if !named || (epoch < self.orders_pruned_below && cx.view.is_fenced(epoch)) {
@@ -121,6 +121,12 @@ impl Leader {
             self.askers.contains_key(&(epoch, witness.serial))
                 || state.books.ledgers.outcome(epoch, witness.serial).is_some()
         });
+        // A copy of the program may have sent another try under the same id.
+        let is_taken =
+            prepare.witness.is_some_and(|witness| self.witnessed.contains_key(&(epoch, witness.serial)));
+        if is_taken && !planted(Bug::CopiesShareIds) {
+            return Err(Refusal::Stale);
+        }
         if (is_closed && !planted(Bug::WitnessAcceptsClosedId)) || self.seat.handing_over {
             return Err(Refusal::Stale);
         }
@@ -258,15 +264,15 @@ impl Leader {
             self.enact(key, decision, state);
         }
         if let Some(witness) = state.prepared.get(&key).and_then(|prepared| prepared.yes.witness) {
-            self.witnessed.remove(&(key.epoch, witness.serial));
-            self.answer_askers(key.epoch, witness.serial, Some(outcome_of(decision)), cx);
+            let (epoch, serial) = (key.epoch, witness.serial);
+            self.witnessed.remove(&(epoch, serial));
+            if decision != Decision::Abort {
+                self.answer_askers(epoch, serial, Some(Outcome::Committed), Some(key.tag), cx);
+            } else if planted(Bug::AbortLeavesIdOpen) {
+                self.answer_askers(epoch, serial, Some(Outcome::Aborted), None, cx);
+            } else if self.askers.contains_key(&(epoch, serial)) {
+                self.batch.push(Command::Close { epoch, serial });
+            }
         }
-    }
-}
-
-pub(super) fn outcome_of(decision: Decision) -> Outcome {
-    match decision {
-        Decision::Commit(_) => Outcome::Committed,
-        Decision::Abort => Outcome::Aborted,
     }
 }

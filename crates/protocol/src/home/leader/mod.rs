@@ -216,7 +216,14 @@ impl Leader {
             }
             Command::Close { epoch, serial } => {
                 state.apply(command);
-                self.answer_askers(epoch, serial, state.books.ledgers.outcome(epoch, serial), cx);
+                let ledgers = &state.books.ledgers;
+                self.answer_askers(
+                    epoch,
+                    serial,
+                    ledgers.outcome(epoch, serial),
+                    ledgers.tag(epoch, serial),
+                    cx,
+                );
             }
             Command::Load(SlotPart { from, slot, .. }) => {
                 state.apply(command);

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Leader;
-use super::commits::outcome_of;
 use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::{Command, State};
@@ -157,11 +156,22 @@ impl Leader {
             return;
         }
         let key = self.witnessed.get(&(epoch, serial));
-        let enacted = key.and_then(|key| state.prepared.get(key)?.enacted).map(outcome_of);
+        // An abort is told only once the id is closed, or a copy of the program could still commit under it.
+        let has_committed = |key: &&TryKey| {
+            state
+                .prepared
+                .get(key)
+                .is_some_and(|prepared| matches!(prepared.enacted, Some(Decision::Commit(_))))
+        };
+        let ledgers = &state.books.ledgers;
+        let answer = match key.filter(has_committed) {
+            Some(key) => Some((Outcome::Committed, Some(key.tag))),
+            None => ledgers.outcome(epoch, serial).map(|outcome| (outcome, ledgers.tag(epoch, serial))),
+        };
         let open = key
             .and_then(|&key| self.open.get(&key).map(|open| (key, open.settling.is_none() && !open.decided)));
-        if let (None, Some(outcome)) = (open, enacted.or(state.books.ledgers.outcome(epoch, serial))) {
-            return self.reply(asker.0, HomeReply::Outcome(asker.1, outcome), cx);
+        if let (None, Some((outcome, tag))) = (open, answer) {
+            return self.reply(asker.0, HomeReply::Outcome(asker.1, outcome, tag), cx);
         }
         if open.is_none() && epoch >= cx.view.next_epoch {
             return self.strangers.push(asker, id);
@@ -183,11 +193,12 @@ impl Leader {
         epoch: Epoch,
         serial: u64,
         outcome: Option<Outcome>,
+        tag: Option<u32>,
         cx: &mut Context,
     ) {
         let Some(outcome) = outcome else { return };
         for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
-            self.reply(peer, HomeReply::Outcome(request, outcome), cx);
+            self.reply(peer, HomeReply::Outcome(request, outcome, tag), cx);
         }
     }
 }

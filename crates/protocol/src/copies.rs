@@ -1,0 +1,66 @@
+//! Telling copies of one program apart.
+//!
+//! A machine that is resumed twice from one snapshot gives two processes with the same memory: the same epoch, counters and
+//! random numbers. What cannot be copied is a connection, since its other end goes on with one of them at most. So:
+//!
+//! - A node gives each connection of a compute node a fresh [name](connection_name), and answers to that name. No copy gets
+//!   another's answers, and since the root gives an epoch to a name, no two are given the same epoch.
+//! - Copies that inherit a live epoch are found out by their [`Voice`], and the epoch is fenced.
+//! - Until then they count their tries alike. So each try's key has a [tag](try_tag), and no home takes one copy's try for
+//!   the other's. A witness accepts one try for each id, and tells whoever is in doubt the tag of the one that committed.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::ids::TryId;
+use crate::message::Outcome;
+use crate::planted::{Bug, planted};
+use crate::time::Now;
+
+const PROCESS_BITS: u32 = 20;
+
+/// The number in a new connection's [`Peer::Compute`](crate::Peer::Compute). `claimed` is the dialler's own, or the last
+/// that it was given.
+pub fn connection_name(claimed: u64, random: u64) -> u64 {
+    random << PROCESS_BITS | process_of(claimed)
+}
+
+/// What all of a process's names have in common. Others may have it too, so it is only ever a hint.
+pub fn process_of(name: u64) -> u64 {
+    name & ((1 << PROCESS_BITS) - 1)
+}
+
+/// A compute node's claim that, from beat `since` to beat `until`, its newest connection was the one with this name.
+///
+/// A copy cannot speak without a connection of its own, so its claims soon contradict the other's. One process's claims never
+/// do, however late they come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voice {
+    pub name: u64,
+    pub since: u64,
+    pub until: u64,
+}
+
+impl Voice {
+    pub fn contradicts(&self, other: &Voice) -> bool {
+        self.name != other.name && self.since <= other.until && other.since <= self.until
+    }
+}
+
+/// Differs between two copies' tries unless their ids, reads and writes are the same, neither copy has made a connection
+/// yet, and their clocks agree to the nanosecond. They are then one try, as if it had been sent before the snapshot.
+pub(crate) fn try_tag(id: TryId, ops: &[u8], voice: &Voice, now: Now) -> u32 {
+    let words = [id.witness.into(), id.serial, voice.name, now.as_nanos() as u64].map(u64::to_le_bytes);
+    xxh3_64_with_seed(ops, xxh3_64(words.as_flattened())) as u32
+}
+
+/// What a witness's answer about an id means for the try with the tag `own`, whose coordinator has not acknowledged it.
+pub(crate) fn own_outcome(answer: Outcome, committed_tag: Option<u32>, own: u32) -> Outcome {
+    match (answer, committed_tag) {
+        _ if planted(Bug::CopiesShareOutcomes) => answer,
+        (Outcome::Committed, Some(tag)) if tag != own => Outcome::Aborted,
+        // A copy has acknowledged the id. That may have been this very try, sent before the snapshot, or another.
+        (Outcome::Committed, None) => Outcome::Forgotten,
+        _ => answer,
+    }
+}

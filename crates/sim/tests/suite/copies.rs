@@ -1,0 +1,190 @@
+//! Copies of one program, resumed from a snapshot of its memory. `--copies` tries the same at random.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use holdfast_protocol::compute::{Failure, Mode};
+use holdfast_protocol::ids::TryId;
+use holdfast_protocol::message::{HomeRequest, Outcome, Prepare, RootRequest};
+use holdfast_protocol::space::PAGE_BYTES;
+use holdfast_protocol::{Message, Peer};
+use holdfast_sim::world::{Death, Letter, Snapshot};
+use holdfast_sim::{MILLI, SECOND, Setup, World, load};
+
+use crate::stage::*;
+
+/// How each copy's commit ended. The original is copy 0.
+type Results = Rc<RefCell<BTreeMap<u64, Result<(), Failure>>>>;
+
+/// Where a copy writes: a word on each home.
+fn words_of(copy: u64) -> [u64; 2] {
+    [X, Y].map(|word| word + (copy + 2) * PAGE_BYTES as u64)
+}
+
+/// A program with an open try, which has its stamp and its id. A moment later it writes its words, and commits.
+fn about_to_commit() -> (World, Peer, Snapshot, Results) {
+    let (mut world, _, _) = stage();
+    let (results, is_ready) = (Results::default(), Rc::new(RefCell::new(false)));
+    let (its_results, its_readiness) = (results.clone(), is_ready.clone());
+    let original = world.attach_copyable(1, 1, async move |program, _| {
+        load::join(&program).await;
+        let mut attempt = program.begin(Mode::Writing);
+        get(&mut attempt, X).await.unwrap();
+        assert_eq!(attempt.id().witness, 0);
+        get(&mut attempt, Y).await.unwrap();
+        program.sleep(5 * MILLI).await;
+        its_readiness.replace(true);
+        program.sleep(20 * MILLI).await;
+        words_of(program.copy()).into_iter().for_each(|word| put(&mut attempt, word, 1));
+        let result = attempt.commit().await;
+        its_results.borrow_mut().insert(program.copy(), result);
+    });
+    assert!(world.run_until(SECOND, |_| *is_ready.borrow()));
+    let snapshot = world.take_snapshot(original);
+    (world, original, snapshot, results)
+}
+
+fn number(peer: Peer) -> u64 {
+    let Peer::Compute(number) = peer else { unreachable!() };
+    number
+}
+
+fn read_words(world: &mut World, copy: u64) -> [u64; 2] {
+    let reader = world.attach();
+    read(world, reader, words_of(copy)).unwrap()
+}
+
+/// Both copies send their prepares under one id, and die. Returns those, each copy's to home 0 and then to home 1.
+fn two_copies_prepares() -> (World, u64, [[Letter; 2]; 2]) {
+    let (mut world, original, snapshot, _) = about_to_commit();
+    world.intercept(|letter| {
+        matches!(letter.from, Peer::Compute(_)) && (is_prepare(letter, 0) || is_prepare(letter, 1))
+    });
+    world.pause(original);
+    // It is not heard before it dies, or the epoch would be fenced.
+    let copy = world.resume_copy(snapshot, 30 * MILLI);
+    world.kill(copy, Death::PowerLoss);
+    world.resume(original);
+    assert!(world.run_until(SECOND, |world| world.intercepted().len() == 4));
+    world.kill(original, Death::PowerLoss);
+    let prepares = world.stop_intercepting();
+    let find =
+        |from, home| prepares.iter().find(|it| it.from == from && is_prepare(it, home)).unwrap().clone();
+    (world, number(copy), [original, copy].map(|from| [0, 1].map(|home| find(from, home))))
+}
+
+fn prepare_in(letter: &mut Letter) -> &mut Prepare {
+    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut letter.message else { unreachable!() };
+    prepare
+}
+
+/// As if the copy had committed something else first.
+fn make_later(prepares: &mut [Letter; 2]) {
+    prepares.iter_mut().for_each(|letter| prepare_in(letter).key.order += 1);
+}
+
+#[test]
+pub fn halves_of_two_copies_tries_make_no_commit() {
+    let (mut world, copy, [originals, copys]) = two_copies_prepares();
+    world.deliver(&originals[0]);
+    world.deliver(&copys[1]);
+    world.run_for(2 * SECOND);
+    assert_eq!([read_words(&mut world, 0), read_words(&mut world, copy)], [[0, 0]; 2]);
+}
+
+#[test]
+pub fn a_witness_has_one_try_open_under_an_id() {
+    let (mut world, copy, [originals, mut copys]) = two_copies_prepares();
+    make_later(&mut copys);
+    originals.iter().chain(&copys).for_each(|prepare| world.deliver(prepare));
+    world.run_for(2 * SECOND);
+    assert_eq!([read_words(&mut world, 0), read_words(&mut world, copy)], [[1, 1], [0, 0]]);
+}
+
+#[test]
+pub fn an_id_that_was_said_to_have_aborted_is_closed_to_a_copy() {
+    let (mut world, copy, [mut originals, mut copys]) = two_copies_prepares();
+    make_later(&mut copys);
+    world.deliver(&originals[0]);
+    let prepare = prepare_in(&mut originals[0]);
+    let id = TryId { epoch: prepare.key.epoch, witness: 0, serial: prepare.witness.unwrap().serial };
+    let asker = world.computes()[0];
+    let outcome = world.perform(asker, async move |program| load::outcome(&program, id).await);
+    assert_eq!(outcome, Some(Outcome::Aborted));
+    copys.iter().for_each(|prepare| world.deliver(prepare));
+    world.run_for(2 * SECOND);
+    assert_eq!(read_words(&mut world, copy), [0, 0]);
+}
+
+#[test]
+pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
+    // Before the witness has logged the original's acknowledgement, and after.
+    for (later, is_told) in [(30 * MILLI, true), (2 * SECOND, false)] {
+        let (mut world, _, snapshot, results) = about_to_commit();
+        world.intercept(move |letter| {
+            is_told && matches!(letter.message, Message::ToHome(_, HomeRequest::Acknowledge(_)))
+        });
+        world.run_for(later);
+        assert_eq!(results.borrow()[&0], Ok(()));
+        let copy = number(world.resume_copy(snapshot, 50 * MILLI));
+        assert!(world.run_until(20 * SECOND, |_| results.borrow().contains_key(&copy)));
+        let result = results.borrow()[&copy];
+        match is_told {
+            true => assert!(matches!(result, Err(Failure::Conflict(_) | Failure::Fenced)), "{result:?}"),
+            false => assert_eq!(result, Err(Failure::Unknown)),
+        }
+        assert_eq!([read_words(&mut world, 0), read_words(&mut world, copy)], [[1, 1], [0, 0]]);
+    }
+}
+
+fn assert_apart(world: &mut World, copies: &[Peer]) {
+    world.run_for(SECOND);
+    let mut epochs: Vec<_> =
+        copies.iter().map(|&copy| world.epoch_of(copy).expect("it has joined")).collect();
+    epochs.sort_unstable();
+    epochs.dedup();
+    assert_eq!(epochs.len(), copies.len());
+    copies.iter().for_each(|&copy| write(world, copy, X, 1));
+}
+
+fn with_and_without_cells() -> impl Iterator<Item = World> {
+    [0, 2].into_iter().map(|cells| {
+        let mut setup = Setup::new(5, 2, 3);
+        setup.layout.cells = cells;
+        let mut world = World::new(setup, 1);
+        await_whole(&mut world);
+        world
+    })
+}
+
+#[test]
+pub fn copies_of_a_live_program_soon_have_epochs_of_their_own() {
+    for mut world in with_and_without_cells() {
+        let original = world.attach_copyable(1, 0, async |_, _| {});
+        world.run_for(SECOND);
+        let snapshot = world.take_snapshot(original);
+        world.run_for(60 * SECOND);
+        let copy = world.resume_copy(snapshot, MILLI);
+        assert_apart(&mut world, &[original, copy]);
+    }
+}
+
+#[test]
+fn copies_of_a_fenced_or_joining_program_are_given_different_epochs() {
+    for is_joining in [false, true] {
+        for mut world in with_and_without_cells() {
+            let original = world.attach_copyable(2, 0, async |_, _| {});
+            let is_join =
+                |letter: &Letter| matches!(letter.message, Message::ToRoot(RootRequest::Join { .. }));
+            assert!(world.run_until_sent(SECOND, is_join).is_some());
+            world.run_for(if is_joining { 0 } else { SECOND });
+            let snapshots = [(); 2].map(|()| world.take_snapshot(original));
+            world.kill(original, Death::PowerLoss);
+            world.run_for(if is_joining { 0 } else { 10 * SECOND });
+            let copies = snapshots.map(|snapshot| world.resume_copy(snapshot, MILLI));
+            assert_apart(&mut world, &copies);
+            assert_eq!(world.view().unwrap().next_epoch, 4, "an epoch was shared, and fenced");
+        }
+    }
+}
