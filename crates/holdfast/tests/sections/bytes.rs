@@ -68,6 +68,38 @@ fn sixteen_mebibytes_commit_in_one_write_or_in_many() {
 }
 
 #[test]
+fn sixteen_mebibytes_commit_as_one_field_of_each_record() {
+    let (_cluster, space) = start();
+    // Each overwrites the last, and must leave the bytes between its fields as they were.
+    let mut model = vec![0; 48 << 20];
+    for (field, stride) in [(4, 8), (1, 3)] {
+        let mut data = vec![0; 16 << 20];
+        StdRng::seed_from_u64(field as u64).fill_bytes(&mut data);
+        let fields = || data.chunks(field).enumerate().map(|(nth, bytes)| (nth * stride, bytes));
+        let write = |section: &mut Section| {
+            fields().try_for_each(|(start, bytes)| section.write(at(start as u64), bytes))
+        };
+        space.run(write).unwrap();
+        fields().for_each(|(start, bytes)| model[start..][..field].copy_from_slice(bytes));
+        let mut seen = vec![0; model.len()];
+        space.run_read_only(|section| section.read(at(0), &mut seen)).unwrap();
+        assert!(seen == model);
+    }
+}
+
+#[test]
+fn scattered_writes_conflict_only_on_their_own_lines() {
+    let (_cluster, space) = start();
+    for (line, conflicts) in [(3, false), (4, true)] {
+        let mut section = space.begin().unwrap();
+        (0..16).try_for_each(|nth| bump(&mut section, at(nth * 128), 1)).unwrap();
+        set(&space, at(line * 64 + 8), 7);
+        assert_eq!(is_conflict(section.commit()), conflicts);
+        assert_eq!([4 * 64, line * 64 + 8].map(|offset| current(&space, at(offset))), [1, 7]);
+    }
+}
+
+#[test]
 fn bad_calls_are_invalid_and_lose_the_try() {
     let (_cluster, space) = start();
     let end = at(space.len_bytes());

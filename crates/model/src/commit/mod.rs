@@ -30,6 +30,8 @@ pub enum Rule {
     WitnessRefusesClosedIds,
     WitnessRefusesForgottenIds,
     ForgottenIsNotNo,
+    /// No length of time, and no fence, stands in for the coordinator's word that the program has its answer.
+    OutcomeIsKeptUntilAcknowledged,
     CommitIsKeptUntilAllHaveSettled,
     MarkCountsOnlyLoggedDecisions,
     /// A leader may hear a decision before it knows that its own yes was committed.

@@ -32,6 +32,8 @@ pub struct Try {
     /// The witness has said that it committed, or that it did not.
     told_committed: bool,
     told_aborted: bool,
+    /// Its program has had an answer, and the coordinator has said so.
+    acknowledged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +57,8 @@ pub enum Step {
     /// The coordinator has a yes from everyone.
     Conclude(usize),
     TimeOut(usize),
+    /// The program gets its answer, from a vote or from the witness.
+    Acknowledge(usize),
     Fence,
     /// The first entry of the current leader's tail becomes durable.
     Replicate {
@@ -198,6 +202,9 @@ impl World {
             },
             Act::ForgetOutcome(attempt) => {
                 (!leader.latest.bits[attempt].forgotten).then_some(())?;
+                let may_forget =
+                    self.tries[attempt].acknowledged || !scope.obeys(Rule::OutcomeIsKeptUntilAcknowledged);
+                may_forget.then_some(())?;
                 leader.append(scope, Entry::ForgetOutcome(attempt));
             }
             Act::ForgetCommit(attempt) => {
@@ -283,6 +290,9 @@ impl Model for Scope {
         }
         for attempt in 0..world.tries.len() {
             steps.push(Step::Conclude(attempt));
+            if self.outcomes {
+                steps.push(Step::Acknowledge(attempt));
+            }
             if !self.obeys(Rule::CoordinatorNeverAbortsOnTimeout) {
                 steps.push(Step::TimeOut(attempt));
             }
@@ -322,6 +332,11 @@ impl Model for Scope {
                 sent.insert(Message::Decide(Decision::Commit(time)));
             }
             Step::TimeOut(attempt) => _ = world.tries[attempt].sent.insert(Message::Decide(Decision::Abort)),
+            Step::Acknowledge(attempt) => {
+                let attempt = &mut world.tries[attempt];
+                let is_decided = attempt.sent.iter().any(|message| matches!(message, Message::Decide(_)));
+                attempt.acknowledged |= is_decided || attempt.told_committed;
+            }
             Step::Fence => {
                 world.fenced = true;
                 (0..self.homes).for_each(|home| world.terms_after_fence[home] = before.leaders[home].len());
@@ -361,6 +376,19 @@ impl Model for Scope {
             ));
         }
         if self.outcomes {
+            properties.push(Property::always(
+                "no program in doubt is told \"forgotten\"",
+                |_, world: &World| {
+                    let is_kept = |attempt: usize| {
+                        world.leaders[WITNESS].iter().all(|it| !it.latest.bits[attempt].forgotten)
+                    };
+                    (0..world.tries.len())
+                        .all(|attempt| world.tries[attempt].acknowledged || is_kept(attempt))
+                },
+            ));
+            properties.push(Property::sometimes("the witness forgets an outcome", |_, world: &World| {
+                world.current(WITNESS).durable.bits[0].forgotten
+            }));
             properties.push(Property::sometimes("the witness reports a commit", |_, world: &World| {
                 world.tries.iter().any(|attempt| attempt.told_committed)
             }));

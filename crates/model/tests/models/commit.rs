@@ -64,6 +64,7 @@ fn every_rule_is_needed() {
         (Rule::WitnessRefusesClosedIds, OUTCOMES),
         (Rule::WitnessRefusesForgottenIds, OUTCOMES),
         (Rule::ForgottenIsNotNo, OUTCOMES),
+        (Rule::OutcomeIsKeptUntilAcknowledged, OUTCOMES),
         (Rule::CommitIsKeptUntilAllHaveSettled, FORGETTING),
         (Rule::MarkCountsOnlyLoggedDecisions, FORGETTING),
         (Rule::MarkCountsPreparesInTheTail, Scope { elections: 2, ..FORGETTING }),

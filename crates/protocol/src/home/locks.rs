@@ -37,6 +37,7 @@ pub fn accesses(ops: &Ops) -> impl Iterator<Item = Access> {
             let lines = Extent { page, start, len: bytes.len() as u16 }.into();
             Access::Lines { lines, mode: Mode::Write, validate: read }
         }
+        Op::Scatter { lines, read, .. } => Access::Lines { lines, mode: Mode::Write, validate: read },
         Op::Add { page, start, .. } => {
             Access::Lines { lines: Extent { page, start, len: 8 }.into(), mode: Mode::Add, validate: false }
         }

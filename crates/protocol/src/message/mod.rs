@@ -20,7 +20,7 @@ use crate::status::NodeStatus;
 /// Raised whenever the encoding of a message changes.
 pub const WIRE_VERSION: u32 = 5;
 /// The most that one try may write, in bytes of packed ops over all its homes.
-pub const MAX_TRY_BYTES: usize = 48 << 20;
+pub const MAX_TRY_BYTES: usize = 60 << 20;
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 

@@ -122,6 +122,7 @@ impl fmt::Display for Brief<Op<'_>> {
             Op::Write { page, start, read, bytes } => {
                 write!(f, "{} {page}:{start}+{}", if read { "rewrite" } else { "write" }, bytes.len())
             }
+            Op::Scatter { lines, .. } => write!(f, "scatter {}:{:#x}", lines.page, lines.mask),
             Op::Add { page, start, delta } => write!(f, "add {delta:#x} to {page}:{start}"),
             Op::Zero { first, count } => write!(f, "zero {count} from {first}"),
         }

@@ -43,6 +43,8 @@ use crate::time::{Now, Time};
 
 /// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
 const MAX_BUFFER_BYTES: usize = 1 << 30;
+/// So much may be written whatever the buffer takes for it.
+const PROMISED_WRITE_BYTES: usize = 16 << 20;
 const TOO_LARGE: Failure = Failure::Invalid("the section writes too much; split it into smaller ones");
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
 const AGE_EPOCH_BITS: u32 = 20;
@@ -324,7 +326,9 @@ impl<P: Port> Try<P> {
         self.check_range(offset, len)?;
         if self.mode() == Mode::ReadOnly {
             Err(self.fail(Failure::Invalid("a read-only section cannot write")))
-        } else if self.this.writes.held_bytes() > MAX_BUFFER_BYTES {
+        } else if self.this.writes.held_bytes() > MAX_BUFFER_BYTES
+            && self.this.writes.written_bytes() > PROMISED_WRITE_BYTES
+        {
             Err(self.fail(TOO_LARGE))
         } else {
             Ok(())

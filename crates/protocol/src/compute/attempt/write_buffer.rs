@@ -10,9 +10,13 @@ use std::ops::Range;
 use super::page_map::PageMap;
 use super::scratch::recycle;
 use super::steps::{Steps, WORD, add_to};
-use crate::ops::{Op, OpsBuilder};
+use crate::ops::{Op, OpsBuilder, RunsBuilder};
 use crate::prefetch::warm;
 use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PAGE_BYTES, PageNo, each_line};
+
+/// From this many runs of bytes on, a page's writes are packed as one op. That is smaller from three on, but tells less
+/// exactly where a conflict was.
+const SCATTERED_RUNS: u32 = 8;
 
 #[derive(Default)]
 pub struct WriteBuffer {
@@ -21,6 +25,7 @@ pub struct WriteBuffer {
     /// First page to end, neither overlapping nor touching.
     zeroed: BTreeMap<PageNo, PageNo>,
     step_bytes: usize,
+    written_bytes: usize,
 }
 
 #[derive(Default)]
@@ -81,7 +86,13 @@ impl WriteBuffer {
         self.pages.len() * size_of::<Entry>() + self.store.bytes.len() * (LINE_BYTES + WORD) + self.step_bytes
     }
 
+    /// How much the program has written, counting each time that it wrote a byte.
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
+    }
+
     pub fn clear(&mut self) {
+        self.written_bytes = 0;
         self.pages.clear();
         recycle(&mut self.store.bytes);
         recycle(&mut self.store.written);
@@ -115,6 +126,7 @@ impl WriteBuffer {
     }
 
     pub fn write(&mut self, extent: Extent, from: &[u8]) {
+        self.written_bytes += from.len();
         self.change(extent.page, |entry, store| {
             let (start, from) = entry.steps.write(extent.bytes().start, from);
             if !from.is_empty() {
@@ -124,6 +136,7 @@ impl WriteBuffer {
     }
 
     pub fn add(&mut self, word: Extent, delta: i64) {
+        self.written_bytes += WORD;
         let at = word.bytes().start;
         self.change(word.page, |entry, store| {
             let written = store.page(entry).map_or(0, |page| page.written_in(at / LINE_BYTES));
@@ -275,14 +288,46 @@ impl Page<'_> {
     /// Packs the page's writes, and the fact that its `read` lines were read.
     pub fn pack(&self, page: PageNo, read: LineMask, ops: &mut OpsBuilder) {
         let mut unsaid = read;
-        let mut pack_run = |run: Range<usize>| {
-            let lines = Extent { page, start: run.start as u16, len: run.len() as u16 }.lines();
+        let mut say_read = |lines: LineMask| {
             let was_read = lines & !read == 0;
             if was_read {
                 unsaid &= !lines;
             }
-            let bytes = &self.bytes.as_flattened()[self.entry.place(run.start)..][..run.len()];
-            ops.push(Op::Write { page, start: run.start as u16, read: was_read, bytes });
+            was_read
+        };
+        if self.count_runs() >= SCATTERED_RUNS {
+            let mut runs = RunsBuilder::default();
+            self.each_run(|start, bytes| runs.push(start, bytes));
+            let lines = Lines { page, mask: self.entry.lines };
+            ops.push(Op::Scatter { lines, read: say_read(lines.mask), runs: runs.runs() });
+        } else {
+            self.each_run(|start, bytes| {
+                let extent = Extent { page, start: start as u16, len: bytes.len() as u16 };
+                ops.push(Op::Write { page, start: extent.start, read: say_read(extent.lines()), bytes });
+            });
+        }
+        self.entry.steps.pack(page, ops);
+        if unsaid != 0 {
+            ops.push(Op::Read(Lines { page, mask: unsaid }));
+        }
+    }
+
+    fn count_runs(&self) -> u32 {
+        let (mut count, mut end) = (0, None);
+        for (line, &written) in each_line(self.entry.lines).zip(self.written) {
+            let carry = u64::from(end == Some(line));
+            count += (written & !(written << 1 | carry)).count_ones();
+            end = (written >> (LINE_BYTES - 1) == 1).then_some(line + 1);
+        }
+        count
+    }
+
+    /// Visits each run of written bytes with where it starts, in order.
+    fn each_run(&self, mut visit: impl FnMut(usize, &[u8])) {
+        let mut finish = |run: Range<usize>| {
+            if !run.is_empty() {
+                visit(run.start, &self.bytes.as_flattened()[self.entry.place(run.start)..][..run.len()]);
+            }
         };
         let mut open = 0..0;
         for (line, &written) in each_line(self.entry.lines).zip(self.written) {
@@ -291,17 +336,11 @@ impl Page<'_> {
                 if open.end == run.start {
                     open.end = run.end;
                 } else {
-                    Some(std::mem::replace(&mut open, run)).filter(|run| !run.is_empty()).map(&mut pack_run);
+                    finish(std::mem::replace(&mut open, run));
                 }
             }
         }
-        if !open.is_empty() {
-            pack_run(open);
-        }
-        self.entry.steps.pack(page, ops);
-        if unsaid != 0 {
-            ops.push(Op::Read(Lines { page, mask: unsaid }));
-        }
+        finish(open);
     }
 
     /// A little more than [`Page::pack`] usually needs.

@@ -9,11 +9,15 @@
 //! | 1, write; 2, read and write | start (2), length (2), the bytes |
 //! | 3, add | start (2), the amount (8) |
 //! | 4, zero | the number of pages (8) |
+//! | 5, scatter; 6, read and scatter | the lines' mask (8), length (2), the [`Runs`] |
+
+mod runs;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::runs::{Runs, RunsBuilder};
 use crate::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 
 const _: () = assert!(OFFSET_LIMIT / PAGE_BYTES as u64 == 1 << 32, "a page's number fills four bytes");
@@ -25,6 +29,9 @@ pub enum Op<'a> {
     Read(Lines),
     /// `read`: the try also read every line that this touches, which saves a separate `Read`.
     Write { page: PageNo, start: u16, read: bool, bytes: &'a [u8] },
+    /// Many writes to one page, which touch exactly these lines. As writes they would be mostly headers, and a home
+    /// would lock and version each by itself.
+    Scatter { lines: Lines, read: bool, runs: Runs<'a> },
     /// Adds, wrapping, to the aligned little-endian `i64` at `start`.
     Add { page: PageNo, start: u16, delta: i64 },
     /// Zeroes whole pages at no cost per byte. The range may span other homes' pages too.
@@ -50,6 +57,7 @@ impl Op<'_> {
             Op::Write { page, start, bytes, .. } => {
                 Extent { page, start, len: bytes.len() as u16 }.is_valid()
             }
+            Op::Scatter { lines, runs, .. } => lines.mask != 0 && runs.lines() == Some(lines.mask),
             Op::Add { page, start, .. } => start % 8 == 0 && Extent { page, start, len: 8 }.is_valid(),
             Op::Zero { first, count } => (1..=OFFSET_LIMIT / PAGE_BYTES as u64 - first).contains(&count),
         }
@@ -133,6 +141,11 @@ fn take_op<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
         }
         3 => Op::Add { page, start: u16::from_le_bytes(take(rest)?), delta: i64::from_le_bytes(take(rest)?) },
         4 => Op::Zero { first: page, count: u64::from_le_bytes(take(rest)?) },
+        5 | 6 => {
+            let lines = Lines { page, mask: u64::from_le_bytes(take(rest)?) };
+            let len = u16::from_le_bytes(take(rest)?);
+            Op::Scatter { lines, read: kind == 6, runs: Runs(rest.split_off(..usize::from(len))?) }
+        }
         _ => return None,
     })
 }
@@ -164,6 +177,10 @@ impl OpsBuilder {
                     page,
                     &[&start.to_le_bytes(), &(bytes.len() as u16).to_le_bytes(), bytes],
                 );
+            }
+            Op::Scatter { lines, read, runs: Runs(runs) } => {
+                let len = u16::try_from(runs.len()).expect("a page's runs are shorter than three pages");
+                pack(5 + u8::from(read), lines.page, &[&lines.mask.to_le_bytes(), &len.to_le_bytes(), runs]);
             }
             Op::Add { page, start, delta } => pack(3, page, &[&start.to_le_bytes(), &delta.to_le_bytes()]),
             Op::Zero { first, count } => pack(4, first, &[&count.to_le_bytes()]),
