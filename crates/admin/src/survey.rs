@@ -18,6 +18,7 @@ const GRACE_AFTER_ANSWER: Duration = Duration::from_millis(200);
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 /// A view is large. It is asked of the root's replicas and, in case they are down, of about this many others.
+/// If none of those answers, it is asked of as many of the nodes that have.
 const SPARE_VIEWS: usize = 8;
 
 #[derive(Clone, Debug)]
@@ -88,6 +89,22 @@ impl Surveyor {
     /// The nodes that are not `wanted` count as silent.
     pub fn survey_some(&mut self, wanted: impl Fn(NodeId) -> bool) -> Survey {
         self.discard_late_answers();
+        let (mut survey, has_view) = self.gather(&wanted, false);
+        let answered = (0..survey.answers.len() as NodeId).filter(|&node| survey.status_of(node).is_some());
+        let spares: Vec<NodeId> = answered.rev().take(SPARE_VIEWS).collect();
+        if !has_view && !spares.is_empty() {
+            self.gather(&|node| spares.contains(&node), true);
+            // The new view may have other nodes.
+            if self.view.version > survey.view.version {
+                (survey, _) = self.gather(&wanted, false);
+            }
+        }
+        survey
+    }
+
+    /// Also returns whether any node showed its view.
+    fn gather(&mut self, wanted: &impl Fn(NodeId) -> bool, all_with_view: bool) -> (Survey, bool) {
+        let mut has_view = false;
         let mut answers = Vec::new();
         let mut ask_at = Instant::now();
         let mut deadline =
@@ -101,15 +118,16 @@ impl Surveyor {
                 .collect();
             let now = Instant::now();
             if silent.is_empty() || now >= deadline {
-                return Survey { view: self.view.clone(), answers };
+                return (Survey { view: self.view.clone(), answers }, has_view);
             }
             if now >= ask_at {
-                self.ask(&silent);
+                self.ask(&silent, all_with_view);
                 ask_at = now + ASK_INTERVAL;
             }
             self.endpoint.poll(ask_at.min(deadline) - now, |event| {
                 let (node, answer) = match event {
                     Event::Message(Peer::Node(node), Message::Status(mut status)) => {
+                        has_view |= status.view.is_some();
                         if let Some(view) = status.view.take().filter(|view| view.version > self.view.version)
                         {
                             self.view = *view;
@@ -167,11 +185,13 @@ impl Surveyor {
         self.endpoint.send(Peer::Node(node), message);
     }
 
-    fn ask(&mut self, nodes: &[NodeId]) {
+    fn ask(&mut self, nodes: &[NodeId], all_with_view: bool) {
         self.endpoint.set_nodes(&self.view.nodes);
         let stride = self.view.nodes.len().div_ceil(SPARE_VIEWS);
         for &node in nodes {
-            let with_view = (node as usize).is_multiple_of(stride) || self.view.root.members.contains(&node);
+            let with_view = all_with_view
+                || (node as usize).is_multiple_of(stride)
+                || self.view.root.members.contains(&node);
             self.endpoint.send(Peer::Node(node), &Message::AskStatus { with_view });
         }
     }

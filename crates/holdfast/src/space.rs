@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use holdfast_protocol::compute::{self, Cache, Config, Failure, Mode};
 use holdfast_protocol::message::Outcome;
 use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::{Epoch, GroupId, Layout};
+use holdfast_protocol::{Epoch, GroupId, Layout, NodeId};
 use holdfast_transport::{ClusterFile, Counters, Refusal, local_node};
 
 use crate::lane::{FORKED, Lane, LanePort};
@@ -248,26 +248,23 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
 
 impl Attachment {
     fn await_first_epoch(&self) -> Result<()> {
-        let (began, root) = (Instant::now(), self.layout.place_root());
+        let began = Instant::now();
         let mut port = LanePort::new(&self.first_lane);
         port.own_timeout = Some(REFUSAL_CHECK_EVERY);
         while block_on(compute::joined(&mut port)).is_err() {
-            let (refusals, is_late) = (self.first_lane.refusals(), began.elapsed() >= ATTACH_TIMEOUT);
-            // One refusal may come from a stranger that has taken a dead node's port.
-            match refusals.first_key_value().filter(|_| is_late || refusals.len() > root.len() / 2) {
-                Some((node, why)) => return Err(self.denied(*node, why)),
-                None if self.is_shut_out() && self.options.purpose != Purpose::Program => {
-                    return Err(Error::Fenced);
-                }
-                None if self.is_shut_out() => {
-                    return Err(Error::Unavailable(
-                        "a backup is being restored into this cluster; wait for `holdfast restore` to end, or run it \
-                         again if it was cut short"
-                            .into(),
-                    ));
-                }
-                None if is_late => return Err(Error::Unavailable(unavailable(GroupId::Root))),
-                None => {}
+            let is_late = began.elapsed() >= ATTACH_TIMEOUT;
+            if self.is_shut_out() && self.options.purpose != Purpose::Program {
+                return Err(Error::Fenced);
+            } else if self.is_shut_out() {
+                return Err(Error::Unavailable(
+                    "a backup is being restored into this cluster; wait for `holdfast restore` to end, or run it \
+                     again if it was cut short"
+                        .into(),
+                ));
+            } else if let Some(refusal) = self.refusal(is_late) {
+                return Err(refusal);
+            } else if is_late {
+                return Err(Error::Unavailable(unavailable(GroupId::Root)));
             }
         }
         Ok(())
@@ -282,9 +279,25 @@ impl Attachment {
         self.first_lane.shared.epoch()
     }
 
-    fn denied(&self, node: u32, why: &Refusal) -> Error {
-        let address = self.layout.nodes.get(node as usize).map_or("", |node| &node.address);
-        Error::Denied(format!("node {node} at {address}: {why}"))
+    /// Why the cluster has turned this process away, if it has.
+    ///
+    /// Any number of the file's addresses may have passed to another cluster. So refusals count only if no node has let
+    /// this process in, and only once every address has refused or the time is up.
+    fn refusal(&self, is_late: bool) -> Option<Error> {
+        let refusals = self.first_lane.refusals();
+        let node_count = self.layout.nodes.len() + self.cluster.added.len();
+        if !is_late && refusals.len() < node_count {
+            return None;
+        }
+        let describe = |(&node, why): (&NodeId, &Refusal)| {
+            let address = self.cluster.nodes().get(node as usize).map(|node| format!(" at {}", node.address));
+            format!("node {node}{}: {why}", address.unwrap_or_default())
+        };
+        if let Some(full) = refusals.iter().find(|(_, why)| **why == Refusal::Full) {
+            return is_late.then(|| Error::Unavailable(describe(full)));
+        }
+        let was_let_in = self.first_lane.counters().links_made > 0;
+        refusals.first_key_value().filter(|_| !was_let_in).map(|first| Error::Denied(describe(first)))
     }
 
     /// Whether this is a forked child's copy.

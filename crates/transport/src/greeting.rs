@@ -35,9 +35,11 @@ pub enum Verdict {
     Crossed,
     /// As `Welcome`, to a compute node: the name that the listener knows it by on this link.
     Named(u64),
+    /// The listener has no file to spare for another compute node.
+    Full,
 }
 
-/// Why the process at a node's address will never do, as opposed to not answering.
+/// Why the process at a node's address will not do, as opposed to not answering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error(
@@ -52,6 +54,11 @@ pub enum Refusal {
     OtherVersion(u32),
     #[error("node {0} answers at its address. Check each node's --id against the cluster file")]
     OtherNode(NodeId),
+    #[error(
+        "it has as many programs attached as its limit on open files allows. \
+         Stop some, or restart it with a higher limit (ulimit -Hn)"
+    )]
+    Full,
 }
 
 impl Hello {

@@ -1,5 +1,6 @@
 //! The `holdfast` command as an operator meets it: real processes, exit codes and messages.
 
+mod attaching;
 mod backup;
 mod bad_input;
 mod fleet;

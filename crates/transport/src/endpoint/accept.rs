@@ -2,13 +2,17 @@
 //!
 //! Their number is bounded. A newcomer always gets in, and the one that has waited longest makes room,
 //! a silent one if there is any: a real peer speaks at once, so idle connections cannot keep it out.
+//!
+//! A node that cannot open its next log file has to stop. So its connections never take all the files that it may
+//! open, and compute nodes never take all the connections.
 
 use std::collections::VecDeque;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use holdfast_protocol::Peer;
 use mio::net::TcpListener;
 use mio::{Interest, Registry};
 
@@ -18,6 +22,8 @@ use crate::{resolver, socket};
 
 /// Or a quarter of the files that the process may open, if that is less.
 const MAX_STRANGERS: usize = 2048;
+/// The files that are left for the disk and the metrics: this many or an eighth, whichever is more, but at most half.
+const RESERVED_FILES: usize = 192;
 const MAX_ACCEPTS_PER_POLL: usize = 32;
 const STRANGER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A node that was just killed holds its port until the kernel has freed its memory.
@@ -32,6 +38,8 @@ pub struct Door {
     /// With the times at which they came, oldest first.
     strangers: VecDeque<(Key, Instant)>,
     max_strangers: usize,
+    /// Of every kind, dialled ones too.
+    max_connections: usize,
 }
 
 impl Door {
@@ -55,8 +63,17 @@ impl Door {
             }
         };
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        let max_strangers = MAX_STRANGERS.min(socket::raise_file_limit() / 4);
-        Ok(Door { listener, knocked: true, jammed: false, strangers: VecDeque::new(), max_strangers })
+        let files = socket::raise_file_limit();
+        let max_strangers = MAX_STRANGERS.min(files / 4);
+        let max_connections = files - RESERVED_FILES.max(files / 8).min(files / 2);
+        Ok(Door {
+            listener,
+            knocked: true,
+            jammed: false,
+            strangers: VecDeque::new(),
+            max_strangers,
+            max_connections,
+        })
     }
 }
 
@@ -90,6 +107,29 @@ impl Endpoint {
                 }
             }
         }
+    }
+
+    /// Call before adding a connection. A stranger gives way if need be.
+    pub(super) fn make_room(&mut self) -> io::Result<()> {
+        let Some(door) = self.door.as_ref().filter(|door| self.connections.len() >= door.max_connections)
+        else {
+            return Ok(());
+        };
+        let &(oldest, _) =
+            door.strangers.front().ok_or_else(|| io::Error::from_raw_os_error(libc::EMFILE))?;
+        self.fail(oldest, Failure::Stalled);
+        Ok(())
+    }
+
+    /// A third of the connections is kept for the other nodes, and for newcomers to say who they are.
+    pub(super) fn has_room_for_link(&self, peer: Peer) -> bool {
+        let Some(door) = &self.door else { return true };
+        let most = door.max_connections * 2 / 3;
+        if matches!(peer, Peer::Node(_)) || self.connections.len() <= most || self.is_linked(peer) {
+            return true;
+        }
+        let computes = self.routes.iter().filter(|(peer, _)| matches!(peer, Peer::Compute(_)));
+        computes.map(|(_, route)| 1 + route.spares.len()).sum::<usize>() < most
     }
 
     /// The stranger has gone, or has become a link.

@@ -52,6 +52,7 @@ impl Endpoint {
                         self.newest_name = name;
                         Mark::default()
                     }
+                    Verdict::Full => return Err(Refusal::Full.into()),
                 };
                 self.dial_mut(node).greeting = None;
                 self.begin_link(key, Peer::Node(node), mark);
@@ -60,6 +61,10 @@ impl Endpoint {
                 let hello = self.hello.read_other(body)?;
                 if let Some(name) = hello.spare_for {
                     return self.accept_spare(key, hello.from, name);
+                }
+                if !self.has_room_for_link(hello.from) {
+                    self.connections[key].say(&Verdict::Full);
+                    return Err(Refusal::Full.into());
                 }
                 if !self.welcomes(hello.from, hello.mark) {
                     self.connections[key].say(&Verdict::Crossed);

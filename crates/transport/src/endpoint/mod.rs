@@ -473,6 +473,7 @@ impl Endpoint {
     }
 
     fn add_connection(&mut self, mut stream: TcpStream, stage: Stage) -> io::Result<Key> {
+        self.make_room()?;
         let token = Token(self.connections.vacant_key());
         self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         self.check_soon();

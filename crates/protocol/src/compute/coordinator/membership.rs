@@ -15,6 +15,11 @@ use crate::view::ViewUpdate;
 const LEADER_SILENCE: Duration = Duration::from_millis(250);
 /// After this long the root may have moved to nodes that the view does not name. A cluster file may be far older.
 const ROOT_SILENCE: Duration = Duration::from_secs(2);
+/// A compute node that has never joined, and has had no word from any node for this long, asks them all. The first nodes
+/// of its cluster file may be long gone, however many they are.
+const CLUSTER_SILENCE: Duration = Duration::from_secs(1);
+/// It gets round them in so many beats.
+const BEATS_PER_SEARCH: usize = 32;
 
 pub struct Membership<T> {
     pub epoch: Option<Epoch>,
@@ -27,6 +32,9 @@ pub struct Membership<T> {
     heard_at: Now,
     /// It also counts the beats.
     pub voice: Voice,
+    pub heard_any_node_at: Now,
+    /// How many nodes it has asked in its search.
+    searched: usize,
     /// Tickets that wait for an epoch, with their deadlines.
     joiners: Vec<(T, Now)>,
 }
@@ -42,6 +50,8 @@ impl<T> Membership<T> {
             root_leader: None,
             heard_at: now,
             voice: Voice::default(),
+            heard_any_node_at: now,
+            searched: 0,
             joiners: Vec::new(),
         }
     }
@@ -119,9 +129,24 @@ impl<T> Coordinator<T> {
                 purpose: self.config.purpose,
             },
         };
+        self.search_for_cluster(&request);
         self.tell_root(request);
         self.mark_ended_tries();
         self.probe_sought();
+    }
+
+    /// The newest nodes first, since they are the likeliest to be left.
+    fn search_for_cluster(&mut self, request: &RootRequest) {
+        if self.membership.last_epoch != 0 || self.since(self.membership.heard_any_node_at) < CLUSTER_SILENCE
+        {
+            return;
+        }
+        let count = self.view.nodes.len();
+        for _ in 0..count.div_ceil(BEATS_PER_SEARCH) {
+            let node = count - 1 - self.membership.searched % count;
+            self.membership.searched += 1;
+            self.direct_messages.push((Peer::Node(node as NodeId), Message::ToRoot(request.clone())));
+        }
     }
 
     fn tell_root(&mut self, request: RootRequest) {

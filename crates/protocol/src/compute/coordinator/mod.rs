@@ -116,6 +116,8 @@ pub struct Coordinator<T> {
     requests: u64,
     next_sweep: Now,
     messages: Vec<(Peer, Message)>,
+    /// These bypass the cells, whose gateways may all be gone.
+    direct_messages: Vec<(Peer, Message)>,
     completions: Vec<(T, Completion)>,
 }
 
@@ -144,6 +146,7 @@ impl<T> Coordinator<T> {
             requests: 0,
             next_sweep: now,
             messages: Vec::new(),
+            direct_messages: Vec::new(),
             completions: Vec::new(),
             view,
             config,
@@ -196,6 +199,7 @@ impl<T> Coordinator<T> {
     pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
         self.set_clock(now);
         let Peer::Node(from) = from else { return };
+        self.membership.heard_any_node_at = now;
         let is_home = |home: HomeId| (home as usize) < self.view.homes.len();
         match message {
             Message::FromHome(home, reply) if is_home(home) => self.handle_reply(from, home, reply),
@@ -297,6 +301,7 @@ impl<T> Coordinator<T> {
 
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (Peer, Message)> {
         self.uplink.iter_mut().for_each(|uplink| uplink.pack(&mut self.messages, self.now));
+        self.messages.append(&mut self.direct_messages);
         self.messages.drain(..)
     }
 

@@ -1,0 +1,95 @@
+//! Attaching to a cluster that has a long past, or as many programs as it can take.
+
+use holdfast::Space;
+use holdfast_admin::local::{LocalNodes, free_addresses};
+use holdfast_testbed::Cluster;
+
+use crate::*;
+
+/// Replaces the three first nodes, along with `ghosts` that were added and never started.
+fn replace_every_node(cluster: &mut Cluster, ghosts: u32) {
+    let folder = cluster.folder().to_owned();
+    let join = |words: Vec<String>| words.join(",");
+    if ghosts > 0 {
+        let nodes = join((1..=ghosts).map(|nth| format!("127.0.0.1:{}", 400 + nth)).collect());
+        succeeds(&folder, &format!("add --cluster cluster.toml --nodes {nodes} --no-wait"));
+    }
+    let first_heir = 3 + ghosts;
+    let old = join((0..first_heir).map(|node| node.to_string()).collect());
+    let heirs = join(free_addresses(3).unwrap().into_iter().map(|node| node.address).collect());
+    let replace = format!("replace --cluster cluster.toml --id {old} --with {heirs}");
+    succeeds(&folder, &format!("{replace} --no-wait"));
+    cluster.reload();
+    (first_heir..first_heir + 3).for_each(|node| cluster.start_node(node));
+    succeeds(&folder, &format!("{replace} --timeout 120"));
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.wait_healthy();
+}
+
+#[test]
+fn the_first_addresses_may_have_passed_to_another_cluster() {
+    let mut cluster = Cluster::start(3, 3);
+    assert_eq!(count(&attach(cluster.folder()), 7), 7);
+    replace_every_node(&mut cluster, 0);
+    let _other = Cluster::start_with(3, 1, |layout| layout.nodes = cluster.layout().nodes.clone());
+    assert_eq!(count(&attach(cluster.folder()), 1), 8);
+}
+
+fn attach_after_many_removals(cells: u32) {
+    let mut cluster = Cluster::start_with(3, 3, |layout| layout.cells = cells);
+    assert_eq!(count(&attach(cluster.folder()), 7), 7);
+    replace_every_node(&mut cluster, 600);
+    assert_eq!(count(&attach(cluster.folder()), 1), 8);
+}
+
+#[test]
+fn hundreds_of_nodes_may_have_been_removed() {
+    attach_after_many_removals(0);
+}
+
+#[test]
+fn every_gateway_may_have_been_removed() {
+    attach_after_many_removals(2);
+}
+
+#[test]
+fn programs_are_refused_before_a_node_runs_out_of_files() {
+    const FILES: usize = 256;
+    let mut cluster = Cluster::create(3, 3, |_| {});
+    let folder = cluster.folder().to_owned();
+    let real = holdfast_testbed::binary().display();
+    // Made by another process, since a file that this one had open for writing might not be run yet.
+    let script =
+        format!(r#"printf '#!/bin/sh\nulimit -n {FILES}\nexec "{real}" "$@"\n' >limited; chmod +x limited"#);
+    assert!(Command::new("sh").args(["-c", &script]).current_dir(&folder).status().unwrap().success());
+    let mut nodes = LocalNodes::new(&folder.join("limited"), &folder);
+    nodes.extra_args = vec!["--log-limit".into(), "32MiB".into()];
+    (0..3).for_each(|node| nodes.start(node).unwrap());
+    cluster.wait_healthy();
+
+    let first = attach(&folder);
+    let fill = |mebibytes: u64| {
+        for nth in 0..mebibytes {
+            let addr = Addr(holdfast::SPACE_BASE + ((1 + nth % 8) << 20));
+            first.run(|section| section.write(addr, &vec![nth as u8; 1 << 20])).unwrap();
+        }
+    };
+    fill(1);
+    let mut others = Vec::new();
+    let refusal = loop {
+        assert!(others.len() < FILES);
+        match Space::attach(cluster.cluster_file()) {
+            Ok(space) => others.push(space),
+            Err(refusal) => break refusal,
+        }
+    };
+    let addresses = cluster.layout().nodes.iter().cycle().take(3 * FILES);
+    let _strangers: Vec<_> = addresses.map(|node| std::net::TcpStream::connect(&node.address)).collect();
+    // Enough for new log files and a checkpoint.
+    fill(96);
+    assert_eq!(nodes.reap(), []);
+    assert!(matches!(&refusal, Error::Unavailable(why) if why.contains("open files")), "{refusal}");
+
+    others.clear();
+    assert_eq!(count(&attach(&folder), 1), 1);
+}
