@@ -8,6 +8,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## The protocol
 - [earlier-work](earlier-work.md): what we took from failure-atomic shared memory and hierarchical fault tolerance
 - [commit-by-term](commit-by-term.md): a prepare names a term, so a "no" needs no log
+- [outcomes-in-doubt](outcomes-in-doubt.md): keeping an answer for as long as its program may want it
 - [follower-reports](follower-reports.md): the cost of replication, and half a round trip less
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
@@ -58,4 +59,5 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [bugs-review](bugs-review.md): a review of the server side
 - [bugs-real-machines](bugs-real-machines.md): runs on many machines
 - [bugs-storage](bugs-storage.md), [bugs-compute](bugs-compute.md), [bugs-interface](bugs-interface.md): the tests of storage, of sections, and of C and C++
+- [bugs-guests-and-limits](bugs-guests-and-limits.md): a reading of the C and Rust interfaces, and of every fixed limit
 - [bugs-freight](bugs-freight.md): the solver

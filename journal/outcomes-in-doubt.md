@@ -1,0 +1,35 @@
+# Keeping an answer for as long as its program may want it
+
+**The problem.** A majority was away for three minutes, and commits that had ended as `HF_UNKNOWN` then ended as `HF_FORGOTTEN`, though their
+programs had been asking all along. The coordinator told each witness a serial below which all tries had *ended* over two minutes ago,
+and a try that timed out counted as ended. A second rule dropped an epoch's whole ledger a day after its fence. Both let a clock
+decide that nobody needs an answer.
+
+**Why it was missed.** The checker knew the promise as it was first written: two minutes, or a day. No test had an outage of minutes with a try in doubt.
+In the model a witness could forget anything at any time, which is safe; nothing asked whether the owner ever learns.
+
+## Options
+These were weighed on paper. Only the last was built.
+
+| | why not |
+|---|---|
+| Hold the mark at the oldest try in doubt. | Every later try's bit stays for as long as the outage lasts. And it does nothing for a fenced owner. |
+| The coordinator keeps asking, and stores the answer for the program. | An owner that is cut off for a day still finds nothing, and no other process can ask. |
+| Keep unacknowledged commits only, and let the owner read "forgotten" as "no". | It needs nothing at all for a dead process without doubts, and we nearly chose it. But a machine that is put back to a snapshot has an owner that has acknowledged a commit and no longer knows it. That one would run its section twice. |
+| **Acknowledge by a set of serials, and forget nothing else.** | Chosen. It is RIFL's rule, with gaps. |
+
+## What was built
+The coordinator keeps, for each epoch and witness, the set of tries whose programs are not in doubt, as a bound and a list of gaps. It sends that set, and
+the same set as it was 150 s ago. The witness forgets the older set at once, and the newer a day after the epoch ends. Sets only grow, so messages may be lost or reordered.
+
+- A gap closes when the program has asked and been answered, or when it drops the section without ever having taken the id.
+- Under load a message goes for every 32 tries of a witness, or for as many as there are gaps. With fewer than four commits under way it goes with each
+  decision, so a program that exits without detaching leaves nothing unacknowledged. The leader logs what has come once a second.
+- A crash leaves its tries in flight, and the last few dozen at each witness, as bits that are never forgotten. The cluster cannot tell those from tries in doubt.
+- Prepares lost a field. And a try may now be open for over an hour with its id taken: it used to fall behind the mark, and could never commit.
+- A fenced compute node that has not heard of its fence goes on counting 150 s. So it is the witness that ignores a fenced epoch's older set.
+
+## What cannot be had
+A program sends a prepare, which is lost, and is cut off. To the witness that is a program that died idle. To answer "no" a year later, and "forgotten" to the same program's
+earlier commits, it must keep one number for the epoch. So either memory grows with every program that ever ran, or some such try is forgotten, or the witness guesses. We keep the number for the last 16,384 epochs whose day is
+over. A ledger with a gap or an unacknowledged commit is never dropped, so a try that *committed* is always found.
