@@ -36,4 +36,4 @@ Each run of bytes had a header of 9, so 16 MiB of `int` fields packed into 52 Mi
 16 million writes one by one. From eight runs on, a page's writes are now one op with one mask of lines, and a run costs one byte more than itself in an array, two if the gap is 64 bytes or more. Fewer runs stay as they were, so the main job is
 untouched and a conflict still names its line. The limit went to 60 MiB, just under a message's, and the write buffer's own bound no longer applies to a try's first 16 MiB.
 
-Single bytes strewn over many gibibytes still do not fit, and could not in one message: their addresses alone are larger. That needs prepares in several parts.
+Single bytes strewn over many gibibytes still do not fit, since each page costs a header. They would need prepares in several parts, and up to 64 GiB of pages at each replica.
