@@ -47,6 +47,7 @@ impl Op<'_> {
     pub(crate) fn page(self) -> Option<PageNo> {
         match self {
             Op::Read(Lines { page, .. }) | Op::Write { page, .. } | Op::Add { page, .. } => Some(page),
+            Op::Scatter { lines, .. } => Some(lines.page),
             Op::Zero { .. } => None,
         }
     }
