@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use crate::disk::{DiskOp, Record};
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::{Layout, NodeInfo};
+use crate::lease::Lease;
 use crate::message::{Message, Signpost};
 use crate::time::Now;
 use crate::view::View;
@@ -37,6 +38,8 @@ pub struct Config {
     pub busy_tries: usize,
     /// How many stamps ahead of its clock a leader logs its ceiling. A failover skips that many.
     pub ceiling_step: u64,
+    /// How many stamps a [`Lease`] lasts. A fence skips that many, so it should be well below `ceiling_step`.
+    pub lease_stamps: u64,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
     pub feed_changes: usize,
     /// How often a home makes its ended epochs older. Their outcomes are kept for a fixed number of these steps.
@@ -61,6 +64,7 @@ impl Config {
             move_bytes_per_s: 64 << 20,
             busy_tries: 48,
             ceiling_step: 1 << 20,
+            lease_stamps: 1 << 17,
             feed_changes: 1 << 16,
             age_step: crate::home::AGE_STEP,
         }
@@ -85,6 +89,8 @@ pub(crate) struct Context {
     pub view: View,
     /// The view is at least as new as the root's was at some moment since this node started.
     pub view_is_fresh: bool,
+    /// Holds for every epoch that `view` does not fence.
+    lease: Lease,
     /// Set by whoever waits for a newer view, to have the node ask sooner.
     pub awaiting_view: bool,
     /// The disk is quick and has room, and the root is heard from.
@@ -125,6 +131,7 @@ impl Context {
             now: Now::ZERO,
             view: View::knowing(&config.layout, &config.added),
             view_is_fresh: false,
+            lease: Lease::default(),
             awaiting_view: false,
             fit: true,
             strained: false,
@@ -169,6 +176,17 @@ impl Context {
     pub fn signpost_by_view(&self, group: GroupId) -> Option<Signpost> {
         let members = self.view.group(group).filter(|_| self.view_is_fresh)?.members.clone();
         Some(Signpost { view_version: self.view.version, members })
+    }
+
+    pub fn lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    /// The root gave `lease` when its view had this version. An older view may lack a fence that the lease leaves out.
+    pub fn renew_lease(&mut self, lease: Lease, view_version: u64) {
+        if self.view.version >= view_version && lease.until >= self.lease.until {
+            self.lease = lease;
+        }
     }
 
     pub fn failover(&self) -> Now {

@@ -6,6 +6,7 @@
 //!
 //! - the vocabulary: [`ids`], [`time`], [`space`], [`layout`], [`view`], [`ops`], [`message`], [`disk`]
 //! - [`stamps`]: how anyone gets a stamp from the root
+//! - [`ceiling`] and [`lease`]: why a deposed leader and a fenced program can do no harm
 //! - [`compute`]: a compute node, which runs sections inside a program
 //! - `home` and `root`: what the two kinds of group keep, and what their leaders do
 //! - `replica`: Raft, restarts and copies, the same for both
@@ -13,6 +14,7 @@
 //! - [`node`]: a node, which hosts the replicas
 
 pub mod activity;
+pub mod ceiling;
 pub mod cells;
 pub mod compute;
 mod context;
@@ -21,6 +23,7 @@ pub mod disk;
 mod home;
 pub mod ids;
 pub mod layout;
+pub mod lease;
 pub mod message;
 pub mod node;
 pub mod ops;

@@ -66,7 +66,10 @@ impl StampAsk {
     /// The stamp, once it is granted and the node's view is as new as the root's was then.
     pub fn poll(&mut self, cx: &mut Context) -> Option<Time> {
         match &self.granted {
-            Some(grant) if cx.view.version >= grant.view_version => return Some(grant.stamp),
+            Some(grant) if cx.view.version >= grant.view_version => {
+                cx.renew_lease(grant.lease, grant.view_version);
+                return Some(grant.stamp.time());
+            }
             None if cx.now >= self.send_at => {
                 self.send_at = cx.now + Self::RETRY;
                 let request = RootRequest::AskStamp { ask: self.ask, epoch: None, above: self.above };
@@ -86,7 +89,8 @@ mod tests {
     #[test]
     fn a_repeated_ask_does_not_wait_for_a_voter_that_has_left() {
         let grant = |voters: &[NodeId]| Grant {
-            stamp: Time::ZERO,
+            stamp: Default::default(),
+            lease: Default::default(),
             voters: voters.into(),
             view_version: 1,
             map_version: 1,

@@ -70,7 +70,14 @@ impl fmt::Debug for Time {
 
 /// The times, both ends included, at which some bytes are known to be the memory's content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
+pub struct Span<End = Time> {
     pub from: Time,
-    pub until: Time,
+    pub until: End,
+}
+
+impl Span {
+    /// Whether some time lies in both.
+    pub fn meets(self, other: Span) -> bool {
+        self.from <= other.until && other.from <= self.until
+    }
 }

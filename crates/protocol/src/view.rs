@@ -52,11 +52,12 @@ pub struct ComputeView {
     pub name: String,
 }
 
-/// Where a slot is on its way to.
+/// A slot's way from one home to another. It never changes, so any copy of the view that has it is right about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     /// The view's version when the move began.
     pub number: u64,
+    pub from: HomeId,
     pub home: HomeId,
 }
 
@@ -241,6 +242,11 @@ impl View {
         epoch < self.next_epoch && !self.computes.contains_key(&epoch)
     }
 
+    /// Never falls.
+    pub fn ended_epochs(&self) -> u64 {
+        self.next_epoch - 1 - self.computes.len() as u64
+    }
+
     /// Returns whether the view moved on. An update that is stale, or leaves a gap, is ignored.
     pub fn update(&mut self, update: &ViewUpdate) -> bool {
         let before = self.version;
@@ -276,10 +282,10 @@ impl View {
             }
             Change::Ordered(order) => self.obey(order),
             &Change::MoveBegan { slot, to } => {
-                if self.slots.get(slot as usize).is_some_and(|&home| home != to)
+                if let Some(&from) = self.slots.get(slot as usize).filter(|&&home| home != to)
                     && (to as usize) < self.homes.len()
                 {
-                    self.moves.entry(slot).or_insert(Move { number: self.version, home: to });
+                    self.moves.entry(slot).or_insert(Move { number: self.version, from, home: to });
                 }
             }
             &Change::Found { slot, home, since } => {

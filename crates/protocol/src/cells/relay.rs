@@ -157,7 +157,7 @@ impl Relay {
 
     /// The root's answer to what was gathered, after the node has taken it in.
     pub fn handle_pulse(&mut self, leader: NodeId, pulse: &Pulse, cx: &Context) {
-        (self.answered_at, self.latest) = (Some(cx.now), pulse.latest);
+        (self.answered_at, self.latest) = (Some(cx.now), pulse.latest.time());
         self.hand_out_stamps(cx);
         for (peer, (address, version)) in std::mem::take(&mut self.listeners) {
             let (latest, view) = (pulse.latest, self.recent.update_after(&cx.view, version));
@@ -165,7 +165,7 @@ impl Relay {
                 Peer::Compute(_) => RootReply::Beaten { latest, view },
                 Peer::Node(_) => {
                     let (readers, settled) = (pulse.readers.clone(), pulse.settled.clone());
-                    RootReply::Pulse(Pulse { latest, view, readers, settled })
+                    RootReply::Pulse(Pulse { view, readers, settled, ..*pulse })
                 }
             };
             self.replies.push((leader, address, reply));

@@ -198,8 +198,8 @@ mod tests {
             custody.apply_later(entry.into(), 16);
             custody.offer(16).into_iter().for_each(|chore| chores.send(chore).unwrap());
             match number % 101 {
-                0 => assert_eq!(custody.get().books.ceiling, Time(number)),
-                50 => assert_eq!(custody.inspect(|state| state.books.ceiling), Time(number)),
+                0 => assert_eq!(custody.get().books.ceiling.time(), Time(number)),
+                50 => assert_eq!(custody.inspect(|state| state.books.ceiling.time()), Time(number)),
                 _ => {}
             }
         }

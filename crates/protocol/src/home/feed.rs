@@ -9,6 +9,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::pages::keys_in;
+use crate::ceiling::Promised;
 use crate::ids::Term;
 use crate::message::{FeedCursor, Notice};
 use crate::planted::{Bug, planted};
@@ -67,13 +68,17 @@ impl Feed {
         leaving.into_iter().for_each(|page| self.note_write(page, since));
     }
 
-    pub fn notice(&self, since: FeedCursor, until: Time) -> Notice {
+    /// A page's change may lie past `until`, and may never happen: a successor could then write the page sooner.
+    pub fn notice(&self, since: FeedCursor, until: Promised) -> Notice {
+        let promise = |&(page, held_until): &(PageNo, Time)| {
+            (page, until.at_most(held_until).or_planted(Bug::NoticePastCeiling, held_until))
+        };
         let new = self.cursor.sequence.checked_sub(since.sequence).filter(|_| since.term == self.cursor.term);
         let first = new.and_then(|new| self.changes.len().checked_sub(usize::try_from(new).ok()?));
         Notice {
             cursor: self.cursor,
             until,
-            changed: first.map(|first| self.changes.range(first..).copied().collect()),
+            changed: first.map(|first| self.changes.range(first..).map(promise).collect()),
         }
     }
 }

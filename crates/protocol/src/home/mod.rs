@@ -71,7 +71,7 @@ impl Home {
     }
 
     pub fn lead(&mut self, term: Term, cx: &mut Context) {
-        self.role = Role::Elected(term, Box::new(StampAsk::new(self.state.get().books.ceiling, cx)));
+        self.role = Role::Elected(term, Box::new(StampAsk::new(self.state.get().books.ceiling.time(), cx)));
     }
 
     pub fn follow(&mut self) {

@@ -87,7 +87,7 @@ impl Tenures {
         let admitted = match self.of_slot(slot) {
             Tenure::Never => part == 0,
             Tenure::Arriving { shipment: present, parts } if present == shipment => part == parts,
-            Tenure::Arriving { shipment: present, .. } => part == 0 && shipment > present,
+            Tenure::Arriving { shipment: present, .. } => part == 0 && shipment.supersedes(&present),
             Tenure::Given { by_move, .. } => part == 0 && shipment.by_move > by_move,
             Tenure::Held { .. } => false,
         };

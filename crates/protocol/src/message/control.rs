@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
+use crate::ceiling::Promised;
 use crate::copies::Voice;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
+use crate::lease::Lease;
 use crate::orders::Order;
 use crate::restores::Purpose;
 use crate::time::Time;
@@ -20,8 +22,8 @@ pub enum RootRequest {
     /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
     /// [admit](View::admits) the sender.
     Join { name: String, view_version: u64, purpose: Purpose },
-    /// Ends the sender's epoch. Not answered.
-    Leave(Epoch),
+    /// Ends the sender's epoch. Not answered. `in_doubt`: it has sent prepares whose outcome it does not know.
+    Leave { epoch: Epoch, in_doubt: bool },
     /// Answered by `Beaten`.
     Beat(Beat),
     /// Answered by `Pulse`.
@@ -49,7 +51,7 @@ pub enum RootReply {
     /// The view tells whether the epoch is fenced. `latest` is the last stamp issued: a lower bound on
     /// later stamps, and no substitute for one.
     Beaten {
-        latest: Time,
+        latest: Promised,
         view: ViewUpdate,
     },
     Pulse(Pulse),
@@ -60,7 +62,8 @@ pub enum RootReply {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
-    pub stamp: Time,
+    pub stamp: Promised,
+    pub lease: Lease,
     /// A majority of these must report the leader's term before the grant is believed.
     pub voters: smallvec::SmallVec<[NodeId; 6]>,
     pub view_version: u64,
@@ -74,6 +77,8 @@ pub struct Grant {
 pub struct Beat {
     pub epoch: Epoch,
     pub voice: Voice,
+    /// By the sender's clock, from any origin.
+    pub sent_at_ms: u64,
     pub view_version: u64,
     pub readers: Readers,
     pub open_sections: u32,
@@ -117,7 +122,7 @@ pub struct Led {
     /// The members that are not fit voters in step with the log.
     pub behind: Vec<NodeId>,
     /// Every try that this home has prepared, or will, with a lower proposal is durably decided here.
-    pub settled_below: Time,
+    pub settled_below: Promised,
     /// The accesses prepared on each slot since the last report.
     pub load: Vec<(SlotId, u32)>,
     /// The slots given up in moves that the view still lists: each with its move's number, and from when.
@@ -136,7 +141,10 @@ pub struct Stray {
 /// The root's answer to a node's report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
-    pub latest: Time,
+    pub latest: Promised,
+    pub lease: Lease,
+    /// Of the root's own view, which `view` may not get the receiver's to.
+    pub view_version: u64,
     pub view: ViewUpdate,
     pub readers: Readers,
     pub settled: Settled,

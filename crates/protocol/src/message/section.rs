@@ -4,8 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::ceiling::Promised;
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
+use crate::planted::{Bug, planted};
 use crate::serials::Serials;
 use crate::space::{Extent, LineMask, Lines, PageNo};
 use crate::time::{Span, Time};
@@ -100,23 +102,34 @@ pub enum Way {
     PassedOn,
 }
 
-/// Part of a slot that is moving away from home `from`.
+/// Part of a slot that is moving.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotPart {
-    pub from: HomeId,
     pub slot: SlotId,
     pub shipment: Shipment,
     pub part: u64,
     pub bytes: Bytes,
 }
 
-/// One attempt to send a slot's pages to its new home. A later one is greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// One attempt to send a slot's pages to its new home.
+///
+/// Shipments have no order, since the terms of different homes say nothing about each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shipment {
     pub by_move: u64,
+    pub from: HomeId,
     /// The sending leader's term, and its count of shipments.
     pub term: Term,
     pub attempt: u64,
+}
+
+impl Shipment {
+    /// Whether it belongs to a later move, or is the same home's later attempt at the same one.
+    pub fn supersedes(&self, other: &Shipment) -> bool {
+        let is_same_home = self.from == other.from || planted(Bug::AnyHomeShips);
+        let is_later_attempt = is_same_home && (self.term, self.attempt) > (other.term, other.attempt);
+        self.by_move > other.by_move || (self.by_move == other.by_move && is_later_attempt)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,12 +140,12 @@ pub enum HomeReply {
     Data {
         request: RequestId,
         bytes: Bytes,
-        span: Span,
+        span: Span<Promised>,
         cursor: Option<FeedCursor>,
     },
     Confirmed {
         request: RequestId,
-        until: Time,
+        until: Promised,
     },
     Failed(RequestId, Refusal),
     Notice(RequestId, Notice),
@@ -146,17 +159,19 @@ pub enum HomeReply {
     },
     /// With the [tag](TryKey::tag) of the try that committed under the id, unless that has been acknowledged.
     Outcome(RequestId, Outcome, Option<u32>),
-    /// The slots that the home answers for at the stamp, and their runs, each with a bit for each page. In the
+    /// The slots that the home answers for `at` the stamp, and their runs, each with a bit for each page. In the
     /// `vague` ones, a page that is not listed may have been zeroed.
     Listing {
         request: RequestId,
+        at: Promised,
         slots: Vec<SlotId>,
         vague: Vec<SlotId>,
         runs: Vec<(u64, u16)>,
     },
-    /// A mask for each page, and the lines that those name, one after another.
+    /// A mask for each page, and the lines that those name, one after another, as they are `at` the stamp.
     Changes {
         request: RequestId,
+        at: Promised,
         masks: Vec<LineMask>,
         bytes: Bytes,
     },
@@ -219,10 +234,10 @@ pub struct Notice {
     /// Where the feed stands now.
     pub cursor: FeedCursor,
     /// Every page subscribed at or after the asked cursor, and not listed, holds until this time.
-    pub until: Time,
+    pub until: Promised,
     /// The feed's last entries, up to `cursor`: each page is no longer subscribed, and held until the time
     /// beside it. None if the asked cursor is from another term or too old: every subscription is void.
-    pub changed: Option<Vec<(PageNo, Time)>>,
+    pub changed: Option<Vec<(PageNo, Promised)>>,
 }
 
 /// A home that takes part in a try, and the only term in which it may accept the prepare.
@@ -280,6 +295,8 @@ pub struct Prepare {
     pub participants: Participants,
     /// The proposal must exceed this: the greater of `read_at` and a stamp asked for after the try began.
     pub after: Time,
+    /// The proposal must be below this: the end of the [lease](crate::lease) that came with that stamp.
+    pub lease: Time,
     /// A time within every span that the try read.
     pub read_at: Time,
     pub age: Age,

@@ -17,6 +17,7 @@ pub use restore::Restore;
 
 use self::health::Health;
 use self::post::Post;
+use crate::ceiling::Promised;
 pub use crate::context::Config;
 use crate::context::Context;
 use crate::disk::{DiskEvent, DiskOp, Record};
@@ -253,6 +254,7 @@ impl Node {
         self.health.note_pulse(&mut self.cx);
         (self.root_leader, self.root_heard_at) = (Some(from), self.cx.now);
         self.update_view(&pulse.view);
+        self.cx.renew_lease(pulse.lease, pulse.view_version);
         for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
             home.handle_pulse(pulse, &self.cx);
         }
@@ -424,7 +426,7 @@ impl Node {
                 term,
                 members,
                 behind: replica.behind(&self.cx),
-                settled_below: Time::ZERO,
+                settled_below: Promised::NOTHING,
                 load: Vec::new(),
                 given: Vec::new(),
                 strays: Vec::new(),

@@ -1,18 +1,21 @@
 //! The root's leader: it issues stamps, admits and fences compute nodes, and sums up for the homes what they
 //! may forget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
 use super::balance::Balancer;
+use super::silences::Silences;
 use super::steward::Steward;
 use super::strays::Strays;
 use super::{Command, State};
 use crate::activity::Activity;
+use crate::ceiling::Promised;
 use crate::context::Context;
 use crate::copies::{Voice, process_of};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
+use crate::lease::Lease;
 use crate::message::{
     Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
 };
@@ -26,9 +29,8 @@ use crate::view::{Change, ComputeView};
 const CEILING_STEPS: u64 = 16;
 const MAX_NAME_BYTES: usize = 128;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Member {
-    heard_at: Now,
     readers: Readers,
     open_sections: u32,
     /// Of its last beat.
@@ -47,7 +49,19 @@ pub(super) struct Leader {
     /// Where this leader's stamps start, and the highest ceiling that it has logged.
     start: u64,
     logged_ceiling: u64,
+    /// Where `start` stood when this leader began to serve. Every earlier leader's leases end by then.
+    began: Time,
+    /// The live epochs from before that, of which it has had no beat that was sent since.
+    unheard: BTreeSet<Epoch>,
+    /// The end of the longest lease that this leader has given.
+    leased_until: Promised,
+    lease_stamps: u64,
+    /// How many epochs had ended when the last change was applied.
+    ended_epochs: u64,
+    /// Those that are leaving, and of which no prepare can be accepted any more.
+    settled_leavers: BTreeSet<Epoch>,
     members: BTreeMap<Epoch, Member>,
+    silences: Silences,
     /// The view version of each compute node that waits for an epoch.
     joining: BTreeMap<u64, u64>,
     elected_at: Now,
@@ -71,9 +85,16 @@ impl Leader {
             pending: Vec::new(),
             issued: None,
             issued_this_round: false,
-            start: state.ceiling + if forced.is_some() { super::FORCED_LEAP } else { 0 },
+            start: state.ceiling_count() + if forced.is_some() { super::FORCED_LEAP } else { 0 },
             logged_ceiling: 0,
+            began: Time::ZERO,
+            unheard: state.view.computes.keys().copied().collect(),
+            leased_until: Promised::NOTHING,
+            lease_stamps: cx.config.lease_stamps,
+            ended_epochs: state.view.ended_epochs(),
+            settled_leavers: BTreeSet::new(),
             members: BTreeMap::new(),
+            silences: Silences::new(&state.silences, cx.config.layout.timing.fence(), cx.now),
             joining: BTreeMap::new(),
             elected_at: cx.now,
             led_by: state.view.groups().map(|(group, _)| (group, state.view.version)).collect(),
@@ -99,17 +120,41 @@ impl Leader {
         Time::of_stamp(self.issued.unwrap_or(0))
     }
 
+    fn promised(&self, state: &State) -> Promised {
+        state.ceiling.cap(self.latest())
+    }
+
+    fn give_lease(&mut self, state: &State) -> Lease {
+        self.leased_until =
+            state.ceiling.cap(Time::of_stamp(self.latest().stamp_count() + self.lease_stamps));
+        let since = if self.unheard.is_empty() { Time::ZERO } else { self.began };
+        Lease { since, until: self.leased_until }
+    }
+
+    /// If `change` has ended an epoch, its lease must be over before anybody can hear of that.
+    fn end_leases(&mut self, change: &Change, state: &State) {
+        let ended_before = std::mem::replace(&mut self.ended_epochs, state.view.ended_epochs());
+        let is_settled = matches!(change, Change::Fenced(epoch) if self.settled_leavers.remove(epoch));
+        // A leaver speaks only for itself. A restore must be alone even if a copy of that program is still about.
+        let must_be_alone = matches!(change, Change::Joined(_, Purpose::Restore { .. }));
+        let is_fence = self.ended_epochs > ended_before && !is_settled;
+        if (is_fence || must_be_alone) && !planted(Bug::FenceWithoutLeap) {
+            self.issued = self.issued.map(|issued| issued.max(self.leased_until.time().stamp_count()));
+        }
+    }
+
     pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat, state: &State) -> Option<Grant> {
         let next = self.issued? + u64::from(!self.issued_this_round);
         let count = next.max(above.stamp_count() + 1);
-        if count > state.ceiling {
+        if count > state.ceiling_count() {
             // The asker asks again, and by then the ceiling has been raised past this.
             self.start = self.start.max(count);
             return None;
         }
         (self.issued, self.issued_this_round) = (Some(count), true);
         Some(Grant {
-            stamp: Time::of_stamp(count),
+            stamp: self.promised(state),
+            lease: self.give_lease(state),
             voters: seat.voters.clone(),
             view_version: state.view.version,
             map_version: state.view.map_version,
@@ -126,8 +171,12 @@ impl Leader {
 
     pub fn applied(&mut self, command: &Command, state: &State, cx: &mut Context) {
         match command {
-            Command::Ceiling(_) if self.issued.is_none() => self.issued = Some(self.start),
+            Command::Ceiling(_) if self.issued.is_none() => {
+                self.issued = Some(self.start);
+                self.began = Time::of_stamp(self.start);
+            }
             Command::Change(change) => {
+                self.end_leases(change, state);
                 self.pending.retain(|pending| pending != change);
                 if let Change::Led { group, .. } = change {
                     self.led_by.insert(*group, state.view.version);
@@ -151,13 +200,17 @@ impl Leader {
             (Peer::Compute(peer), RootRequest::Join { name, view_version, purpose }) => {
                 self.join(peer, &name, purpose, view_version, state)
             }
-            (Peer::Compute(peer), RootRequest::Leave(epoch))
+            (Peer::Compute(peer), RootRequest::Leave { epoch, in_doubt })
                 if state
                     .view
                     .computes
                     .get(&epoch)
                     .is_some_and(|compute| process_of(compute.peer) == process_of(peer)) =>
             {
+                // Programs come and go all the time, and each leap costs others the tries that are on their way.
+                if !in_doubt || planted(Bug::LeaverInDoubtTrusted) {
+                    self.settled_leavers.insert(epoch);
+                }
                 self.propose(Change::Fenced(epoch));
                 None
             }
@@ -172,7 +225,7 @@ impl Leader {
             (Peer::Compute(_), RootRequest::Beat(beat)) => {
                 let view = state.update_after(beat.view_version);
                 self.handle_beat(beat, state, cx);
-                Some(RootReply::Beaten { latest: self.latest(), view })
+                Some(RootReply::Beaten { latest: self.promised(state), view })
             }
             (Peer::Node(node), RootRequest::Report(report)) => {
                 let version = report.view_version;
@@ -205,7 +258,10 @@ impl Leader {
             return Some(joined);
         }
         if !state.view.admits(purpose) {
-            return Some(RootReply::Beaten { latest: self.latest(), view: state.update_after(view_version) });
+            return Some(RootReply::Beaten {
+                latest: self.promised(state),
+                view: state.update_after(view_version),
+            });
         }
         if self.joining.insert(peer, view_version).is_none() {
             let name = name.chars().take(MAX_NAME_BYTES).collect();
@@ -214,22 +270,17 @@ impl Leader {
         None
     }
 
-    fn member(&mut self, epoch: Epoch, now: Now) -> &mut Member {
-        self.members.entry(epoch).or_insert(Member {
-            heard_at: now,
-            readers: Readers::default(),
-            open_sections: 0,
-            voice: None,
-        })
-    }
-
     fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Context) {
         self.activity.add(&beat.activity);
         if state.view.computes.contains_key(&beat.epoch)
             && !beat.readers.horizon.is_wild_beside(self.latest())
         {
-            let member = self.member(beat.epoch, cx.now);
-            (member.heard_at, member.open_sections) = (cx.now, beat.open_sections);
+            if beat.readers.horizon >= self.began {
+                self.unheard.remove(&beat.epoch);
+            }
+            self.silences.hear(beat.epoch, beat.sent_at_ms, cx.now);
+            let member = self.members.entry(beat.epoch).or_default();
+            member.open_sections = beat.open_sections;
             if beat.readers.horizon >= member.readers.horizon {
                 member.readers = beat.readers;
             }
@@ -247,13 +298,16 @@ impl Leader {
     fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) {
         self.steward.hear_node(node, cx);
         for Led { group, term, members, behind, settled_below, load, given, strays } in report.led {
+            let settled_below = settled_below.time();
             load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
             for (slot, number, since) in given {
+                let ordered = state.view.moves.get(&slot);
+                if !ordered.is_some_and(|to| to.number == number && GroupId::Home(to.from) == group) {
+                    continue;
+                }
                 // The stamps will leap to `since`, and the ceiling has to be there first.
                 self.start = self.start.max(since.stamp_count());
-                if since.stamp_count() <= state.ceiling
-                    && state.view.moves.get(&slot).is_some_and(|to| to.number == number)
-                {
+                if since.stamp_count() <= state.ceiling_count() {
                     self.propose(Change::Moved { slot, number, since });
                 }
             }
@@ -274,7 +328,8 @@ impl Leader {
                 // Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.
                 if settled_below.stamp_count() > self.latest().stamp_count() {
                     self.start = self.start.max(settled_below.stamp_count());
-                    self.issued = self.issued.max(Some(settled_below.stamp_count().min(state.ceiling)));
+                    self.issued =
+                        self.issued.max(Some(settled_below.stamp_count().min(state.ceiling_count())));
                 }
                 let latest = self.latest();
                 let mark = self.settled_below.entry(home).or_default();
@@ -285,15 +340,22 @@ impl Leader {
         }
     }
 
-    fn pulse(&self, view_version: u64, state: &State) -> Pulse {
+    fn pulse(&mut self, view_version: u64, state: &State) -> Pulse {
         let (readers, settled) = (self.readers.clone(), self.settled.clone());
-        Pulse { latest: self.latest(), view: state.update_after(view_version), readers, settled }
+        Pulse {
+            latest: self.promised(state),
+            lease: self.give_lease(state),
+            view_version: state.view.version,
+            view: state.update_after(view_version),
+            readers,
+            settled,
+        }
     }
 
     pub fn advance(&mut self, seat: &Seat, tick: bool, state: &State, cx: &Context) -> Vec<Bytes> {
         self.issued_this_round = false;
-        let (needed, step) =
-            (self.issued.unwrap_or(0).max(self.start), cx.config.ceiling_step * CEILING_STEPS);
+        let needed = self.issued.unwrap_or(0).max(self.start) + self.lease_stamps;
+        let step = cx.config.ceiling_step * CEILING_STEPS;
         if needed + step / 2 > self.logged_ceiling {
             self.logged_ceiling = needed + step;
             self.batch.push(&Command::Ceiling(self.logged_ceiling));
@@ -337,12 +399,17 @@ impl Leader {
 
     fn fence_the_silent(&mut self, state: &State, cx: &Context) {
         self.members.retain(|epoch, _| state.view.computes.contains_key(epoch));
+        self.unheard.retain(|epoch| state.view.computes.contains_key(epoch));
         for (&epoch, compute) in &state.view.computes {
-            let is_silent = cx.now > self.member(epoch, cx.now).heard_at + cx.config.layout.timing.fence();
-            if is_silent && !self.pending.contains(&Change::Fenced(epoch)) {
+            // One that has not yet been heard may have readers of any age.
+            self.members.entry(epoch).or_default();
+            if self.silences.is_due(epoch, cx.now) && !self.pending.contains(&Change::Fenced(epoch)) {
                 tracing::warn!(epoch, name = compute.name, "fencing a silent compute node");
                 self.propose(Change::Fenced(epoch));
             }
+        }
+        if let Some(silences) = self.silences.news(|epoch| state.view.computes.contains_key(&epoch), cx.now) {
+            self.batch.push(&Command::Silences(silences));
         }
     }
 

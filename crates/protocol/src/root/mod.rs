@@ -5,6 +5,7 @@
 
 mod balance;
 mod leader;
+mod silences;
 mod steward;
 mod strays;
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::leader::Leader;
+use crate::ceiling::Ceiling;
 use crate::context::Context;
 use crate::ids::{Epoch, NodeId, Peer, Term};
 use crate::layout::Layout;
@@ -28,6 +30,7 @@ const FORCED_LEAP: u64 = 1 << 32;
 enum Command {
     Change(Change),
     Ceiling(u64),
+    Silences(silences::Steps),
     /// The operator forced the root on, so it may have lost the end of its log: it leaps past that.
     Forced {
         generation: u64,
@@ -37,8 +40,9 @@ enum Command {
 #[derive(Debug, Serialize, Deserialize)]
 struct State {
     view: View,
-    /// No leader has issued more stamps than this.
-    ceiling: u64,
+    /// No leader has issued a later stamp, or given a longer lease.
+    ceiling: Ceiling,
+    silences: silences::Steps,
     generation: u64,
     #[serde(skip)]
     recent: RecentChanges,
@@ -51,10 +55,11 @@ impl State {
                 self.view.apply(change);
                 self.recent.note(change);
             }
-            Command::Ceiling(ceiling) => self.ceiling = self.ceiling.max(*ceiling),
+            Command::Ceiling(ceiling) => self.ceiling.raise(Time::of_stamp(*ceiling)),
+            Command::Silences(silences) => self.silences.clone_from(silences),
             Command::Forced { generation } => {
                 self.generation = *generation;
-                self.ceiling += FORCED_LEAP;
+                self.ceiling.raise(Time::of_stamp(self.ceiling_count() + FORCED_LEAP));
                 self.view.version += FORCED_LEAP;
                 self.view.next_epoch += FORCED_LEAP;
                 self.view.computes.clear();
@@ -67,6 +72,11 @@ impl State {
     fn joined(&self, peer: u64, view_version: u64) -> Option<RootReply> {
         let (&epoch, _) = self.view.computes.iter().rfind(|(_, compute)| compute.peer == peer)?;
         Some(RootReply::Joined { epoch, view: self.update_after(view_version) })
+    }
+
+    /// How many stamps may be issued.
+    fn ceiling_count(&self) -> u64 {
+        self.ceiling.time().stamp_count()
     }
 
     fn update_after(&self, version: u64) -> ViewUpdate {
@@ -83,7 +93,8 @@ impl Root {
     pub fn new(layout: &Layout) -> Root {
         let state = State {
             view: View::initial(layout),
-            ceiling: 0,
+            ceiling: Ceiling::default(),
+            silences: silences::Steps::new(),
             generation: 0,
             recent: RecentChanges::default(),
         };
@@ -124,7 +135,7 @@ impl Root {
     }
 
     pub fn is_wild(&self, time: Time) -> bool {
-        time.is_wild_beside(Time::of_stamp(self.state.ceiling))
+        time.is_wild_beside(self.state.ceiling.time())
     }
 
     pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat) -> Option<Grant> {

@@ -73,7 +73,7 @@ fn next_stamp(world: &mut World, peer: Peer) -> Time {
         _ => None,
     };
     let letter = world.run_until_sent(SECOND, move |letter| stamp(letter).is_some());
-    letter.as_ref().and_then(stamp).expect("the root grants a stamp")
+    letter.as_ref().and_then(stamp).expect("the root grants a stamp").time()
 }
 
 /// The stamps leap with each new leader.
@@ -120,9 +120,8 @@ fn a_commit_at_an_impossible_time_is_left_to_be_settled() {
 #[test]
 fn only_a_node_may_ship_a_slot() {
     let (mut world, a, b) = stage();
-    let shipment = Shipment { by_move: 1, term: 1, attempt: 1 };
-    let load =
-        HomeRequest::Load(SlotPart { from: 1, slot: 1, shipment, part: 0, bytes: vec![0xff; 9].into() });
+    let shipment = Shipment { by_move: 1, from: 1, term: 1, attempt: 1 };
+    let load = HomeRequest::Load(SlotPart { slot: 1, shipment, part: 0, bytes: vec![0xff; 9].into() });
     tell_all(&mut world, a, &Message::ToHome(0, load));
     assert_serves(&mut world, b);
 }
@@ -130,7 +129,9 @@ fn only_a_node_may_ship_a_slot() {
 #[test]
 fn a_compute_node_cannot_end_the_epoch_of_another() {
     let (mut world, a, _) = stage();
-    (1..=2).for_each(|epoch| tell_all(&mut world, a, &Message::ToRoot(RootRequest::Leave(epoch))));
+    (1..=2).for_each(|epoch| {
+        tell_all(&mut world, a, &Message::ToRoot(RootRequest::Leave { epoch, in_doubt: true }))
+    });
     world.run_for(SECOND);
     assert!(world.view().is_some_and(|view| view.is_fenced(1) && !view.is_fenced(2)));
 }

@@ -3,7 +3,9 @@
 mod backups;
 mod confused;
 mod copies;
+mod deposed;
 mod doubts;
+mod fences;
 mod golden;
 mod grey;
 mod leaders;

@@ -4,6 +4,8 @@
 use holdfast_protocol::planted::{Bug, plant};
 use holdfast_sim::seed::{Options, run};
 
+use crate::deposed::*;
+use crate::fences::*;
 use crate::rules::*;
 use crate::traps::*;
 
@@ -37,6 +39,15 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::ReadIgnoresPreparedWrite => a_reader_waits_for_a_commit_that_has_returned_and_is_not_enacted,
         Bug::ClockNotRaisedByCommit => a_write_comes_after_the_commit_that_read_what_it_overwrites,
         Bug::CacheNotTold => a_cache_learns_of_a_write,
+        Bug::NoticePastCeiling => a_deposed_leader_cannot_poison_a_cache,
+        Bug::AnyHomeShips => a_deposed_leader_cannot_displace_a_later_move,
+        Bug::ShipperTrusted => a_home_takes_a_slot_only_from_the_home_that_the_move_names,
+        Bug::LeaseIgnored => a_word_that_was_read_unchanged_after_a_fence_stays_so,
+        Bug::FenceWithoutLeap => a_fenced_write_is_not_applied_over_a_later_commit,
+        Bug::LeaseOutlivesRootLeader => a_dead_programs_try_is_settled_in_time_though_the_root_was_away,
+        Bug::LeaverInDoubtTrusted => a_program_that_leaves_in_mid_commit_is_fenced_like_any_other,
+        Bug::FailoverRestartsSilence => a_failover_of_the_root_does_not_put_a_fence_off,
+        Bug::LateBeatCountsAsFresh => a_dead_programs_last_beats_do_not_put_its_fence_off,
         Bug::OldEntryReported => a_follower_does_not_report_a_yes_from_an_earlier_term,
         Bug::DeposedLeaderDeniesYes => a_deposed_leader_does_not_deny_its_successors_yes,
         Bug::ReadFromBeforeMoveAccepted => a_new_home_does_not_vouch_for_a_read_from_before_the_move,

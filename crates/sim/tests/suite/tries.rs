@@ -183,7 +183,7 @@ fn a_confirmation_that_falls_short_confirms_nothing() {
     let Message::FromHome(_, HomeReply::Confirmed { until, .. }) = &mut answer.message else {
         unreachable!()
     };
-    *until = Time::of_stamp(1);
+    *until = until.at_most(Time::of_stamp(1));
     world.deliver(&answer);
     assert_eq!(world.finish(job), Err(Failure::Conflict(None)));
 }

@@ -77,7 +77,7 @@ impl<P: Port> Try<P> {
                 unreachable!("only confirmations were asked")
             };
             let until = match question.answer {
-                Some(HomeReply::Confirmed { until, .. }) if until >= at => Some(until),
+                Some(HomeReply::Confirmed { until, .. }) if until.time() >= at => Some(until.time()),
                 _ => None,
             };
             if question.optional {

@@ -356,6 +356,7 @@ impl Data {
         else {
             return None;
         };
+        let span = Span::from(span);
         let asked_bytes: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
         let len = question.gathered.map_or(bytes.len(), |gathered| gathered.len());
         (len == asked_bytes && span.from <= span.until).then_some(Data {

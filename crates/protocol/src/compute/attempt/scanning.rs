@@ -127,9 +127,12 @@ impl Copier {
         for question in
             attempt.ask((0..homes).map(|home| Question::new(home, Query::List(period))).collect()).await?
         {
-            let Some(HomeReply::Listing { slots, vague, runs, .. }) = question.answer else {
+            let Some(HomeReply::Listing { at, slots, vague, runs, .. }) = question.answer else {
                 return Err(GARBLED);
             };
+            if at.time() != period.stamp {
+                return Err(GARBLED);
+            }
             for slot in slots {
                 *is_vague.get_mut(slot as usize).ok_or(GARBLED)? = Some(vague.contains(&slot));
             }
@@ -178,7 +181,7 @@ impl<P: Port> Try<P> {
 
         let (mut fetched, mut left_out) = (Vec::new(), Vec::new());
         for question in self.ask(parts().map(scan).collect()).await? {
-            let (Query::Scan { pages, .. }, Some(HomeReply::Changes { masks, bytes, .. })) =
+            let (Query::Scan { pages, .. }, Some(HomeReply::Changes { at, masks, bytes, .. })) =
                 (question.query, question.answer)
             else {
                 return Err(GARBLED);
@@ -187,7 +190,8 @@ impl<P: Port> Try<P> {
                 .extend_from_slice(pages.get(masks.len()..).filter(|_| !masks.is_empty()).ok_or(GARBLED)?);
             let lines = pages.into_iter().zip(masks).map(|(page, mask)| Lines { page, mask });
             let lines: Vec<Lines> = lines.filter(|lines| lines.mask != 0).collect();
-            if lines.iter().map(|lines| lines.len_bytes()).sum::<usize>() != bytes.len() {
+            let len_bytes: usize = lines.iter().map(|lines| lines.len_bytes()).sum();
+            if len_bytes != bytes.len() || at.time() != period.stamp {
                 return Err(GARBLED);
             }
             fetched.push(Changes { lines, bytes });

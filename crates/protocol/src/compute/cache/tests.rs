@@ -11,7 +11,7 @@ struct Home {
     term: u64,
     writes: Vec<Vec<u64>>,
     subscribed: BTreeSet<PageNo>,
-    feed: Vec<(PageNo, Time)>,
+    feed: Vec<(PageNo, Promised)>,
 }
 
 enum Reply {
@@ -30,7 +30,7 @@ impl Home {
 
     fn prepare(&mut self, page: PageNo, commits: bool) {
         if self.subscribed.remove(&page) {
-            self.feed.push((page, Time(self.clock)));
+            self.feed.push((page, Promised::forged(Time(self.clock))));
         }
         self.clock += 1;
         self.writes[page as usize].extend(commits.then_some(self.clock));
@@ -49,7 +49,7 @@ impl Home {
             self.feed.get(asked.sequence as usize..).filter(|rest| asked.term == self.term && rest.len() < 5);
         Reply::Notice(Notice {
             cursor: self.cursor(),
-            until: Time(self.clock),
+            until: Promised::forged(Time(self.clock)),
             changed: changed.map(<[_]>::to_vec),
         })
     }
@@ -97,4 +97,40 @@ fn a_hit_is_right_in_whatever_order_pages_and_notices_arrive() {
         }
     }
     assert!(hits_by_notice > 1000);
+}
+
+fn version(content: u8, from: u64, until: u64) -> (Bytes, Span) {
+    (vec![content].into(), Span { from: Time(from), until: Time(until) })
+}
+
+fn content_at(cache: &Cache, page: PageNo, at: u64) -> Option<u8> {
+    match cache.look_up(0, page, Time(at)) {
+        Lookup::Hit(bytes, _) => Some(bytes[0]),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_wrong_answer_does_not_outlast_the_next_right_one() {
+    let cache = Cache::new(1, 8 * PAGE_BYTES);
+    let cursor = FeedCursor { term: 2, sequence: 0 };
+    // Page 0 changed at 15, so the first span is too long. Page 1 came from the same home.
+    cache.insert(0, 0, version(1, 0, 20), None, false);
+    cache.insert(0, 1, version(1, 0, 20), None, false);
+    cache.insert(0, 0, version(2, 15, 30), Some(cursor), false);
+    assert_eq!([0, 1].map(|page| content_at(&cache, page, 18)), [None, None]);
+
+    cache.insert(0, 0, version(2, 15, 40), Some(cursor), false);
+    cache.apply(0, &Notice { cursor, until: Promised::forged(Time(90)), changed: Some(Vec::new()) });
+    assert_eq!(content_at(&cache, 0, 90), Some(2));
+}
+
+#[test]
+fn no_page_is_believed_to_hold_past_the_notice_that_lists_it() {
+    let cache = Cache::new(1, 8 * PAGE_BYTES);
+    cache.insert(0, 0, version(1, 0, 10), Some(FeedCursor { term: 1, sequence: 0 }), false);
+    let changed = Some(vec![(0, Promised::forged(Time(50)))]);
+    let cursor = FeedCursor { term: 1, sequence: 1 };
+    cache.apply(0, &Notice { cursor, until: Promised::forged(Time(20)), changed });
+    assert_eq!([20, 21].map(|at| content_at(&cache, 0, at)), [Some(1), None]);
 }

@@ -49,6 +49,8 @@ pub struct Commits<T> {
     last_key: TryKey,
     /// The tags of the tries that are in doubt, or whose ids a [copy](crate::copies) of this program has committed under.
     pub doubted: FxHashMap<TryId, u32>,
+    /// Some try has ended without an outcome, so its prepares may still be on their way.
+    has_given_up: bool,
 }
 
 struct Unsent<T> {
@@ -94,6 +96,7 @@ impl<T> Commits<T> {
             settling: FxHashMap::default(),
             doubted: FxHashMap::default(),
             last_key: TryKey { epoch: 0, order: 0, tag: 0 },
+            has_given_up: false,
         }
     }
 
@@ -109,6 +112,10 @@ impl<T> Commits<T> {
         bytes < LARGE_BYTES
             || (self.oversize.is_empty()
                 && (self.large.is_empty() || in_flight() + bytes <= MAX_LARGE_BYTES_IN_FLIGHT))
+    }
+
+    pub fn any_in_doubt(&self) -> bool {
+        self.has_given_up || !self.sent.is_empty()
     }
 
     pub fn is_settling(&self, request: RequestId) -> bool {
@@ -151,9 +158,10 @@ impl<T> Coordinator<T> {
         }
         self.note_stall(unsent.caller, unsent.since);
         let expired = self.has_passed(unsent.deadline);
+        let reached = self.shared.latest().max(unsent.commit.read_at.unwrap_or_default());
         let has_room = self.commits.has_room_for(unsent.commit.ops.len());
-        let failure = match (missing, self.stamper.stamp_for(first_ask, self.now)) {
-            (None, Some(stamp)) if has_room => return self.send_prepares(unsent, stamp),
+        let failure = match (missing, self.stamper.lease_for(first_ask, reached, self.now)) {
+            (None, Some((stamp, lease))) if has_room => return self.send_prepares(unsent, stamp, lease),
             // A stamp grows old while its try waits for room, and the root is not to blame for that.
             (None, _) if expired && !has_room => Failure::Overloaded,
             (None, Some(_)) => return self.commits.oversize.push(unsent),
@@ -168,7 +176,9 @@ impl<T> Coordinator<T> {
         self.end_commit(unsent.ticket, unsent.caller, unsent.commit.id, Err(failure));
     }
 
-    fn send_prepares(&mut self, Unsent { ticket, caller, commit, deadline, .. }: Unsent<T>, stamp: Time) {
+    fn send_prepares(&mut self, unsent: Unsent<T>, stamp: Time, lease: Time) {
+        let Unsent { ticket, caller, commit, deadline, .. } = unsent;
+        assert!(self.is_current(caller), "a try must not commit under the lease of a later epoch");
         let Commit { id, read_at, shares, ops, map_version } = commit;
         let (len_bytes, mut unsent_ops) = (ops.len(), &ops[..]);
         let last = self.commits.last_key;
@@ -202,6 +212,7 @@ impl<T> Coordinator<T> {
                 key,
                 participants: participants.clone(),
                 after: read_at.max(stamp),
+                lease,
                 read_at,
                 age: caller.age,
                 witness: (home == id.witness).then_some(witness),
@@ -325,6 +336,7 @@ impl<T> Coordinator<T> {
 
     fn finish(&mut self, key: TryKey, result: Result<Done, Failure>) {
         let Some(sent) = self.commits.sent.remove(&key) else { return };
+        self.commits.has_given_up |= matches!(result, Err(Failure::Unknown));
         if let Some((request, _)) = sent.asked {
             self.commits.settling.remove(&request);
         }

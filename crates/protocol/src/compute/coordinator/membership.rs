@@ -65,7 +65,7 @@ impl<T> Coordinator<T> {
     /// Ends the epoch for good. Only the messages are still to be drained.
     pub fn leave(&mut self) {
         if let Some(epoch) = self.membership.epoch {
-            self.tell_root(RootRequest::Leave(epoch));
+            self.tell_root(RootRequest::Leave { epoch, in_doubt: self.commits.any_in_doubt() });
             self.fence();
         }
         self.flush_acks();
@@ -117,6 +117,7 @@ impl<T> Coordinator<T> {
                 RootRequest::Beat(Beat {
                     epoch,
                     voice: self.membership.voice,
+                    sent_at_ms: self.now.as_millis() as u64,
                     view_version,
                     readers,
                     open_sections,
@@ -184,7 +185,7 @@ impl<T> Coordinator<T> {
             }
             RootReply::Beaten { latest, view } => {
                 self.follow_root(Some(from));
-                self.shared.learn_time(latest);
+                self.shared.learn_time(latest.time());
                 if !std::mem::replace(&mut self.membership.knows_time, true) {
                     self.sweep_now();
                 }

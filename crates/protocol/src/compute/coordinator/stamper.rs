@@ -14,7 +14,7 @@ use crate::planted::{Bug, planted};
 use crate::stamps::Tally;
 use crate::time::{Now, Time};
 
-/// A try must commit with a stamp this young, so that a fenced compute node cannot use one that it had before.
+/// A try must commit with a stamp this young, so that a compute node which wakes up learns first whether it is fenced.
 const STAMP_LIFE: Duration = Duration::from_secs(1);
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 32;
@@ -45,6 +45,8 @@ struct Granted {
     map_version: u64,
     sent_at: Now,
     stamp: Time,
+    /// When the epoch's lease ends.
+    lease: Time,
 }
 
 struct Waiter<T> {
@@ -81,6 +83,18 @@ impl<T> Stamper<T> {
             self.want();
         }
         is_young.then_some(granted.stamp)
+    }
+
+    /// Like [`Stamper::stamp_for`], with the end of a lease. The homes would refuse one that time has `reached` already.
+    pub fn lease_for(&mut self, first_ask: u64, reached: Time, now: Now) -> Option<(Time, Time)> {
+        let stamp = self.stamp_for(first_ask, now)?;
+        let granted = self.granted?;
+        // An honest stamp is later than all that was known when it was asked for, so one more ask is enough.
+        let is_over = granted.lease <= reached;
+        if is_over && self.wanted <= granted.ask {
+            self.want();
+        }
+        (!is_over).then_some((stamp, granted.lease))
     }
 
     /// No stamp that is yet to be handed out is below this, if any ask is out.
@@ -170,8 +184,13 @@ impl<T> Coordinator<T> {
         let Some(place) = self.stamper.asks.iter().position(|ask| ask.number == number) else { return };
         let ask = &mut self.stamper.asks[place];
         let Some((leader, grant)) = ask.tally.count(from, term, grant) else { return };
-        let granted =
-            Granted { ask: number, sent_at: ask.sent_at, stamp: grant.stamp, map_version: grant.map_version };
+        let granted = Granted {
+            ask: number,
+            sent_at: ask.sent_at,
+            stamp: grant.stamp.time(),
+            lease: grant.lease.until.time(),
+            map_version: grant.map_version,
+        };
         if grant.map_version > self.view.map_version {
             self.beat_now();
         }
@@ -181,7 +200,7 @@ impl<T> Coordinator<T> {
         }
         self.stamper.asks.drain(..=place);
         self.stamper.granted = Some(granted);
-        self.shared.learn_time(grant.stamp);
+        self.shared.learn_time(granted.stamp);
         self.sweep_stamp_waiters();
         self.send_stamped_commits();
     }

@@ -7,9 +7,11 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use super::*;
+use crate::ceiling::Promised;
 use crate::compute::{Mode, Port, Try};
 use crate::ids::TryKey;
 use crate::layout::NodeInfo;
+use crate::lease::Lease;
 use crate::message::{Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
 use crate::ops::Op;
 use crate::serials::Serials;
@@ -55,12 +57,24 @@ impl World {
                 assert!(beat.readers.horizon >= self.readers.horizon);
                 self.readers = beat.readers;
                 self.stamps += 1;
-                Message::FromRoot(RootReply::Beaten { latest: Time::of_stamp(self.stamps), view })
+                Message::FromRoot(RootReply::Beaten {
+                    latest: Promised::forged(Time::of_stamp(self.stamps)),
+                    view,
+                })
             }
             Message::ToRoot(RootRequest::AskStamp { ask, .. }) => {
                 self.stamps += 1;
-                let (stamp, voters) = (Time::of_stamp(self.stamps), [0][..].into());
-                let grant = Grant { stamp, voters, view_version: 0, map_version: 0, fenced: false };
+                let stamp = Promised::forged(Time::of_stamp(self.stamps));
+                let lease =
+                    Lease { since: Time::ZERO, until: Promised::forged(Time::of_stamp(self.stamps + 1000)) };
+                let grant = Grant {
+                    stamp,
+                    lease,
+                    voters: [0][..].into(),
+                    view_version: 0,
+                    map_version: 0,
+                    fenced: false,
+                };
                 Message::FromRoot(RootReply::Stamp { ask, term: 1, grant: Some(grant) })
             }
             Message::WhoLeads(GroupId::Home(home)) | Message::ToHome(home, _)
@@ -80,7 +94,7 @@ impl World {
             }
             Message::ToHome(home, HomeRequest::Read(request, read)) => {
                 let bytes = vec![0; read.extents[0].len.into()].into();
-                let span = Span { from: Time::ZERO, until: Time::of_stamp(self.stamps) };
+                let span = Span { from: Time::ZERO, until: Promised::forged(Time::of_stamp(self.stamps)) };
                 Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor: None })
             }
             _ => return None,

@@ -33,7 +33,7 @@ impl Leader {
         state: &State,
         cx: &Context,
     ) -> Result<HomeReply, Blocked> {
-        self.reach(stamp, state)?;
+        let at = self.reach(stamp, state)?.at_most(stamp);
         let (pages, tenures) = (&state.pages, &state.books.tenures);
         if pages.absent_since() > stamp {
             return Err(Blocked::Refused(Refusal::Stale));
@@ -52,7 +52,7 @@ impl Leader {
             *runs.entry(page / PAGES_PER_RUN).or_default() |= 1 << (page % PAGES_PER_RUN);
         }
         runs.retain(|run, _| slots.binary_search(&tenures.slot_of(run * PAGES_PER_RUN)).is_ok());
-        Ok(HomeReply::Listing { request, slots, vague, runs: runs.into_iter().collect() })
+        Ok(HomeReply::Listing { request, at, slots, vague, runs: runs.into_iter().collect() })
     }
 
     pub(super) fn scan(
@@ -67,12 +67,12 @@ impl Leader {
         if !pages.iter().all(|&page| Extent::whole(page).is_valid()) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
-        self.reach(stamp, state)?;
+        let at = self.reach(stamp, state)?.at_most(stamp);
         let mut read = Read { when: When::Snapshot(stamp), extents: Default::default(), subscribe: false };
         let (mut masks, mut len_bytes) = (Vec::with_capacity(pages.len()), 0);
         for &page in pages {
             // A write that is still only prepared has left no trace on the lines' times.
-            self.holds_until(Extent::whole(page).into(), stamp, Time::MAX)?;
+            self.holds_until(Extent::whole(page).into(), stamp, at)?;
             let mask = match since <= self.held_from(page, stamp, state, cx)? {
                 true => LineMask::MAX,
                 false => state.pages.get(page).changed_lines(since),
@@ -88,6 +88,6 @@ impl Leader {
         let HomeReply::Data { request, bytes, .. } = self.read(waiter, &read, false, state, cx)? else {
             unreachable!("a read is answered with data")
         };
-        Ok(HomeReply::Changes { request, masks, bytes })
+        Ok(HomeReply::Changes { request, at, masks, bytes })
     }
 }

@@ -146,7 +146,12 @@ impl Leader {
             }
         }
         self.clock = self.clock.max(prepare.after);
-        self.clock.next().ok_or(Refusal::Stale)
+        let proposal = self.clock.next().ok_or(Refusal::Stale)?;
+        // The epoch may have been fenced by then, and this node would not know.
+        if proposal >= cx.lease().extend(prepare.lease) && !planted(Bug::LeaseIgnored) {
+            return Err(Refusal::Stale);
+        }
+        Ok(proposal)
     }
 
     fn check_lines(

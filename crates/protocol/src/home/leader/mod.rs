@@ -35,10 +35,10 @@ use super::locks::Locks;
 use super::state::{Command, State};
 use super::tenure::Tenure;
 use super::versions::Versions;
+use crate::ceiling::Promised;
 use crate::context::Context;
 use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
 use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, SlotPart, Way};
-use crate::planted::{Bug, planted};
 use crate::replica::Seat;
 use crate::status::ReplicaStatus;
 use crate::time::{Now, Time};
@@ -107,7 +107,7 @@ impl Leader {
             term,
             seat: Seat { reconfiguring: true, ..Seat::default() },
             clock: stamp,
-            logged_ceiling: state.books.ceiling,
+            logged_ceiling: state.books.ceiling.time(),
             inbox: Inbox::default(),
             batch: Unapplied::default(),
             next_beat: Now::ZERO,
@@ -148,8 +148,8 @@ impl Leader {
     }
 
     /// The latest time that this leader may promise anything about.
-    fn promised(&self, state: &State) -> Time {
-        if planted(Bug::NoCeiling) { self.clock } else { self.clock.min(state.books.ceiling) }
+    fn promised(&self, state: &State) -> Promised {
+        state.books.ceiling.cap(self.clock)
     }
 
     fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
@@ -187,11 +187,7 @@ impl Leader {
                     cx.send(from, wrap(asker, answer));
                 }
             }
-            HomeRequest::Load(part) => {
-                if !self.seat.out_of_room && (part.slot as usize) < state.books.tenures.slot_count() {
-                    self.batch.push(Command::Load(part));
-                }
-            }
+            HomeRequest::Load(part) => self.handle_load(part, cx),
             HomeRequest::Loaded { shipment, parts } => self.handle_loaded(from, shipment, parts, cx),
             HomeRequest::Testimony { key, from, testimony } => {
                 self.handle_testimony(key, from, testimony, state, cx)
@@ -225,9 +221,9 @@ impl Leader {
                     cx,
                 );
             }
-            Command::Load(SlotPart { from, slot, .. }) => {
+            Command::Load(SlotPart { slot, .. }) => {
                 state.apply(command);
-                self.acknowledge_load(from, slot, state, cx);
+                self.acknowledge_load(slot, state, cx);
             }
             Command::Age { .. } => {
                 self.versions.prepare_sweep(&mut state.pages);
@@ -239,7 +235,7 @@ impl Leader {
 
     pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Context) {
         // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
-        self.clock = self.clock.max(pulse.latest);
+        self.clock = self.clock.max(pulse.latest.time());
         self.purge_given(&pulse.readers, state, cx);
         self.versions.set_readers(&pulse.readers, cx.version_budget_bytes, &state.pages);
         self.oldest_reader = self
@@ -270,9 +266,11 @@ impl Leader {
         }
     }
 
-    fn settled_below(&self, state: &State) -> Time {
+    fn settled_below(&self, state: &State) -> Promised {
         let applied = state.prepared.values().map(|prepared| prepared.yes.proposal);
-        applied.chain(self.open.values().map(|open| open.proposal)).fold(self.promised(state), Time::min)
+        applied
+            .chain(self.open.values().map(|open| open.proposal))
+            .fold(self.promised(state), Promised::at_most)
     }
 
     pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Context) -> Vec<Bytes> {

@@ -21,10 +21,12 @@ use crate::context::Context;
 use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
 use crate::ids::{GroupId, HomeId, Peer, SlotId};
-use crate::message::{HomeRequest, Message, Readers, Shipment, SlotPart, Stray};
+use crate::message::{HomeRequest, Message, Readers, RootReply, Shipment, SlotPart, Stray};
+use crate::planted::{Bug, planted};
 use crate::replica::{Pace, StreamId, generation};
 use crate::space::PageNo;
 use crate::time::{Now, Time};
+use crate::view::Move;
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
 const RESEND_AFTER: Duration = Duration::from_millis(200);
@@ -116,12 +118,20 @@ impl Leader {
         }
     }
 
+    /// A deposed leader may have a fresh view, and yet a state in which it holds a slot that its home gave away long ago.
+    fn is_source(&self, slot: SlotId, to: &Move, state: &State, cx: &Context) -> bool {
+        let Tenure::Held { by_move: came, .. } = state.books.tenures.of_slot(slot) else { return false };
+        if planted(Bug::AnyHomeShips) {
+            return to.home != self.home && came < to.number;
+        }
+        let last_move = cx.view.moved.get(&slot).map_or(0, |moved| moved.number);
+        to.from == self.home && (last_move..to.number).contains(&came)
+    }
+
     fn begin_departure(&mut self, state: &mut State, cx: &mut Context) {
-        let is_ours = |(slot, by_move): (SlotId, u64)| matches!(state.books.tenures.of_slot(slot), Tenure::Held { by_move: came, .. } if came < by_move);
-        let mut moves = cx.view.moves.iter().filter(|(_, to)| to.home != self.home);
-        let Some((&slot, &to)) = moves.find(|&(&slot, to)| {
+        let Some((&slot, &to)) = cx.view.moves.iter().find(|&(&slot, to)| {
             self.departure.is_none()
-                && is_ours((slot, to.number))
+                && self.is_source(slot, to, state, cx)
                 && self.taken.iter().all(|taken| taken.0 != slot)
         }) else {
             return;
@@ -133,7 +143,12 @@ impl Leader {
         self.departure = Some(Departure {
             slot,
             to: to.home,
-            shipment: Shipment { by_move: to.number, term: self.term, attempt: self.shipments },
+            shipment: Shipment {
+                by_move: to.number,
+                from: self.home,
+                term: self.term,
+                attempt: self.shipments,
+            },
             pace: Pace { next_at: cx.now },
             // An empty first part makes the new home clear the slot, even if there is nothing to send.
             parts: VecDeque::from([Bytes::new()]),
@@ -193,12 +208,16 @@ impl Leader {
             if !it.parts.is_empty() {
                 (it.sent, it.receiver) = (0, None);
             }
+            if it.acknowledged == 0 {
+                // The new home takes nothing until its view lists the move, and it may be out of the root's reach.
+                let view = RootReply::Hearsay(Box::new(cx.view.clone()));
+                cx.send_to_hosts(GroupId::Home(it.to), &Message::FromRoot(view));
+            }
         }
         // Until the leader is known, only one part goes, to every replica.
         let window = if it.receiver.is_some() { MAX_PARTS_IN_FLIGHT } else { 1 };
         for (part, bytes) in (it.acknowledged..).zip(&it.parts).take(window).skip(it.sent) {
             let load = HomeRequest::Load(SlotPart {
-                from: self.home,
                 slot: it.slot,
                 shipment: it.shipment,
                 part,
@@ -250,9 +269,22 @@ impl Leader {
         }
     }
 
+    /// Logs the part only if the root has ordered that very move. Its place within the move is checked when it is applied.
+    pub(super) fn handle_load(&mut self, part: SlotPart, cx: &mut Context) {
+        let claimed = Move { number: part.shipment.by_move, from: part.shipment.from, home: self.home };
+        let is_trusted = planted(Bug::AnyHomeShips) || planted(Bug::ShipperTrusted);
+        if cx.view.moves.get(&part.slot) != Some(&claimed) && !is_trusted {
+            // The sender may have heard of the move first, and will send the part again.
+            cx.awaiting_view |= claimed.number > cx.view.version;
+        } else if !self.seat.out_of_room {
+            self.batch.push(Command::Load(part));
+        }
+    }
+
     /// Tells the old home how much has arrived.
-    pub(super) fn acknowledge_load(&self, from: HomeId, slot: SlotId, state: &State, cx: &mut Context) {
+    pub(super) fn acknowledge_load(&self, slot: SlotId, state: &State, cx: &mut Context) {
         if let Tenure::Arriving { shipment, parts } = state.books.tenures.of_slot(slot) {
+            let from = shipment.from;
             cx.send_to_hosts(
                 GroupId::Home(from),
                 &Message::ToHome(from, HomeRequest::Loaded { shipment, parts }),
@@ -265,6 +297,7 @@ impl Leader {
             // A zero that was prepared before the slot came must not be enacted on it.
             if let (Tenure::Arriving { shipment, .. }, Some(moved)) = (tenure, cx.view.moved.get(&slot))
                 && moved.number == shipment.by_move
+                && (moved.from == shipment.from || planted(Bug::AnyHomeShips))
                 && !self.locks.has_zeroes()
                 && self.taken.insert((slot, moved.number))
             {
@@ -295,6 +328,7 @@ impl Leader {
                 && self.taken.insert((slot, by_move))
             {
                 self.clock = self.clock.max(since);
+                self.feed.note_departure(|page| state.books.tenures.slot_of(page) == slot, since);
                 self.batch.push(Command::Tenure(slot, tenure));
             }
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 
 use super::Leader;
+use crate::ceiling::Promised;
 use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::locks::{Access, Mode};
@@ -132,9 +133,10 @@ impl Leader {
             }
             HomeRequest::Watch { read_at, lines, .. } => {
                 match self.check_unchanged(*read_at, lines, state, cx) {
-                    Ok(()) if cx.now >= parked.since + MAX_WATCH => {
-                        Ok(HomeReply::Confirmed { request: id, until: *read_at })
-                    }
+                    Ok(()) if cx.now >= parked.since + MAX_WATCH => Ok(HomeReply::Confirmed {
+                        request: id,
+                        until: self.promised(state).at_most(*read_at),
+                    }),
                     Ok(()) => Err(Blocked::Wait(lines.iter().map(|lines| lines.page).collect())),
                     Err(blocked) => Err(blocked),
                 }
@@ -167,12 +169,12 @@ impl Leader {
     }
 
     /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
-    pub(super) fn reach(&mut self, time: Time, state: &State) -> Result<Time, Blocked> {
+    pub(super) fn reach(&mut self, time: Time, state: &State) -> Result<Promised, Blocked> {
         if time.is_wild_beside(self.clock) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
         self.clock = self.clock.max(time);
-        Some(self.promised(state)).filter(|&until| until >= time).ok_or(Blocked::Wait(PageList::new()))
+        Some(self.promised(state)).filter(|until| until.time() >= time).ok_or(Blocked::Wait(PageList::new()))
     }
 
     /// The times for which this home knows the page. `for_latest`: they must have no end.
@@ -199,11 +201,11 @@ impl Leader {
     }
 
     /// How long these lines are sure to stay as they are, unless a prepared write may fall at or before `time`.
-    pub(super) fn holds_until(&self, lines: Lines, time: Time, until: Time) -> Result<Time, Blocked> {
+    pub(super) fn holds_until(&self, lines: Lines, time: Time, until: Promised) -> Result<Promised, Blocked> {
         match self.locks.earliest_write(lines) {
             Some(_) if planted(Bug::ReadIgnoresPreparedWrite) => Ok(until),
             Some(proposal) if proposal <= time => Err(Blocked::Wait(smallvec![lines.page])),
-            Some(proposal) => Ok(until.min(proposal.previous())),
+            Some(proposal) => Ok(until.at_most(proposal.previous())),
             None => Ok(until),
         }
     }
@@ -234,7 +236,7 @@ impl Leader {
         } else if !(held.from..=held.until).contains(&time) {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
-        let mut span = Span { until: self.reach(time, state)?.min(held.until), ..held };
+        let mut span = Span { from: held.from, until: self.reach(time, state)?.at_most(held.until) };
         if let When::Latest { age, claim: Claim::IfStarved, .. } = read.when {
             self.take_turn(waiter, read, age, Claim::IfContended, true, cx.now)?;
         } else if let When::Latest { age, claim, .. } = read.when {
@@ -259,8 +261,8 @@ impl Leader {
             }
         }
         if !is_current {
-            span = Span { from: time, until: time };
-        } else if span.from > span.until {
+            span = Span { from: time, until: span.until.at_most(time) };
+        } else if span.from > span.until.time() {
             return Err(Blocked::Wait(PageList::new()));
         }
         let pages = || read.extents.iter().map(|extent| extent.page);
@@ -282,7 +284,7 @@ impl Leader {
             self.answers_for(extent.page, true, state, cx)?;
             bytes.extend_from_slice(state.pages.read(extent));
         }
-        let span = Span { from: Time::ZERO, until: Time::ZERO };
+        let span = Span { from: Time::ZERO, until: Promised::NOTHING };
         Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor: None })
     }
 

@@ -196,7 +196,11 @@ impl Nemesis {
     /// Minutes pass for a compute node between its sections, so that it lets its witnesses forget.
     pub(super) fn age(&mut self, world: &mut World, compute: Peer) {
         for _ in 0..3 {
-            world.jump_clock(compute, 200 * SECOND);
+            // A longer jump would pass for a pause, which does not count.
+            for _ in 0..100 {
+                world.jump_clock(compute, SECOND);
+                world.run_for(100);
+            }
             self.hustle(world, 150 * MILLI);
         }
     }

@@ -1,0 +1,194 @@
+//! Checks every claim about logical time against the true history, whether or not a program ever relies on it.
+//!
+//! The checker sees only what reaches a program, and a wrong span may lie in a cache for long before it does. The oracle
+//! collects the spans of reads, the confirmations, the [`notices`], the lines of backups, and all that each cache believes
+//! after each round. When the world ends it rebuilds the [`history`], and judges those, the [`fences`] and the [`scribbles`].
+//!
+//! It may judge at any moment: a commit that nobody has decided yet still holds its locks, and no claim reaches past those.
+
+mod claims;
+mod fences;
+mod history;
+mod notices;
+mod scribbles;
+
+use holdfast_protocol::compute::Cache;
+use holdfast_protocol::ids::{TryId, TryKey};
+use holdfast_protocol::message::{Decision, HomeReply, HomeRequest, Period, RequestId, RootReply, When};
+use holdfast_protocol::planted::take_commits;
+use holdfast_protocol::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
+use holdfast_protocol::time::Span;
+use holdfast_protocol::view::SLOTS_PER_HOME;
+use holdfast_protocol::{HomeId, Message, Peer, View};
+use rustc_hash::FxHashMap;
+
+use self::claims::Claim;
+use self::fences::Fences;
+use self::history::{History, Prepares, Times, ZEROES};
+use self::notices::Notices;
+use super::{Letter, World};
+use crate::Micros;
+
+#[derive(Default)]
+pub struct Oracle {
+    prepares: Prepares,
+    times: Times,
+    keys: FxHashMap<TryId, TryKey>,
+    questions: FxHashMap<(Peer, RequestId), HomeRequest>,
+    claims: Vec<Claim>,
+    /// Each cached version's claim, by the address of its bytes, which the claim keeps alive.
+    cached: FxHashMap<usize, usize>,
+    notices: Notices,
+    fences: Fences,
+    listings: Vec<(Period, HomeReply)>,
+}
+
+impl World {
+    /// Fails unless all that has been claimed so far is true, and checks no more. A world does this when it is dropped. Call
+    /// it sooner if the history is about to be given up, or messages to be forged.
+    pub fn dismiss_oracle(&mut self) {
+        let Some(oracle) = self.oracle.take() else { return };
+        let history = History::new(&oracle.prepares, &oracle.times);
+        oracle.notices.judge(&history);
+        oracle.claims.iter().for_each(|claim| claim.judge(&history));
+        oracle.judge_listings(&history, (self.setup.layout.homes * SLOTS_PER_HOME) as usize);
+        oracle.fences.judge(&oracle.times);
+        scribbles::judge(&self.books.borrow().scribbles, &oracle.keys, &oracle.times, &history);
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.dismiss_oracle();
+        }
+    }
+}
+
+impl Oracle {
+    pub fn new() -> Oracle {
+        take_commits();
+        Oracle::default()
+    }
+
+    pub(super) fn hear(&mut self, &Letter { from, to, ref message }: &Letter, at: Micros) {
+        match message {
+            Message::ToHome(home, request) => self.hear_request(from, *home, request),
+            Message::FromHome(home, HomeReply::Notice(_, notice)) => self.notices.hear(*home, notice, at),
+            Message::FromHome(home, reply) => self.hear_reply(from, to, *home, reply, at),
+            Message::FromRoot(RootReply::Stamp { grant: Some(grant), .. }) => self.fences.note_grant(grant),
+            _ => {}
+        }
+    }
+
+    fn hear_request(&mut self, from: Peer, home: HomeId, request: &HomeRequest) {
+        match request {
+            HomeRequest::Prepare(prepare) => {
+                self.prepares.entry(prepare.key).or_default().insert(home, prepare.ops.clone());
+                let id = |serial| TryId { epoch: prepare.key.epoch, witness: home, serial };
+                self.keys.extend(prepare.witness.map(|witness| (id(witness.serial), prepare.key)));
+                self.fences.note_writer(prepare.key.epoch);
+            }
+            &HomeRequest::Decide(key, Decision::Commit(time)) => _ = self.times.insert(key, time),
+            HomeRequest::Read(id, _)
+            | HomeRequest::List(id, _)
+            | HomeRequest::Confirm { request: id, .. }
+            | HomeRequest::Scan { request: id, .. } => {
+                _ = self.questions.insert((from, *id), request.clone())
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_reply(&mut self, by: Peer, asker: Peer, home: HomeId, reply: &HomeReply, at: Micros) {
+        let (HomeReply::Data { request, .. }
+        | HomeReply::Listing { request, .. }
+        | HomeReply::Confirmed { request, .. }
+        | HomeReply::Changes { request, .. }) = reply
+        else {
+            return;
+        };
+        let Some(question) = self.questions.get(&(asker, *request)) else { return };
+        let claim = |kind, extent, span, bytes| Claim { kind, by, at, extent, span, bytes };
+        match (question, reply) {
+            (HomeRequest::Read(_, read), HomeReply::Data { bytes, span, cursor, .. })
+                if read.when != When::Peek =>
+            {
+                let (mut rest, span) = (bytes.clone(), Span::from(*span));
+                for &extent in &read.extents {
+                    self.claims.push(claim("read", extent, span, Some(rest.split_to(extent.len.into()))));
+                    if let Some(cursor) = *cursor {
+                        let current = Span { from: span.until, ..span };
+                        self.notices.subscribe(
+                            home,
+                            cursor,
+                            claim("notice", Extent::whole(extent.page), current, None),
+                        );
+                    }
+                }
+            }
+            (HomeRequest::Confirm { read_at, lines, .. }, HomeReply::Confirmed { until, .. }) => {
+                let span = Span { from: *read_at, until: until.time() };
+                let extents = lines.iter().flat_map(|lines| lines.extents());
+                self.claims.extend(extents.map(|extent| claim("confirmation", extent, span, None)));
+            }
+            (HomeRequest::Scan { period, pages, .. }, HomeReply::Changes { masks, bytes, .. }) => {
+                let mut rest = bytes.clone();
+                let at_stamp = Span { from: period.stamp, until: period.stamp };
+                let throughout = Span { from: period.since, until: period.stamp };
+                for (&page, &mask) in pages.iter().zip(masks) {
+                    for sent in (Lines { page, mask }).extents() {
+                        self.claims.push(claim("scan", sent, at_stamp, Some(rest.split_to(sent.len.into()))));
+                    }
+                    for left_out in (Lines { page, mask: !mask }).extents() {
+                        self.claims.push(claim("gap in a scan", left_out, throughout, None));
+                    }
+                }
+            }
+            (HomeRequest::List(_, period), _) => self.listings.push((*period, reply.clone())),
+            _ => {}
+        }
+    }
+
+    /// After each round of a node.
+    pub(super) fn look_at_node(&mut self, view: &View) {
+        self.times.extend(take_commits());
+        self.fences.look_at(view);
+    }
+
+    /// After each round of a compute node.
+    pub(super) fn look_into(&mut self, by: Peer, cache: &Cache, at: Micros) {
+        cache.show(|page, bytes, span| {
+            let extent = Extent::whole(page);
+            let index = *self.cached.entry(bytes.as_ptr() as usize).or_insert_with(|| {
+                self.claims.push(Claim {
+                    kind: "cached page",
+                    by,
+                    at,
+                    extent,
+                    span,
+                    bytes: Some(bytes.clone()),
+                });
+                self.claims.len() - 1
+            });
+            self.claims[index].widen(span, at);
+        });
+    }
+
+    fn judge_listings(&self, history: &History, slot_count: usize) {
+        for (Period { since, stamp }, listing) in &self.listings {
+            let HomeReply::Listing { slots, vague, runs, .. } = listing else { continue };
+            for page in history.pages().filter(|&page| slots.contains(&slot_of(page, slot_count))) {
+                let now = history.page_at(page, *stamp);
+                let is_listed = |&(run, mask): &(u64, u16)| {
+                    run == page / PAGES_PER_RUN && mask >> (page % PAGES_PER_RUN) & 1 == 1
+                };
+                let may_be_zeroed = vague.contains(&slot_of(page, slot_count)) && now == ZEROES;
+                assert!(
+                    now == history.page_at(page, *since) || runs.iter().any(is_listed) || may_be_zeroed,
+                    "false listing: page {page} changed between {since:?} and {stamp:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A fence has a place in the serial order, whether or not a home has heard of it (P4), and comes in time (P3).
+//!
+//! Nine nodes, of which the root's five have no replica of home 2.
+
+use holdfast_protocol::compute::{Failure, Mode};
+use holdfast_protocol::message::{RootReply, RootRequest};
+use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+
+use crate::stage::*;
+
+/// A word on home 2.
+const W: u64 = 2 * RUN_BYTES;
+/// The first compute node's.
+const EPOCH: u64 = 1;
+const P3_BOUND: Micros = 5 * SECOND;
+
+fn stage_nine() -> (World, Peer, Peer) {
+    let (mut world, a, b) = stage_with(Setup::new(9, 3, 3));
+    write(&mut world, a, W, 5);
+    (world, a, b)
+}
+
+fn is_news_from_root(letter: &Letter) -> bool {
+    matches!(letter.message, Message::FromRoot(RootReply::Pulse(_) | RootReply::CellPulse(_)))
+        && matches!(letter.to, Peer::Node(_))
+}
+
+fn is_fenced(world: &World) -> bool {
+    world.view().unwrap().is_fenced(EPOCH)
+}
+
+/// Home 2's nodes and the others cannot reach each other. Compute nodes reach both sides.
+fn part_home_2_from_the_root(world: &mut World) -> Vec<(Peer, Peer)> {
+    let view = world.view().unwrap();
+    let (home, others): (Vec<NodeId>, Vec<NodeId>) =
+        world.nodes().partition(|node| view.homes[2].members.contains(node));
+    assert!(view.root.members.iter().filter(|node| others.contains(node)).count() >= 3);
+    let pairs = home.iter().flat_map(|&one| others.iter().map(move |&other| (one, other)));
+    let links: Vec<_> = pairs.flat_map(|(one, other)| [(one, other), (other, one)]).collect();
+    let links: Vec<_> = links.into_iter().map(|(from, to)| (Peer::Node(from), Peer::Node(to))).collect();
+    world.cut(&links);
+    links
+}
+
+/// Has `peer` commit a 1 to [`W`], and returns the prepare, which has not arrived.
+fn hold_a_prepare(world: &mut World, peer: Peer) -> Letter {
+    world.intercept(|letter| is_prepare(letter, 2));
+    world.spawn(peer, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, W, 1);
+        attempt.commit().await
+    });
+    world.run_until_sent(SECOND, |letter| is_prepare(letter, 2)).expect("a prepare is sent");
+    world.stop_intercepting().remove(0)
+}
+
+fn assert_too_late(world: &mut World, prepare: &Letter) {
+    assert_eq!(world.leader(GroupId::Home(2)).map(Peer::Node), Some(prepare.to), "its leader still leads");
+    world.deliver(prepare);
+    let yes = world.run_until_sent(SECOND, is_yes);
+    assert!(yes.is_none(), "a dead program's prepare was accepted: {yes:?}");
+}
+
+#[test]
+pub fn a_word_that_was_read_unchanged_after_a_fence_stays_so() {
+    let (mut world, a, b) = stage_nine();
+    let prepare = hold_a_prepare(&mut world, a);
+    let links = part_home_2_from_the_root(&mut world);
+    world.kill(a, Death::PowerLoss);
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    assert_too_late(&mut world, &prepare);
+    world.mend(&links);
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+}
+
+/// The home goes on serving those who are alive (P5).
+#[test]
+pub fn a_fenced_write_is_not_applied_over_a_later_commit() {
+    let (mut world, a, b) = stage_nine();
+    let prepare = hold_a_prepare(&mut world, a);
+    let links = part_home_2_from_the_root(&mut world);
+    world.pause(a);
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    write(&mut world, b, W, 2);
+    assert_too_late(&mut world, &prepare);
+    world.mend(&links);
+    world.resume(a);
+    assert_eq!(read(&mut world, b, [W]), Ok([2]));
+}
+
+#[test]
+fn a_home_that_cannot_hear_the_root_serves_through_many_fences() {
+    let (mut world, _, b) = stage_nine();
+    part_home_2_from_the_root(&mut world);
+    for value in 0..5 {
+        let newcomer = world.attach();
+        write(&mut world, newcomer, W, value);
+        world.kill(newcomer, Death::Killed);
+        world.run_for(4 * SECOND);
+        assert_eq!(read(&mut world, b, [W]), Ok([value]));
+    }
+}
+
+/// The reader began before the fence, and has heard nothing from the root since. It learns of the fence only by reading
+/// what somebody wrote after it, at another home.
+#[test]
+fn a_try_that_saw_the_aftermath_of_a_fence_at_one_home_closes_the_others() {
+    let (mut world, a, b) = stage_nine();
+    let heir = world.attach();
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    world.kill(a, Death::PowerLoss);
+    world.run_for(2 * SECOND);
+    let (mut attempt, old) = open_and_get(&mut world, b, Mode::Writing, W);
+    assert_eq!(old, 5);
+    world.intercept(move |letter| letter.to == b && matches!(letter.message, Message::FromRoot(_)));
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    let taken_over = X + 2 * PAGE_BYTES as u64;
+    write(&mut world, heir, taken_over, 7);
+    assert_eq!(world.perform(b, async move |_| get(&mut attempt, taken_over).await), Ok(7));
+    assert_too_late(&mut world, &prepare);
+}
+
+#[test]
+fn a_fence_holds_through_cells() {
+    let mut setup = Setup::new(9, 3, 3);
+    setup.layout.cells = 3;
+    let (mut world, a, b) = stage_with(setup);
+    write(&mut world, a, W, 5);
+    let prepare = hold_a_prepare(&mut world, a);
+    let members = world.view().unwrap().homes[2].members.clone();
+    world.intercept(move |letter| {
+        is_news_from_root(letter) && members.iter().any(|&node| letter.to == Peer::Node(node))
+    });
+    world.kill(a, Death::PowerLoss);
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    let Peer::Node(leader) = prepare.to else { unreachable!("a node leads") };
+    assert!(!world.node(leader).unwrap().view().is_fenced(EPOCH), "the leader has not heard of the fence");
+    assert_too_late(&mut world, &prepare);
+}
+
+#[test]
+pub fn a_program_that_leaves_in_mid_commit_is_fenced_like_any_other() {
+    let (mut world, a, b) = stage_nine();
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    world.detach(a);
+    assert!(world.run_until(SECOND, is_fenced));
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    assert_too_late(&mut world, &prepare);
+}
+
+#[test]
+fn a_program_that_leaves_with_nothing_in_doubt_costs_others_no_try() {
+    let (mut world, a, b) = stage_nine();
+    let third = world.attach();
+    let prepare = hold_a_prepare(&mut world, b);
+    part_home_2_from_the_root(&mut world);
+    world.detach(a);
+    assert!(world.run_until(SECOND, is_fenced));
+    assert_eq!(read(&mut world, third, [W]), Ok([5]));
+    world.deliver(&prepare);
+    assert!(world.run_until_sent(SECOND, is_yes).is_some());
+}
+
+/// The stamps pass the try's own lease while its prepare is on the way, as they may for a large one on a narrow link.
+#[test]
+fn a_slow_prepare_of_a_live_program_outlasts_the_fence_of_another() {
+    let (mut world, a, b) = stage_nine();
+    let third = world.attach();
+    world.kill(a, Death::Killed);
+    world.run_for(2_800 * MILLI);
+    let prepare = hold_a_prepare(&mut world, b);
+    world.intercept(is_settling);
+    assert!(world.run_until(SECOND, is_fenced));
+    assert_eq!(read(&mut world, third, [W]), Ok([5]));
+    world.run_for(200 * MILLI);
+    world.deliver(&prepare);
+    assert!(world.run_until_sent(SECOND, is_yes).is_some());
+}
+
+fn kill_root_leader(world: &mut World) -> NodeId {
+    let leader = world.leader(GroupId::Root).expect("the root has a leader");
+    world.kill(Peer::Node(leader), Death::PowerLoss);
+    leader
+}
+
+/// The root is away for longer than the bound, so it cannot have fenced anybody when it serves again.
+#[test]
+pub fn a_dead_programs_try_is_settled_in_time_though_the_root_was_away() {
+    let (mut world, a, b) = stage_nine();
+    let prepare = hold_a_prepare(&mut world, a);
+    world.kill(a, Death::PowerLoss);
+    let view = world.view().unwrap();
+    let away: Vec<_> =
+        view.root.members.iter().copied().filter(|node| !view.homes[2].members.contains(node)).collect();
+    away.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(P3_BOUND);
+    start_all(&mut world, away);
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    world.run_for(300 * MILLI);
+    assert!(!is_fenced(&world));
+    assert_too_late(&mut world, &prepare);
+}
+
+#[test]
+pub fn a_failover_of_the_root_does_not_put_a_fence_off() {
+    for failover_at in (0..3_000).step_by(290).map(|ms| ms * MILLI) {
+        let (mut world, a, _) = stage_nine();
+        world.kill(a, Death::PowerLoss);
+        world.run_for(failover_at);
+        kill_root_leader(&mut world);
+        assert!(world.run_until(P3_BOUND - failover_at, is_fenced), "failover after {failover_at} us");
+        assert_eq!(world.view().unwrap().computes.len(), 1, "the other lives on");
+    }
+}
+
+#[test]
+pub fn a_dead_programs_last_beats_do_not_put_its_fence_off() {
+    let (mut world, a, _) = stage_nine();
+    let is_beat = move |letter: &Letter| {
+        letter.from == a && matches!(letter.message, Message::ToRoot(RootRequest::Beat(_)))
+    };
+    world.run_for(SECOND);
+    world.intercept(is_beat);
+    world.run_for(200 * MILLI);
+    world.kill(a, Death::Killed);
+    world.run_for(2_500 * MILLI);
+    world.stop_intercepting().iter().for_each(|beat| world.deliver(beat));
+    assert!(world.run_until(P3_BOUND - 2_500 * MILLI, is_fenced));
+}
+
+#[test]
+fn a_program_that_was_silent_for_a_while_is_not_fenced_by_the_next_root_leader() {
+    let (mut world, a, _) = stage_nine();
+    let mut attempt = write_both(&mut world, a);
+    world.pause(a);
+    world.run_for(2_700 * MILLI);
+    kill_root_leader(&mut world);
+    world.resume(a);
+    world.run_for(P3_BOUND);
+    assert!(!is_fenced(&world));
+    assert_ne!(world.perform(a, async move |_| attempt.commit().await), Err(Failure::Fenced));
+}
