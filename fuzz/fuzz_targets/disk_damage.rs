@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record, Replay};
+use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record, Remains, Replay};
 use holdfast_storage::{Config, Disk, Identity, MemoryDisk, Storage};
 
 const IDENTITY: Identity = Identity { cluster: 1, node: 0 };
@@ -26,7 +26,8 @@ fn entry(index: u64) -> Record {
 }
 
 fn data(index: u64) -> Bytes {
-    vec![index as u8; index as usize * 13].into()
+    // No chunk of a home begins so, and storage therefore salvages none of it.
+    vec![index as u8 + 2; index as usize * 13].into()
 }
 
 static SOUND: LazyLock<MemoryDisk> = LazyLock::new(|| {
@@ -69,7 +70,11 @@ impl Replay for Seen {
         self.damaged = true;
     }
 
-    fn log_damaged(&mut self, _: GroupId) {
+    fn pages_lost(&mut self, _: GroupId, _: Vec<u64>) {
+        self.damaged = true;
+    }
+
+    fn set_aside(&mut self, _: GroupId, _: Remains) {
         self.damaged = true;
     }
 }

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use holdfast_protocol::disk::Scrub;
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::orders::Duty;
 use holdfast_protocol::space::PAGE_BYTES;
-use holdfast_protocol::status::{NodeStatus, ReplicaStatus, Standing};
+use holdfast_protocol::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
 use holdfast_protocol::view::GroupView;
 use holdfast_protocol::{Epoch, GroupId, HomeId, Layout, NodeId, Term};
 use serde::Serialize;
@@ -17,7 +18,7 @@ use crate::{Answer, Survey};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
-    /// The root and every home have a leader, and all their replicas are caught up.
+    /// The root and every home have a leader, all their replicas are caught up and agree, and no disk is known to be damaged.
     pub healthy: bool,
     /// How many more may fail, whichever they are, with everything still served.
     pub machines_may_fail: usize,
@@ -44,6 +45,10 @@ pub struct Node {
     pub problem: Option<String>,
     /// What the operator has ordered for it.
     pub duty: Option<&'static str>,
+    /// What the search for damage on its disk has found since it started.
+    pub scrub: Option<Scrub>,
+    /// How often one of its replicas has differed from a majority, and was copied afresh. Suspect its memory.
+    pub replicas_outvoted: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -75,6 +80,8 @@ pub enum GroupState {
     /// Too many of its copies are gone for it to go on by itself.
     Lost,
     Leaderless,
+    /// Its replicas' contents differ, and no majority agrees.
+    Disputed,
     /// It has a leader, and some replica is not caught up.
     Degraded,
     Healthy,
@@ -98,6 +105,8 @@ pub struct Group {
     /// Counted by the leader since it was elected.
     pub commits: u64,
     pub conflicts: u64,
+    /// How often its leader has finished comparing the replicas' contents.
+    pub comparisons: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -105,6 +114,8 @@ pub struct Behind {
     pub node: NodeId,
     /// What it is doing, in words.
     pub progress: String,
+    /// Set while its copy on the disk is damaged.
+    pub repair: Option<RepairStatus>,
 }
 
 /// A process, which may hold several epochs.
@@ -133,7 +144,8 @@ impl Status {
         let groups = || homes.iter().map(|home| &home.group).chain(Some(&root));
         let infos = survey.view.node_ids().map(|id| &survey.view.nodes[id as usize]);
         Status {
-            healthy: groups().all(|group| group.state == GroupState::Healthy),
+            healthy: groups().all(|group| group.state == GroupState::Healthy)
+                && survey.statuses().all(|status| status.scrub.unhealed == 0),
             machines_may_fail: groups().map(|group| group.machines_may_fail).min().unwrap_or(0),
             nodes_may_fail: groups().map(|group| group.nodes_may_fail).min().unwrap_or(0),
             machines: tally(infos.map(NodeInfo::machine)).len(),
@@ -157,9 +169,7 @@ impl Status {
 impl Node {
     fn new(id: NodeId, survey: &Survey) -> Node {
         let (state, problem) = match &survey.answers[id as usize] {
-            Answer::Status(status) => {
-                (NodeState::Up, status.disk_low.then(|| "its disk is nearly full".into()))
-            }
+            Answer::Status(status) => (NodeState::Up, ailments(status)),
             Answer::NotRunning => (NodeState::Down, Some("not running".into())),
             Answer::Silent => (NodeState::Down, Some("no answer: paused, cut off or powered off".into())),
             Answer::Denied(why) => (NodeState::Down, Some(why.to_string())),
@@ -170,8 +180,37 @@ impl Node {
             Duty::DueToRestart => Some("due to restart"),
             Duty::Serving | Duty::Removed => None,
         };
-        Node { id, address: survey.view.nodes[id as usize].address.clone(), state, problem, duty }
+        let status = survey.status_of(id);
+        Node {
+            id,
+            address: survey.view.nodes[id as usize].address.clone(),
+            state,
+            problem,
+            duty,
+            scrub: status.map(|status| status.scrub),
+            replicas_outvoted: status.map_or(0, |status| status.replicas_outvoted),
+        }
     }
+}
+
+fn ailments(status: &NodeStatus) -> Option<String> {
+    let mut ailments = Vec::new();
+    if status.disk_low {
+        ailments.push("its disk is nearly full".into());
+    }
+    if status.scrub.unhealed > 0 {
+        ailments.push("its disk has damage, which is being written over".into());
+    } else if status.scrub.damage_found > 0 {
+        ailments.push("its disk had damage, now healed: watch it".into());
+    }
+    if status.scrub.set_aside_bytes > 0 {
+        let bytes = bytesize::ByteSize(status.scrub.set_aside_bytes);
+        ailments.push(format!("it keeps {bytes} of damaged files until they are repaired"));
+    }
+    if status.replicas_outvoted > 0 {
+        ailments.push("a replica here differed from its peers, and was given up: check its memory".into());
+    }
+    (!ailments.is_empty()).then(|| ailments.join("; "))
 }
 
 impl Group {
@@ -195,6 +234,7 @@ impl Group {
                 && answers.get(node).is_some_and(|replica| replica.standing.is_confirmed())
         });
         let state = match leader {
+            _ if leading.is_some_and(|leading| leading.comparisons.is_disputed) => GroupState::Disputed,
             Some(_) if behind.is_empty() => GroupState::Healthy,
             Some(_) => GroupState::Degraded,
             None if answers.values().any(|replica| replica.standing == Standing::Lost) => GroupState::Lost,
@@ -208,7 +248,7 @@ impl Group {
                 None if survey.status_of(node).is_some() => "has not started the replica".into(),
                 None => "is down".into(),
             };
-            Behind { node, progress }
+            Behind { node, progress, repair: answers.get(&node).and_then(|replica| replica.repair) }
         });
         Group {
             state,
@@ -221,6 +261,7 @@ impl Group {
             prepared: leading.map_or(0, |leading| leading.prepared),
             commits: leading.map_or(0, |leading| leading.commits),
             conflicts: leading.map_or(0, |leading| leading.conflicts),
+            comparisons: leading.map_or(0, |leading| leading.comparisons.passes),
             replicas,
             caught_up,
         }
@@ -245,6 +286,16 @@ fn tally<'a>(names: impl Iterator<Item = &'a str>) -> BTreeMap<&'a str, usize> {
 }
 
 fn progress(replica: &ReplicaStatus, leading: Option<&ReplicaStatus>) -> String {
+    match replica.repair {
+        Some(RepairStatus { lost_pages, missing_entries }) if lost_pages + missing_entries > 0 => {
+            format!("is damaged, and seeks {lost_pages} pages and {missing_entries} log entries")
+        }
+        Some(_) => format!("is damaged, and {}", standing_in_words(replica, leading)),
+        None => standing_in_words(replica, leading),
+    }
+}
+
+fn standing_in_words(replica: &ReplicaStatus, leading: Option<&ReplicaStatus>) -> String {
     match (replica.standing, leading) {
         (Standing::Lost, _) => "knows that too many copies are gone".into(),
         (Standing::Probing, _) => "has restarted and waits to hear from its peers".into(),

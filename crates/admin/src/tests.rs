@@ -47,6 +47,8 @@ impl Scene {
                     commits: 0,
                     conflicts: 0,
                     hottest: Vec::new(),
+                    repair: None,
+                    comparisons: Default::default(),
                 });
             }
         }

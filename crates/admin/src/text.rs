@@ -31,6 +31,8 @@ impl Status {
             "LOST: too many copies of the root are gone. See `holdfast force --help`.".into()
         } else if lost > 0 {
             format!("LOST: too many copies of {lost} of {all} homes are gone. See `holdfast force --help`.")
+        } else if self.groups().any(|(_, group)| group.state == GroupState::Disputed) {
+            "DISPUTED: replicas differ and no majority agrees, so answers may be wrong. See docs/operations.md.".into()
         } else if self.root.leader.is_none() {
             "UNAVAILABLE: the root has no leader, so no section can begin.".into()
         } else if leaderless > 0 {
@@ -63,7 +65,23 @@ impl Status {
         }
         let percent = self.used_bytes as f64 * 100.0 / self.space_bytes as f64;
         let (used, space) = (ByteSize(self.used_bytes), ByteSize(self.space_bytes));
-        writeln!(f, "  space    {used} of {space} used ({percent:.0}%)")
+        writeln!(f, "  space    {used} of {space} used ({percent:.0}%)")?;
+        self.write_checks(f)
+    }
+
+    /// What they find is in the lists below.
+    fn write_checks(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let scrubbed = self.nodes.iter().filter(|node| node.scrub.is_some_and(|it| it.passes > 0)).count();
+        let replicated = || self.groups().filter(|(_, group)| group.replicas.len() > 1);
+        let compared = replicated().filter(|(_, group)| group.comparisons > 0).count();
+        if scrubbed + compared == 0 {
+            return Ok(());
+        }
+        let (nodes, groups) = (self.nodes.len(), replicated().count());
+        writeln!(
+            f,
+            "  checks   {scrubbed} of {nodes} disks scrubbed, replicas compared in {compared} of {groups} groups"
+        )
     }
 
     fn node_rows(&self) -> Vec<String> {
@@ -82,6 +100,7 @@ impl Status {
         let rows = groups.into_iter().map(|(id, group)| {
             let lead = match (group.state, group.leader) {
                 (GroupState::Lost, _) => "LOST".into(),
+                (GroupState::Disputed, _) => "DISPUTED".into(),
                 (_, None) => "no leader".into(),
                 (_, Some(node)) => format!("led by {node}"),
             };

@@ -1,4 +1,4 @@
-//! Storage's three parts, each on a thread, so that neither a checkpoint nor housekeeping delays a flush.
+//! Storage's parts, on four threads, so that neither a checkpoint nor housekeeping delays a flush.
 //!
 //! The channels are bounded by their users. The server stops taking input at [`MAX_UNFLUSHED_BYTES`], the
 //! protocol sends a file's next chunk only when an earlier one is written, and each op has one answer.
@@ -8,8 +8,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, Instant};
 
+use holdfast_protocol::GroupId;
 use holdfast_protocol::disk::{DiskEvent, DiskOp, Record};
-use holdfast_storage::{Checkpoints, Keeper, Log, Result, Storage};
+use holdfast_storage::{Checkpoints, Keeper, Log, Recall, Result, Scrubber, Storage};
 use holdfast_transport::Waker;
 
 use crate::Error;
@@ -17,7 +18,9 @@ use crate::metrics::Metrics;
 
 /// A last resort: the protocol stops taking entries at half of this.
 const MAX_UNFLUSHED_BYTES: u64 = 256 << 20;
-/// A log that has been quiet for this long gets its end marked.
+/// Until its end is marked, damage to the log's last frame passes for a torn write. So a lull is enough for a mark.
+const LULL: Duration = Duration::from_millis(5);
+/// After this long the mark is flushed too.
 const QUIET: Duration = Duration::from_secs(1);
 /// How often batches that wait for a segment or for room are tried again.
 const RETRY: Duration = Duration::from_millis(2);
@@ -25,10 +28,20 @@ const RETRY: Duration = Duration::from_millis(2);
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 
 type Batch = (u64, Vec<Record>);
+/// A [`DiskOp::Read`].
+type Read = (GroupId, u64, usize);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mark {
+    Missing,
+    Written,
+    Flushed,
+}
 
 pub(crate) struct DiskThreads {
     log: Sender<Batch>,
     checkpoints: Sender<DiskOp>,
+    reader: Sender<Read>,
     answers: Receiver<Result<DiskEvent>>,
     /// Each unflushed batch's number and size.
     unflushed: VecDeque<(u64, u64)>,
@@ -74,13 +87,15 @@ impl DiskThreads {
     ) -> std::result::Result<DiskThreads, Error> {
         let (log, batches) = channel();
         let (checkpoints, ops) = channel();
+        let (reader, reads) = channel();
         let (nudge, nudges) = sync_channel(1);
         let (sender, answers) = channel();
         let back = Answers { sender, waker };
         back.spawn("log", move |back| run_log(storage.log, &batches, &nudge, back, &metrics))?;
         back.spawn("checkpoints", move |back| run_checkpoints(storage.checkpoints, &ops, back))?;
         back.spawn("keeper", move |back| run_keeper(storage.keeper, &nudges, back))?;
-        Ok(DiskThreads { log, checkpoints, answers, unflushed: VecDeque::new(), unflushed_bytes: 0 })
+        back.spawn("reader", move |back| run_reader(storage.recall, storage.scrubber, &reads, back))?;
+        Ok(DiskThreads { log, checkpoints, reader, answers, unflushed: VecDeque::new(), unflushed_bytes: 0 })
     }
 
     /// A thread that is gone has left its error for [`DiskThreads::next_event`], so sends need no check.
@@ -92,6 +107,7 @@ impl DiskThreads {
                 self.unflushed_bytes += bytes;
                 let _ = self.log.send((batch, records));
             }
+            DiskOp::Read { group, from, most_bytes } => drop(self.reader.send((group, from, most_bytes))),
             op => drop(self.checkpoints.send(op)),
         }
     }
@@ -115,7 +131,7 @@ impl DiskThreads {
 
     /// Lets the threads finish what they were given, and waits for them.
     pub fn stop(self) -> Result<()> {
-        drop((self.log, self.checkpoints));
+        drop((self.log, self.checkpoints, self.reader));
         let deadline = Instant::now() + STOP_PATIENCE;
         while let Ok(answer) = self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
             answer?;
@@ -136,14 +152,22 @@ fn run_log(
     answers: &Answers,
     metrics: &Metrics,
 ) -> Result<()> {
-    let mut marked = true;
+    let mut mark = Mark::Flushed;
     loop {
-        let patience = if log.is_idle() { QUIET } else { RETRY };
+        let patience = match mark {
+            _ if !log.is_idle() => RETRY,
+            Mark::Missing => LULL,
+            Mark::Written | Mark::Flushed => QUIET,
+        };
         match batches.recv_timeout(patience) {
             Ok((batch, records)) => log.append(batch, records),
-            Err(RecvTimeoutError::Timeout) if log.is_idle() && !marked => {
+            Err(RecvTimeoutError::Timeout) if log.is_idle() && mark == Mark::Missing => {
+                log.mark_end_lazily()?;
+                mark = Mark::Written;
+            }
+            Err(RecvTimeoutError::Timeout) if log.is_idle() && mark == Mark::Written => {
                 log.mark_end()?;
-                marked = true;
+                mark = Mark::Flushed;
             }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return log.mark_end(),
@@ -160,7 +184,7 @@ fn run_log(
                 break;
             }
             metrics.note_flush(began.elapsed());
-            marked = false;
+            mark = Mark::Missing;
             std::thread::sleep(log.period().saturating_sub(began.elapsed()));
         }
     }
@@ -182,5 +206,22 @@ fn run_keeper(mut keeper: Keeper, nudges: &Receiver<()>, answers: &Answers) -> R
         if nudges.recv_timeout(keeper.patience()) == Err(RecvTimeoutError::Disconnected) {
             return Ok(());
         }
+    }
+}
+
+fn run_reader(
+    mut recall: Recall,
+    mut scrubber: Scrubber,
+    reads: &Receiver<Read>,
+    answers: &Answers,
+) -> Result<()> {
+    let origin = Instant::now();
+    loop {
+        match reads.recv_timeout(Scrubber::PERIOD) {
+            Ok((group, from, most_bytes)) => answers.send(Ok(recall.read(group, from, most_bytes))),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+        scrubber.step(origin.elapsed()).into_iter().for_each(|event| answers.send(Ok(event)));
     }
 }

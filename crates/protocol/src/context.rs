@@ -105,7 +105,11 @@ pub(crate) struct Context {
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,
+    /// Part of the log could not be read, so the disk may hold a replica that it seems not to.
+    pub disk_in_doubt: bool,
     pub has_met_contradiction: bool,
+    /// How often a replica here has differed from a majority.
+    pub replicas_outvoted: u64,
     /// The one home whose copy this node is receiving; a copy doubles that group's memory for a while.
     pub receiving: Option<GroupId>,
     /// How many replicas this node has, and at least 1.
@@ -140,7 +144,9 @@ impl Context {
             slack: Now::ZERO,
             disk_low: false,
             disk_behind: false,
+            disk_in_doubt: false,
             has_met_contradiction: false,
+            replicas_outvoted: 0,
             receiving: None,
             replica_count: 1,
             log_budget_bytes: config.memory_budget_bytes / 16,

@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::home::ChunkContent;
 use crate::ids::{GroupId, NodeId, Term};
+use crate::space::PageNo;
 
 /// Names a checkpoint file. Never reused.
 pub type FileId = u64;
@@ -40,7 +42,46 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// One record of the log. Storage looks only at the group, and at whether it is a `Base` or a `Drop`.
+/// Which entries a log has, without their data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The entries up to this one are in the checkpoint.
+    pub base: Position,
+    /// The first entry of each term that is later than the base's.
+    pub terms: Vec<Position>,
+    pub last: Position,
+    /// The entries up to this index are known to be committed.
+    pub commit: u64,
+}
+
+impl Outline {
+    pub fn after(base: Position) -> Outline {
+        Outline { base, terms: Vec::new(), last: base, commit: base.index }
+    }
+
+    /// Adds an entry, replacing any from its index on.
+    pub fn put(&mut self, at: Position) {
+        self.terms.retain(|first| first.index < at.index);
+        if self.terms.last().unwrap_or(&self.base).term != at.term {
+            self.terms.push(at);
+        }
+        self.last = at;
+    }
+
+    /// Of the base, or of an entry after it.
+    pub fn position(&self, index: u64) -> Option<Position> {
+        let first = self.terms.iter().rfind(|first| first.index <= index).unwrap_or(&self.base);
+        (self.base.index..=self.last.index).contains(&index).then_some(Position { term: first.term, index })
+    }
+
+    /// The last position of each term, oldest first.
+    pub fn term_ends(&self) -> impl Iterator<Item = Position> + '_ {
+        let before = self.terms.iter().filter_map(|first| self.position(first.index.checked_sub(1)?));
+        before.chain([self.last])
+    }
+}
+
+/// One record of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// Voids the group's earlier records and checkpoint. Its state is now `file` (none: empty), which holds
@@ -52,6 +93,9 @@ pub enum Record {
     Entry { group: GroupId, entry: Entry },
     /// Voids the group's records and checkpoint: the replica has moved away.
     Drop { group: GroupId },
+    /// The replica goes on without logging, so what the disk holds of it must never again count as whole. It is kept until
+    /// the next base, since peers may need parts of it. `is_wrong`: the state in it differs from theirs, and is of no use.
+    Forfeit { group: GroupId, is_wrong: bool },
 }
 
 impl Record {
@@ -60,6 +104,7 @@ impl Record {
             Record::Base { group, .. }
             | Record::State { group, .. }
             | Record::Entry { group, .. }
+            | Record::Forfeit { group, .. }
             | Record::Drop { group } => group,
         }
     }
@@ -76,6 +121,10 @@ pub enum DiskOp {
     Seal { file: FileId },
     /// Deletes a file that no base names.
     Discard { file: FileId },
+    /// Reads the group's entries back from this index on, until one is missing or there are `most_bytes`.
+    Read { group: GroupId, from: u64, most_bytes: usize },
+    /// After [`Replay::end_is_unknown`]: each group of this node has a good copy now, so what was kept in doubt may go.
+    ForgetUnreadable,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,7 +144,7 @@ pub enum DiskEvent {
     FileFailed {
         file: FileId,
     },
-    /// The log is near its limit, and this group's base is the oldest. May be repeated.
+    /// The log is near its limit and this group's base is the oldest, or its files are damaged. May be repeated.
     CheckpointWanted {
         group: GroupId,
         /// Unless this is set, the checkpoint need only be written a little faster than the log.
@@ -105,15 +154,54 @@ pub enum DiskEvent {
     Room {
         low: bool,
     },
+    /// Answers a [`DiskOp::Read`].
+    Read {
+        group: GroupId,
+        from: u64,
+        outline: Option<Outline>,
+        entries: Vec<Entry>,
+    },
+    Scrubbed(Scrub),
+    /// A block that the disk refused at the start can be read now, so another start would find more.
+    Readable,
+}
+
+/// What the search for damage on a node's disk has found since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrub {
+    /// Over all that a start would read.
+    pub passes: u64,
+    pub checked_bytes: u64,
+    /// How many times a file was found damaged.
+    pub damage_found: u64,
+    /// The groups that still wait for the checkpoint that heals them.
+    pub unhealed: u64,
+    /// The files that are kept for replicas under repair.
+    pub set_aside_bytes: u64,
+}
+
+/// What a damaged group should have had on the disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remains {
+    pub outline: Outline,
+    /// Its last [`Record::State`].
+    pub state: Option<Record>,
+    /// The replica is known to have written and promised nothing later.
+    pub is_final: bool,
 }
 
 /// Receives a node's durable state as it starts: for each group its last base, then that base's chunks,
-/// then the records that follow the base. Different groups' calls may interleave.
+/// then the records that follow the base, up to the first that may be missing. Different groups' calls may interleave.
 pub trait Replay {
+    /// Said first, if at all: part of the log cannot be read, and may hold groups that go unmentioned.
+    fn end_is_unknown(&mut self) {}
     fn record(&mut self, record: Record);
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
-    /// The group's checkpoint is damaged or missing. Nothing more is said of the group.
+    /// In place of a damaged part of a chunk: the pages that it was about.
+    fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>);
+    /// The group's checkpoint is missing or beyond salvage, so its chunks so far are of no use. No records follow.
     fn checkpoint_damaged(&mut self, group: GroupId);
-    /// Records of this group that were flushed may be unreadable. Nothing more is said of the group.
-    fn log_damaged(&mut self, group: GroupId);
+    /// The last word on a group that is not known to be whole. Its files are kept until its next base or drop, and
+    /// until then it must log nothing but [`Record::Forfeit`].
+    fn set_aside(&mut self, group: GroupId, remains: Remains);
 }

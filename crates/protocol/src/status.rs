@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
-use crate::disk::{Members, Position};
+use crate::disk::{Members, Position, Scrub};
 use crate::ids::{Epoch, GroupId, NodeId, Term};
 use crate::view::View;
 
@@ -12,6 +12,9 @@ pub struct NodeStatus {
     pub node: NodeId,
     pub replicas: Vec<ReplicaStatus>,
     pub disk_low: bool,
+    pub scrub: Scrub,
+    /// How often one of its replicas has differed from a majority, since the node started.
+    pub replicas_outvoted: u64,
     /// The node's copy of the view, if it was asked for.
     pub view: Option<Box<View>>,
     /// From the root's leader: each live epoch's open sections.
@@ -61,4 +64,25 @@ pub struct ReplicaStatus {
     pub conflicts: u64,
     /// From a leader: the offsets of the lines that caused most conflicts lately, with their counts.
     pub hottest: Vec<(u64, u64)>,
+    /// Set while its copy on the disk is damaged. Until its peers' word makes it start afresh, `last`, `applied` and `pages` are
+    /// those of what it has salvaged.
+    pub repair: Option<RepairStatus>,
+    pub comparisons: Comparisons,
+}
+
+/// What a damaged replica is known to lack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairStatus {
+    pub lost_pages: u64,
+    /// From the first that it has not found to the last that it had.
+    pub missing_entries: u64,
+}
+
+/// What a leader has learnt by comparing the replicas' contents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparisons {
+    /// How often it has come to the last page.
+    pub passes: u64,
+    /// Replicas differ, and no majority agrees.
+    pub is_disputed: bool,
 }

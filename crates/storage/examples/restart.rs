@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{DiskOp, Entry, Members, Position, Record, Replay};
+use holdfast_protocol::disk::{DiskOp, Entry, Members, Position, Record, Remains, Replay};
 use holdfast_storage::{Config, Identity, RealDisk, Storage};
 
 const GROUPS: u32 = 4;
@@ -32,8 +32,12 @@ impl Replay for Count {
         panic!("the checkpoint of {group} is damaged");
     }
 
-    fn log_damaged(&mut self, group: GroupId) {
-        panic!("the log of {group} is damaged");
+    fn pages_lost(&mut self, group: GroupId, _: Vec<u64>) {
+        self.checkpoint_damaged(group);
+    }
+
+    fn set_aside(&mut self, group: GroupId, _: Remains) {
+        panic!("{group} is damaged");
     }
 }
 

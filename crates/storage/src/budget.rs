@@ -9,7 +9,8 @@
 
 use holdfast_protocol::GroupId;
 
-use crate::ledger::{Base, Ledger};
+use crate::catalogue::Base;
+use crate::ledger::Ledger;
 use crate::neighbours::Note;
 
 const LOG_PERCENT_OF_DATA: u64 = 400;
@@ -83,7 +84,7 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(config: &Config, ledger: &Ledger, free_bytes: u64, neighbours: &[Note]) -> Budget {
-        let bases = || ledger.catalogue.0.values();
+        let bases = || ledger.catalogue.all();
         let theirs = |part: fn(&Note) -> u64| neighbours.iter().map(part).sum::<u64>();
         let passing_bytes = ledger.unnamed_checkpoint_bytes();
         let held_bytes = ledger.log_bytes() + ledger.checkpoint_bytes.values().sum::<u64>() - passing_bytes;
@@ -177,7 +178,7 @@ impl Budget {
 
     /// Whether the group's checkpoint would fit if it began now.
     pub fn has_room_for(&self, ledger: &Ledger, group: GroupId) -> bool {
-        ledger.bytes_of(&ledger.catalogue.0[&group]) <= self.own_room_bytes
+        ledger.bytes_of(&ledger.catalogue.bases[&group]) <= self.own_room_bytes
     }
 
     pub fn urgency(&self, ledger: &Ledger) -> u64 {
@@ -200,22 +201,26 @@ impl Budget {
 
     /// A checkpoint that is small beside the slack, such as the root's, need not wait.
     pub fn needs_turn(&self, ledger: &Ledger, group: GroupId) -> bool {
-        let base = &ledger.catalogue.0[&group];
+        let base = &ledger.catalogue.bases[&group];
         self.takes_turns && ledger.bytes_of(base) + base.logged_bytes > self.slack_bytes / 16
     }
 
-    /// The group to checkpoint now, if any: always the one with the oldest base.
+    /// The group to checkpoint now, if any: one that is damaged on the disk, or else the one with the oldest base.
     ///
     /// Each base is due when three quarters of the limit lie after it, which leaves time to write the
     /// checkpoint, or half if it must wait for its turn. Bases that would fall due together are brought forward, one even step apart.
     pub fn checkpoint_due(&self, ledger: &Ledger, log_is_stuck: bool) -> Option<GroupId> {
+        let rotten = ledger.catalogue.bases.iter().find(|(_, base)| base.is_rotten);
+        if let Some((&group, _)) = rotten.filter(|(group, _)| self.has_room_for(ledger, **group)) {
+            return Some(group);
+        }
         let (group, base) = ledger.catalogue.oldest()?;
-        let frees_nothing = base.place.segment >= ledger.written.back()?.number;
+        let frees_nothing = base.place.spot.segment >= ledger.written.back()?.number;
         if frees_nothing {
             return None;
         }
         let mut ages: Vec<u64> =
-            ledger.catalogue.0.values().map(|base| ledger.age_bytes(base.place)).collect();
+            ledger.catalogue.bases.values().map(|base| ledger.age_bytes(base.place)).collect();
         ages.sort_unstable();
         let due_age = self.limit_bytes / 4 * if self.takes_turns { 2 } else { 3 };
         let step = due_age / ages.len() as u64;

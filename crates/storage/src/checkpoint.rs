@@ -2,16 +2,22 @@
 //!
 //! Bytes go to the disk as they arrive, so sealing has only the last few to write. A file may take over the
 //! spare one, whose frames are not valid under the new name.
+//!
+//! Behind the chunks comes an [`Aid`] for each, which is read only if that chunk is damaged. It tells which of the chunk's
+//! bytes are still good and which pages the others were about, so one bad bit costs a page and not the file.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, FileId};
+use holdfast_protocol::disk::{ChunkContent, DiskEvent, DiskOp, FileId};
+use holdfast_protocol::space::PageNo;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::buffer::Buffer;
 use crate::disk::File;
 use crate::error::{Doing, Result, unless_full};
-use crate::frame::{Header, Kind, Reader};
+use crate::frame::{HEADER_BYTES, Header, Kind, Reader};
 use crate::ledger::SharedLedger;
 use crate::names::{Directory, Name};
 use crate::neighbours::Note;
@@ -35,6 +41,53 @@ struct Unsealed {
     written_bytes: u64,
     /// What follows `written_bytes`.
     gathered: Buffer,
+    /// An encoded [`Aid`] for each chunk so far.
+    aids: Vec<Vec<u8>>,
+}
+
+impl Unsealed {
+    fn end(&self) -> u64 {
+        self.written_bytes + self.gathered.len() as u64
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Aid<'a> {
+    /// Of the chunk's frame.
+    offset: u64,
+    #[serde(borrow)]
+    remedy: Remedy<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Remedy<'a> {
+    /// The chunk's bytes from first to last.
+    Runs(Vec<Run>),
+    Copy(&'a [u8]),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Run {
+    bytes: u32,
+    sum: [u8; 8],
+    pages: Vec<PageNo>,
+}
+
+impl Aid<'_> {
+    fn encode(offset: u64, chunk: &[u8]) -> Option<Vec<u8>> {
+        let remedy = match ChunkContent::of(chunk)? {
+            ChunkContent::Vital => Remedy::Copy(chunk),
+            ChunkContent::Pages(runs) => {
+                let summed = runs.into_iter().map(|(bytes, pages)| Run {
+                    bytes: bytes.len() as u32,
+                    sum: xxh3_64(bytes).to_le_bytes(),
+                    pages,
+                });
+                Remedy::Runs(summed.collect())
+            }
+        };
+        Some(postcard::to_io(&Aid { offset, remedy }, Vec::new()).expect("encoding into memory cannot fail"))
+    }
 }
 
 impl Checkpoints {
@@ -42,7 +95,7 @@ impl Checkpoints {
         Checkpoints { directory, ledger, unsealed: BTreeMap::new(), failed: VecDeque::new() }
     }
 
-    /// Does any op but an append, which is the log's.
+    /// Does any op but an append or a read.
     pub fn perform(&mut self, op: DiskOp) -> Result<Option<DiskEvent>> {
         match op {
             DiskOp::Chunk { file, bytes } => self.attempt(file, |this| {
@@ -50,12 +103,18 @@ impl Checkpoints {
             }),
             DiskOp::Seal { file } => self.seal(file),
             DiskOp::Discard { file } => self.discard(file).map(|()| None),
-            DiskOp::Append { .. } => unreachable!("appends go to the log"),
+            DiskOp::ForgetUnreadable => {
+                // The log's next frame records it. A start before that finds less to be in doubt about.
+                self.ledger.lock().catalogue.doubt = None;
+                Ok(None)
+            }
+            DiskOp::Append { .. } | DiskOp::Read { .. } => unreachable!("the log and its reader do these"),
         }
     }
 
     fn seal(&mut self, file: FileId) -> Result<Option<DiskEvent>> {
         self.attempt(file, |this| {
+            this.add_aids(file)?;
             this.add(file, Kind::Seal, &[])?;
             let mut unsealed = this.unsealed.remove(&file).expect("a frame was just added");
             unsealed.file.truncate(unsealed.written_bytes).doing("truncate", Name::Checkpoint(file))?;
@@ -67,6 +126,20 @@ impl Checkpoints {
             ledger.usage.checkpoints_sealed += 1;
             Ok(DiskEvent::Sealed { file })
         })
+    }
+
+    /// Each begins with where the chunks end. They start on a new block, so that no bad block has a chunk and its aid.
+    fn add_aids(&mut self, file: FileId) -> Result<()> {
+        let Some(unsealed) = self.unsealed.get_mut(&file) else { return Ok(()) };
+        let chunks_end = unsealed.end().to_le_bytes();
+        let aids = std::mem::take(&mut unsealed.aids);
+        let block_bytes = self.directory.block_bytes();
+        let next = unsealed.end() + (HEADER_BYTES + chunks_end.len()) as u64;
+        let padding = vec![0; (next.next_multiple_of(block_bytes) - next) as usize];
+        if !aids.is_empty() {
+            self.add(file, Kind::Aid, &[&chunks_end[..], &padding].concat())?;
+        }
+        aids.iter().try_for_each(|aid| self.add(file, Kind::Aid, &[&chunks_end[..], aid].concat()))
     }
 
     fn discard(&mut self, file: FileId) -> Result<()> {
@@ -122,14 +195,18 @@ impl Checkpoints {
                 file: self.begin(file, payload.len() as u64)?,
                 written_bytes: 0,
                 gathered: Buffer::default(),
+                aids: Vec::new(),
             };
             self.unsealed.insert(file, new);
         }
-        let Unsealed { file: handle, written_bytes, gathered } =
+        let Unsealed { file: handle, written_bytes, gathered, aids } =
             self.unsealed.get_mut(&file).expect("inserted");
         let offset = *written_bytes + gathered.len() as u64;
         gathered.extend(&Header::new(kind, payload).encode(self.directory.seed, name, offset));
         gathered.extend(payload);
+        if kind == Kind::Chunk {
+            aids.extend(Aid::encode(offset, payload));
+        }
         if kind == Kind::Seal {
             gathered.pad(block_bytes);
         } else if (gathered.len() as u64) < WRITE_BLOCKS * block_bytes {
@@ -154,21 +231,94 @@ impl Checkpoints {
     }
 }
 
-/// Hands over a checkpoint's chunks for as long as they are sound. Says whether the file was whole.
+/// How much of a checkpoint could be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Salvage {
+    Whole,
+    /// The file is damaged, and all that it has lost was named.
+    AllButLostPages,
+    /// There is no telling what it has lost.
+    Nothing,
+}
+
+pub(crate) enum Part {
+    /// A chunk, or a part of one that can be loaded by itself.
+    Intact(Bytes),
+    Lost(Vec<PageNo>),
+}
+
+/// Hands over a checkpoint's content, in order.
 pub(crate) fn read(
     directory: &Directory,
     file: FileId,
     file_bytes: u64,
-    mut chunk: impl FnMut(Bytes),
-) -> Result<bool> {
+    mut visit: impl FnMut(Part),
+) -> Result<Salvage> {
     let mut reader = Reader::open(directory, Name::Checkpoint(file), file_bytes)?;
     let mut offset = 0;
-    while let Some(header) = reader.header(offset) {
-        match (header.kind, reader.payload(offset, header)) {
-            (Kind::Chunk, Some(payload)) => chunk(Bytes::copy_from_slice(payload)),
-            (kind, _) => return Ok(kind == Kind::Seal),
+    let mut chunks_are_over = false;
+    while let Some(header) = reader.header(offset)
+        && let Some(payload) = reader.payload(offset, header)
+    {
+        match header.kind {
+            Kind::Chunk => visit(Part::Intact(Bytes::copy_from_slice(payload))),
+            Kind::Seal => return Ok(Salvage::Whole),
+            _ => chunks_are_over = true,
         }
         offset += header.frame_bytes();
     }
-    Ok(false)
+    let is_salvaged = chunks_are_over || salvage(&mut reader, offset, &mut visit).is_some();
+    Ok(if is_salvaged { Salvage::AllButLostPages } else { Salvage::Nothing })
+}
+
+/// Goes on from the damaged frame at `offset`.
+fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -> Option<()> {
+    let (chunks_end, aids) = find_aids(reader, offset)?;
+    while offset < chunks_end {
+        if let Some(chunk) = reader.frame(offset, Kind::Chunk) {
+            visit(Part::Intact(Bytes::copy_from_slice(chunk)));
+            offset += (HEADER_BYTES + chunk.len()) as u64;
+            continue;
+        }
+        let aid = reader.frame(*aids.get(&offset)?, Kind::Aid)?.to_vec();
+        offset += HEADER_BYTES as u64;
+        match decode_aid(&aid)?.1?.remedy {
+            Remedy::Copy(chunk) => {
+                visit(Part::Intact(Bytes::copy_from_slice(chunk)));
+                offset += chunk.len() as u64;
+            }
+            Remedy::Runs(runs) => {
+                for run in runs {
+                    let bytes = reader.bytes(offset, run.bytes.into())?;
+                    let is_intact = xxh3_64(bytes).to_le_bytes() == run.sum;
+                    visit(if is_intact {
+                        Part::Intact(Bytes::copy_from_slice(bytes))
+                    } else {
+                        Part::Lost(run.pages)
+                    });
+                    offset += u64::from(run.bytes);
+                }
+            }
+        }
+    }
+    Some(())
+}
+
+/// Where the chunks end, and where each chunk's aid is.
+fn find_aids(reader: &mut Reader, mut from: u64) -> Option<(u64, BTreeMap<u64, u64>)> {
+    let mut chunks_end = None;
+    let mut aids = BTreeMap::new();
+    while let Some((offset, header)) = reader.next_header(from) {
+        from = offset + header.frame_bytes();
+        if let Some((end, aid)) = reader.frame(offset, Kind::Aid).and_then(decode_aid) {
+            chunks_end = Some(end);
+            aids.extend(aid.filter(|_| offset > end).map(|aid| (aid.offset, offset)));
+        }
+    }
+    Some((chunks_end?, aids))
+}
+
+fn decode_aid(payload: &[u8]) -> Option<(u64, Option<Aid<'_>>)> {
+    let (chunks_end, aid) = payload.split_first_chunk()?;
+    Some((u64::from_le_bytes(*chunks_end), postcard::from_bytes(aid).ok()))
 }

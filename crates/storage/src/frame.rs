@@ -2,6 +2,11 @@
 //!
 //! A header's checksum also covers the node's identity, the file's number and the frame's offset. So what a
 //! recycled segment held before, a misplaced write, and a frame inside a program's data never pass for one.
+//!
+//! The payload of a frame of the log is itself made of frames, its *cells*, so that one bad bit costs one entry.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -13,31 +18,60 @@ use crate::names::{Directory, Name};
 pub(crate) const HEADER_BYTES: usize = 24;
 /// How much a reader asks of the disk at once.
 const READ_BYTES: u64 = 4 << 20;
+/// The same, while the disk has commits to flush.
+const SMALL_READ_BYTES: u64 = 256 << 10;
+/// How many refused blocks are remembered, to be tried again.
+const MAX_REFUSED_BLOCKS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// One flush of the log.
     Records,
+    /// The same, as the first frame after a start that could not see the log's end.
+    Anew,
     /// The log ended here, and all before was flushed. The next frame overwrites it.
     Mark,
     /// The log goes on in the next segment.
     Next,
+    /// The first cell of a frame.
+    Catalogue,
+    /// A cell with records. Only the first can be an entry.
+    Cell,
     Chunk,
+    /// How to salvage one of the chunks.
+    Aid,
     /// The checkpoint is whole.
     Seal,
 }
 
 impl Kind {
-    const ALL: [Kind; 5] = [Kind::Records, Kind::Mark, Kind::Next, Kind::Chunk, Kind::Seal];
+    const TAGS: [(Kind, &[u8; 4]); 9] = [
+        (Kind::Records, b"RECS"),
+        (Kind::Anew, b"ANEW"),
+        (Kind::Mark, b"MARK"),
+        (Kind::Next, b"NEXT"),
+        (Kind::Catalogue, b"CTLG"),
+        (Kind::Cell, b"CELL"),
+        (Kind::Chunk, b"CHNK"),
+        (Kind::Aid, b"AIDS"),
+        (Kind::Seal, b"SEAL"),
+    ];
 
     fn tag(self) -> &'static [u8; 4] {
-        match self {
-            Kind::Records => b"RECS",
-            Kind::Mark => b"MARK",
-            Kind::Next => b"NEXT",
-            Kind::Chunk => b"CHNK",
-            Kind::Seal => b"SEAL",
-        }
+        Kind::TAGS[self as usize].1
+    }
+
+    fn at_start_of(bytes: &[u8]) -> Option<Kind> {
+        let start = bytes.first_chunk::<4>().filter(|start| start[0].is_ascii_uppercase())?;
+        Kind::TAGS.into_iter().find(|(_, tag)| *tag == start).map(|(kind, _)| kind)
+    }
+
+    pub fn has_records(self) -> bool {
+        matches!(self, Kind::Records | Kind::Anew)
+    }
+
+    pub fn is_log_frame(self) -> bool {
+        self.has_records() || matches!(self, Kind::Mark | Kind::Next)
     }
 }
 
@@ -52,6 +86,12 @@ impl Header {
     pub fn new(kind: Kind, payload: &[u8]) -> Header {
         let payload_bytes = payload.len().try_into().expect("batches and chunks are far below 4 GiB");
         Header { kind, payload_bytes, payload_sum: xxh3_64(payload) }
+    }
+
+    /// For a frame of cells. Their headers have the checksums of the rest, so no byte is summed twice.
+    pub fn around_cells(kind: Kind, payload_bytes: usize, cell_headers: &[u8]) -> Header {
+        let payload_bytes = payload_bytes.try_into().expect("batches are far below 4 GiB");
+        Header { payload_bytes, ..Header::new(kind, cell_headers) }
     }
 
     pub fn frame_bytes(self) -> u64 {
@@ -74,7 +114,7 @@ impl Header {
 
     fn decode(bytes: &[u8], seed: u64, name: Name, offset: u64) -> Option<Header> {
         let header = Header {
-            kind: Kind::ALL.into_iter().find(|kind| bytes.starts_with(kind.tag()))?,
+            kind: Kind::at_start_of(bytes)?,
             payload_bytes: u32::from_le_bytes(bytes.get(4..8)?.try_into().ok()?),
             payload_sum: u64::from_le_bytes(bytes.get(8..16)?.try_into().ok()?),
         };
@@ -87,12 +127,13 @@ pub(crate) struct Reader {
     file: Box<dyn File>,
     name: Name,
     file_bytes: u64,
-    seed: u64,
+    directory: Directory,
     block_bytes: u64,
+    read_bytes: u64,
     window: Buffer,
     window_offset: u64,
-    /// The disk refused to read some block, which then read as zeros.
-    pub met_bad_block: bool,
+    /// The blocks that the disk refused to read. They read as zeros.
+    refused: BTreeSet<u64>,
 }
 
 impl Reader {
@@ -101,16 +142,30 @@ impl Reader {
             file: directory.open(name)?,
             name,
             file_bytes,
-            seed: directory.seed,
+            directory: directory.clone(),
             block_bytes: directory.block_bytes(),
+            read_bytes: READ_BYTES,
             window: Buffer::default(),
             window_offset: 0,
-            met_bad_block: false,
+            refused: BTreeSet::new(),
         })
     }
 
+    pub fn in_small_steps(self) -> Reader {
+        Reader { read_bytes: SMALL_READ_BYTES, ..self }
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    /// Whether the disk has refused a read of any of these bytes.
+    pub fn was_refused(&self, bytes: Range<u64>) -> bool {
+        self.refused.range(bytes.start - bytes.start % self.block_bytes..bytes.end).next().is_some()
+    }
+
     pub fn header(&mut self, offset: u64) -> Option<Header> {
-        let (seed, name) = (self.seed, self.name);
+        let (seed, name) = (self.directory.seed, self.name);
         Header::decode(self.bytes(offset, HEADER_BYTES as u64)?, seed, name, offset)
     }
 
@@ -120,7 +175,53 @@ impl Reader {
         (xxh3_64(payload) == header.payload_sum).then_some(payload)
     }
 
-    fn bytes(&mut self, offset: u64, length: u64) -> Option<&[u8]> {
+    /// The first valid header from `offset` on, at any byte.
+    pub fn next_header(&mut self, mut offset: u64) -> Option<(u64, Header)> {
+        loop {
+            let length = self.block_bytes.min(self.file_bytes.checked_sub(offset)?).max(HEADER_BYTES as u64);
+            let mut starts = self.bytes(offset, length)?.windows(4);
+            let Some(skipped) = starts.position(|start| Kind::at_start_of(start).is_some()) else {
+                offset += length - 3;
+                continue;
+            };
+            offset += skipped as u64;
+            if let Some(header) = self.header(offset) {
+                return Some((offset, header));
+            }
+            offset += 1;
+        }
+    }
+
+    /// The payload of the frame at `offset`, if it is whole and of that kind.
+    pub fn frame(&mut self, offset: u64, kind: Kind) -> Option<&[u8]> {
+        let header = self.header(offset).filter(|header| header.kind == kind)?;
+        self.payload(offset, header)
+    }
+
+    /// The cells of the log's frame at `offset`, if all are whole.
+    pub fn cells(&mut self, mut offset: u64, header: Header) -> Option<Vec<(Kind, &[u8])>> {
+        let (seed, name) = (self.directory.seed, self.name);
+        let mut rest = &self.bytes(offset, header.frame_bytes())?[HEADER_BYTES..];
+        offset += HEADER_BYTES as u64;
+        let mut cells = Vec::new();
+        let mut cell_headers = Vec::new();
+        while !rest.is_empty() {
+            let cell = Header::decode(rest.get(..HEADER_BYTES)?, seed, name, offset)?;
+            let (whole, later) = rest.split_at_checked(cell.frame_bytes() as usize)?;
+            let (cell_header, payload) = whole.split_at(HEADER_BYTES);
+            if xxh3_64(payload) != cell.payload_sum {
+                return None;
+            }
+            cell_headers.extend_from_slice(cell_header);
+            cells.push((cell.kind, payload));
+            offset += cell.frame_bytes();
+            rest = later;
+        }
+        (xxh3_64(&cell_headers) == header.payload_sum).then_some(cells)
+    }
+
+    /// Unchecked. `None` if the file is too short.
+    pub fn bytes(&mut self, offset: u64, length: u64) -> Option<&[u8]> {
         let end = offset + length;
         if end > self.file_bytes {
             return None;
@@ -140,7 +241,7 @@ impl Reader {
         self.window.copy_within(skipped.., 0);
         let kept = held - skipped;
         // The first read is small, since it is often only to see whether a segment is in use.
-        let ahead = if held == 0 { 0 } else { READ_BYTES };
+        let ahead = if held == 0 { 0 } else { self.read_bytes };
         let end = (end + ahead).min(self.file_bytes).next_multiple_of(self.block_bytes);
         self.window.resize((end - start) as usize);
         self.window_offset = start;
@@ -151,8 +252,16 @@ impl Reader {
         }
         for (offset, block) in (offset..).step_by(block_bytes).zip(fresh.chunks_mut(block_bytes)) {
             let count = self.file.read(offset, block).unwrap_or_else(|error| {
-                if !std::mem::replace(&mut self.met_bad_block, true) {
+                if self.refused.is_empty() {
                     tracing::warn!(file = %self.name, offset, %error, "cannot read a block");
+                }
+                self.refused.insert(offset);
+                // The first of each run stands for it.
+                let mut all = self.directory.refused.lock();
+                if all.len() < MAX_REFUSED_BLOCKS
+                    && !self.refused.contains(&offset.wrapping_sub(self.block_bytes))
+                {
+                    all.insert((self.name, offset));
                 }
                 0
             });

@@ -49,7 +49,7 @@ impl Identity {
     }
 
     pub(crate) fn directory(self, disk: Arc<dyn Disk>) -> Directory {
-        Directory { disk, seed: xxh3_64_with_seed(&self.cluster.to_le_bytes(), self.node.into()) }
+        Directory::new(disk, xxh3_64_with_seed(&self.cluster.to_le_bytes(), self.node.into()))
     }
 
     /// Checks that the directory is this node's or nobody's, and marks it as this node's.

@@ -5,7 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{Members, Position, Record, Replay};
+use holdfast_protocol::disk::{Members, Position, Record, Remains, Replay};
+use holdfast_protocol::space::PageNo;
 use holdfast_protocol::{GroupId, Term};
 use serde::Serialize;
 
@@ -14,6 +15,7 @@ use crate::error::{Error, Result};
 use crate::identity::Identity;
 use crate::names::Listing;
 use crate::replay::replay;
+use crate::scan::Tail;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -22,7 +24,9 @@ pub struct Report {
     pub log_bytes: u64,
     /// The file and offset at which each stretch of flushed but unreadable log begins.
     pub holes: Vec<(String, u64)>,
-    /// Checkpoints that no base names. The next start removes them.
+    /// The log may go on behind what can be read.
+    pub end_is_unknown: bool,
+    /// Checkpoints that no base names, and that the next start removes.
     pub orphans: usize,
     pub groups: Vec<GroupReport>,
 }
@@ -31,8 +35,8 @@ pub struct Report {
 pub enum Condition {
     Whole,
     CheckpointDamaged,
-    LogDamaged,
-    BaseUnreadable,
+    /// Some pages, or some of the log. The rest is of use to the repair.
+    PartlyDamaged,
 }
 
 /// What could be read of one group.
@@ -48,6 +52,7 @@ pub struct GroupReport {
     pub last: Position,
     pub checkpoint_bytes: u64,
     pub entry_bytes: u64,
+    pub lost_pages: usize,
 }
 
 /// Reads and checks everything that a start would, and changes nothing.
@@ -56,15 +61,14 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
     let identity = Identity::found_in(&listing).next().ok_or(Error::NotANode)??;
     let mut tally = Tally::default();
     let replayed = replay(&identity.directory(Arc::new(disk)), &listing, &mut tally)?;
-    for group in replayed.absent {
-        tally.of(group).condition = Condition::BaseUnreadable;
-    }
+    let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && replayed.catalogue.doubt.is_none();
     Ok(Report {
         identity,
         segments: listing.segments.len(),
         log_bytes: listing.segments.values().sum(),
         holes: replayed.holes,
-        orphans: listing.checkpoints.keys().filter(|file| !replayed.catalogue.names(**file)).count(),
+        end_is_unknown: matches!(replayed.tail, Tail::Unknown(_)),
+        orphans: listing.checkpoints.keys().filter(is_orphan).count(),
         groups: tally.0.into_values().collect(),
     })
 }
@@ -72,7 +76,7 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
 impl Report {
     /// Whether every group is whole. A hole that lies before every base harms none.
     pub fn is_sound(&self) -> bool {
-        self.groups.iter().all(|group| group.condition == Condition::Whole)
+        !self.end_is_unknown && self.groups.iter().all(|group| group.condition == Condition::Whole)
     }
 }
 
@@ -88,6 +92,9 @@ impl fmt::Display for Report {
         for (file, offset) in &self.holes {
             writeln!(f, "  unreadable from byte {offset} of {file}")?;
         }
+        if self.end_is_unknown {
+            writeln!(f, "  its end cannot be read")?;
+        }
         if self.orphans > 0 {
             writeln!(f, "unused checkpoints, which the next start removes: {}", self.orphans)?;
         }
@@ -96,11 +103,10 @@ impl fmt::Display for Report {
                 Condition::Whole if group.blank => "whole, but still catching up",
                 Condition::Whole => "whole",
                 Condition::CheckpointDamaged => "checkpoint damaged or missing",
-                Condition::LogDamaged => "log damaged",
-                Condition::BaseUnreadable => {
-                    writeln!(f, "{}: base unreadable", group.group)?;
-                    continue;
+                Condition::PartlyDamaged if group.lost_pages > 0 => {
+                    &format!("{} pages damaged", group.lost_pages)
                 }
+                Condition::PartlyDamaged => "partly damaged",
             };
             writeln!(
                 f,
@@ -132,6 +138,7 @@ impl Tally {
             last: Position::default(),
             checkpoint_bytes: 0,
             entry_bytes: 0,
+            lost_pages: 0,
         })
     }
 }
@@ -148,7 +155,7 @@ impl Replay for Tally {
                 report.last = entry.at;
                 report.entry_bytes += entry.data.len() as u64;
             }
-            Record::Drop { .. } => {}
+            Record::Drop { .. } | Record::Forfeit { .. } => {}
         }
     }
 
@@ -160,7 +167,14 @@ impl Replay for Tally {
         self.of(group).condition = Condition::CheckpointDamaged;
     }
 
-    fn log_damaged(&mut self, group: GroupId) {
-        self.of(group).condition = Condition::LogDamaged;
+    fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>) {
+        self.of(group).lost_pages += pages.len();
+    }
+
+    fn set_aside(&mut self, group: GroupId, _: Remains) {
+        let report = self.of(group);
+        if report.condition == Condition::Whole {
+            report.condition = Condition::PartlyDamaged;
+        }
     }
 }

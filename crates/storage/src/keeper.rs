@@ -11,8 +11,9 @@ use holdfast_protocol::{GroupId, Now};
 
 use crate::budget::{Budget, Config};
 use crate::buffer::Buffer;
-use crate::error::{Doing, Result, unless_full};
-use crate::ledger::{Ledger, Place, Segment, SharedLedger, Waiting};
+use crate::catalogue::Place;
+use crate::error::{Doing, Error, Result, unless_full};
+use crate::ledger::{Ledger, Segment, SharedLedger, Waiting};
 use crate::names::{Directory, Name, SegmentNumber};
 use crate::neighbours::Note;
 use crate::sharing::{LOOK_FOR_TURN_EVERY, Sharing};
@@ -42,9 +43,17 @@ pub struct Keeper {
 }
 
 enum Chore {
-    Create { segment: Segment, prewrite: bool },
-    Recycle { old: Segment, new: Segment },
+    Create {
+        segment: Segment,
+        prewrite: bool,
+    },
+    Recycle {
+        old: Segment,
+        new: Segment,
+    },
     RemoveSegment(Segment),
+    /// What it was kept for has a good copy now.
+    Release(Name),
     RemoveCheckpoint(FileId),
 }
 
@@ -101,6 +110,12 @@ impl Keeper {
         }
     }
 
+    /// Makes a new log's first segment.
+    pub(crate) fn prepare_first_segment(&self) -> Result<()> {
+        let segment = Segment { number: self.first_own_segment, bytes: self.config.min_segment_bytes };
+        self.perform(Chore::Create { segment, prewrite: true }).map(drop)
+    }
+
     /// The free room. If a neighbour deletes a checkpoint meanwhile, its note no longer counts that, so this must.
     fn measure(&mut self, now: Now) -> Result<u64> {
         let disk = &self.directory.disk;
@@ -116,6 +131,10 @@ impl Keeper {
         let short_of_spares = ledger.spare.len() < SPARE_SEGMENTS;
         let over_limit = ledger.log_bytes() > budget.limit_bytes;
 
+        if let Some(name) = ledger.kept.keys().copied().find(|&name| !ledger.is_set_aside(name)) {
+            ledger.kept.remove(&name);
+            return Some(Chore::Release(name));
+        }
         if let Some(old) = take_trimmed(ledger) {
             let outgrown = old.bytes < budget.segment_bytes / 4;
             // After damage, an earlier life's file may hold anything, even frames for the number it would get.
@@ -159,6 +178,7 @@ impl Keeper {
             Chore::RemoveSegment(segment) => {
                 return self.directory.remove(Name::Segment(segment.number)).map(|()| true);
             }
+            Chore::Release(name) => return self.directory.remove(name).map(|()| true),
             Chore::RemoveCheckpoint(file) => {
                 self.directory.remove(Name::Checkpoint(file))?;
                 self.ledger.lock().checkpoint_bytes.remove(&file);
@@ -173,6 +193,9 @@ impl Keeper {
             }
             Chore::Recycle { old, new } => {
                 let renamed = self.directory.rename(Name::Segment(old.number), Name::Segment(new.number));
+                if renamed.as_ref().is_err_and(Error::is_missing_file) {
+                    return Ok(true);
+                }
                 let made = unless_full(renamed)?.is_some();
                 if !made {
                     self.directory.remove(Name::Segment(old.number))?;
@@ -228,7 +251,8 @@ impl Keeper {
             events.push(DiskEvent::Room { low });
         }
         ledger.brake_bytes_per_s = (due.is_some() && !low).then(|| budget.brake_bytes_per_s(ledger));
-        let is_urgent = stuck || !budget.has_time(ledger);
+        let is_rotten = ledger.catalogue.bases.values().any(|base| base.is_rotten);
+        let is_urgent = stuck || is_rotten || !budget.has_time(ledger);
         events.extend(
             self.ask(ledger, budget, fitting, now)
                 .map(|group| DiskEvent::CheckpointWanted { group, is_urgent }),
@@ -240,9 +264,9 @@ impl Keeper {
     fn ask(&mut self, ledger: &Ledger, budget: &Budget, due: Option<GroupId>, now: Now) -> Option<GroupId> {
         let is_writing = ledger.unnamed_checkpoint_bytes() > 0;
         let patience = if is_writing { ASK_AGAIN_WHILE_WRITING } else { ASK_AGAIN };
-        let oldest = ledger.catalogue.oldest().map(|(_, base)| base.place);
+        let is_replaced = |place: Place| ledger.catalogue.bases.values().all(|base| base.place != place);
         let is_over =
-            self.asked.take_if(|(place, when)| Some(*place) != oldest || now >= *when + patience).is_some();
+            self.asked.take_if(|(place, when)| is_replaced(*place) || now >= *when + patience).is_some();
         let neighbours = self.directory.disk.neighbours();
         if let Some(neighbours) =
             neighbours.filter(|_| !is_writing && self.asked.is_none() && (is_over || due.is_none()))
@@ -255,7 +279,7 @@ impl Keeper {
         }) {
             return None;
         }
-        self.asked = oldest.map(|place| (place, now));
+        self.asked = Some((ledger.catalogue.bases[&group].place, now));
         Some(group)
     }
 }
@@ -275,10 +299,17 @@ fn take_unwanted_checkpoint(ledger: &mut Ledger, affords: impl Fn(u64) -> bool) 
     ledger.spare_checkpoint.take_if(|(_, bytes)| !affords(*bytes)).map(|(file, _)| file)
 }
 
-/// Takes the oldest segment if no base needs it, and a later one holds a catalogue.
+/// Takes the oldest segment if no base needs it, and a later one holds a catalogue. Those that a damaged group may need
+/// are moved out of the log's way instead, so that the other groups can go on for as long as its repair takes.
 fn take_trimmed(ledger: &mut Ledger) -> Option<Segment> {
-    let oldest = ledger.written.front()?.number;
-    let needed = ledger.catalogue.oldest().is_some_and(|(_, base)| base.place.segment <= oldest);
-    let superseded = ledger.written.len() > if ledger.head_offset == 0 { 2 } else { 1 };
-    (superseded && !needed).then(|| ledger.written.pop_front())?
+    loop {
+        let oldest = ledger.written.front()?.number;
+        let needed = ledger.catalogue.oldest().is_some_and(|(_, base)| base.place.spot.segment <= oldest);
+        let superseded = ledger.written.len() > if ledger.head_offset == 0 { 2 } else { 1 };
+        let trimmed = (superseded && !needed).then(|| ledger.written.pop_front())??;
+        if !ledger.catalogue.keeps(trimmed.number) {
+            return Some(trimmed);
+        }
+        ledger.kept.insert(Name::Segment(trimmed.number), trimmed.bytes);
+    }
 }

@@ -6,65 +6,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{FileId, Record};
+use holdfast_protocol::disk::FileId;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use crate::names::SegmentNumber;
+use crate::catalogue::{Base, Catalogue, Place};
+use crate::names::{Name, SegmentNumber};
 use crate::neighbours::Note;
 
 pub(crate) type SharedLedger = Arc<Mutex<Ledger>>;
-
-/// Where a record is in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Place {
-    pub segment: SegmentNumber,
-    /// Of the frame.
-    pub offset: u64,
-    /// Among the frame's records.
-    pub index: u32,
-}
-
-/// A group's last base.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Base {
-    pub place: Place,
-    pub file: Option<FileId>,
-    /// The group's entries since, which bounds how much it can have outgrown its checkpoint.
-    #[serde(skip)]
-    pub logged_bytes: u64,
-}
-
-/// Every group's last base. Each segment begins with a copy, so a start need not search the log for them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Catalogue(pub BTreeMap<GroupId, Base>);
-
-impl Catalogue {
-    /// Takes a record into account. Returns the checkpoint that it makes obsolete.
-    pub fn note(&mut self, place: Place, record: &Record) -> Option<FileId> {
-        match *record {
-            Record::Base { group, file, .. } => {
-                let old = self.0.insert(group, Base { place, file, logged_bytes: 0 })?;
-                old.file.filter(|old| Some(*old) != file)
-            }
-            Record::Drop { group } => self.0.remove(&group)?.file,
-            Record::Entry { group, ref entry } => {
-                self.0.get_mut(&group)?.logged_bytes += entry.data.len() as u64;
-                None
-            }
-            Record::State { .. } => None,
-        }
-    }
-
-    pub fn names(&self, file: FileId) -> bool {
-        self.0.values().any(|base| base.file == Some(file))
-    }
-
-    pub fn oldest(&self) -> Option<(GroupId, Base)> {
-        self.0.iter().map(|(group, base)| (*group, *base)).min_by_key(|(_, base)| base.place)
-    }
-}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Segment {
@@ -88,6 +38,10 @@ pub(crate) struct Ledger {
     pub written: VecDeque<Segment>,
     /// How much of the head segment is used.
     pub head_offset: u64,
+    /// Damage was found in the head segment, so the log should leave it.
+    pub head_is_damaged: bool,
+    /// Files that the log has no more use for, but that may hold the best copy of something, with their lengths.
+    pub kept: BTreeMap<Name, u64>,
     /// Segments that are durably named and ready, numbered on from the head without a gap.
     pub spare: VecDeque<Segment>,
     /// The number of the next segment to become spare.
@@ -125,18 +79,41 @@ impl Ledger {
     /// How much log lies after a place.
     pub fn age_bytes(&self, place: Place) -> u64 {
         let before_head = self.written.iter().rev().skip(1);
-        let filled = before_head.take_while(|segment| segment.number >= place.segment);
-        (filled.map(|segment| segment.bytes).sum::<u64>() + self.head_offset).saturating_sub(place.offset)
+        let filled = before_head.take_while(|segment| segment.number >= place.spot.segment);
+        (filled.map(|segment| segment.bytes).sum::<u64>() + self.head_offset)
+            .saturating_sub(place.spot.offset)
     }
 
     pub fn bytes_of(&self, base: &Base) -> u64 {
-        base.file.and_then(|file| self.checkpoint_bytes.get(&file)).copied().unwrap_or(0)
+        base.file().and_then(|file| self.checkpoint_bytes.get(&file)).copied().unwrap_or(0)
     }
 
     /// The checkpoint files that no base names: unfinished or obsolete.
     pub fn unnamed_checkpoint_bytes(&self) -> u64 {
-        let named = self.catalogue.0.values().map(|base| self.bytes_of(base)).sum();
+        let named = self.catalogue.all().map(|base| self.bytes_of(base)).sum();
         self.checkpoint_bytes.values().sum::<u64>().saturating_sub(named)
+    }
+
+    pub fn segment_bytes(&self, number: SegmentNumber) -> Option<u64> {
+        let written = self.written.iter().find(|segment| segment.number == number);
+        written.map(|segment| segment.bytes).or(self.kept.get(&Name::Segment(number)).copied())
+    }
+
+    /// Whether a damaged group may need the file.
+    pub fn is_set_aside(&self, name: Name) -> bool {
+        match name {
+            Name::Segment(number) => self.catalogue.keeps(number),
+            Name::Checkpoint(file) => {
+                self.catalogue.aside.values().any(|base| base.file() == Some(file))
+                    || (self.catalogue.doubt.is_some() && self.kept.contains_key(&name))
+            }
+        }
+    }
+
+    pub fn set_aside_bytes(&self) -> u64 {
+        let written = self.written.iter().filter(|segment| self.catalogue.keeps(segment.number));
+        let checkpoints = self.catalogue.aside.values().map(|base| self.bytes_of(base));
+        written.map(|segment| segment.bytes).chain(checkpoints).chain(self.kept.values().copied()).sum()
     }
 }
 

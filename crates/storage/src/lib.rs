@@ -1,17 +1,20 @@
 //! A node's durable state: one log for all its groups, and one checkpoint file for each.
 //!
 //! The code is synchronous and has no clock, so the server and the simulator run the same. It reaches files
-//! only through [`Disk`]. [`Storage::open`] replays a directory, and yields three parts that share a ledger
+//! only through [`Disk`]. [`Storage::open`] replays a directory, and yields parts that share a ledger
 //! of what is on the disk and may each run on a thread of their own:
 //!
 //! - [`Log`] turns queued batches into group flushes
 //! - [`Checkpoints`] writes checkpoint files
 //! - [`Keeper`] prepares, recycles and deletes files, and asks for checkpoints so that the log stays bounded
+//! - [`Recall`] reads entries back, for the repair of a replica
+//! - [`Scrubber`] looks for damage
 //!
 //! `docs/disk-format.md` gives the format and the assumptions about the disk.
 
 mod budget;
 mod buffer;
+mod catalogue;
 mod checkpoint;
 pub mod disk;
 mod error;
@@ -23,8 +26,10 @@ mod ledger;
 mod log;
 mod names;
 mod neighbours;
+mod recall;
 mod replay;
 mod scan;
+mod scrub;
 mod sharing;
 mod storage;
 
@@ -38,4 +43,6 @@ pub use keeper::Keeper;
 pub use ledger::{Meter, Usage};
 pub use log::Log;
 pub use neighbours::Neighbours;
+pub use recall::Recall;
+pub use scrub::Scrubber;
 pub use storage::Storage;

@@ -11,10 +11,11 @@ use holdfast_protocol::planted::{Bug, planted};
 use serde::Serialize;
 
 use crate::buffer::Buffer;
+use crate::catalogue::{Place, Spot};
 use crate::disk::File;
 use crate::error::{Doing, Result, unless_full};
 use crate::frame::{HEADER_BYTES, Header, Kind};
-use crate::ledger::{Place, Segment, SharedLedger, Waiting};
+use crate::ledger::{Segment, SharedLedger, Waiting};
 use crate::names::{Directory, Name};
 
 /// A flush takes no further batch once it has this much.
@@ -35,7 +36,62 @@ pub struct Log {
     head: Option<Head>,
     /// Its bound is the caller's to keep, who learns what has left it from [`DiskEvent::Flushed`].
     queue: VecDeque<(u64, Vec<Record>)>,
-    frame: Buffer,
+    frame: Frame,
+    /// The start could not see the log's end, and nothing has been written since.
+    begins_anew: bool,
+}
+
+/// A frame in the making: room for its header, then its cells, each with room for its own.
+#[derive(Default)]
+struct Frame {
+    bytes: Buffer,
+    /// Each cell's start.
+    cells: Vec<(Kind, usize)>,
+}
+
+impl Frame {
+    fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn truncate(&mut self, length: usize) {
+        self.bytes.resize(length);
+        self.cells.retain(|&(_, start)| start < length);
+    }
+
+    fn begin_cell(&mut self, kind: Kind) {
+        self.cells.push((kind, self.len()));
+        self.bytes.resize(self.len() + HEADER_BYTES);
+    }
+
+    fn put(&mut self, value: &impl Serialize) {
+        postcard::to_io(value, &mut self.bytes).expect("encoding into memory cannot fail");
+    }
+
+    fn put_record(&mut self, record: &Record) {
+        if matches!(record, Record::Entry { .. }) || !matches!(self.cells.last(), Some((Kind::Cell, _))) {
+            self.begin_cell(Kind::Cell);
+        }
+        self.put(record);
+    }
+
+    /// Fills in the headers, and pads it.
+    fn finish(&mut self, kind: Kind, directory: &Directory, name: Name, offset: u64) {
+        let mut cell_headers = Vec::with_capacity(self.cells.len() * HEADER_BYTES);
+        let ends = self.cells.iter().skip(1).map(|&(_, start)| start).chain([self.bytes.len()]);
+        for (&(kind, start), end) in self.cells.iter().zip(ends) {
+            let (room, payload) = self.bytes[start..end].split_at_mut(HEADER_BYTES);
+            room.copy_from_slice(&Header::new(kind, payload).encode(
+                directory.seed,
+                name,
+                offset + start as u64,
+            ));
+            cell_headers.extend_from_slice(room);
+        }
+        let header = Header::around_cells(kind, self.len() - HEADER_BYTES, &cell_headers);
+        self.bytes[..HEADER_BYTES].copy_from_slice(&header.encode(directory.seed, name, offset));
+        self.bytes.pad(directory.block_bytes());
+    }
 }
 
 /// The segment that is being filled. Its last block is kept for the frame that ends it.
@@ -58,34 +114,51 @@ impl Head {
         self.file.flush().doing("flush", Name::Segment(self.segment.number))
     }
 
-    /// Completes the frame in `frame`, which starts with room for its header, and makes it durable at the
-    /// current offset. Returns false if the disk is full.
-    fn write(&mut self, directory: &Directory, kind: Kind, frame: &mut Buffer) -> Result<bool> {
+    /// Writes the frame at the current offset. Returns false if the disk is full.
+    fn write(&mut self, directory: &Directory, kind: Kind, frame: &mut Frame) -> Result<bool> {
         let name = Name::Segment(self.segment.number);
-        let header = Header::new(kind, &frame[HEADER_BYTES..]).encode(directory.seed, name, self.offset);
-        frame[..HEADER_BYTES].copy_from_slice(&header);
-        frame.pad(directory.block_bytes());
+        frame.finish(kind, directory, name, self.offset);
 
-        let kept_bytes = if kind == Kind::Records { directory.block_bytes() } else { 0 };
+        let kept_bytes = if kind.has_records() { directory.block_bytes() } else { 0 };
         let needed_bytes = self.offset + frame.len() as u64 + kept_bytes;
         if needed_bytes > self.segment.bytes {
             if unless_full(self.file.allocate(needed_bytes).doing("extend", name))?.is_none() {
                 return Ok(false);
             }
+            // So that a segment which is too short for its frames is damaged, and never merely torn.
+            self.flush()?;
             self.segment.bytes = needed_bytes;
         }
-        if unless_full(self.file.write(self.offset, frame).doing("write", name))?.is_none() {
-            return Ok(false);
+        Ok(unless_full(self.file.write(self.offset, &frame.bytes).doing("write", name))?.is_some())
+    }
+
+    /// Whatever its cause, a failed flush is final: the kernel may have dropped the bytes.
+    fn write_durably(&mut self, directory: &Directory, kind: Kind, frame: &mut Frame) -> Result<bool> {
+        let is_written = self.write(directory, kind, frame)?;
+        if is_written {
+            self.flush()?;
         }
-        // Whatever its cause, a failed flush is final: the kernel may have dropped the bytes.
-        self.flush()?;
-        Ok(true)
+        Ok(is_written)
     }
 }
 
 impl Log {
-    pub(crate) fn new(directory: Directory, ledger: SharedLedger, head: Option<Head>) -> Log {
-        Log { directory, ledger, head, queue: VecDeque::new(), frame: Buffer::default() }
+    pub(crate) fn new(
+        directory: Directory,
+        ledger: SharedLedger,
+        head: Option<Head>,
+        begins_anew: bool,
+    ) -> Log {
+        Log { directory, ledger, head, queue: VecDeque::new(), frame: Frame::default(), begins_anew }
+    }
+
+    /// Writes a new log's first frame, if there is room. From then on a directory without any frame is known to be damaged.
+    pub(crate) fn begin(&mut self) -> Result<()> {
+        self.append(0, Vec::new());
+        self.flush()?;
+        self.queue.clear();
+        self.ledger.lock().waiting = None;
+        Ok(())
     }
 
     /// Queues a batch for [`Log::flush`].
@@ -127,12 +200,17 @@ impl Log {
                 return Ok(self.wait_for_segment());
             }
             let payload_end = self.frame.len();
-            let kind = if batches == 0 { Kind::Next } else { Kind::Records };
+            let kind = match batches {
+                0 => Kind::Next,
+                _ if self.begins_anew => Kind::Anew,
+                _ => Kind::Records,
+            };
             let head = self.head.as_mut().expect("a segment was started");
-            if !head.write(&self.directory, kind, &mut self.frame)? {
+            if !head.write_durably(&self.directory, kind, &mut self.frame)? {
                 return Ok(self.wait(Waiting::ForRoom));
             }
             if batches > 0 {
+                self.begins_anew = false;
                 return Ok(Some(self.account(batches, payload_end)));
             }
             self.ledger.lock().mean_flush_bytes = head.offset / head.flushes.max(1);
@@ -144,11 +222,26 @@ impl Log {
     /// Marks the log's end, so that damage to the last frame cannot pass for a torn write. Call it before a
     /// clean stop, or when the log falls quiet.
     pub fn mark_end(&mut self) -> Result<()> {
-        if let Some(head) = &mut self.head {
-            self.frame.resize(HEADER_BYTES);
-            head.write(&self.directory, Kind::Mark, &mut self.frame)?;
+        self.mark_end_lazily()?;
+        self.head.as_mut().map_or(Ok(()), Head::flush)
+    }
+
+    /// The same without a flush, so it is cheap enough for every short lull. The mark survives a killed process.
+    pub fn mark_end_lazily(&mut self) -> Result<()> {
+        if self.head.is_none() || self.begins_anew {
+            return Ok(());
         }
+        self.begin_frame();
+        let head = self.head.as_mut().expect("it was just checked");
+        head.write(&self.directory, Kind::Mark, &mut self.frame)?;
+        *self.ledger.lock().written.back_mut().expect("the head is in the ledger") = head.segment;
         Ok(())
+    }
+
+    fn begin_frame(&mut self) {
+        self.frame.truncate(HEADER_BYTES);
+        self.frame.begin_cell(Kind::Catalogue);
+        self.frame.put(&self.ledger.lock().catalogue);
     }
 
     fn start_segment(&mut self) -> Result<bool> {
@@ -156,6 +249,7 @@ impl Log {
         let Some(segment) = ledger.spare.pop_front() else { return Ok(false) };
         ledger.written.push_back(segment);
         ledger.head_offset = 0;
+        ledger.head_is_damaged = false;
         ledger.untended = true;
         drop(ledger);
         self.head = Some(Head::open(&self.directory, segment, 0)?);
@@ -180,22 +274,24 @@ impl Log {
     /// Encodes as many batches as fit in the head segment, and says how many. A segment's first frame takes
     /// one in any case, and stretches the segment if need be.
     fn encode(&mut self) -> usize {
+        self.begin_frame();
         let head = self.head.as_ref().expect("a segment was started");
         let block_bytes = self.directory.block_bytes();
-        let room_bytes =
+        let mut room_bytes =
             (head.segment.bytes / block_bytes * block_bytes).saturating_sub(head.offset + block_bytes);
-        self.frame.resize(HEADER_BYTES);
-        if head.offset == 0 {
-            put(&mut self.frame, &self.ledger.lock().catalogue);
+        let ledger = self.ledger.lock();
+        if ledger.head_is_damaged && !ledger.spare.is_empty() {
+            room_bytes = 0;
         }
+        drop(ledger);
         for (taken, (_, records)) in self.queue.iter().enumerate() {
             let length = self.frame.len();
             if taken > 0 && length >= FULL_FLUSH_BYTES {
                 return taken;
             }
-            records.iter().for_each(|record| put(&mut self.frame, record));
+            records.iter().for_each(|record| self.frame.put_record(record));
             if self.frame.len() as u64 > room_bytes && (taken > 0 || head.offset > 0) {
-                self.frame.resize(length);
+                self.frame.truncate(if taken > 0 { length } else { HEADER_BYTES });
                 return taken;
             }
         }
@@ -205,7 +301,8 @@ impl Log {
     /// Enters a flushed frame in the ledger.
     fn account(&mut self, batches: usize, payload_end: usize) -> DiskEvent {
         let head = self.head.as_mut().expect("a frame was written");
-        let mut place = Place { segment: head.segment.number, offset: head.offset, index: 0 };
+        let spot = Spot { segment: head.segment.number, offset: head.offset };
+        let mut place = Place { spot, index: 0 };
         let frame_bytes = self.frame.len() as u64;
         head.offset += frame_bytes;
         head.flushes += 1;
@@ -218,7 +315,7 @@ impl Log {
             place.index += 1;
         }
         let stride = (head.segment.bytes / TENDINGS_PER_SEGMENT).max(1);
-        ledger.untended |= ledger.waiting.take().is_some() || head.offset / stride != place.offset / stride;
+        ledger.untended |= ledger.waiting.take().is_some() || head.offset / stride != spot.offset / stride;
         ledger.head_offset = head.offset;
         *ledger.written.back_mut().expect("the head is in the ledger") = head.segment;
         ledger.usage.flushes += 1;
@@ -229,8 +326,4 @@ impl Log {
         let (batch, _) = self.queue.drain(..batches).next_back().expect("a frame has a batch");
         DiskEvent::Flushed { batch }
     }
-}
-
-fn put(frame: &mut Buffer, value: &impl Serialize) {
-    postcard::to_io(value, frame).expect("encoding into memory cannot fail");
 }

@@ -1,10 +1,11 @@
 //! The files of a directory, and the calls on it with errors that name the file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::{fmt, io};
 
 use holdfast_protocol::disk::FileId;
+use parking_lot::Mutex;
 
 use crate::disk::{Disk, File};
 use crate::error::{Doing, Result};
@@ -12,7 +13,7 @@ use crate::error::{Doing, Result};
 /// Counts the log's segments from 1.
 pub(crate) type SegmentNumber = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Name {
     Segment(SegmentNumber),
     Checkpoint(FileId),
@@ -68,9 +69,15 @@ pub(crate) struct Directory {
     pub disk: Arc<dyn Disk>,
     /// Seeds every header's checksum, so that no other node's frames pass for this one's.
     pub seed: u64,
+    /// Some of the blocks that the disk has refused to read.
+    pub refused: Arc<Mutex<BTreeSet<(Name, u64)>>>,
 }
 
 impl Directory {
+    pub fn new(disk: Arc<dyn Disk>, seed: u64) -> Directory {
+        Directory { disk, seed, refused: Arc::default() }
+    }
+
     pub fn block_bytes(&self) -> u64 {
         self.disk.block_bytes()
     }

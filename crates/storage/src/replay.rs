@@ -1,87 +1,147 @@
 //! Reads a directory back, changing nothing.
 //!
-//! A short walk from the newest catalogue finds each group's last base. A second walk, from the oldest of
-//! those, hands over each base, its checkpoint, and the records after it. A hole may have held any group's
-//! records, so it ends the replay of every group whose base came before it.
+//! A short walk finds the last [catalogue](crate::catalogue), which says what each group should have. Then each base is
+//! handed over with its checkpoint, and a second walk hands over the records after it. A hole ends the replay of those
+//! groups that have records on both sides of it, or in it. They are reported as damaged, with what they should have had.
 
 use std::collections::BTreeSet;
 
 use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{Record, Replay};
+use holdfast_protocol::disk::{FileId, Record, Replay};
 
-use crate::checkpoint;
+use crate::catalogue::{Catalogue, Doubt, Spot};
+use crate::checkpoint::{self, Salvage};
 use crate::error::Result;
-use crate::ledger::Catalogue;
-use crate::names::{Directory, Listing, Name};
+use crate::names::{Directory, Listing, Name, SegmentNumber};
 use crate::scan::{self, Found, Tail};
 
-#[derive(Default)]
 pub(crate) struct Replayed {
-    /// The groups that the replay was told of, damaged ones too.
+    /// The damaged groups are set aside in it.
     pub catalogue: Catalogue,
-    /// Groups that were here, but whose base is unreadable.
-    pub absent: Vec<GroupId>,
     /// The file and offset at which each hole begins.
     pub holes: Vec<(String, u64)>,
-    /// `None` if there is no segment.
-    pub tail: Option<Tail>,
+    pub tail: Tail,
 }
 
 pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Replay) -> Result<Replayed> {
-    let Some(&lowest) = listing.segments.keys().next() else { return Ok(Replayed::default()) };
-    let (first, in_use, mut last_bases) = match scan::newest_catalogue(directory, listing)? {
-        Some((segment, catalogue)) => (segment, segment, catalogue),
-        None => (lowest, u64::MAX, Catalogue::default()),
-    };
-    scan::walk(directory, listing, first, in_use, |found| {
-        if let Found::Record(place, record) = found {
-            last_bases.note(place, &record);
-        }
-        Ok(())
-    })?;
+    let Ending { mut catalogue, tail, outdated } = find_ending(directory, listing, SegmentNumber::MAX)?;
+    if catalogue.doubt.is_some() {
+        into.end_is_unknown();
+    }
 
-    let first = last_bases.oldest().map_or(first, |(_, base)| base.place.segment.min(first));
-    let mut replayed = Replayed::default();
-    let mut whole = BTreeSet::new();
-    let tail = scan::walk(directory, listing, first, in_use, |found| {
-        let (place, record) = match found {
-            Found::Record(place, record) => (place, record),
-            Found::Hole { segment, offset } => {
-                replayed.holes.push((Name::Segment(segment).to_string(), offset));
-                for group in std::mem::take(&mut whole) {
-                    into.log_damaged(group);
-                }
-                return Ok(());
-            }
+    let mut damaged = BTreeSet::new();
+    let mut readable = BTreeSet::new();
+    for (&group, base) in &catalogue.bases {
+        into.record(base.record.clone());
+        let salvage = match base.file() {
+            _ if catalogue.forfeits.get(&group) == Some(&true) => Salvage::Nothing,
+            None => Salvage::Whole,
+            Some(file) => read_checkpoint(directory, listing, group, file, into)?,
         };
-        let group = record.group();
-        match record {
-            Record::Base { file, .. } if last_bases.0.get(&group).is_some_and(|base| base.place == place) => {
-                replayed.catalogue.note(place, &record);
-                into.record(record);
-                let sound = match file.map(|file| (file, listing.checkpoints.get(&file))) {
-                    None => true,
-                    Some((_, None)) => false,
-                    Some((file, Some(&bytes))) => {
-                        checkpoint::read(directory, file, bytes, |chunk| into.chunk(group, chunk))?
-                    }
-                };
-                if sound {
-                    whole.insert(group);
-                } else {
-                    into.checkpoint_damaged(group);
-                }
-            }
-            Record::State { .. } | Record::Entry { .. } if whole.contains(&group) => {
-                replayed.catalogue.note(place, &record);
-                into.record(record);
-            }
-            _ => {}
+        if salvage != Salvage::Whole || catalogue.forfeits.contains_key(&group) || outdated.contains(&group) {
+            damaged.insert(group);
         }
-        Ok(())
-    })?;
-    replayed.tail = Some(tail);
-    replayed.absent =
-        last_bases.0.into_keys().filter(|group| !replayed.catalogue.0.contains_key(group)).collect();
-    Ok(replayed)
+        if salvage == Salvage::Nothing {
+            into.checkpoint_damaged(group);
+        } else {
+            readable.insert(group);
+        }
+    }
+
+    let mut holes = Vec::new();
+    let mut unbroken = readable.clone();
+    // Each group leaves this at its last record.
+    let mut unfinished = readable;
+    if let Some((_, oldest)) = catalogue.oldest() {
+        scan::walk(directory, listing, oldest.place.spot.segment..SegmentNumber::MAX, |found| {
+            match found {
+                Found::Catalogue(_) => {}
+                Found::Hole { from, to } => {
+                    holes.push((Name::Segment(from.segment).to_string(), from.offset));
+                    unbroken.retain(|group| !catalogue.bases[group].reaches_into(from..to));
+                }
+                Found::Record(place, record) if unbroken.contains(&record.group()) => {
+                    let group = record.group();
+                    let base = catalogue.bases.get_mut(&group).expect("it is readable");
+                    if place.spot == base.last_spot {
+                        unfinished.remove(&group);
+                    }
+                    if place > base.place && place.spot <= base.last_spot {
+                        if let Record::Entry { entry, .. } = &record {
+                            base.logged_bytes += entry.data.len() as u64;
+                        }
+                        if matches!(record, Record::Entry { .. } | Record::State { .. }) {
+                            into.record(record);
+                        }
+                    }
+                }
+                Found::Record(..) => {}
+            }
+            Ok(())
+        })?;
+    }
+    damaged.append(&mut unfinished);
+
+    for group in damaged {
+        let is_final = !outdated.contains(&group) && !catalogue.forfeits.contains_key(&group);
+        into.set_aside(group, catalogue.bases[&group].remains(is_final));
+        catalogue.set_aside(group);
+    }
+    if let Some(doubt) = &mut catalogue.doubt {
+        // The whole groups go on in the new log.
+        doubt.renewed.extend(catalogue.bases.keys());
+    }
+    Ok(Replayed { catalogue, holes, tail })
+}
+
+fn read_checkpoint(
+    directory: &Directory,
+    listing: &Listing,
+    group: GroupId,
+    file: FileId,
+    into: &mut dyn Replay,
+) -> Result<Salvage> {
+    let Some(&file_bytes) = listing.checkpoints.get(&file) else { return Ok(Salvage::Nothing) };
+    checkpoint::read(directory, file, file_bytes, |part| match part {
+        checkpoint::Part::Intact(bytes) => into.chunk(group, bytes),
+        checkpoint::Part::Lost(pages) => into.pages_lost(group, pages),
+    })
+}
+
+struct Ending {
+    /// Nothing is set aside in it.
+    catalogue: Catalogue,
+    tail: Tail,
+    /// The groups that may have later records in a part of the log that cannot be read.
+    outdated: BTreeSet<GroupId>,
+}
+
+/// What the log in the segments before `end` leaves of each group.
+///
+/// If an earlier start could not read the log's end, it began a new log behind it. The earlier log is then tried again,
+/// since read errors pass, and it still speaks for each group that has had no new base since.
+fn find_ending(directory: &Directory, listing: &Listing, end: SegmentNumber) -> Result<Ending> {
+    let (found, tail) = scan::last_catalogue(directory, listing, end)?;
+    let mut catalogue = found.unwrap_or_default();
+    catalogue.bases.append(&mut catalogue.aside);
+    let mut outdated = BTreeSet::new();
+    if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
+        let earlier = find_ending(directory, listing, before)?;
+        let is_inherited = |group: &GroupId| !renewed.contains(group);
+        catalogue.bases.retain(|group, _| !is_inherited(group));
+        catalogue.bases.extend(earlier.catalogue.bases.into_iter().filter(|(group, _)| is_inherited(group)));
+        for (group, is_wrong) in earlier.catalogue.forfeits.into_iter().filter(|(it, _)| is_inherited(it)) {
+            *catalogue.forfeits.entry(group).or_default() |= is_wrong;
+        }
+        outdated.extend(earlier.outdated.into_iter().filter(is_inherited));
+        if earlier.catalogue.doubt.is_none() {
+            catalogue.doubt = None;
+        }
+    }
+    if let Tail::Unknown(Spot { segment, .. }) = tail {
+        let last = listing.segments.range(..end).next_back().map_or(0, |(&number, _)| number);
+        catalogue.doubt = Some(Doubt { before: last.max(segment) + 1, renewed: BTreeSet::new() });
+        outdated.extend(catalogue.bases.keys());
+    }
+    Ok(Ending { catalogue, tail, outdated })
 }

@@ -1,43 +1,93 @@
-//! Walks the log's frames, and tells a torn tail from a hole.
+//! Walks the log's frames, and tells a torn tail from a hole, and both from an end that cannot be seen.
 //!
-//! Frames follow each other without a gap, from segment to segment. Where the next one is unreadable, the
-//! walk tries every later block. If it finds no header, the log ends there, perhaps with a write that was
-//! never flushed. If it finds one, then what it skipped had been flushed: that is a hole.
+//! Frames follow each other without a gap, from segment to segment. Where the next one is damaged, the
+//! walk tries every later block. If it finds a header, then what it skipped had been flushed: that is a hole. If it
+//! finds none, the log ends there, perhaps with a write that was never flushed. But that follows only from bytes that were
+//! read. If the disk refuses them, or the file is gone or cut short, nothing is known.
+
+use std::ops::Range;
 
 use holdfast_protocol::disk::Record;
 
+use crate::catalogue::{Catalogue, Place, Spot};
 use crate::error::{Error, Result};
-use crate::frame::{Kind, Reader};
-use crate::ledger::{Catalogue, Place};
+use crate::frame::{HEADER_BYTES, Kind, Reader};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
 
-pub(crate) enum Found {
+pub(crate) enum Found<'a> {
+    /// An encoded catalogue, of all that was flushed before it.
+    Catalogue(&'a [u8]),
     Record(Place, Record),
-    /// Flushed frames are missing from here on, up to the next record.
+    /// Flushed frames are missing.
     Hole {
-        segment: SegmentNumber,
-        offset: u64,
+        from: Spot,
+        to: Spot,
     },
 }
 
 /// Where the log ends.
-#[derive(Clone, Copy)]
-pub(crate) struct Tail {
-    pub segment: SegmentNumber,
-    /// Where the next frame goes. `None`: in a later segment, since this one is missing or unsound.
-    pub offset: Option<u64>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Tail {
+    /// It was never written to.
+    Unused,
+    /// The next frame goes here.
+    At(Spot),
+    /// It goes at least this far.
+    Unknown(Spot),
 }
 
-/// The newest readable catalogue, and the segment that it begins.
-pub(crate) fn newest_catalogue(
+/// What the log in the segments before `end` holds, as far as can be told, and where it ends.
+pub(crate) fn last_catalogue(
     directory: &Directory,
     listing: &Listing,
-) -> Result<Option<(SegmentNumber, Catalogue)>> {
-    for (&number, &bytes) in listing.segments.iter().rev() {
+    end: SegmentNumber,
+) -> Result<(Option<Catalogue>, Tail)> {
+    let lowest = listing.segments.range(..end).next().map_or(1, |(&number, _)| number);
+    let first = newest_in_use(directory, listing, end)?.unwrap_or(lowest);
+    let mut encoded = None;
+    let mut records = Vec::new();
+    let mut open_hole = None;
+    let tail = walk(directory, listing, first..end, |found| {
+        match found {
+            Found::Catalogue(bytes) => {
+                encoded = Some(bytes.to_vec());
+                records.clear();
+                open_hole = None;
+            }
+            Found::Record(place, record) if open_hole.is_none() => records.push((place, record)),
+            Found::Record(..) => {}
+            Found::Hole { from, .. } => open_hole = open_hole.or(Some(from)),
+        }
+        Ok(())
+    })?;
+
+    let Some(encoded) = encoded else {
+        // A log's first frame is written before any checkpoint is, and before any other segment is used.
+        let start = Spot { segment: 1, offset: 0 };
+        let is_bare = listing.segments.get(&1).is_none_or(|&bytes| bytes < 2 * directory.block_bytes());
+        let is_unwritten = lowest == 1 && open_hole.is_none() && (is_bare || tail == Tail::At(start));
+        let is_unused = is_unwritten && listing.checkpoints.is_empty() && end == SegmentNumber::MAX;
+        return Ok((None, if is_unused { Tail::Unused } else { Tail::Unknown(start) }));
+    };
+    let mut catalogue: Catalogue = take(&mut &encoded[..], first)?;
+    for (place, record) in &records {
+        catalogue.note(*place, record);
+    }
+    catalogue.bases.values_mut().for_each(|base| base.logged_bytes = 0);
+    Ok((Some(catalogue), open_hole.map_or(tail, Tail::Unknown)))
+}
+
+/// The newest segment that begins with a whole frame.
+fn newest_in_use(
+    directory: &Directory,
+    listing: &Listing,
+    end: SegmentNumber,
+) -> Result<Option<SegmentNumber>> {
+    for (&number, &bytes) in listing.segments.range(..end).rev() {
         let mut reader = Reader::open(directory, Name::Segment(number), bytes)?;
-        let header = reader.header(0).filter(|header| header.kind == Kind::Records);
-        if let Some(mut payload) = header.and_then(|header| reader.payload(0, header)) {
-            return Ok(Some((number, take(&mut payload, number)?)));
+        let header = reader.header(0).filter(|header| header.kind.has_records());
+        if header.is_some_and(|header| reader.cells(0, header).is_some()) {
+            return Ok(Some(number));
         }
     }
     Ok(None)
@@ -52,77 +102,84 @@ pub(crate) fn has_own_frame(directory: &Directory, listing: &Listing) -> Result<
     Ok(false)
 }
 
-/// Walks from the start of segment `first`. An empty segment after `in_use` is a spare, and ends the walk.
+/// Walks from the start of the first of the segments. Never returns [`Tail::Unused`].
 pub(crate) fn walk(
     directory: &Directory,
     listing: &Listing,
-    first: SegmentNumber,
-    in_use: SegmentNumber,
-    mut visit: impl FnMut(Found) -> Result<()>,
+    segments: Range<SegmentNumber>,
+    mut visit: impl FnMut(Found<'_>) -> Result<()>,
 ) -> Result<Tail> {
     let block_bytes = directory.block_bytes();
-    let mut expected = (first, 0);
-    let mut last_with_bad_block = None;
-    for (&segment, &bytes) in listing.segments.range(first..) {
+    let mut expected = Spot { segment: segments.start, offset: 0 };
+    let mut seen = None;
+    for (&segment, &bytes) in listing.segments.range(segments) {
         let mut reader = Reader::open(directory, Name::Segment(segment), bytes)?;
-        let (mut offset, mut empty) = (0, true);
+        let mut offset = 0;
         while offset < bytes {
-            let Some(header) = reader.header(offset) else {
-                offset += block_bytes;
+            let spot = Spot { segment, offset };
+            offset += block_bytes;
+            let Some(header) = reader.header(spot.offset).filter(|it| it.kind.is_log_frame()) else {
                 continue;
             };
-            empty = false;
-            if expected != (segment, offset) {
-                visit(Found::Hole { segment: expected.0, offset: expected.1 })?;
-                expected = (segment, offset);
+            // Any other frame proves that those before it were flushed, even if it is torn itself.
+            if header.kind == Kind::Anew && reader.cells(spot.offset, header).is_none() {
+                continue;
             }
-            match (header.kind, reader.payload(offset, header)) {
-                (Kind::Next, _) => {
-                    expected = (segment + 1, 0);
-                    break;
+            if expected != spot {
+                visit(Found::Hole { from: expected, to: spot })?;
+                expected = spot;
+            }
+            if header.kind == Kind::Next {
+                expected = Spot { segment: segment + 1, offset: 0 };
+                break;
+            }
+            let Some(cells) = reader.cells(spot.offset, header) else {
+                if let Some(catalogue) = reader.frame(spot.offset + HEADER_BYTES as u64, Kind::Catalogue) {
+                    visit(Found::Catalogue(catalogue))?;
                 }
-                (Kind::Records, Some(payload)) => {
-                    visit_records(payload, Place { segment, offset, index: 0 }, &mut visit)?;
-                    offset += header.frame_bytes().next_multiple_of(block_bytes);
-                    expected = (segment, offset);
-                }
-                _ => offset += block_bytes,
+                continue;
+            };
+            visit_cells(&cells, spot, &mut visit)?;
+            if header.kind.has_records() {
+                offset = spot.offset + header.frame_bytes().next_multiple_of(block_bytes);
+                expected.offset = offset;
             }
         }
-        if reader.met_bad_block {
-            last_with_bad_block = Some(segment);
-        }
-        if empty && segment > in_use {
-            break;
+        if expected.segment == segment && can_see_end(&mut reader, expected.offset, bytes, block_bytes) {
+            seen = Some(expected);
         }
     }
-
-    let (segment, offset) = expected;
-    // A segment is flushed before it is used, so it cannot be this short. And a bad block may hide anything.
-    let present = listing.segments.get(&segment).is_some_and(|bytes| *bytes >= block_bytes);
-    let sound = present && last_with_bad_block != Some(segment);
-    if !sound {
-        visit(Found::Hole { segment, offset })?;
-    }
-    Ok(Tail { segment, offset: sound.then_some(offset) })
+    Ok(if seen == Some(expected) { Tail::At(expected) } else { Tail::Unknown(expected) })
 }
 
-fn visit_records(
-    mut payload: &[u8],
-    mut place: Place,
-    visit: &mut impl FnMut(Found) -> Result<()>,
+/// Whether all that a frame at `offset` would take was really read. A segment's length is flushed before it is used,
+/// and has a block to spare behind its records.
+fn can_see_end(reader: &mut Reader, offset: u64, file_bytes: u64, block_bytes: u64) -> bool {
+    let header = reader.header(offset).filter(|header| header.kind.has_records());
+    let end = offset + header.map_or(0, |header| header.frame_bytes().next_multiple_of(block_bytes));
+    end + block_bytes <= file_bytes && !reader.was_refused(offset..end.max(offset + block_bytes))
+}
+
+fn visit_cells(
+    cells: &[(Kind, &[u8])],
+    spot: Spot,
+    visit: &mut impl FnMut(Found<'_>) -> Result<()>,
 ) -> Result<()> {
-    if place.offset == 0 {
-        take::<Catalogue>(&mut payload, place.segment)?;
-    }
-    while !payload.is_empty() {
-        visit(Found::Record(place, take(&mut payload, place.segment)?))?;
-        place.index += 1;
+    let mut place = Place { spot, index: 0 };
+    for &(kind, mut payload) in cells {
+        if kind == Kind::Catalogue {
+            visit(Found::Catalogue(payload))?;
+            continue;
+        }
+        while !payload.is_empty() {
+            visit(Found::Record(place, take(&mut payload, spot.segment)?))?;
+            place.index += 1;
+        }
     }
     Ok(())
 }
 
-fn take<T: serde::de::DeserializeOwned>(payload: &mut &[u8], segment: SegmentNumber) -> Result<T> {
+pub(crate) fn take<T: serde::de::DeserializeOwned>(payload: &mut &[u8], segment: SegmentNumber) -> Result<T> {
     let (value, rest) = postcard::take_from_bytes(payload)
         .map_err(|_| Error::Undecodable(Name::Segment(segment).to_string()))?;
     *payload = rest;

@@ -1,4 +1,4 @@
-//! Opening a directory, and driving storage's three parts from one thread.
+//! Opening a directory, and driving storage's parts from one thread.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use holdfast_protocol::disk::{DiskEvent, DiskOp, Replay};
 use parking_lot::Mutex;
 
 use crate::budget::Config;
+use crate::catalogue::Spot;
 use crate::checkpoint::Checkpoints;
 use crate::disk::Disk;
 use crate::error::Result;
@@ -15,18 +16,23 @@ use crate::keeper::Keeper;
 use crate::ledger::{Ledger, Meter, Segment};
 use crate::log::{Head, Log};
 use crate::names::{Listing, Name};
-use crate::replay::replay;
+use crate::recall::Recall;
+use crate::replay::{Replayed, replay};
+use crate::scan::Tail;
+use crate::scrub::Scrubber;
 
 /// After any error from any part, drop it all: only a new [`Storage::open`] knows what is on the disk.
 pub struct Storage {
     pub log: Log,
     pub checkpoints: Checkpoints,
     pub keeper: Keeper,
+    pub recall: Recall,
+    pub scrubber: Scrubber,
     pub meter: Meter,
 }
 
 impl Storage {
-    /// Replays the directory `into` the node, makes what it read durable, and removes what nothing names.
+    /// Replays the directory `into` the node, makes what it read durable, and removes what it knows that nothing names.
     pub fn open(
         disk: impl Disk + 'static,
         identity: Identity,
@@ -36,48 +42,68 @@ impl Storage {
         let directory = identity.directory(Arc::new(disk));
         let listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
-        let replayed = replay(&directory, &listing, into)?;
-        for (file, offset) in &replayed.holes {
+        let Replayed { catalogue, holes, tail } = replay(&directory, &listing, into)?;
+        for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");
         }
-        for group in &replayed.absent {
-            tracing::warn!(%group, "the base is unreadable, so the replica starts empty");
-        }
+        let next_number = match (tail, &catalogue.doubt) {
+            (Tail::Unused, _) => 1,
+            (Tail::At(end), _) => end.segment + 1,
+            (Tail::Unknown(end), doubt) => {
+                let file = Name::Segment(end.segment);
+                tracing::warn!(%file, end.offset, "the end of the log cannot be read, so all files are kept");
+                doubt.as_ref().expect("an unknown end is a doubt").before
+            }
+        };
 
-        let last_number = replayed.tail.map_or(0, |tail| tail.segment);
-        let head_offset = replayed.tail.and_then(|tail| tail.offset);
         let written =
-            listing.segments.range(..=last_number).map(|(&number, &bytes)| Segment { number, bytes });
-        let mut ledger =
-            Ledger { written: written.collect(), next_number: last_number + 1, ..Ledger::default() };
-        ledger.catalogue = replayed.catalogue;
-        ledger.head_offset = head_offset.or(ledger.written.back().map(|segment| segment.bytes)).unwrap_or(0);
-        let (named, orphans) =
-            listing.checkpoints.iter().partition(|(file, _)| ledger.catalogue.names(**file));
-        ledger.checkpoint_bytes = named;
+            listing.segments.range(..next_number).map(|(&number, &bytes)| Segment { number, bytes });
+        let mut ledger = Ledger { catalogue, written: written.collect(), next_number, ..Ledger::default() };
+        let mut useless = Vec::new();
+        for (&file, &bytes) in &listing.checkpoints {
+            if ledger.catalogue.names(file) {
+                ledger.checkpoint_bytes.insert(file, bytes);
+            } else if ledger.catalogue.doubt.is_some() {
+                ledger.kept.insert(Name::Checkpoint(file), bytes);
+            } else {
+                useless.push(Name::Checkpoint(file));
+            }
+        }
+        // The spares have no frame of this log, but may have some of an earlier one.
+        useless.extend(listing.segments.range(next_number..).map(|(&number, _)| Name::Segment(number)));
 
         // A killed process leaves its last frame readable but perhaps not durable, and the node is about to
         // vouch for it.
+        ledger.head_offset = match tail {
+            Tail::At(end) => end.offset,
+            _ => ledger.written.back().map_or(0, |segment| segment.bytes),
+        };
         let mut head = None;
-        for segment in ledger.written.iter().rev().take(2).rev() {
+        for segment in &ledger.written {
             head.insert(Head::open(&directory, *segment, ledger.head_offset)?).flush()?;
         }
         let ledger = Arc::new(Mutex::new(ledger));
-        let mut log = Log::new(directory.clone(), ledger.clone(), head.filter(|_| head_offset.is_some()));
+        let begins_anew = matches!(tail, Tail::Unknown(_));
+        let mut log = Log::new(directory.clone(), ledger.clone(), head.filter(|_| !begins_anew), begins_anew);
         // This overwrites the header of a torn frame, which could name an orphan.
         log.mark_end()?;
 
-        // Spares are not kept: after heavy damage, one could be a segment that still holds frames.
-        let spares = listing.segments.range(last_number + 1..).map(|(&number, _)| Name::Segment(number));
-        for name in spares.chain(orphans.into_keys().map(Name::Checkpoint)) {
-            directory.remove(name)?;
-        }
+        useless.into_iter().try_for_each(|name| directory.remove(name))?;
         directory.flush_names()?;
 
+        let keeper = Keeper::new(directory.clone(), ledger.clone(), config);
+        if tail == Tail::Unused {
+            keeper.prepare_first_segment()?;
+        }
+        if tail == Tail::Unused || tail == Tail::At(Spot { segment: 1, offset: 0 }) {
+            log.begin()?;
+        }
         Ok(Storage {
             log,
             checkpoints: Checkpoints::new(directory.clone(), ledger.clone()),
-            keeper: Keeper::new(directory, ledger.clone(), config),
+            keeper,
+            recall: Recall::new(directory.clone(), ledger.clone()),
+            scrubber: Scrubber::new(directory, ledger.clone()),
             meter: Meter(ledger),
         })
     }
@@ -89,6 +115,7 @@ impl Storage {
                 self.log.append(batch, records);
                 Ok(None)
             }
+            DiskOp::Read { group, from, most_bytes } => Ok(Some(self.recall.read(group, from, most_bytes))),
             op => self.checkpoints.perform(op),
         }
     }

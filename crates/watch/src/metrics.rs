@@ -31,7 +31,13 @@ pub fn of_cluster(history: &History) -> Response {
     all.gauge("space_used_bytes", "Pages that have been written", status.used_bytes);
     let up = status.nodes.iter().map(|node| (node.id.to_string(), u64::from(node.state == NodeState::Up)));
     all.labelled("node_up", "1 if the node answers", MetricType::Gauge, "node", up);
-    let states = [GroupState::Healthy, GroupState::Degraded, GroupState::Leaderless, GroupState::Lost];
+    let states = [
+        GroupState::Healthy,
+        GroupState::Degraded,
+        GroupState::Disputed,
+        GroupState::Leaderless,
+        GroupState::Lost,
+    ];
     let homes = states.map(|state| {
         (
             format!("{state:?}").to_lowercase(),

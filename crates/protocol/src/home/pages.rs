@@ -4,12 +4,12 @@
 //! when the walk ends, the stream holds the pages exactly as they are then.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::versions::History;
@@ -64,11 +64,19 @@ pub enum Piece<'a> {
     Rest(#[serde(serialize_with = "as_bytes")] &'a [u8]),
 }
 
+/// Which pages a stream carries.
+#[derive(Debug)]
+enum Selection {
+    All,
+    /// One slot, out of this many.
+    Slot(SlotId, usize),
+    Named(FxHashSet<PageNo>),
+}
+
 #[derive(Debug)]
 struct Stream {
     id: StreamId,
-    /// Set if it carries only one slot, out of this many.
-    only: Option<(SlotId, usize)>,
+    selection: Selection,
     /// The pages still to be walked; all are at or after `passed`.
     ahead: BinaryHeap<Reverse<PageNo>>,
     passed: PageNo,
@@ -78,7 +86,11 @@ struct Stream {
 
 impl Stream {
     fn carries(&self, page: PageNo) -> bool {
-        self.only.is_none_or(|(slot, slots)| slot_of(page, slots) == slot)
+        match self.selection {
+            Selection::All => true,
+            Selection::Slot(slot, slots) => slot_of(page, slots) == slot,
+            Selection::Named(ref pages) => pages.contains(&page),
+        }
     }
 
     fn note(&mut self, page: PageNo, is_new: bool, patch: &Piece<'_>) {
@@ -99,8 +111,8 @@ impl Stream {
 #[derive(Debug)]
 pub struct Pages {
     map: FxHashMap<PageNo, Page>,
-    /// Pages that hold bytes.
-    count: u64,
+    /// The pages that hold bytes. Only a page's first write and its zeroing touch this.
+    held: BTreeSet<PageNo>,
     /// Stands for every page that is missing from the map.
     absent: Page,
     streams: Vec<Stream>,
@@ -109,13 +121,22 @@ pub struct Pages {
 impl Default for Pages {
     fn default() -> Pages {
         let absent = Page::untouched_since(Time::ZERO);
-        Pages { map: FxHashMap::default(), count: 0, absent, streams: Vec::new() }
+        Pages { map: FxHashMap::default(), held: BTreeSet::new(), absent, streams: Vec::new() }
     }
 }
 
 impl Pages {
     pub fn count(&self) -> u64 {
-        self.count
+        self.held.len() as u64
+    }
+
+    pub fn holds(&self, page: PageNo) -> bool {
+        self.held.contains(&page)
+    }
+
+    /// The first page from this one on that holds bytes.
+    pub fn next_held(&self, from: PageNo) -> Option<PageNo> {
+        self.held.range(from..).next().copied()
     }
 
     #[inline]
@@ -174,10 +195,14 @@ impl Pages {
         // Adds are decided out of order.
         page.written_at = page.written_at.max(time);
         if bytes.is_empty() {
-            self.count -= u64::from(page.bytes.take().is_some());
+            if page.bytes.take().is_some() {
+                self.held.remove(&page_no);
+            }
         } else {
-            self.count += u64::from(page.bytes.is_none());
-            let content = page.bytes.get_or_insert_with(|| Box::new([0; PAGE_BYTES]));
+            let content = page.bytes.get_or_insert_with(|| {
+                self.held.insert(page_no);
+                Box::new([0; PAGE_BYTES])
+            });
             content[usize::from(start)..][..bytes.len()].copy_from_slice(bytes);
         }
         for stream in self.streams.iter_mut().filter(|stream| stream.carries(page_no)) {
@@ -200,8 +225,22 @@ impl Pages {
     }
 
     pub fn open_stream(&mut self, id: StreamId, only: Option<(SlotId, usize)>) {
-        let mut stream =
-            Stream { id, only, ahead: BinaryHeap::new(), passed: 0, patches: Vec::new(), backlog_bytes: 0 };
+        self.open_selection(id, only.map_or(Selection::All, |(slot, slots)| Selection::Slot(slot, slots)));
+    }
+
+    pub fn open_stream_of(&mut self, id: StreamId, pages: &[PageNo]) {
+        self.open_selection(id, Selection::Named(pages.iter().copied().collect()));
+    }
+
+    fn open_selection(&mut self, id: StreamId, selection: Selection) {
+        let mut stream = Stream {
+            id,
+            selection,
+            ahead: BinaryHeap::new(),
+            passed: 0,
+            patches: Vec::new(),
+            backlog_bytes: 0,
+        };
         stream.ahead = self.map.keys().copied().filter(|&page| stream.carries(page)).map(Reverse).collect();
         self.streams.push(stream);
     }
@@ -236,7 +275,7 @@ impl Pages {
         Some((chunks.into_iter().map(Bytes::from).collect(), ended))
     }
 
-    /// A hash of the pages' content, for comparing replicas.
+    /// A hash of all the pages, for tests.
     pub fn digest(&self) -> u64 {
         use std::hash::BuildHasher;
         let held = self.map.iter().filter_map(|(page, content)| Some((page, content.bytes.as_ref()?)));

@@ -5,11 +5,13 @@
 
 mod control;
 mod parcel;
+mod repair;
 mod replication;
 mod section;
 
 pub use control::*;
 pub use parcel::*;
+pub use repair::*;
 pub use replication::*;
 pub use section::*;
 use serde::{Deserialize, Serialize};

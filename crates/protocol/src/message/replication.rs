@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::{CompareMessage, RepairMessage};
 use crate::disk::{Entry, Members, Position};
 use crate::ids::{GroupId, NodeId, Term};
 
@@ -54,6 +55,7 @@ pub enum ReplicaBody {
     CopyRefused {
         copy: u64,
     },
+    Repair(RepairMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub struct RaftMessage {
     pub context: Bytes,
     /// From the leader: every follower has the log up to here, so none needs it kept.
     pub all_hold: u64,
+    /// Rides along, since it is not worth a packet.
+    pub compare: Option<Box<CompareMessage>>,
 }
 
 /// How the sender is doing.

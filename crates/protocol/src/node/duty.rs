@@ -12,7 +12,7 @@ const CALL_INTERVAL: Duration = Duration::from_secs(1);
 impl Node {
     /// Whether the driver should now stop this node and start it again.
     pub fn wants_restart(&self) -> bool {
-        self.has_restarted() == Some(false)
+        self.has_restarted() == Some(false) || self.should_reread_disk()
     }
 
     /// None unless it is this node's turn.

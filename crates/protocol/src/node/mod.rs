@@ -8,6 +8,7 @@ mod duty;
 mod health;
 mod post;
 mod restore;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,7 @@ pub use restore::Restore;
 
 use self::health::Health;
 use self::post::Post;
+use self::upkeep::Upkeep;
 use crate::ceiling::Promised;
 pub use crate::context::Config;
 use crate::context::Context;
@@ -24,8 +26,8 @@ use crate::disk::{DiskEvent, DiskOp, Record};
 pub use crate::home::Chore;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
 use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest, Way};
-pub use crate::replica::CONTRADICTION;
-use crate::replica::{Machine, Replica, Stored, answer_as_absent};
+pub use crate::replica::{CONTRADICTION, DIFFERENCE};
+use crate::replica::{Machine, Replica, Stored, answer_as_absent, offer_nothing};
 use crate::stamps::StampAsk;
 use crate::status::NodeStatus;
 use crate::time::{Now, Time};
@@ -62,6 +64,7 @@ pub struct Node {
     reported_at: Option<Now>,
     call_at: Now,
     health: Health,
+    upkeep: Upkeep,
     /// Who looked for a group's leader here lately.
     inquirers: BTreeMap<(GroupId, Peer), Now>,
     post: Option<Post>,
@@ -86,6 +89,7 @@ impl Node {
             reported_at: None,
             call_at: Now::ZERO,
             health: Health::default(),
+            upkeep: Upkeep::default(),
             inquirers: BTreeMap::new(),
         }
     }
@@ -125,6 +129,7 @@ impl Node {
                     replica.handle_message(node, *message, &mut self.cx);
                 } else {
                     answer_as_absent(node, &message, &mut self.cx);
+                    offer_nothing(node, &message, &mut self.cx);
                 }
             }
             (_, Message::ToRoot(request)) => self.handle_root_request(from, request),
@@ -289,6 +294,7 @@ impl Node {
 
     pub fn handle_disk(&mut self, now: Now, event: DiskEvent) {
         self.set_clock(now);
+        self.upkeep.handle_disk(&event, self.cx.now);
         match event {
             DiskEvent::Flushed { batch } => self.health.note_flushed(batch),
             DiskEvent::Room { low } => self.cx.disk_low = low,
@@ -329,6 +335,7 @@ impl Node {
             }
         }
         self.cut_batch();
+        self.end_doubt_once_healed();
         self.send_parcels();
     }
 
@@ -498,6 +505,8 @@ impl Node {
             node: self.cx.me(),
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
             disk_low: self.cx.disk_low,
+            scrub: self.upkeep.scrub,
+            replicas_outvoted: self.cx.replicas_outvoted,
             view: with_view.then(|| Box::new(self.cx.view.clone())),
             ..Default::default()
         };
@@ -507,7 +516,7 @@ impl Node {
         status
     }
 
-    /// Whether a replica's state has ever contradicted its log. Only `holdfast force` can bring that about.
+    /// Whether a replica's state has ever contradicted its log, or differed from another's. Only `holdfast force` can bring that about.
     pub fn has_met_contradiction(&self) -> bool {
         self.cx.has_met_contradiction
     }

@@ -1,28 +1,42 @@
 //! Starting a node from what its disk holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
 use super::Node;
 use crate::context::{Config, Context};
-use crate::disk::{Record, Replay};
+use crate::disk::{Record, Remains, Replay};
 use crate::ids::GroupId;
 use crate::replica::{Replica, Stored};
+use crate::space::PageNo;
 use crate::time::Now;
 
 /// A node that is reading its disk. With an empty disk, call [`Restore::finish`] at once.
 pub struct Restore {
     cx: Context,
     groups: BTreeMap<GroupId, Stored>,
+    /// The groups of which nothing that was read is of use.
+    spoilt: BTreeSet<GroupId>,
+    lost_pages: BTreeMap<GroupId, BTreeSet<PageNo>>,
 }
 
 impl Restore {
     pub fn new(config: Config) -> Restore {
-        Restore { cx: Context::new(config), groups: BTreeMap::new() }
+        Restore {
+            cx: Context::new(config),
+            groups: BTreeMap::new(),
+            spoilt: BTreeSet::new(),
+            lost_pages: BTreeMap::new(),
+        }
     }
 
     pub fn finish(mut self, now: Now) -> Node {
+        for group in self.spoilt {
+            tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
+            self.cx.config.founded = true;
+            self.groups.insert(group, Stored::senseless(group, &self.cx));
+        }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
         Node::new(self.cx, replicas, now)
@@ -30,18 +44,26 @@ impl Restore {
 }
 
 impl Replay for Restore {
+    fn end_is_unknown(&mut self) {
+        self.cx.disk_in_doubt = true;
+        self.cx.config.founded = true;
+    }
+
     fn record(&mut self, record: Record) {
-        let stored = self.groups.get_mut(&record.group());
-        match (record, stored) {
-            (Record::Base { group, at, members, .. }, _) => {
+        let group = record.group();
+        let fits = match (record, self.groups.get_mut(&group)) {
+            (Record::Base { at, members, .. }, _) => {
                 self.groups.insert(group, Stored::from_base(group, at, members, &self.cx));
+                true
             }
-            (Record::Drop { group }, _) => drop(self.groups.remove(&group)),
             (Record::Entry { entry, .. }, Some(stored)) => stored.load_entry(entry),
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
-                stored.load_state(term, vote, commit, blank, &mut self.cx);
+                stored.load_state(term, vote, commit, blank, &mut self.cx)
             }
-            (_, None) => {}
+            _ => false,
+        };
+        if !fits {
+            self.checkpoint_damaged(group);
         }
     }
 
@@ -51,13 +73,21 @@ impl Replay for Restore {
         }
     }
 
-    fn checkpoint_damaged(&mut self, group: GroupId) {
-        tracing::warn!(%group, "the checkpoint is damaged; this replica starts empty and is repaired from its peers");
-        self.groups.insert(group, Stored::blank(group, &self.cx));
+    fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>) {
+        self.lost_pages.entry(group).or_default().extend(pages);
     }
 
-    fn log_damaged(&mut self, group: GroupId) {
-        tracing::warn!(%group, "the log is damaged; this replica is repaired from its peers");
-        self.groups.entry(group).or_insert_with(|| Stored::blank(group, &self.cx)).mark_damaged();
+    fn checkpoint_damaged(&mut self, group: GroupId) {
+        self.groups.remove(&group);
+        self.spoilt.insert(group);
+    }
+
+    fn set_aside(&mut self, group: GroupId, remains: Remains) {
+        let lost = self.lost_pages.remove(&group).unwrap_or_default();
+        let has_checkpoint = !self.spoilt.remove(&group);
+        tracing::warn!(%group, has_checkpoint, lost_pages = lost.len(), "the disk's copy is damaged, and is kept until it is repaired");
+        self.cx.config.founded |= remains.outline.last.index > 0;
+        let salvaged = self.groups.remove(&group).map(|stored| (stored, lost));
+        self.groups.insert(group, Stored::set_aside(group, remains, salvaged, &self.cx));
     }
 }

@@ -138,7 +138,7 @@ impl Replica {
         cx: &mut Context,
     ) {
         let group = self.group;
-        self.needs_base = false;
+        self.end_damage();
         cx.records.push(Record::Base { group, file, at, members });
         cx.records
             .extend(self.log().after(at.index).map(|entry| Record::Entry { group, entry: entry.clone() }));

@@ -61,6 +61,7 @@ pub fn outgoing(message: eraftpb::Message, all_hold: u64) -> Option<RaftMessage>
         reject: message.reject.then_some(message.reject_hint),
         context: message.context,
         all_hold,
+        compare: None,
     })
 }
 

@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
-use crate::home::Home;
+use crate::home::{Home, vital_bytes, vital_chunk};
 use crate::ids::{GroupId, NodeId, Term};
-use crate::message::{Malformed, encode};
+use crate::message::{Digest, Malformed, encode};
 use crate::root::Root;
+use crate::space::PageNo;
 use crate::time::Now;
 
 /// An entry is closed once it is this large.
@@ -158,6 +160,21 @@ impl Machine {
         }
     }
 
+    /// A stream with only these pages, or with all if none is named.
+    pub fn open_stream_of(&mut self, stream: StreamId, pages: &[PageNo]) {
+        match self {
+            Machine::Home(home) if !pages.is_empty() => home.state.get().pages.open_stream_of(stream, pages),
+            _ => self.open_stream(stream),
+        }
+    }
+
+    pub fn digest(&self, from: PageNo) -> Digest {
+        match self {
+            Machine::Root(root) => Digest { sum: xxh3_64(&root.save()), next: 0 },
+            Machine::Home(home) => home.state.inspect(|state| state.digest(from)),
+        }
+    }
+
     pub fn close_stream(&mut self, stream: StreamId) {
         if let Machine::Home(home) = self {
             home.state.close_stream(stream);
@@ -166,7 +183,7 @@ impl Machine {
 
     pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
         match self {
-            Machine::Root(root) => Streamed::Last(vec![root.save()]),
+            Machine::Root(root) => Streamed::Last(vec![vital_chunk(&root.save()).into()]),
             Machine::Home(home) => home.state.stream(stream, chunk_bytes),
         }
     }
@@ -174,7 +191,9 @@ impl Machine {
     /// Takes in the next chunk of a stream.
     pub fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         match self {
-            Machine::Root(root) => root.load(chunk),
+            Machine::Root(root) => {
+                root.load(vital_bytes(chunk).ok_or(postcard::Error::DeserializeBadEncoding)?)
+            }
             Machine::Home(home) => home.state.get().load(chunk),
         }
     }

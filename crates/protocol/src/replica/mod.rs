@@ -6,6 +6,7 @@
 //! - [`election`]: when to stand, when to step down, and whom to hand over to
 //! - [`membership`]: moving replicas to where the root wants them
 //! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
+//! - [`repair`] and [`compare`]: mending a damaged disk's copy from peers, and noticing a replica that differs
 //!
 //! The library is never ticked. Its timers are ours, so a seed replays exactly and a closed connection can
 //! cut a timeout short.
@@ -13,29 +14,35 @@
 mod accounts;
 mod checkpoint;
 mod codec;
+mod compare;
 mod copy;
 mod election;
 mod log;
 mod machine;
 mod membership;
 mod recovery;
+mod repair;
 mod stored;
 
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use checkpoint::Pace;
+pub use compare::DIFFERENCE;
 pub(crate) use machine::{Batch, Machine, Seat, StreamId, Streamed};
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
 pub(crate) use recovery::{answer_as_absent, generation};
+pub(crate) use repair::offer_nothing;
 pub(crate) use stored::Stored;
 
 use self::checkpoint::Checkpoint;
 use self::codec::{node_id, raft_id};
+use self::compare::Comparison;
 use self::copy::{Inbound, Outbound};
 use self::election::Election;
 use self::log::Log;
 use self::recovery::Recovery;
+use self::repair::{Damage, Lender};
 use crate::context::Context;
 use crate::disk::{DiskEvent, Entry, Members, Position, Record};
 use crate::ids::{GroupId, NodeId, Peer, Term};
@@ -73,8 +80,12 @@ pub(crate) struct Replica {
     confirmed_batch: u64,
     /// The disk was empty or damaged, and this replica has not been confirmed since.
     blank: bool,
-    /// The disk's log is damaged, and a restart would read nothing that is written to it before a new base.
+    /// The disk does not hold this replica's state, and nothing is logged before a new base.
     needs_base: bool,
+    /// Why it needs one.
+    damage: Option<Damage>,
+    lender: Lender,
+    comparison: Comparison,
     /// The operator forced a group on without what this replica has, so its state belongs to another history.
     pub obsolete: bool,
     peers: BTreeMap<NodeId, PeerState>,
@@ -141,7 +152,7 @@ fn start_raft(me: NodeId, log: Log, applied: u64) -> RawNode<Log> {
 
 impl Replica {
     pub fn start(stored: Stored, cx: &mut Context) -> Replica {
-        let Stored { group, machine, mut log, applied, members, state, blank, needs_base } = stored;
+        let Stored { group, machine, mut log, applied, members, state, blank, needs_base, damage } = stored;
         let written_vote = (state.term, state.vote);
         log.initial = (state, members.clone());
         let mut replica = Replica {
@@ -158,6 +169,9 @@ impl Replica {
             confirmed_batch: 0,
             blank,
             needs_base,
+            damage,
+            lender: Lender::default(),
+            comparison: Comparison::default(),
             obsolete: false,
             peers: BTreeMap::new(),
             election: Election::default(),
@@ -170,10 +184,8 @@ impl Replica {
             outbound: BTreeMap::new(),
             inbound: None,
         };
-        if needs_base && applied == 0 {
+        if needs_base && replica.damage.is_none() {
             replica.write_base(None, Position::default(), replica.members.clone(), cx);
-        } else if needs_base {
-            replica.begin_checkpoint(true, cx);
         }
         replica
     }
@@ -238,11 +250,17 @@ impl Replica {
             peer.ballot = peer.ballot.max(message.ballot);
         }
         match message.body {
+            ReplicaBody::Repair(repair) => self.handle_repair(from, repair, cx),
+            _ if self.is_withdrawn(cx) => {}
             ReplicaBody::Hello => {}
             ReplicaBody::Probe { round, term } => self.answer_probe(from, round, term, cx),
             _ if !for_this_life => self.send(from, ReplicaBody::Hello, cx),
             ReplicaBody::Account { round, account } => self.handle_account(from, round, account, cx),
-            ReplicaBody::Raft(raft) => self.handle_raft(from, raft, message.ballot, cx),
+            ReplicaBody::Raft(mut raft) => {
+                let compare = raft.compare.take();
+                self.handle_raft(from, raft, message.ballot, cx);
+                compare.into_iter().for_each(|compare| self.handle_comparison(from, *compare, cx));
+            }
             ReplicaBody::Copy { term, copy, part, bytes, end } => {
                 self.handle_copy(from, copy::Part { term, copy, number: part, bytes, end }, cx);
             }
@@ -322,13 +340,15 @@ impl Replica {
         (Peer::Node(to), Message::Replica(Box::new(message)))
     }
 
-    fn address_raft(&self, message: eraftpb::Message, cx: &Context) -> Option<(Peer, Message)> {
+    fn address_raft(&mut self, message: eraftpb::Message, cx: &Context) -> Option<(Peer, Message)> {
         let to = node_id(message.to)?;
         let ballot = match message.msg_type {
             MessageType::MsgRequestVote => self.peers.get(&to).map_or(0, |peer| peer.ballot),
             _ => self.ballot,
         };
-        Some(self.address(to, ReplicaBody::Raft(codec::outgoing(message, self.all_hold)?), ballot, cx))
+        let mut message = codec::outgoing(message, self.all_hold)?;
+        message.compare = self.comparison.outbox.remove(&to).map(Box::new);
+        Some(self.address(to, ReplicaBody::Raft(message), ballot, cx))
     }
 
     pub fn handle_disk(&mut self, event: &DiskEvent, cx: &mut Context) {
@@ -337,8 +357,11 @@ impl Replica {
                 self.flushed_batch = batch;
                 self.release_flushed(cx);
             }
-            DiskEvent::CheckpointWanted { group, is_urgent } if group == self.group => {
+            DiskEvent::CheckpointWanted { group, is_urgent } if group == self.group && !self.needs_base => {
                 self.begin_checkpoint(is_urgent, cx)
+            }
+            DiskEvent::Read { group, from, ref outline, ref entries } if group == self.group => {
+                self.handle_read(from, outline, entries, cx);
             }
             _ => {
                 self.handle_checkpoint_file(event, cx);
@@ -368,7 +391,13 @@ impl Replica {
 
     /// Ends a round. `tick` is set a few dozen times a second.
     pub fn advance(&mut self, tick: bool, cx: &mut Context) {
-        self.advance_recovery(cx);
+        self.advance_repair(tick, cx);
+        if tick {
+            self.advance_comparison(cx);
+        }
+        if !self.is_withdrawn(cx) {
+            self.advance_recovery(cx);
+        }
         self.advance_election(tick, cx);
         if tick && self.leading.is_some() {
             self.advance_membership(cx);
@@ -387,10 +416,6 @@ impl Replica {
                 self.append(Entry { at: Position::default(), reconfigures: false, data });
             }
             self.process_ready(cx);
-        }
-        if tick && self.needs_base && !cx.disk_low {
-            // The last attempt may have failed.
-            self.begin_checkpoint(true, cx);
         }
         self.advance_checkpoint(cx);
         self.advance_copies(cx);
@@ -419,7 +444,9 @@ impl Replica {
             }
             for entry in ready.take_entries().into_iter().map(codec::entry) {
                 self.raft.mut_store().put(entry.clone());
-                cx.records.push(Record::Entry { group: self.group, entry });
+                if !self.needs_base {
+                    cx.records.push(Record::Entry { group: self.group, entry });
+                }
             }
             if ready.must_sync() {
                 self.write_state(cx);
@@ -465,10 +492,14 @@ impl Replica {
             } else {
                 self.machine.apply(&entry.data, cx);
             }
+            self.make_digest_if_due(cx);
         }
     }
 
     fn write_state(&mut self, cx: &mut Context) {
+        if self.needs_base {
+            return self.log_while_damaged(cx);
+        }
         let raft = &self.raft.raft;
         if self.written_vote != (raft.term, raft.vote) {
             self.written_vote = (raft.term, raft.vote);
@@ -539,7 +570,10 @@ impl Replica {
             commits: 0,
             conflicts: 0,
             hottest: Vec::new(),
+            repair: None,
+            comparisons: self.comparison.tally,
         };
+        self.describe_repair(&mut status);
         if let Machine::Home(home) = &self.machine {
             home.describe(&mut status);
         }

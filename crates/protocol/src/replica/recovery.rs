@@ -227,6 +227,11 @@ impl Replica {
         self.recovery.as_ref().is_none_or(|recovery| recovery.floor.is_some())
     }
 
+    pub(super) fn has_reached_floor(&self) -> bool {
+        let flushed = self.log().position(self.raft.raft.raft_log.persisted);
+        self.recovery.as_ref().is_none_or(|recovery| recovery.floor.is_some() && flushed >= recovery.floor)
+    }
+
     pub(super) fn may_vote_for(&self, last: Position) -> bool {
         self.recovery
             .as_ref()
@@ -245,6 +250,10 @@ impl Replica {
         self.process_ready(cx);
         if term != self.term() || self.has_live_leader(cx) || !self.unflushed.is_empty() {
             return;
+        }
+        if self.needs_base {
+            // The order is repeated, and is carried out once the disk holds what is left.
+            return self.settle_for_remains(cx);
         }
         tracing::warn!(group = %self.group, "forced to go on from this replica alone");
         let at = Position { term: (generation(term) + 1) << 32, index: self.last().index + 1 };

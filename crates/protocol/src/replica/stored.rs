@@ -1,13 +1,17 @@
 //! Rebuilding a replica from its disk. Committed entries are applied as they are read, so memory stays bounded.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use raft::eraftpb::HardState;
 
 use super::codec::raft_id;
 use super::log::Log;
+use super::repair::{Damage, Draft, Mending};
 use super::{Machine, membership};
 use crate::context::Context;
-use crate::disk::{Entry, Members, Position};
+use crate::disk::{Entry, Members, Position, Remains};
 use crate::ids::{GroupId, NodeId, Term};
+use crate::space::PageNo;
 
 pub(crate) struct Stored {
     pub(super) group: GroupId,
@@ -19,10 +23,11 @@ pub(crate) struct Stored {
     pub(super) blank: bool,
     /// The disk does not hold this state, or not readably.
     pub(super) needs_base: bool,
+    pub(super) damage: Option<Damage>,
 }
 
 impl Stored {
-    /// A replica with nothing on its disk.
+    /// A replica of which the disk shows nothing.
     pub fn blank(group: GroupId, cx: &Context) -> Stored {
         let layout = &cx.config.layout;
         let voters = match group {
@@ -30,7 +35,46 @@ impl Stored {
             GroupId::Home(home) => layout.place_homes().into_iter().nth(home as usize).unwrap_or_default(),
         };
         let members = Members { voters, learners: Vec::new() };
-        Stored { needs_base: true, ..Stored::from_base(group, Position::default(), members, cx) }
+        let damage = cx.disk_in_doubt.then_some(Damage::Unknown);
+        Stored { needs_base: true, damage, ..Stored::from_base(group, Position::default(), members, cx) }
+    }
+
+    /// It starts empty, but in its own term, so that it joins no earlier history.
+    pub(super) fn damaged(group: GroupId, term: Term, damage: Damage, cx: &Context) -> Stored {
+        let state = HardState { term, ..Default::default() };
+        Stored { state, damage: Some(damage), ..Stored::blank(group, cx) }
+    }
+
+    /// A replica that storage has set aside. `salvaged` is what was read of it, and the pages of that which are wrong.
+    pub fn set_aside(
+        group: GroupId,
+        remains: Remains,
+        salvaged: Option<(Stored, BTreeSet<PageNo>)>,
+        cx: &Context,
+    ) -> Stored {
+        let draft = salvaged.map(|(Stored { machine, log, applied, members, .. }, lost)| {
+            let at = log.position(applied).expect("the applied entry is kept");
+            Draft { machine, at, members, lost }
+        });
+        let mending = Mending::new(group, remains, draft);
+        Stored::damaged(group, mending.term(), Damage::Mending(Box::new(mending)), cx)
+    }
+
+    pub(super) fn from_draft(
+        group: GroupId,
+        draft: Draft,
+        tail: VecDeque<Entry>,
+        term: Term,
+        vote: Option<NodeId>,
+        damage: Damage,
+        cx: &Context,
+    ) -> Stored {
+        let mut stored = Stored::from_base(group, draft.at, draft.members, cx);
+        stored.machine = draft.machine;
+        tail.into_iter().for_each(|entry| stored.log.put(entry));
+        stored.state.term = term.max(stored.log.last().term);
+        stored.state.vote = vote.map_or(0, raft_id);
+        Stored { needs_base: true, damage: Some(damage), ..stored }
     }
 
     pub fn from_base(group: GroupId, at: Position, members: Members, cx: &Context) -> Stored {
@@ -38,7 +82,17 @@ impl Stored {
         log.reset(at);
         let state = HardState { term: at.term, commit: at.index, ..Default::default() };
         let machine = Machine::empty(group, cx);
-        Stored { group, machine, log, applied: at.index, members, state, blank: true, needs_base: false }
+        Stored {
+            group,
+            machine,
+            log,
+            applied: at.index,
+            members,
+            state,
+            blank: true,
+            needs_base: false,
+            damage: None,
+        }
     }
 
     /// Returns false if the chunk is malformed.
@@ -46,14 +100,16 @@ impl Stored {
         self.machine.load(chunk).is_ok()
     }
 
-    pub fn load_entry(&mut self, entry: Entry) {
-        if !self.needs_base && (self.applied + 1..=self.log.last().index + 1).contains(&entry.at.index) {
+    /// Returns false if the entry does not follow what was read before.
+    pub fn load_entry(&mut self, entry: Entry) -> bool {
+        let follows = (self.applied + 1..=self.log.last().index + 1).contains(&entry.at.index);
+        if follows {
             self.log.put(entry);
-        } else {
-            self.mark_damaged();
         }
+        follows
     }
 
+    /// Returns false if it commits an entry that was not read.
     pub fn load_state(
         &mut self,
         term: Term,
@@ -61,9 +117,9 @@ impl Stored {
         commit: u64,
         blank: bool,
         cx: &mut Context,
-    ) {
-        if self.needs_base || commit > self.log.last().index {
-            return self.mark_damaged();
+    ) -> bool {
+        if commit > self.log.last().index {
+            return false;
         }
         for entry in self.log.after(self.applied).take_while(|entry| entry.at.index <= commit) {
             if entry.reconfigures {
@@ -77,11 +133,11 @@ impl Stored {
         self.state =
             HardState { term, vote: vote.map_or(0, raft_id), commit: self.applied, ..Default::default() };
         self.blank = blank;
+        true
     }
 
-    /// What was read so far is kept, but the replica no longer vouches for anything.
-    pub fn mark_damaged(&mut self) {
-        self.blank = true;
-        self.needs_base = true;
+    /// A replica whose records pass their checksums and still make no sense.
+    pub fn senseless(group: GroupId, cx: &Context) -> Stored {
+        Stored::damaged(group, 0, Damage::Unknown, cx)
     }
 }

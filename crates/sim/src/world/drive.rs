@@ -27,6 +27,8 @@ pub struct Drive {
     /// Counts the node's starts, so that a chore of an earlier life is known.
     pub(super) life: u64,
     flushing: bool,
+    /// The log's end is marked.
+    is_marked: bool,
     /// A failure of the disk is expected, and stops the node as it stops the server.
     failing: bool,
     /// The checkpoint files' ops; the first is under way. The node bounds it.
@@ -51,6 +53,7 @@ impl Drive {
             storage: None,
             life: 0,
             flushing: false,
+            is_marked: false,
             failing: false,
             file_ops: VecDeque::new(),
         }
@@ -84,8 +87,17 @@ impl Drive {
             }
             // Housekeeping must not let a slow disk flush early.
             Chore::Tend if self.flushing => storage.keeper.tend(now),
-            Chore::Tend | Chore::Flush => {
+            Chore::Tend => {
+                let mut events = storage.run(now)?;
+                if storage.log.is_idle() && !std::mem::replace(&mut self.is_marked, true) {
+                    storage.log.mark_end_lazily()?;
+                }
+                events.extend(storage.scrubber.step(now));
+                Ok(events)
+            }
+            Chore::Flush => {
                 self.flushing = false;
+                self.is_marked = false;
                 storage.run(now)
             }
         }

@@ -4,7 +4,7 @@
 //! keeps any subset of both, and may fill a sector that was being written with noise. Sectors are smaller
 //! than blocks, so even the smallest write can tear.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -35,6 +35,8 @@ struct State {
     /// How many more changes succeed before the power fails.
     changes_left: Option<u64>,
     fail_next_flush: bool,
+    /// How many more reads succeed before all fail.
+    reads_left: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -43,6 +45,8 @@ struct Content {
     flushed_length: usize,
     /// For each sector written since the last flush, what it held then.
     before: BTreeMap<usize, [u8; SECTOR_BYTES]>,
+    /// The blocks that cannot be read until they are written again.
+    bad_blocks: BTreeSet<usize>,
 }
 
 /// A create, a rename or a removal. Each is atomic.
@@ -79,6 +83,7 @@ impl MemoryDisk {
             capacity_bytes: 1 << 40,
             changes_left: None,
             fail_next_flush: false,
+            reads_left: None,
         })))
     }
 
@@ -119,7 +124,33 @@ impl MemoryDisk {
         self.0.lock().fail_next_flush = true;
     }
 
-    /// Calls off the failures that were asked for.
+    /// Lets this many more reads succeed, and fails all that follow until [`MemoryDisk::read_well`].
+    pub fn fail_reads_after(&self, reads: u64) {
+        self.0.lock().reads_left = Some(reads);
+    }
+
+    /// Makes the block with this byte unreadable, until it is written again or [`MemoryDisk::read_well`].
+    pub fn refuse_block(&self, name: &str, at: usize) {
+        let state = &mut *self.0.lock();
+        if let Some(content) = state.names.get(name).and_then(|inode| state.contents.get_mut(inode)) {
+            content.bad_blocks.insert(at / BLOCK_BYTES);
+        }
+    }
+
+    /// Ends all read errors.
+    pub fn read_well(&self) {
+        let mut state = self.0.lock();
+        state.reads_left = None;
+        state.contents.values_mut().for_each(|content| content.bad_blocks.clear());
+    }
+
+    /// A file's bytes, whatever a read would say. Empty if there is no such file.
+    pub fn peek(&self, name: &str) -> Vec<u8> {
+        let state = self.0.lock();
+        state.names.get(name).map(|inode| state.contents[inode].bytes.clone()).unwrap_or_default()
+    }
+
+    /// Calls off the failures of writes that were asked for.
     pub fn mend(&self) {
         let mut state = self.0.lock();
         state.changes_left = None;
@@ -293,7 +324,15 @@ impl File for MemoryFile {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         assert_whole_blocks(offset, buffer.len());
         let mut state = self.disk.0.lock();
-        let rest = state.content(self.inode, 0)?.bytes.get(offset as usize..).unwrap_or_default();
+        if let Some(left) = &mut state.reads_left {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the disk does not answer"))?;
+        }
+        let content = state.content(self.inode, 0)?;
+        let blocks = offset as usize / BLOCK_BYTES..(offset as usize + buffer.len()) / BLOCK_BYTES;
+        if content.bad_blocks.range(blocks).next().is_some() {
+            return Err(io::Error::other("a bad block"));
+        }
+        let rest = content.bytes.get(offset as usize..).unwrap_or_default();
         let count = rest.len().min(buffer.len());
         buffer[..count].copy_from_slice(&rest[..count]);
         Ok(count)
@@ -308,6 +347,7 @@ impl File for MemoryFile {
         for (start, sector) in range.clone().step_by(SECTOR_BYTES).zip(sectors) {
             content.before.entry(start).or_insert(*sector);
         }
+        content.bad_blocks.retain(|block| !range.contains(&(block * BLOCK_BYTES)));
         content.bytes[range].copy_from_slice(bytes);
         Ok(())
     }

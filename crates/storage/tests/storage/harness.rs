@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record, Replay};
+use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record, Remains, Replay};
 use holdfast_protocol::{GroupId, Now};
 use holdfast_storage::{Config, Disk, Identity, Result, Storage};
 use rand::rngs::SmallRng;
@@ -27,6 +27,9 @@ pub type Contents = BTreeMap<GroupId, Content>;
 pub struct Collected {
     pub contents: Contents,
     pub damaged: BTreeSet<GroupId>,
+    pub lost_pages: Vec<u64>,
+    pub remains: BTreeMap<GroupId, Remains>,
+    pub end_is_unknown: bool,
 }
 
 impl Collected {
@@ -55,8 +58,18 @@ impl Replay for Collected {
         self.damaged.insert(group);
     }
 
-    fn log_damaged(&mut self, group: GroupId) {
-        self.checkpoint_damaged(group);
+    fn pages_lost(&mut self, group: GroupId, pages: Vec<u64>) {
+        self.begun(group);
+        self.lost_pages.extend(pages);
+    }
+
+    fn set_aside(&mut self, group: GroupId, remains: Remains) {
+        assert!(self.remains.insert(group, remains).is_none(), "a group was set aside twice");
+        self.damaged.insert(group);
+    }
+
+    fn end_is_unknown(&mut self) {
+        self.end_is_unknown = true;
     }
 }
 

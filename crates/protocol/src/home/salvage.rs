@@ -1,0 +1,140 @@
+//! A home's state page by page: what a damaged checkpoint can still give, and how replicas fill in and compare their pages.
+//!
+//! No command lets one page's bytes decide anything about another page, or about the books. So a state with some wrong pages
+//! can go on applying the log, and all the rest of it stays right.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::pages::Piece;
+use super::state::State;
+use crate::message::{Decision, Digest, decode, encode};
+use crate::ops::Op;
+use crate::space::{Extent, PageNo};
+
+/// Patches are small, so several share a checksum. A whole page is longer than this, and ends its run.
+const RUN_BYTES: usize = 1024;
+/// How many pages one digest covers. It is made on the node's own thread.
+const DIGEST_PAGES: usize = 256;
+
+/// What a chunk of a checkpoint holds, as far as storage needs to know to protect it.
+pub enum ChunkContent<'a> {
+    /// The chunk, cut into runs that can each be loaded by themselves, with the pages that each is about.
+    Pages(Vec<(&'a [u8], Vec<PageNo>)>),
+    /// Without it the log cannot be applied, and no other replica has it as of the same entry.
+    Vital,
+}
+
+impl<'a> ChunkContent<'a> {
+    /// `None` if it is no chunk of ours.
+    pub fn of(mut chunk: &'a [u8]) -> Option<ChunkContent<'a>> {
+        let mut runs = Vec::new();
+        while !chunk.is_empty() {
+            let mut pages = Vec::new();
+            let mut rest = chunk;
+            while !rest.is_empty() && chunk.len() - rest.len() < RUN_BYTES {
+                let (piece, later) = decode(rest).ok()?;
+                match piece {
+                    Piece::Bytes { page, .. } => pages.push(page),
+                    Piece::Rest(_) => return Some(ChunkContent::Vital),
+                }
+                rest = later;
+            }
+            pages.dedup();
+            runs.push((&chunk[..chunk.len() - rest.len()], pages));
+            chunk = rest;
+        }
+        Some(ChunkContent::Pages(runs))
+    }
+}
+
+/// Makes a chunk of bytes that are not pages, so that storage keeps them twice.
+pub fn vital_chunk(bytes: &[u8]) -> Vec<u8> {
+    let mut chunk = Vec::new();
+    encode(&Piece::Rest(bytes), &mut chunk);
+    chunk
+}
+
+/// Undoes [`vital_chunk`].
+pub fn vital_bytes(chunk: &[u8]) -> Option<&[u8]> {
+    if let (Piece::Rest(bytes), []) = decode(chunk).ok()? { Some(bytes) } else { None }
+}
+
+impl State {
+    /// Replaces these pages by those of another state, which has applied exactly the same entries.
+    pub fn take_pages(&mut self, other: &mut State, pages: &[PageNo]) {
+        // Either may have been a leader's, and have decisions in its pages that are not in the log yet.
+        self.enact_like(other);
+        other.enact_like(self);
+        for &number in pages {
+            let page = other.pages.get(number);
+            let bytes = if other.pages.holds(number) { page.read(Extent::whole(number)) } else { &[] };
+            self.pages.write(number, 0, bytes, page.written_at);
+        }
+    }
+
+    fn enact_like(&mut self, other: &State) {
+        for (key, theirs) in &other.prepared {
+            let ours = self.prepared.get_mut(key).expect("the same entries prepare the same tries");
+            if ours.enacted.is_some() {
+                continue;
+            }
+            ours.enacted = theirs.enacted;
+            if let Some(Decision::Commit(time)) = theirs.enacted {
+                self.enact(theirs.yes.ops.borrowed(), time);
+            }
+        }
+    }
+
+    /// A hash of the next few pages from `from` on, and of the small books. Replicas that have applied the same entries agree on
+    /// it. It leaves out the pages that prepared tries write, since a leader may have enacted those already.
+    pub fn digest(&self, from: PageNo) -> Digest {
+        let (written, zeroed) = self.pages_in_doubt();
+        let mut sum = self.digest_of_books();
+        let mut next = from;
+        let mut count = 0;
+        while let Some(number) = self.pages.next_held(next) {
+            next = number + 1;
+            if let Some(range) = zeroed.iter().find(|range| range.contains(&number)) {
+                next = range.end;
+            } else if !written.contains(&number) {
+                sum = xxh3_64_with_seed(self.pages.read(Extent::whole(number)), sum ^ number);
+                count += 1;
+            }
+            if count == DIGEST_PAGES {
+                return Digest { sum, next };
+            }
+        }
+        Digest { sum, next: 0 }
+    }
+
+    fn pages_in_doubt(&self) -> (FxHashSet<PageNo>, Vec<Range<PageNo>>) {
+        let mut written = FxHashSet::default();
+        let mut zeroed = Vec::new();
+        for op in self.prepared.values().flat_map(|prepared| prepared.yes.ops.iter()) {
+            match op {
+                Op::Read(_) => {}
+                Op::Write { page, .. } | Op::Add { page, .. } => drop(written.insert(page)),
+                Op::Scatter { lines, .. } => drop(written.insert(lines.page)),
+                Op::Zero { first, count } => zeroed.push(first..first + count),
+            }
+        }
+        (written, zeroed)
+    }
+
+    /// A sum, since the maps have no order.
+    fn digest_of_books(&self) -> u64 {
+        let tries =
+            self.prepared.values().map(|prepared| hash_of(&(prepared.yes.key, prepared.yes.proposal)));
+        let tenures = self.books.tenures.changed().map(|tenure| hash_of(&tenure));
+        tries.chain(tenures).fold(hash_of(&self.books.ceiling), u64::wrapping_add)
+    }
+}
+
+fn hash_of(value: &impl serde::Serialize) -> u64 {
+    let mut bytes = Vec::new();
+    encode(value, &mut bytes);
+    xxh3_64(&bytes)
+}

@@ -1,0 +1,53 @@
+//! What a node as a whole does about damage on its disk.
+
+use std::time::Duration;
+
+use super::Node;
+use crate::disk::{DiskEvent, DiskOp, Scrub};
+use crate::time::Now;
+
+/// Peers usually repair a replica within this time, and then a restart would gain nothing.
+const REREAD_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    pub scrub: Scrub,
+    /// When the disk gave a block that it had refused at the start.
+    readable_at: Option<Now>,
+    /// Once this batch is flushed, no replica needs what was kept in doubt.
+    healed_batch: Option<u64>,
+    flushed_batch: u64,
+}
+
+impl Upkeep {
+    pub fn handle_disk(&mut self, event: &DiskEvent, now: Now) {
+        match *event {
+            DiskEvent::Flushed { batch } => self.flushed_batch = batch,
+            DiskEvent::Scrubbed(scrub) => self.scrub = scrub,
+            DiskEvent::Readable => self.readable_at = self.readable_at.or(Some(now)),
+            _ => {}
+        }
+    }
+}
+
+impl Node {
+    /// Whether read errors have passed that some replica cannot get over, so that the node should read its disk again.
+    pub(super) fn should_reread_disk(&self) -> bool {
+        self.upkeep.readable_at.is_some_and(|at| self.cx.now >= at + REREAD_AFTER)
+            && self.replicas.values().any(|replica| replica.is_stranded())
+    }
+
+    /// An unreadable part of the log may hide any group. Only a fresh view can tell that all of this node's are accounted for.
+    pub(super) fn end_doubt_once_healed(&mut self) {
+        let cx = &mut self.cx;
+        if !cx.disk_in_doubt {
+            return;
+        }
+        if !cx.view_is_fresh || self.replicas.values().any(|replica| replica.is_damaged()) {
+            self.upkeep.healed_batch = None;
+        } else if *self.upkeep.healed_batch.get_or_insert(cx.batch - 1) <= self.upkeep.flushed_batch {
+            cx.disk_in_doubt = false;
+            cx.disk_ops.push(DiskOp::ForgetUnreadable);
+        }
+    }
+}

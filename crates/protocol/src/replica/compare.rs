@@ -1,0 +1,144 @@
+//! Comparing the replicas' contents, a few pages at a time.
+//!
+//! Checksums find what a disk has changed. They miss what was wrong before it was written, through bad memory or a bug. So
+//! the leader names an entry that is not committed yet, or the last one, and each voter makes a digest of the same pages at the moment
+//! when it has applied that entry. Nothing is logged for it, no packet is sent for it, and applying an entry costs one comparison more.
+//!
+//! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
+//! right: nothing is touched, and the operator is told.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Replica;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::message::{CompareMessage, Digest, Sample};
+use crate::space::PageNo;
+use crate::status::Comparisons;
+use crate::time::Now;
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// What a node logs when replicas differ, for fault tests to look for.
+pub const DIFFERENCE: &str = "the replicas' contents differ";
+
+#[derive(Default)]
+pub(super) struct Comparison {
+    /// Where the leader's walk stands. Followers keep it too, so that a new leader goes on from there.
+    from: PageNo,
+    /// The digest that is to be made, and for whom.
+    owed: Option<(Sample, NodeId)>,
+    answered: Option<Sample>,
+    /// In a leader: the sample under way, and the digests so far.
+    round: Option<(Sample, BTreeMap<NodeId, Digest>)>,
+    next_at: Option<Now>,
+    /// For the next of Raft's messages to each peer.
+    pub outbox: BTreeMap<NodeId, CompareMessage>,
+    pub tally: Comparisons,
+}
+
+impl Replica {
+    pub(super) fn advance_comparison(&mut self, cx: &mut Context) {
+        if self.leading.is_none() || self.members.voters.len() < 2 {
+            self.comparison.round = None;
+            self.comparison.next_at = None;
+            self.comparison.tally.is_disputed = false;
+            return;
+        }
+        if cx.now < *self.comparison.next_at.get_or_insert(cx.now + SAMPLE_EVERY) {
+            return;
+        }
+        self.comparison.next_at = Some(cx.now + SAMPLE_EVERY);
+        if let Some((sample, digests)) = self.comparison.round.take() {
+            let outvoted = self.judge(sample, digests, cx);
+            if outvoted.contains(&cx.me()) {
+                return self.give_up_state(cx);
+            }
+            if !outvoted.is_empty() {
+                // The next sample has the same pages, in case the word is lost.
+                self.comparison.from = sample.from;
+                return outvoted
+                    .into_iter()
+                    .for_each(|node| self.tell(node, CompareMessage::Outvoted(sample), cx));
+            }
+        }
+        let sample = Sample { at: self.last(), from: self.comparison.from };
+        self.comparison.round = Some((sample, BTreeMap::new()));
+        for voter in self.members.voters.clone() {
+            self.tell(voter, CompareMessage::Ask(sample), cx);
+        }
+    }
+
+    /// Returns who is outvoted.
+    fn judge(
+        &mut self,
+        sample: Sample,
+        mut digests: BTreeMap<NodeId, Digest>,
+        cx: &mut Context,
+    ) -> Vec<NodeId> {
+        digests.retain(|node, _| self.members.voters.contains(node));
+        let votes = |digest: &Digest| digests.values().filter(|other| *other == digest).count();
+        let Some(&commonest) = digests.values().max_by_key(|digest| votes(digest)) else { return Vec::new() };
+        let has_majority = votes(&commonest) > self.members.voters.len() / 2;
+        let others: Vec<NodeId> =
+            digests.iter().filter(|(_, it)| **it != commonest).map(|(&node, _)| node).collect();
+        let Comparison { from, tally, .. } = &mut self.comparison;
+        if !others.is_empty() {
+            cx.has_met_contradiction = true;
+            if has_majority || !tally.is_disputed {
+                tracing::error!(group = %self.group, index = sample.at.index, sample.from, ?digests, "{DIFFERENCE}");
+            }
+            tally.is_disputed = !has_majority;
+        }
+        if !has_majority {
+            return Vec::new();
+        }
+        tally.is_disputed = false;
+        tally.passes += u64::from(commonest.next == 0);
+        *from = commonest.next;
+        others
+    }
+
+    fn tell(&mut self, node: NodeId, message: CompareMessage, cx: &mut Context) {
+        if node == cx.me() {
+            self.handle_comparison(node, message, cx);
+        } else {
+            self.comparison.outbox.insert(node, message);
+        }
+    }
+
+    pub(super) fn handle_comparison(&mut self, from: NodeId, message: CompareMessage, cx: &mut Context) {
+        match message {
+            CompareMessage::Ask(sample) if self.is_confirmed() => {
+                self.comparison.from = sample.from;
+                self.comparison.owed = Some((sample, from));
+                self.make_digest_if_due(cx);
+            }
+            CompareMessage::Ask(_) => {}
+            CompareMessage::Answer(sample, digest) => {
+                if let Some((_, digests)) =
+                    self.comparison.round.as_mut().filter(|(asked, _)| *asked == sample)
+                {
+                    digests.insert(from, digest);
+                }
+            }
+            CompareMessage::Outvoted(sample) if self.comparison.answered == Some(sample) => {
+                self.give_up_state(cx)
+            }
+            CompareMessage::Outvoted(_) => {}
+        }
+    }
+
+    /// Called after each entry that is applied.
+    #[inline]
+    pub(super) fn make_digest_if_due(&mut self, cx: &mut Context) {
+        let applied = self.applied();
+        if let Some((sample, leader)) = self.comparison.owed.take_if(|(sample, _)| sample.at.index <= applied)
+            && self.log().position(applied) == Some(sample.at)
+        {
+            self.comparison.answered = Some(sample);
+            let digest = self.machine.digest(sample.from);
+            self.tell(leader, CompareMessage::Answer(sample, digest), cx);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Answering a peer that is being repaired. Any replica does, whatever its own condition: entries come from its disk, where each
+//! has a checksum, and pages from its memory, with word of which are wrong.
+
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::time::Duration;
+
+use super::Damage;
+use crate::context::Context;
+use crate::disk::{DiskOp, Entry, Outline};
+use crate::ids::{NodeId, Peer};
+use crate::message::{
+    Condition, HeldState, Inventory, Message, RepairMessage, ReplicaBody, ReplicaMessage, StatePart,
+};
+use crate::replica::{Machine, Replica, StreamId, Streamed};
+use crate::space::PageNo;
+use crate::time::Now;
+
+const IDLE_LOAN_TIMEOUT: Duration = Duration::from_secs(4);
+/// How many pages one message names at most.
+pub(super) const MAX_NAMED_PAGES: usize = 16 << 10;
+
+/// Each peer has one read and one stream at most.
+#[derive(Default)]
+pub(crate) struct Lender {
+    /// Who waits for the disk, and for the entries from which index.
+    readers: BTreeMap<NodeId, u64>,
+    loans: BTreeMap<NodeId, Loan>,
+}
+
+struct Loan {
+    stream: StreamId,
+    only: Vec<PageNo>,
+    /// The parts that are made, from the one that was last asked for.
+    parts: VecDeque<StatePart>,
+    first_part: u64,
+    asked_at: Now,
+}
+
+/// Answers for a group that this node has no replica of, so that the asker need not wait for it.
+pub(crate) fn offer_nothing(to: NodeId, asked: &ReplicaMessage, cx: &mut Context) {
+    if let ReplicaBody::Repair(RepairMessage::Ask { from }) = asked.body {
+        let answer = ReplicaMessage {
+            group: asked.group,
+            from_life: 0,
+            to_life: asked.from_life,
+            ballot: 0,
+            condition: Condition::default(),
+            body: ReplicaBody::Repair(RepairMessage::Inventory(Box::new(Inventory {
+                from,
+                ..Inventory::default()
+            }))),
+        };
+        cx.send(Peer::Node(to), Message::Replica(Box::new(answer)));
+    }
+}
+
+impl Replica {
+    pub(super) fn lend_entries(&mut self, to: NodeId, from: u64, cx: &mut Context) {
+        if let btree_map::Entry::Vacant(reader) = self.lender.readers.entry(to) {
+            reader.insert(from);
+            cx.disk_ops.push(DiskOp::Read { group: self.group, from, most_bytes: cx.config.chunk_bytes });
+        }
+    }
+
+    pub(in crate::replica) fn handle_read(
+        &mut self,
+        from: u64,
+        outline: &Option<Outline>,
+        entries: &[Entry],
+        cx: &mut Context,
+    ) {
+        while let Some((&reader, _)) = self.lender.readers.iter().find(|(_, index)| **index == from) {
+            self.lender.readers.remove(&reader);
+            let inventory = Inventory {
+                term: self.term(),
+                leads: self.leading.is_some(),
+                state: self.held_state(),
+                outline: outline.clone(),
+                from,
+                entries: entries.to_vec(),
+            };
+            self.send_repair(reader, RepairMessage::Inventory(Box::new(inventory)), cx);
+        }
+    }
+
+    fn held_state(&self) -> Option<HeldState> {
+        if let Some(Damage::Mending(mending)) = &self.damage {
+            return mending.draft.as_ref().map(|draft| draft.held());
+        }
+        let (at, members) = self.stream_end();
+        Some(HeldState { at, members, lost_pages: 0 })
+    }
+
+    /// The machine of [`Replica::held_state`]. If it is replaced, its streams break.
+    fn lent_machine(&mut self) -> Option<&mut Machine> {
+        match &mut self.damage {
+            Some(Damage::Mending(mending)) => mending.draft.as_mut().map(|draft| &mut draft.machine),
+            _ => Some(&mut self.machine),
+        }
+    }
+
+    pub(super) fn lend_state(
+        &mut self,
+        to: NodeId,
+        stream: StreamId,
+        part: u64,
+        only: Vec<PageNo>,
+        cx: &mut Context,
+    ) {
+        if part == 0 && self.lender.loans.get(&to).is_none_or(|loan| loan.stream != stream) {
+            self.end_loan(to);
+            if let Some(machine) = self.lent_machine() {
+                machine.open_stream_of(stream, &only);
+                let loan = Loan { stream, only, parts: VecDeque::new(), first_part: 0, asked_at: cx.now };
+                self.lender.loans.insert(to, loan);
+            }
+        }
+        let mut content = StatePart::Broken;
+        if let Some(mut loan) = self.lender.loans.remove(&to) {
+            if loan.stream == stream {
+                content = self.part_of(&mut loan, part, cx);
+            }
+            self.lender.loans.insert(to, loan);
+        }
+        self.send_repair(to, RepairMessage::Part { stream, part, content }, cx);
+    }
+
+    fn part_of(&mut self, loan: &mut Loan, part: u64, cx: &Context) -> StatePart {
+        loan.asked_at = cx.now;
+        if part == loan.first_part + 1 && loan.parts.pop_front().is_some() {
+            loan.first_part = part;
+        }
+        while loan.parts.is_empty() {
+            let streamed =
+                self.lent_machine().map(|machine| machine.stream(loan.stream, cx.config.chunk_bytes));
+            match streamed {
+                Some(Streamed::More(chunks)) => loan.parts.extend(chunks.into_iter().map(StatePart::Chunk)),
+                Some(Streamed::Last(chunks)) => {
+                    loan.parts.extend(chunks.into_iter().map(StatePart::Chunk));
+                    self.end_stream(loan);
+                }
+                Some(Streamed::Overrun) | None => loan.parts.push_back(StatePart::Broken),
+            }
+        }
+        if part == loan.first_part { loan.parts[0].clone() } else { StatePart::Broken }
+    }
+
+    fn end_stream(&self, loan: &mut Loan) {
+        if let Some(Damage::Mending(mending)) = &self.damage
+            && let Some(draft) = &mending.draft
+        {
+            let lost: Vec<PageNo> = match loan.only.is_empty() {
+                true => draft.lost.iter().copied().collect(),
+                false => loan.only.iter().copied().filter(|page| draft.lost.contains(page)).collect(),
+            };
+            loan.parts.extend(lost.chunks(MAX_NAMED_PAGES).map(|pages| StatePart::Lost(pages.to_vec())));
+        }
+        let HeldState { at, members, .. } = self.held_state().expect("it was just streamed");
+        loan.parts.push_back(StatePart::End(at, members));
+    }
+
+    fn end_loan(&mut self, peer: NodeId) {
+        if let Some(loan) = self.lender.loans.remove(&peer)
+            && let Some(machine) = self.lent_machine()
+        {
+            machine.close_stream(loan.stream);
+        }
+    }
+
+    pub(super) fn end_idle_loans(&mut self, cx: &Context) {
+        let is_idle = |loan: &Loan| cx.now > loan.asked_at + IDLE_LOAN_TIMEOUT;
+        while let Some((&peer, _)) = self.lender.loans.iter().find(|(_, loan)| is_idle(loan)) {
+            self.end_loan(peer);
+        }
+    }
+}

@@ -1,0 +1,375 @@
+//! Completing a damaged replica's [`Draft`] from whatever its own disk and its peers still have.
+//!
+//! **Entries.** The disk's outline names every entry that the log had, so any copy with that term and index will do. The draft
+//! applies those that somebody knows to be committed. The others become the log's tail again.
+//!
+//! **Pages.** Replicas cut their checkpoints at different entries, so a peer's page does not fit as it is. The peer sends the
+//! pages with its books, as a second draft. Whichever draft is behind applies entries until both stand at the same one.
+//!
+//! **Everything.** If an entry is gone from all logs, because peers have trimmed it, or if the checkpoint is beyond salvage, a
+//! peer's whole state takes the draft's place, with that peer's lost pages.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::lend::MAX_NAMED_PAGES;
+use super::{Damage, Draft};
+use crate::context::Context;
+use crate::disk::{Entry, Outline, Position, Record, Remains};
+use crate::ids::{GroupId, NodeId, Term};
+use crate::message::{HeldState, Inventory, RepairMessage, StatePart};
+use crate::replica::{Stored, StreamId, generation};
+use crate::space::PageNo;
+use crate::status::{RepairStatus, ReplicaStatus};
+use crate::time::Now;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// A peer that is silent for this long is not waited for. As often, what was asked in vain is asked again.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+pub(crate) struct Mending {
+    group: GroupId,
+    remains: Remains,
+    /// The term on the disk, which names the history that this replica belongs to.
+    term: Term,
+    pub(super) draft: Option<Draft>,
+    /// The entries of the disk's log that follow the draft.
+    tail: VecDeque<Entry>,
+    fetch: Option<Fetch>,
+    /// This node is among them.
+    sources: BTreeMap<NodeId, Source>,
+    /// When each node was last asked, and for the entries from where.
+    asked: BTreeMap<NodeId, (Now, u64)>,
+    retry_at: Now,
+    /// Once set, it stays. Mending goes on, since more may turn up.
+    pub(super) has_done_what_it_can: bool,
+}
+
+struct Source {
+    /// Without its entries.
+    inventory: Inventory,
+    heard_at: Now,
+    /// It was asked for this entry in vain.
+    lacks: Option<u64>,
+    /// The lost pages below this one have been fetched from it in vain.
+    tried_below: PageNo,
+}
+
+/// A peer's state, on its way here or waiting to be merged.
+struct Fetch {
+    source: NodeId,
+    stream: StreamId,
+    /// Empty: all of it.
+    only: Vec<PageNo>,
+    draft: Draft,
+    /// `None` once it has all arrived.
+    next_part: Option<u64>,
+    ask_at: Now,
+}
+
+impl Mending {
+    pub fn new(group: GroupId, remains: Remains, draft: Option<Draft>) -> Mending {
+        let logged_term = if let Some(Record::State { term, .. }) = remains.state { term } else { 0 };
+        Mending {
+            group,
+            term: logged_term.max(remains.outline.last.term),
+            remains,
+            draft,
+            tail: VecDeque::new(),
+            fetch: None,
+            sources: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            retry_at: Now::ZERO,
+            has_done_what_it_can: false,
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub(super) fn last(&self) -> Option<Position> {
+        self.tail.back().map(|entry| entry.at).or(self.draft.as_ref().map(|draft| draft.at))
+    }
+
+    /// Whether it has all that the replica ever vouched for.
+    pub(super) fn is_complete(&self) -> bool {
+        self.remains.is_final && self.lacks_nothing()
+    }
+
+    fn lacks_nothing(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.lost.is_empty()) && self.next_of_own_log().is_none()
+    }
+
+    /// The first entry that is still missing of those that the disk had.
+    fn next_of_own_log(&self) -> Option<u64> {
+        let own = &self.remains.outline;
+        let last = self.last()?;
+        // If a committed entry has taken the place of one of them, neither that nor any later one can matter.
+        let is_superseded = own.position(last.index).is_some_and(|position| position != last);
+        (last.index < own.last.index && !is_superseded).then_some(last.index + 1)
+    }
+
+    /// The entry that is needed next.
+    fn wanted(&self) -> Option<u64> {
+        let draft = self.draft.as_ref()?;
+        if let Some(Fetch { next_part: None, draft: fetched, .. }) = &self.fetch {
+            return Some(fetched.at.index.min(draft.at.index) + 1);
+        }
+        self.next_of_own_log()
+    }
+
+    /// The committed entry at an index, if any replica's outline tells.
+    fn committed(&self, index: u64) -> Option<Position> {
+        let inventories = || self.sources.values().map(|source| &source.inventory);
+        let outlines =
+            || inventories().flat_map(|inventory| &inventory.outline).chain([&self.remains.outline]);
+        let states = || inventories().flat_map(|inventory| &inventory.state).map(|state| state.at);
+        let fetched = self.fetch.as_ref().map(|fetch| fetch.draft.at);
+        let drafts = || self.draft.as_ref().map(|draft| draft.at).into_iter().chain(fetched);
+        let known = || outlines().flat_map(|it| it.position(it.commit)).chain(states()).chain(drafts());
+        // Two entries of one term were in one leader's log. So if the later is committed, the earlier is, with all before it.
+        let proves = |outline: &&Outline| {
+            let mut ends = outline.term_ends().filter(|end| end.index >= index);
+            index <= outline.commit
+                || ends.any(|end| known().any(|it| it.term == end.term && it.index >= index))
+        };
+        outlines().filter(proves).find_map(|outline| outline.position(index))
+    }
+
+    pub(super) fn handle_inventory(&mut self, from: NodeId, mut inventory: Inventory, cx: &mut Context) {
+        if generation(inventory.term) != generation(self.term) {
+            // Nothing of another history fits. Recovery deals with it.
+            inventory = Inventory { leads: inventory.leads, from: inventory.from, ..Inventory::default() };
+        }
+        let entries = std::mem::take(&mut inventory.entries);
+        let asked_for = inventory.from;
+        let earlier = self.sources.remove(&from).filter(|source| source.inventory.state == inventory.state);
+        let lacks = earlier.as_ref().and_then(|source| source.lacks);
+        let tried_below = earlier.map_or(0, |source| source.tried_below);
+        self.sources.insert(from, Source { inventory, heard_at: cx.now, lacks, tried_below });
+
+        for entry in entries {
+            self.take(entry, cx);
+        }
+        if self.wanted() == Some(asked_for) {
+            self.sources.get_mut(&from).expect("it was just added").lacks = Some(asked_for);
+        }
+    }
+
+    fn take(&mut self, entry: Entry, cx: &mut Context) {
+        let index = entry.at.index;
+        if self.wanted() != Some(index) {
+            return;
+        }
+        let is_committed = self.committed(index) == Some(entry.at);
+        let draft = self.draft.as_mut().expect("an entry is wanted");
+        let fetched = self.fetch.as_mut().filter(|fetch| fetch.next_part.is_none());
+        match fetched.map(|fetch| &mut fetch.draft) {
+            Some(fetched) if is_committed && fetched.at.index < draft.at.index => fetched.apply(&entry, cx),
+            _ if is_committed && index == draft.at.index + 1 => {
+                draft.apply(&entry, cx);
+                if self.tail.pop_front().is_some_and(|first| first.at != entry.at) {
+                    self.tail.clear();
+                }
+            }
+            None if !is_committed && self.remains.outline.position(index) == Some(entry.at) => {
+                self.tail.push_back(entry);
+            }
+            _ => {}
+        }
+        self.catch_up(cx);
+    }
+
+    /// Does what needs nothing from outside.
+    fn catch_up(&mut self, cx: &mut Context) {
+        loop {
+            self.merge_if_level();
+            let Some(first) = self.tail.front().map(|entry| entry.at) else { return };
+            match self.committed(first.index) {
+                None => return,
+                Some(committed) if committed != first => return self.tail.clear(),
+                Some(_) => {
+                    let entry = self.tail.pop_front().expect("it was just seen");
+                    self.draft.as_mut().expect("a tail follows a draft").apply(&entry, cx);
+                }
+            }
+        }
+    }
+
+    fn merge_if_level(&mut self) {
+        if let Some(draft) = &mut self.draft
+            && let Some(fetch) = self
+                .fetch
+                .take_if(|fetch| fetch.next_part.is_none() && fetch.draft.at.index == draft.at.index)
+        {
+            draft.fill_from(fetch.draft, fetch.only);
+        }
+    }
+
+    pub(super) fn handle_part(&mut self, stream: StreamId, part: u64, content: StatePart, cx: &mut Context) {
+        let is_next = |fetch: &Fetch| fetch.stream == stream && fetch.next_part == Some(part);
+        let Some(mut fetch) = self.fetch.take_if(|fetch| is_next(fetch)) else { return };
+        fetch.next_part = Some(part + 1);
+        fetch.ask_at = cx.now;
+        match content {
+            StatePart::Chunk(bytes) if fetch.draft.machine.load(&bytes).is_ok() => {}
+            StatePart::Lost(pages) => fetch.draft.lost.extend(pages),
+            // The source may have joined another history since its inventory.
+            StatePart::End(at, members) if generation(at.term) <= generation(self.term) => {
+                fetch.next_part = None;
+                fetch.draft.at = at;
+                fetch.draft.members = members;
+            }
+            _ => return drop(self.sources.remove(&fetch.source)),
+        }
+        if fetch.next_part.is_some() || !fetch.only.is_empty() {
+            self.fetch = Some(fetch);
+        } else if self.draft.as_ref().is_none_or(|draft| draft.at.index < fetch.draft.at.index) {
+            self.draft = Some(fetch.draft);
+            self.tail.clear();
+        }
+        self.catch_up(cx);
+    }
+
+    /// Returns the messages to send.
+    pub(super) fn advance(&mut self, cx: &mut Context) -> Vec<(NodeId, RepairMessage)> {
+        self.sources.retain(|&node, source| node == cx.me() || cx.now < source.heard_at + FORGET_AFTER);
+        self.fetch.take_if(|fetch| !self.sources.contains_key(&fetch.source));
+        self.catch_up(cx);
+
+        let lacked = self.wanted().filter(|&index| self.is_lacked_by_all(index, cx));
+        if lacked.is_some() && self.fetch.take_if(|fetch| fetch.next_part.is_none()).is_some() {
+            // Those pages cannot be brought to the draft's entry. Another peer's may.
+            return Vec::new();
+        }
+        if self.fetch.is_none() && (lacked.is_some() || self.wanted().is_none()) {
+            self.fetch = self.begin_fetch(lacked.is_some(), cx);
+            if self.fetch.is_none() {
+                self.rest(cx);
+            }
+        }
+        let mut messages = self.ask(cx);
+        if let Some(fetch) = &mut self.fetch
+            && let Some(part) = fetch.next_part.filter(|_| cx.now >= fetch.ask_at)
+        {
+            fetch.ask_at = cx.now + ASK_AGAIN_AFTER;
+            let only = if part == 0 { fetch.only.clone() } else { Vec::new() };
+            messages.push((fetch.source, RepairMessage::Fetch { stream: fetch.stream, part, only }));
+        }
+        messages
+    }
+
+    fn is_lacked_by_all(&self, index: u64, cx: &Context) -> bool {
+        self.sources.contains_key(&cx.me()) && self.sources.values().all(|source| source.lacks == Some(index))
+    }
+
+    /// Nothing that has been offered is of use.
+    fn rest(&mut self, cx: &Context) {
+        self.has_done_what_it_can |= self.lacks_nothing() || self.is_led() || self.has_heard_all(cx);
+        if cx.now >= self.retry_at {
+            self.retry_at = cx.now + FORGET_AFTER;
+            for source in self.sources.values_mut() {
+                source.lacks = None;
+                source.tried_below = 0;
+            }
+        }
+    }
+
+    fn is_led(&self) -> bool {
+        self.sources.values().any(|source| source.inventory.leads)
+    }
+
+    fn states(&self) -> impl Iterator<Item = (NodeId, &HeldState)> {
+        self.sources.iter().filter_map(|(&node, source)| Some((node, source.inventory.state.as_ref()?)))
+    }
+
+    /// The voters of the newest state, which are those that recovery will wait for too.
+    fn has_heard_all(&self, cx: &Context) -> bool {
+        let newest = self.states().max_by_key(|(_, state)| state.at);
+        let voters = newest.map_or(cx.hosts(self.group).to_vec(), |(_, state)| state.members.voters.clone());
+        voters.iter().chain([&cx.me()]).all(|voter| self.sources.contains_key(voter))
+    }
+
+    fn begin_fetch(&mut self, is_entry_gone: bool, cx: &mut Context) -> Option<Fetch> {
+        // A home that is led changes faster than it could be followed here, and its leader sends a copy anyway.
+        if self.is_led() && self.group != GroupId::Root {
+            return None;
+        }
+        let (source, only) = self.source_of_all(is_entry_gone, cx).or_else(|| self.source_of_pages(cx))?;
+        let draft = Draft::empty(self.group, cx);
+        Some(Fetch { source, stream: cx.random(), only, draft, next_part: Some(0), ask_at: cx.now })
+    }
+
+    fn source_of_all(&self, is_entry_gone: bool, cx: &Context) -> Option<(NodeId, Vec<PageNo>)> {
+        let is_better = |state: &HeldState| match &self.draft {
+            None => true,
+            // The draft's pages may be the only good ones, and a silent peer may have the entry that they need.
+            Some(draft) => {
+                is_entry_gone
+                    && state.at.index > draft.at.index
+                    && (state.lost_pages == 0 || self.has_heard_all(cx))
+            }
+        };
+        let better = self.states().filter(|&(node, state)| node != cx.me() && is_better(state));
+        better.max_by_key(|(_, state)| (state.lost_pages == 0, state.at)).map(|(node, _)| (node, Vec::new()))
+    }
+
+    fn source_of_pages(&mut self, cx: &Context) -> Option<(NodeId, Vec<PageNo>)> {
+        let lost = &self.draft.as_ref()?.lost;
+        let untried = self.sources.iter_mut().filter(|(node, source)| {
+            **node != cx.me()
+                && source.inventory.state.is_some()
+                && lost.range(source.tried_below..).next().is_some()
+        });
+        let (&node, source) =
+            untried.max_by_key(|(_, source)| source.inventory.state.as_ref().map(|it| it.at))?;
+        let only: Vec<PageNo> = lost.range(source.tried_below..).take(MAX_NAMED_PAGES).copied().collect();
+        source.tried_below = only.last()? + 1;
+        Some((node, only))
+    }
+
+    /// Asks everybody what they have, now and then. Peers are asked for an entry only if this disk lacks it.
+    fn ask(&mut self, cx: &Context) -> Vec<(NodeId, RepairMessage)> {
+        let mut nodes: BTreeSet<NodeId> = cx.hosts(self.group).into_iter().chain([cx.me()]).collect();
+        nodes.extend(self.states().flat_map(|(_, state)| state.members.all()));
+        nodes.extend(cx.signpost(self.group).into_iter().flat_map(|signpost| signpost.members));
+
+        let wanted = self.wanted();
+        let lacks = |node| self.sources.get(&node).is_some_and(|source| source.lacks == wanted);
+        let mut messages = Vec::new();
+        for node in nodes {
+            let from = wanted.filter(|_| !lacks(node) && (node == cx.me() || lacks(cx.me()))).unwrap_or(0);
+            let is_due =
+                |&(at, before): &(Now, u64)| cx.now >= at + ASK_AGAIN_AFTER || (from != 0 && from != before);
+            if self.asked.get(&node).is_none_or(is_due) {
+                self.asked.insert(node, (cx.now, from));
+                messages.push((node, RepairMessage::Ask { from }));
+            }
+        }
+        messages
+    }
+
+    /// `may_vouch`: the replica has promised nothing since it started.
+    pub(super) fn into_stored(self, term: Term, may_vouch: bool, cx: &Context) -> Stored {
+        let was_blank = !matches!(self.remains.state, Some(Record::State { blank: false, .. }));
+        let is_whole = may_vouch && self.is_complete() && !was_blank;
+        let mut draft = self.draft.expect("there is a draft to adopt");
+        draft.zero_lost_pages();
+        let vote = match self.remains.state {
+            Some(Record::State { term: voted_in, vote, .. }) if voted_in >= term.max(draft.at.term) => vote,
+            _ => None,
+        };
+        Stored::from_draft(self.group, draft, self.tail, term, vote, Damage::Saving { is_whole }, cx)
+    }
+
+    pub(super) fn describe(&self, status: &mut ReplicaStatus) {
+        let Some(draft) = &self.draft else { return };
+        status.last = self.last().unwrap_or(draft.at);
+        status.applied = draft.at.index;
+        status.pages = draft.machine.pages();
+        let missing_entries =
+            self.next_of_own_log().map_or(0, |next| self.remains.outline.last.index + 1 - next);
+        status.repair = Some(RepairStatus { lost_pages: draft.lost.len() as u64, missing_entries });
+    }
+}

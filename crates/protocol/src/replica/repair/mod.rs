@@ -1,0 +1,171 @@
+//! A replica whose disk is damaged.
+//!
+//! It starts blank and empty, like one on a new disk, but writes nothing over its files. What could be read of them goes into a
+//! [`draft`], which [`mending`] completes with the entries and pages that peers [`lend`]. It ends in one of three ways, each
+//! with a new base, and only then do the damaged files go:
+//!
+//! - The draft comes to hold all that the disk should have held. Once that is saved, the replica is as if never damaged.
+//! - The group turns out to do without this replica, which then catches up as a blank one does.
+//! - The operator forces the group on.
+//!
+//! Until mending has done what it can, the replica answers no probe. A blank answer would let the others go on without what
+//! only this disk still has.
+
+mod draft;
+mod lend;
+mod mending;
+
+pub(super) use self::draft::Draft;
+pub(super) use self::lend::Lender;
+pub(crate) use self::lend::offer_nothing;
+pub(super) use self::mending::Mending;
+use super::{Replica, Stored};
+use crate::context::Context;
+use crate::disk::Record;
+use crate::ids::NodeId;
+use crate::message::{RepairMessage, ReplicaBody};
+use crate::status::{RepairStatus, ReplicaStatus};
+
+/// Why the disk's copy of a replica may be neither trusted nor replaced.
+pub(crate) enum Damage {
+    Mending(Box<Mending>),
+    /// Nothing of it is in memory, and there is no telling what it should hold.
+    Unknown,
+    /// The replica's state is as good as it will get, and is being saved. `is_whole`: it then stops being blank.
+    Saving {
+        is_whole: bool,
+    },
+}
+
+impl Replica {
+    /// Whether this replica keeps out of everything but repairs, for now.
+    pub(super) fn is_withdrawn(&self, cx: &Context) -> bool {
+        match &self.damage {
+            Some(Damage::Mending(mending)) => !mending.has_done_what_it_can,
+            // A full disk could keep the whole group waiting.
+            Some(Damage::Saving { .. }) => !cx.disk_low && !self.knows_floor(),
+            Some(Damage::Unknown) | None => false,
+        }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damage.is_some()
+    }
+
+    /// Whether it is damaged, and no repair is in sight.
+    pub fn is_stranded(&self) -> bool {
+        matches!(self.damage, Some(Damage::Mending(_) | Damage::Unknown)) && !self.knows_floor()
+    }
+
+    pub(super) fn handle_repair(&mut self, from: NodeId, message: RepairMessage, cx: &mut Context) {
+        match (message, &mut self.damage) {
+            (RepairMessage::Ask { from: index }, _) => self.lend_entries(from, index, cx),
+            (RepairMessage::Fetch { stream, part, only }, _) => self.lend_state(from, stream, part, only, cx),
+            (RepairMessage::Inventory(inventory), Some(Damage::Mending(mending))) => {
+                mending.handle_inventory(from, *inventory, cx)
+            }
+            (RepairMessage::Part { stream, part, content }, Some(Damage::Mending(mending))) => {
+                mending.handle_part(stream, part, content, cx);
+            }
+            (RepairMessage::Inventory(_) | RepairMessage::Part { .. }, _) => {}
+        }
+    }
+
+    /// A replica's own disk is one more source.
+    fn send_repair(&mut self, to: NodeId, message: RepairMessage, cx: &mut Context) {
+        if to == cx.me() {
+            self.handle_repair(to, message, cx);
+        } else {
+            self.send(to, ReplicaBody::Repair(message), cx);
+        }
+    }
+
+    pub(super) fn advance_repair(&mut self, tick: bool, cx: &mut Context) {
+        if tick {
+            self.end_idle_loans(cx);
+        }
+        if self.damage.is_none() {
+            return;
+        }
+        if !self.knows_floor()
+            && let Some(Damage::Mending(mending)) = &mut self.damage
+        {
+            let messages = mending.advance(cx);
+            if mending.is_complete() {
+                tracing::info!(group = %self.group, "mended");
+                self.adopt_draft(cx);
+            } else {
+                messages.into_iter().for_each(|(to, message)| self.send_repair(to, message, cx));
+            }
+        }
+        // A node keeps the root's replica when the root leaves it, but is sent nothing more.
+        if cx.view_is_fresh && !cx.hosts(self.group).contains(&cx.me()) {
+            self.settle_for_remains(cx);
+        }
+        // The last attempt may have failed.
+        let is_good = matches!(self.damage, Some(Damage::Saving { .. })) || self.has_reached_floor();
+        if tick && is_good && !cx.disk_low {
+            self.begin_checkpoint(true, cx);
+        }
+    }
+
+    /// Stops waiting for a repair, and saves the best that there is. Lost pages read as zero.
+    pub(super) fn settle_for_remains(&mut self, cx: &mut Context) {
+        match &self.damage {
+            Some(Damage::Mending(mending)) if mending.last() > Some(self.last()) => self.adopt_draft(cx),
+            Some(Damage::Mending(_) | Damage::Unknown) => {
+                self.damage = Some(Damage::Saving { is_whole: false })
+            }
+            Some(Damage::Saving { .. }) | None => {}
+        }
+    }
+
+    fn adopt_draft(&mut self, cx: &mut Context) {
+        let Some(Damage::Mending(mending)) = self.damage.take() else {
+            unreachable!("only mending has a draft")
+        };
+        let stored = mending.into_stored(self.term(), !self.knows_floor(), cx);
+        self.start_over(stored, cx);
+    }
+
+    /// The state differs from a majority's. The disk keeps it until a good copy is durable, but never loads it again.
+    pub(super) fn give_up_state(&mut self, cx: &mut Context) {
+        tracing::error!(group = %self.group, "this replica differs from a majority, and is copied afresh");
+        cx.replicas_outvoted += 1;
+        cx.records.push(Record::Forfeit { group: self.group, is_wrong: true });
+        self.start_over(Stored::damaged(self.group, self.term(), Damage::Unknown, cx), cx);
+    }
+
+    fn start_over(&mut self, stored: Stored, cx: &mut Context) {
+        self.stop(cx);
+        *self = Replica::start(stored, cx);
+    }
+
+    /// Stands in for the records of a damaged replica. Once it takes part in its group again, it makes promises that its old
+    /// files know nothing of. So those must never count as whole, even if they can be read in full some day.
+    pub(super) fn log_while_damaged(&mut self, cx: &mut Context) {
+        if self.knows_floor() {
+            cx.records.push(Record::Forfeit { group: self.group, is_wrong: false });
+            if let Some(Damage::Saving { is_whole }) = &mut self.damage {
+                *is_whole = false;
+            }
+        }
+    }
+
+    /// A new base is being logged.
+    pub(super) fn end_damage(&mut self) {
+        self.needs_base = false;
+        if let Some(Damage::Saving { is_whole: true }) = self.damage.take() {
+            self.blank = false;
+        }
+    }
+
+    pub(super) fn describe_repair(&self, status: &mut ReplicaStatus) {
+        status.repair = self.damage.as_ref().map(|_| RepairStatus::default());
+        if let Some(Damage::Mending(mending)) = &self.damage
+            && !self.knows_floor()
+        {
+            mending.describe(status);
+        }
+    }
+}

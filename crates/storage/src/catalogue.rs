@@ -1,0 +1,158 @@
+//! What the log should hold of each group.
+//!
+//! Every frame begins with a copy. So a start need not search for the bases, and where frames are damaged it still
+//! knows exactly which entries they held, and which votes. That is what lets peers fill the gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use holdfast_protocol::GroupId;
+use holdfast_protocol::disk::{FileId, Outline, Record, Remains};
+use serde::{Deserialize, Serialize};
+
+use crate::names::SegmentNumber;
+
+/// Where a frame is in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Spot {
+    pub segment: SegmentNumber,
+    pub offset: u64,
+}
+
+/// Where a record is in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub spot: Spot,
+    /// Among the frame's records.
+    pub index: u32,
+}
+
+/// A group's last base, and what has followed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub place: Place,
+    /// A [`Record::Base`].
+    pub record: Record,
+    /// The last [`Record::State`].
+    pub state: Option<Record>,
+    pub outline: Outline,
+    /// The frame with the group's last record.
+    pub last_spot: Spot,
+    /// The group's entries since, which bounds how much it can have outgrown its checkpoint.
+    #[serde(skip)]
+    pub logged_bytes: u64,
+    /// The scrubber has found damage in the checkpoint or in the log after it.
+    #[serde(skip)]
+    pub is_rotten: bool,
+}
+
+impl Base {
+    pub fn file(&self) -> Option<FileId> {
+        if let Record::Base { file, .. } = self.record { file } else { None }
+    }
+
+    /// Whether some of the group's records may lie in that stretch of the log.
+    pub fn reaches_into(&self, stretch: Range<Spot>) -> bool {
+        self.place.spot < stretch.end && stretch.start <= self.last_spot
+    }
+
+    pub fn remains(&self, is_final: bool) -> Remains {
+        Remains { outline: self.outline.clone(), state: self.state.clone(), is_final }
+    }
+}
+
+/// A start could not read the end of the log, and began a new one. The old one may hide anything, so all of it is kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    /// The first segment of the new log.
+    pub before: SegmentNumber,
+    /// The groups that have had a base or a drop since, so that the old log no longer matters to them.
+    pub renewed: BTreeSet<GroupId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Catalogue {
+    pub bases: BTreeMap<GroupId, Base>,
+    /// The damaged groups. They log nothing, and their files are kept until they have a new base or are dropped.
+    pub aside: BTreeMap<GroupId, Base>,
+    /// The groups with a [`Record::Forfeit`] since their base, and whether one called the state wrong.
+    pub forfeits: BTreeMap<GroupId, bool>,
+    pub doubt: Option<Doubt>,
+}
+
+impl Catalogue {
+    /// Takes a record into account. Returns the checkpoint that it makes obsolete.
+    pub fn note(&mut self, place: Place, record: &Record) -> Option<FileId> {
+        match *record {
+            Record::Base { group, file, at, .. } => {
+                let old = self.void(group);
+                let base = Base {
+                    place,
+                    record: record.clone(),
+                    state: None,
+                    outline: Outline::after(at),
+                    last_spot: place.spot,
+                    logged_bytes: 0,
+                    is_rotten: false,
+                };
+                self.bases.insert(group, base);
+                return old.filter(|old| Some(*old) != file);
+            }
+            Record::Drop { group } => return self.void(group),
+            Record::Entry { group, ref entry } => {
+                let base = self.bases.get_mut(&group)?;
+                base.logged_bytes += entry.data.len() as u64;
+                base.outline.put(entry.at);
+                base.last_spot = place.spot;
+            }
+            Record::State { group, commit, .. } => {
+                let base = self.bases.get_mut(&group)?;
+                base.state = Some(record.clone());
+                base.outline.commit = commit;
+                base.last_spot = place.spot;
+            }
+            Record::Forfeit { group, is_wrong } => {
+                *self.forfeits.entry(group).or_default() |= is_wrong;
+                self.set_aside(group);
+            }
+        }
+        None
+    }
+
+    /// Forgets the group. Returns its checkpoint.
+    fn void(&mut self, group: GroupId) -> Option<FileId> {
+        self.forfeits.remove(&group);
+        if let Some(doubt) = &mut self.doubt {
+            doubt.renewed.insert(group);
+        }
+        self.bases.remove(&group).or(self.aside.remove(&group))?.file()
+    }
+
+    pub fn set_aside(&mut self, group: GroupId) {
+        self.aside.extend(self.bases.remove_entry(&group));
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<&Base> {
+        self.bases.get(&group).or(self.aside.get(&group))
+    }
+
+    /// The bases of all groups, damaged ones too.
+    pub fn all(&self) -> impl Iterator<Item = &Base> {
+        self.bases.values().chain(self.aside.values())
+    }
+
+    pub fn names(&self, file: FileId) -> bool {
+        self.all().any(|base| base.file() == Some(file))
+    }
+
+    /// Whether a segment that no whole group needs must be kept for a damaged one.
+    pub fn keeps(&self, segment: SegmentNumber) -> bool {
+        let spans = |base: &Base| (base.place.spot.segment..=base.last_spot.segment).contains(&segment);
+        self.doubt.as_ref().is_some_and(|doubt| segment < doubt.before) || self.aside.values().any(spans)
+    }
+
+    /// Of the whole groups.
+    pub fn oldest(&self) -> Option<(GroupId, &Base)> {
+        self.bases.iter().map(|(group, base)| (*group, base)).min_by_key(|(_, base)| base.place)
+    }
+}

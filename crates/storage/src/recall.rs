@@ -1,0 +1,104 @@
+//! Reads a group's entries back while the node runs, for a replica that is being repaired.
+//!
+//! Each entry has a checksum of its own, so those in a damaged frame are found too. One counts if the catalogue says that
+//! the group's log has an entry of that term at that index: Raft never makes two different ones.
+
+use std::collections::VecDeque;
+
+use holdfast_protocol::GroupId;
+use holdfast_protocol::disk::{DiskEvent, Entry, Record};
+
+use crate::catalogue::{Base, Spot};
+use crate::frame::{Kind, Reader};
+use crate::ledger::SharedLedger;
+use crate::names::{Directory, Name};
+use crate::scan::take;
+
+/// A few for each group that may be under repair at once.
+const MAX_BOOKMARKS: usize = 256;
+/// What an entry counts for beyond its data.
+const ENTRY_OVERHEAD_BYTES: usize = 32;
+
+pub struct Recall {
+    directory: Directory,
+    ledger: SharedLedger,
+    /// Where earlier reads ended: the group's entries from this index on lie after this spot. Newest last.
+    bookmarks: VecDeque<(GroupId, u64, Spot)>,
+}
+
+impl Recall {
+    pub(crate) fn new(directory: Directory, ledger: SharedLedger) -> Recall {
+        Recall { directory, ledger, bookmarks: VecDeque::new() }
+    }
+
+    /// Does a [`DiskOp::Read`](holdfast_protocol::disk::DiskOp::Read). What cannot be read is left out, whatever the reason.
+    pub fn read(&mut self, group: GroupId, from: u64, most_bytes: usize) -> DiskEvent {
+        let base = self.ledger.lock().catalogue.get(group).cloned();
+        let held =
+            base.as_ref().filter(|base| from > base.outline.base.index && from <= base.outline.last.index);
+        let entries = held.map(|base| self.search(group, base, from, most_bytes)).unwrap_or_default();
+        DiskEvent::Read { group, from, outline: base.map(|base| base.outline), entries }
+    }
+
+    fn search(&mut self, group: GroupId, base: &Base, from: u64, most_bytes: usize) -> Vec<Entry> {
+        let marks = self.bookmarks.iter().filter(|&&(of, index, _)| of == group && index <= from);
+        let mut spot = marks.map(|&(_, _, spot)| spot).fold(base.place.spot, Spot::max);
+        let mut entries = Vec::new();
+        let mut bytes = 0;
+        let mut bookmark = None;
+        'segments: while spot.segment <= base.last_spot.segment {
+            let mut reader = self.open(spot);
+            while let Some(reader) = &mut reader
+                && let Some(entry) = next_entry(reader, group, &mut spot)
+            {
+                let wanted = from + entries.len() as u64;
+                if base.outline.position(entry.at.index) != Some(entry.at) {
+                    continue;
+                }
+                if entry.at.index > wanted {
+                    break 'segments;
+                }
+                bookmark = Some((group, entry.at.index + 1, spot));
+                if entry.at.index == wanted {
+                    bytes += entry.data.len() + ENTRY_OVERHEAD_BYTES;
+                    entries.push(entry);
+                    if bytes >= most_bytes || wanted == base.outline.last.index {
+                        break 'segments;
+                    }
+                }
+            }
+            spot = Spot { segment: spot.segment + 1, offset: 0 };
+        }
+        if let Some(bookmark) = bookmark.filter(|it| !self.bookmarks.contains(it)) {
+            if self.bookmarks.len() == MAX_BOOKMARKS {
+                self.bookmarks.pop_front();
+            }
+            self.bookmarks.push_back(bookmark);
+        }
+        entries
+    }
+
+    fn open(&self, spot: Spot) -> Option<Reader> {
+        let bytes = self.ledger.lock().segment_bytes(spot.segment)?;
+        Reader::open(&self.directory, Name::Segment(spot.segment), bytes).ok().map(Reader::in_small_steps)
+    }
+}
+
+/// The group's next intact entry in the segment. Moves `spot` past it.
+fn next_entry(reader: &mut Reader, group: GroupId, spot: &mut Spot) -> Option<Entry> {
+    loop {
+        let (offset, header) = reader.next_header(spot.offset)?;
+        // A frame of the log is entered. Damaged bytes are searched.
+        spot.offset = offset + 1;
+        if header.kind == Kind::Cell
+            && let Some(mut payload) = reader.payload(offset, header)
+        {
+            spot.offset = offset + header.frame_bytes();
+            if let Ok(Record::Entry { group: of, entry }) = take(&mut payload, spot.segment)
+                && of == group
+            {
+                return Some(entry);
+            }
+        }
+    }
+}

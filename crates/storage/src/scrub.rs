@@ -1,0 +1,212 @@
+//! Reads everything that a start would need, slowly and again and again, so that damage does not pile up unseen.
+//!
+//! A running node has its state in memory. So damage is healed by a new checkpoint of each group that it touches, which the
+//! [keeper](crate::keeper) asks for.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use holdfast_protocol::disk::{DiskEvent, FileId, Scrub};
+use holdfast_protocol::{GroupId, Now};
+
+use crate::buffer::Buffer;
+use crate::catalogue::Spot;
+use crate::frame::{Kind, Reader};
+use crate::ledger::SharedLedger;
+use crate::names::{Directory, Name, SegmentNumber};
+
+const BYTES_PER_S: f64 = (8 << 20) as f64;
+const STEP_BYTES: u64 = 512 << 10;
+/// After a pass the scrubber rests for this many times as long as the pass took.
+const REST_FACTOR: u32 = 10;
+const LEAST_REST: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+enum Task {
+    Checkpoint(GroupId, FileId),
+    Segment(SegmentNumber),
+}
+
+struct Progress {
+    task: Task,
+    reader: Reader,
+    offset: u64,
+}
+
+enum Outcome {
+    More,
+    Done,
+    Damaged,
+}
+
+pub struct Scrubber {
+    directory: Directory,
+    ledger: SharedLedger,
+    /// What is left of this pass.
+    tasks: VecDeque<Task>,
+    progress: Option<Progress>,
+    pass_began: Option<Now>,
+    due: Now,
+    scrub: Scrub,
+    reported: Scrub,
+    /// Blocks that the disk refused at the start.
+    refused: VecDeque<(Name, u64)>,
+}
+
+impl Scrubber {
+    /// How often to call [`Scrubber::step`].
+    pub const PERIOD: Duration = Duration::from_millis(50);
+
+    pub(crate) fn new(directory: Directory, ledger: SharedLedger) -> Scrubber {
+        let refused = directory.refused.lock().iter().copied().collect();
+        Scrubber {
+            directory,
+            ledger,
+            tasks: VecDeque::new(),
+            progress: None,
+            pass_began: None,
+            due: Now::ZERO,
+            scrub: Scrub::default(),
+            reported: Scrub::default(),
+            refused,
+        }
+    }
+
+    /// Reads a little, if that is due.
+    pub fn step(&mut self, now: Now) -> Vec<DiskEvent> {
+        let mut events = Vec::new();
+        if now >= self.due {
+            self.read_on(now);
+        }
+        if self.retry_a_refused_block() {
+            events.push(DiskEvent::Readable);
+        }
+        let ledger = self.ledger.lock();
+        self.scrub.unhealed = ledger.catalogue.bases.values().filter(|base| base.is_rotten).count() as u64;
+        self.scrub.set_aside_bytes = ledger.set_aside_bytes();
+        if std::mem::replace(&mut self.reported, self.scrub) != self.scrub {
+            events.push(DiskEvent::Scrubbed(self.scrub));
+        }
+        events
+    }
+
+    fn read_on(&mut self, now: Now) {
+        if self.pass_began.is_none() {
+            self.pass_began = Some(now);
+            self.plan();
+        }
+        let began_at_bytes = self.scrub.checked_bytes;
+        while self.scrub.checked_bytes < began_at_bytes + STEP_BYTES {
+            if let Some(mut progress) = self.progress.take() {
+                match self.check_frame(&mut progress) {
+                    Outcome::More => self.progress = Some(progress),
+                    Outcome::Done => {}
+                    Outcome::Damaged => self.report(progress.task, progress.offset),
+                }
+            } else if let Some(task) = self.tasks.pop_front() {
+                self.begin(task);
+            } else {
+                let took = now - self.pass_began.take().expect("a pass is under way");
+                self.scrub.passes += 1;
+                self.due = now + (took * REST_FACTOR).max(LEAST_REST);
+                return;
+            }
+        }
+        self.due =
+            now + Duration::from_secs_f64((self.scrub.checked_bytes - began_at_bytes) as f64 / BYTES_PER_S);
+    }
+
+    fn plan(&mut self) {
+        let ledger = self.ledger.lock();
+        let files = ledger.catalogue.bases.iter().filter_map(|(&group, base)| Some((group, base.file()?)));
+        self.tasks.extend(files.map(|(group, file)| Task::Checkpoint(group, file)));
+        if let (Some((_, oldest)), Some(head)) = (ledger.catalogue.oldest(), ledger.written.back()) {
+            self.tasks.extend((oldest.place.spot.segment..=head.number).map(Task::Segment));
+        }
+    }
+
+    fn begin(&mut self, task: Task) {
+        let ledger = self.ledger.lock();
+        let (name, bytes) = match task {
+            Task::Checkpoint(_, file) => {
+                (Name::Checkpoint(file), ledger.checkpoint_bytes.get(&file).copied())
+            }
+            Task::Segment(number) => (Name::Segment(number), ledger.segment_bytes(number)),
+        };
+        // Only what is flushed now is read, since the reader looks ahead.
+        let is_head = ledger.written.back().is_some_and(|head| name == Name::Segment(head.number));
+        let bytes = if is_head { Some(ledger.head_offset) } else { bytes };
+        drop(ledger);
+        match bytes.and_then(|bytes| Reader::open(&self.directory, name, bytes).ok()) {
+            Some(reader) => {
+                self.progress = Some(Progress { task, reader: reader.in_small_steps(), offset: 0 })
+            }
+            None => self.report(task, 0),
+        }
+    }
+
+    fn check_frame(&mut self, Progress { task, reader, offset }: &mut Progress) -> Outcome {
+        if matches!(task, Task::Segment(_)) && *offset >= reader.file_bytes() {
+            return Outcome::Done;
+        }
+        let Some(header) = reader.header(*offset) else { return Outcome::Damaged };
+        let (is_whole, bytes) = match task {
+            Task::Checkpoint(..) => (reader.payload(*offset, header).is_some(), header.frame_bytes()),
+            Task::Segment(_) => (
+                header.kind != Kind::Mark && reader.cells(*offset, header).is_some(),
+                header.frame_bytes().next_multiple_of(self.directory.block_bytes()),
+            ),
+        };
+        self.scrub.checked_bytes += bytes;
+        if !is_whole || reader.was_refused(*offset..*offset + bytes) {
+            return Outcome::Damaged;
+        }
+        *offset += bytes;
+        if matches!(header.kind, Kind::Seal | Kind::Next) { Outcome::Done } else { Outcome::More }
+    }
+
+    /// A file that was replaced meanwhile looks damaged too, but then no base depends on it.
+    fn report(&mut self, task: Task, offset: u64) {
+        let ledger = &mut *self.ledger.lock();
+        let mut is_news = false;
+        for (&group, base) in &mut ledger.catalogue.bases {
+            let is_hit = match task {
+                Task::Checkpoint(of, file) => of == group && base.file() == Some(file),
+                // The rest of the segment goes unchecked, so it is all taken for damaged.
+                Task::Segment(segment) => {
+                    base.reaches_into(Spot { segment, offset }..Spot { segment: segment + 1, offset: 0 })
+                }
+            };
+            is_news |= is_hit && !base.is_rotten;
+            base.is_rotten |= is_hit;
+        }
+        if !is_news {
+            return;
+        }
+        let name = match task {
+            Task::Checkpoint(_, file) => Name::Checkpoint(file),
+            Task::Segment(number) => Name::Segment(number),
+        };
+        tracing::warn!(file = %name, offset, "damage found on the disk; it is being written again from memory");
+        self.scrub.damage_found += 1;
+        ledger.head_is_damaged |=
+            ledger.written.back().is_some_and(|head| name == Name::Segment(head.number));
+        ledger.untended = true;
+    }
+
+    /// Whether a block that the start could not read, of a file that is still kept for that reason, can be read now.
+    fn retry_a_refused_block(&mut self) -> bool {
+        let Some((name, offset)) = self.refused.pop_front() else { return false };
+        if !self.ledger.lock().is_set_aside(name) {
+            return false;
+        }
+        let mut block = Buffer::default();
+        block.resize(self.directory.block_bytes() as usize);
+        let is_readable =
+            self.directory.open(name).is_ok_and(|mut file| file.read(offset, &mut block).is_ok());
+        if !is_readable {
+            self.refused.push_back((name, offset));
+        }
+        is_readable
+    }
+}
