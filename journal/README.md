@@ -32,6 +32,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## The program's side
 - [compute-node](compute-node.md): one try, written once, and a few lanes
 - [program-cpu](program-cpu.md): what a section costs the program, and the price of waking a thread
+- [copies](copies.md): two processes with one memory, and what cannot be copied
 - [cache](cache.md): a cache of spans
 - [heap](heap.md): allocating inside sections
 - [plain-pointers](plain-pointers.md): ordinary C++ in a section
@@ -43,6 +44,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [placement](placement.md): growing, shrinking and restarting under load
 - [shared-disks](shared-disks.md): several nodes on one small disk
 - [backup](backup.md): one moment of a space that is being written
+- [restores](restores.md): a command is a stale writer too
 
 ## Knowing that it is right
 - [model-check](model-check.md): checking the commit protocol before there was code

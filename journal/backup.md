@@ -38,7 +38,7 @@ overlaps, and a space that is too small, before the first write, and makes a sec
 ## A restore that dies
 A marker in the space would make every attach depend on one home. Writing the roots last would let a program find no root,
 and allocate over half-restored data. So the mark is in the root's view, with the backup's checksum, and the root gives
-programs no epoch until it is cleared.
+programs no epoch until it is cleared. That kept programs out, but not other restores: see [restores](restores.md).
 
 ## Measured
 Six nodes and 12 homes on 16 cores of a busy machine, under `rewrite` with 625 threads that never pause, and the file on the nodes' disk; one run each. "Kill" is a

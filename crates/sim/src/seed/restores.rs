@@ -104,6 +104,11 @@ fn pass(world: &mut World, nemesis: &mut Nemesis, exchange: &Shared, duration: M
         let Some(view) = world.view().cloned() else { continue };
         let repeated = exchange.orders.choose(&mut world.rng).cloned();
         exchange.unsent.extend(repeated.filter(|_| world.rng.random_ratio(1, 4)));
+        // One that has lost its turn gives up, and tries to leave the cluster as it found it.
+        let restorer = world.rng.random_range(0..view.next_epoch);
+        if view.is_fenced(restorer) && world.rng.random_ratio(1, 16) {
+            exchange.unsent.push(Step::EndRestore { restorer });
+        }
         exchange.unsent.drain(..).for_each(|step| world.order(&view, vec![step]));
         exchange.view = Some(view);
     }
