@@ -20,7 +20,7 @@ demo: build
 # `cargo test` has built the command, so the testbed need not build it again with other features.
 test: export HOLDFAST_BIN := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/holdfast
 test: lint
-	@scripts/need c++ go python namespaces
+	@scripts/need c++ csmith go python namespaces
 	cargo test --workspace --locked --no-fail-fast
 
 lint:

@@ -1,4 +1,5 @@
-# Builds libholdfast_plain.a, and installs it with everything else that a C or C++ program needs.
+# Builds the compiler pass and the runtime for plain pointers, and installs them with
+# everything else that a C or C++ program needs.
 # The top-level `make install` comes here once cargo has built the rest.
 
 PREFIX ?= /usr/local
@@ -8,10 +9,14 @@ OUT ?= $(BUILT)/plain
 
 CXXFLAGS ?= -O2 -g -Wall -Wextra
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../Cargo.toml)
-OBJECTS := $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/*.cpp))
+HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) ../include/holdfast.h ../include/holdfast.hpp ../include/holdfast/plain.hpp
+objects_in = $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/$(1)/*.cpp))
+# A plugin fits one build of GCC: this one. It is made again when that changes.
+GCC_PLUGINS := $(shell $(CXX) -print-file-name=plugin)
+PASS := $(OUT)/holdfast_plain_gcc.so
 TO := $(abspath $(DESTDIR)$(PREFIX))
 
-.PHONY: install install-plain
+.PHONY: install install-plain FORCE
 
 install: $(if $(filter x86_64,$(shell uname -m)),install-plain)
 	install -D -t "$(TO)/bin" "$(BUILT)/holdfast"
@@ -23,13 +28,29 @@ install: $(if $(filter x86_64,$(shell uname -m)),install-plain)
 	  sed 's|@PREFIX@|$(abspath $(PREFIX))|; s|@VERSION@|$(VERSION)|' $$file >"$(TO)/lib/$$folder/$${file##*/}" || exit; \
 	done
 
-install-plain: $(OUT)/libholdfast_plain.a
-	install -D -m 644 -t "$(TO)/lib" $<
+install-plain: $(OUT)/libholdfast_plain.a $(PASS)
+	install -D -m 644 -t "$(TO)/lib" $(OUT)/libholdfast_plain.a
+	install -D -t "$(TO)/lib/holdfast" $(PASS)
 
-$(OUT)/libholdfast_plain.a: $(OBJECTS)
+$(OUT)/compiler: FORCE
+	@test -e "$(GCC_PLUGINS)/include/gcc-plugin.h" || \
+	  { echo "plain pointers need GCC's plugin headers: install gcc-$$($(CXX) -dumpversion)-plugin-dev" >&2; exit 1; }
+	@mkdir -p $(OUT)/gcc $(OUT)/runtime
+	@$(CXX) -v 2>&1 | cmp -s - $@ || $(CXX) -v >$@ 2>&1
+
+$(PASS): $(call objects_in,gcc)
+	$(CXX) -shared $^ -o $@
+
+$(OUT)/gcc/%.o: plain/gcc/%.cpp plain/gcc/pass.hpp plain/abi.hpp $(OUT)/compiler
+	$(CXX) -std=c++17 -fPIC -fno-rtti -isystem "$(GCC_PLUGINS)/include" $(CXXFLAGS) -g0 -c $< -o $@
+
+$(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
+	rm -f $@
 	$(AR) rcs $@ $^
 
-# Restarting a block returns twice from one call, which a shadow stack would refuse.
-$(OUT)/%.o: plain/%.cpp plain/transaction.hpp ../include/holdfast.h ../include/holdfast.hpp
-	@mkdir -p $(OUT)
-	g++ -std=c++17 -fPIC -fcf-protection=none -I../include $(CXXFLAGS) -c $< -o $@
+# Never with LTO, which would let the pass at the runtime itself.
+$(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/compiler
+	$(CXX) -std=c++17 -fPIC -fno-semantic-interposition -I../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -c $< -o $@
+
+$(OUT)/runtime/library.o: $(PASS)
+$(OUT)/runtime/library.o: private WITH_PASS = -fplugin=$(PASS) -fno-builtin -fno-tree-loop-distribute-patterns

@@ -17,10 +17,14 @@ if(CMAKE_CXX_COMPILER_LOADED)
 endif()
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND EXISTS "${_holdfast_prefix}/lib/libholdfast_plain.a")
+  set(_holdfast_pass "-fplugin=${_holdfast_prefix}/lib/holdfast/holdfast_plain_gcc.so")
   add_library(Holdfast::plain STATIC IMPORTED)
   set_target_properties(Holdfast::plain PROPERTIES
     IMPORTED_LOCATION "${_holdfast_prefix}/lib/libholdfast_plain.a"
-    INTERFACE_COMPILE_OPTIONS "$<$<COMPILE_LANGUAGE:CXX>:-fgnu-tm>"
+    INTERFACE_COMPILE_OPTIONS "$<$<COMPILE_LANG_AND_ID:CXX,GNU>:${_holdfast_pass}>;$<$<COMPILE_LANG_AND_ID:C,GNU>:${_holdfast_pass}>"
+    # With link-time optimisation, the pass runs when the program is linked.
+    INTERFACE_LINK_OPTIONS "${_holdfast_pass}"
     INTERFACE_LINK_LIBRARIES "Holdfast::holdfast;-pthread")
+  unset(_holdfast_pass)
 endif()
 unset(_holdfast_prefix)

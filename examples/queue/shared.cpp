@@ -13,24 +13,24 @@ struct Queue {
   Node *head = nullptr, *tail = nullptr;
 
   void push(long value) {
-    __transaction_atomic {
+    holdfast::plain::atomically([&] {
       Node *node = new (holdfast::plain::shared) Node{value, nullptr};
       (tail ? tail->next : head) = node;
       tail = node;
-    }
+    });
   }
 
   // Returns 0 if the queue is empty.
   long pop() {
     long value = 0;
-    __transaction_atomic {
+    holdfast::plain::atomically([&] {
       if (Node *node = head) {
         value = node->value;
         head = node->next;
         if (!head) tail = nullptr;
         delete node;
       }
-    }
+    });
     return value;
   }
 };

@@ -1,21 +1,36 @@
-// Plain pointers into the space, for GCC on x86-64. Compile with -fgnu-tm and link with -lholdfast_plain.
+// Plain pointers into the space, for GCC on x86-64. Build with `pkg-config holdfast-plain` or CMake's Holdfast::plain.
 //
-// Inside `atomically`, or a bare `__transaction_atomic { }`, the compiler turns each load and store into a call.
-// Those to the space go to a section, and those to the process's own memory are undone if the section restarts.
-// docs/guide-cpp.md shows how to use this, and lists its limits.
+// They load a compiler pass that gives each function a twin, in which every load and store is a call. `atomically`
+// runs the twins. Their accesses to the space go to a section, and those to the process's own memory are undone if
+// the section restarts. docs/guide-cpp.md shows how to use this, and lists its limits.
 #ifndef HOLDFAST_PLAIN_HPP
 #define HOLDFAST_PLAIN_HPP
 
-#ifndef __cpp_transactional_memory
-#error "plain pointers need g++ -fgnu-tm; with other compilers, use holdfast::Ptr from holdfast.hpp"
+#if !__has_attribute(holdfast_pure)
+#error "plain pointers need g++ and the flags of `pkg-config holdfast-plain`; with other compilers, use holdfast::Ptr from holdfast.hpp"
 #endif
 
 #include <holdfast.hpp>
+#include <memory>
+#include <new>
 
-// The compiler calls such a function as it is, even inside a section.
-#define HOLDFAST_PURE __attribute__((transaction_pure))
+// A section calls such a function as it is: it may do anything but touch the space, and it is not undone.
+#define HOLDFAST_PURE __attribute__((holdfast_pure, noipa))
 
 namespace holdfast::plain {
+
+namespace detail {
+extern "C" {
+void holdfast_plain_run(void (*body)(void *), void *argument, Mode mode);
+void *holdfast_plain_allocate(std::size_t len, const void *near) noexcept;
+void holdfast_plain_deallocate(void *block) noexcept;
+void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept;
+void holdfast_plain_prefetch(const void *start, std::size_t len) noexcept;
+void holdfast_plain_restart_on_change() noexcept;
+void *holdfast_plain_root(const char *name, std::uint64_t tag) noexcept;
+void holdfast_plain_set_root(const char *name, const void *to, std::uint64_t tag) noexcept;
+}
+}  // namespace detail
 
 // Names the space that this process's plain sections use. From then on, touching the space outside a section
 // stops the program with a message.
@@ -30,66 +45,44 @@ inline constexpr Placement shared{nullptr};
 constexpr Placement near(const void *neighbour) { return {neighbour}; }
 
 // These work only inside a section. If one fails, the section restarts or fails, so none returns an error.
-HOLDFAST_PURE void *allocate(std::size_t len, const void *near = nullptr) noexcept;
-HOLDFAST_PURE void deallocate(void *block) noexcept;
+inline void *allocate(std::size_t len, const void *near = nullptr) noexcept { return detail::holdfast_plain_allocate(len, near); }
+inline void deallocate(void *block) noexcept { detail::holdfast_plain_deallocate(block); }
 // Adds without reading, so that adds never conflict with each other.
-HOLDFAST_PURE void add(std::int64_t *counter, std::int64_t delta) noexcept;
+inline void add(std::int64_t *counter, std::int64_t delta) noexcept { detail::holdfast_plain_add(counter, delta); }
 // Fetches a whole object in one round trip, rather than a line at a time.
-HOLDFAST_PURE void prefetch(const void *start, std::size_t len) noexcept;
+inline void prefetch(const void *start, std::size_t len) noexcept { detail::holdfast_plain_prefetch(start, len); }
 // Sleeps until something that the section has read changes, and then starts the section again.
-HOLDFAST_PURE void restart_on_change() noexcept;
-
-namespace detail {
-HOLDFAST_PURE void *root(const char *name, std::uint64_t tag) noexcept;
-HOLDFAST_PURE void set_root(const char *name, const void *to, std::uint64_t tag) noexcept;
-// The block that follows has this mode, and may be skipped if it fails.
-HOLDFAST_PURE void announce(Mode mode) noexcept;
-HOLDFAST_PURE void throw_if_failed();
-// Calls `function(argument)` out of the compiler's sight, and returns false.
-HOLDFAST_PURE bool call(void (*function)(void *), void *argument);
-
-// Only a block that can be cancelled can be skipped. GCC drops a cancel that is in a template, so this is none.
-__attribute__((noinline)) inline void skippable_block(void (*inner_block)(void *), void *body, Mode mode) {
-  announce(mode);
-  __transaction_atomic {
-    if (call(inner_block, body)) __transaction_cancel;
-  }
-  throw_if_failed();
-}
-
-template <class Body>
-void inner_block(void *body) {
-  __transaction_atomic { (*static_cast<Body *>(body))(); }
-}
-}  // namespace detail
+inline void restart_on_change() noexcept { detail::holdfast_plain_restart_on_change(); }
 
 template <class T>
 T *root(const char *name) {
-  return static_cast<T *>(detail::root(name, holdfast::detail::tag_of<T>));
+  return static_cast<T *>(detail::holdfast_plain_root(name, holdfast::detail::tag_of<T>));
 }
 template <class T>
 void set_root(const char *name, T *to) {
-  detail::set_root(name, to, holdfast::detail::tag_of<T>);
+  detail::holdfast_plain_set_root(name, to, holdfast::detail::tag_of<T>);
 }
 
 // Runs `body()` as a section, exactly once, and returns its value. If that cannot be done, it undoes the body's
-// effects on this process and throws Unavailable, Unknown, NoSpace or Invalid. An exception from the body drops
-// its writes to the space, and comes out only if what it read was current.
+// effects on this process and throws Unavailable, Unknown, NoSpace, Invalid or std::bad_alloc. An exception from the
+// body drops its writes to the space, and comes out only if what it read was current.
+//
+// Inside another section it becomes a part of that one. An exception then drops only this part's writes.
 template <class Body>
 auto atomically(Body body, Mode mode = Mode::writing) {
-  using Value = decltype(body());
+  using Value = std::decay_t<decltype(body())>;
   if constexpr (std::is_void_v<Value>) {
-    detail::skippable_block(detail::inner_block<Body>, &body, mode);
+    detail::holdfast_plain_run([](void *body) { (*static_cast<Body *>(body))(); }, std::addressof(body), mode);
   } else {
-    Value value{};
-    atomically([&] { value = body(); }, mode);
-    return value;
+    std::optional<Value> value;
+    atomically([&] { value.emplace(body()); }, mode);
+    return Value(std::move(*value));
   }
 }
 
 }  // namespace holdfast::plain
 
-// Always inlined: GCC leaves out the calls for stores to memory that it believes came from the process's heap.
+// Always inlined, or GCC warns that `delete` does not match.
 #define HOLDFAST_ALLOCATOR inline __attribute__((always_inline))
 HOLDFAST_ALLOCATOR void *operator new(std::size_t len, holdfast::plain::Placement where) {
   return holdfast::plain::allocate(len, where.near);
@@ -104,5 +97,9 @@ HOLDFAST_ALLOCATOR void operator delete[](void *block, holdfast::plain::Placemen
   holdfast::plain::deallocate(block);
 }
 #undef HOLDFAST_ALLOCATOR
+
+// Blocks in the space are aligned to 16 bytes, and the compiler would count on more.
+void *operator new(std::size_t, std::align_val_t, holdfast::plain::Placement) = delete;
+void *operator new[](std::size_t, std::align_val_t, holdfast::plain::Placement) = delete;
 
 #endif

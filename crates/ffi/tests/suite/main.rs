@@ -6,4 +6,6 @@ mod c;
 mod collections;
 mod cpp;
 mod guides;
+#[cfg(target_arch = "x86_64")]
+mod plain;
 mod tools;

@@ -77,44 +77,34 @@ static void a_restart_undoes_local_changes() {
   CHECK(tries == 2 && count == 1 && global_count == 1 && *global_block == 6 && array[20] == 0 && array[21] == 1);
 }
 
-static void a_bare_block_restarts_too() {
-  set_bait();
-  std::int64_t *const total = in_space<std::int64_t>();
-  global_count = 0;
-  long count = 0, stale = 0;
-  __transaction_atomic {
-    ++global_count, ++count;
-    if (*bait == 0) stale = 1;
-    *total += *bait + 10;
-    interfere(*bait);
-  }
-  CHECK(tries == 2 && global_count == 1 && count == 1 && stale == 0 && peek(at(total)) == 11);
-}
-
-__attribute__((noinline, transaction_safe)) static void change_and_cancel(std::int64_t *values, long *local, bool cancel) {
-  __transaction_atomic {
-    values[1] += 1, *local += 1;
-    plain::add(&values[2], 1);
-    delete plain::root<long>("spare");
-    plain::set_root("spare", new (plain::shared) long(values[1]));
-    if (cancel) __transaction_cancel;
+static void change_and_throw(std::int64_t *values, bool must_throw) {
+  try {
+    atomically([=] {
+      values[1] += 1;
+      plain::add(&values[2], 1);
+      delete plain::root<long>("spare");
+      atomically([=] { plain::set_root("spare", new (plain::shared) long(values[1])); });
+      if (must_throw) throw std::out_of_range("half done");
+    });
+  } catch (const std::out_of_range &) {
   }
 }
 
-static void an_inner_block_cancels_alone() {
+static void an_exception_drops_only_the_inner_block() {
   std::int64_t *const values = in_space<std::int64_t[4]>()[0];
-  atomically([] { change_and_cancel(new (plain::shared) std::int64_t[4], &global_count, false); });
+  atomically([] { change_and_throw(new (plain::shared) std::int64_t[4], false); });
   const size_t blocks = live_blocks();
-  const long local = atomically([=] {
-    long local = 0;
+  long runs = 0;
+  const long first = atomically([&] {
+    ++runs;
     values[0] = values[1] = 5;
-    change_and_cancel(values, &local, true);
-    change_and_cancel(values, &local, false);
-    change_and_cancel(values, &local, true);
-    return local + atomically([=] { return values[0]; });
+    change_and_throw(values, true);
+    change_and_throw(values, false);
+    change_and_throw(values, true);
+    return atomically([=] { return values[0]; });
   });
-  CHECK(local == 6 && peek(at(values + 1)) == 6 && peek(at(values + 2)) == 1 && live_blocks() == blocks);
-  change_and_cancel(values, &global_count, true);
+  CHECK(first == 5 && runs == 1 && peek(at(values + 1)) == 6 && peek(at(values + 2)) == 1 && live_blocks() == blocks);
+  change_and_throw(values, true);
   CHECK(peek(at(values + 1)) == 6 && atomically([] { return *plain::root<long>("spare"); }) == 6);
 }
 
@@ -152,15 +142,15 @@ static void exceptions_drop_the_writes_and_are_never_stale() {
 }
 
 struct Rule {
-  virtual long apply(long *value) transaction_safe { return *value; }
+  virtual long apply(long *value) { return *value; }
 };
 struct Doubling : Rule {
-  long apply(long *value) transaction_safe override { return *value *= 2; }
+  long apply(long *value) override { return *value *= 2; }
 };
-static long negate(long *value) transaction_safe { return *value = -*value; }
+static long negate(long *value) { return *value = -*value; }
 static Doubling doubling;
 Rule *rule = &doubling;
-long (*function)(long *) transaction_safe = negate;
+long (*function)(long *) = negate;
 
 static void calls_through_pointers_and_the_standard_algorithms() {
   long *const heap = in_space<long[20]>()[0];
@@ -173,12 +163,19 @@ static void calls_through_pointers_and_the_standard_algorithms() {
   CHECK(atomically([=] { return rule->apply(heap), function(heap); }) == -38);
 }
 
+template <std::uint64_t Tag>
+struct Tagged {
+  static constexpr std::uint64_t holdfast_tag = Tag;
+};
+
 static void failures_come_out_of_atomically() {
   std::int64_t *const value = in_space<std::int64_t>();
   long local = 0;
   THROWS(holdfast::NoSpace, atomically([&] { local = *value = 1, plain::allocate(SIZE_MAX / 2); }));
   THROWS(holdfast::Invalid, atomically([&] { local = 1, plain::deallocate(value + 1); }));
   THROWS(holdfast::Invalid, atomically([&] { local = *value = 1; }, holdfast::Mode::read_only));
+  atomically([] { plain::set_root("tagged", new (plain::shared) Tagged<1>); });
+  THROWS(holdfast::Invalid, atomically([&] { local = *value = 1, plain::root<Tagged<2>>("tagged"); }));
   CHECK(local == 0 && peek(at(value)) == 0);
 }
 
@@ -198,7 +195,7 @@ static void threads_wait_for_their_turn() {
   CHECK(peek(at(turn)) == 20);
 }
 
-MAIN(CASE(every_width_and_copy), CASE(a_restart_undoes_local_changes), CASE(a_bare_block_restarts_too),
-     CASE(an_inner_block_cancels_alone), CASE(exceptions_drop_the_writes_and_are_never_stale),
+MAIN(CASE(every_width_and_copy), CASE(a_restart_undoes_local_changes),
+     CASE(an_exception_drops_only_the_inner_block), CASE(exceptions_drop_the_writes_and_are_never_stale),
      CASE(calls_through_pointers_and_the_standard_algorithms), CASE(failures_come_out_of_atomically),
      CASE(threads_wait_for_their_turn))

@@ -1,4 +1,6 @@
-// Plain pointers when a home is away, and when they are misused. The test runs one case at a time.
+// Plain pointers when the cluster or the process is in trouble. The test runs one case at a time.
+#include <sys/resource.h>
+
 #include <holdfast/plain.hpp>
 #include <thread>
 
@@ -7,10 +9,6 @@
 namespace plain = holdfast::plain;
 
 HOLDFAST_PURE __attribute__((noinline)) static void ask(const char *fault) noexcept { request(fault); }
-
-__attribute__((noinline)) static void increment_in_a_bare_block(std::int64_t *value) {
-  __transaction_atomic { ++*value; }
-}
 
 // Each home has one replica.
 static void a_home_is_away() {
@@ -32,21 +30,91 @@ static void a_home_is_away() {
   THROWS(holdfast::Unavailable, plain::atomically([&] { local = 1, local += value[8]; }));
   CHECK(local == 0);
 
-  std::thread healer([] { usleep(700000), request("resume home 1"); });
-  increment_in_a_bare_block(value + 8);
-  healer.join();
+  request("resume home 1");
   ours().set_timeout(std::chrono::milliseconds(10000));
+  plain::atomically([=] { ++value[8]; });
   CHECK(peek(addr + 64) == 1 && peek(addr) == (in_doubt && ours().outcome(*in_doubt)));
 }
 
-static void touch_outside() {
+// The test pauses this process until it is fenced, and lets it go on while the root has no majority.
+static void fenced_with_no_root() {
   plain::use(ours());
-  *reinterpret_cast<volatile long *>(fresh(8)) = 1;
+  long *const counter = plain::atomically([] { return new (plain::shared) long{0}; });
+  request("fence me, and pause the root");
+  ours().set_timeout(std::chrono::milliseconds(300));
+  long local = 0;
+  for (int turn = 0; turn < 5; ++turn) THROWS(holdfast::Error, plain::atomically([&] { local += 1 + *counter; *counter = 0; }));
+  request("resume the root");
+  ours().set_timeout(std::chrono::milliseconds(60000));
+  CHECK(local == 0 && plain::atomically([=] { return ++*counter; }) == 1);
 }
 
-static void touch_null() {
-  plain::use(ours());
-  *reinterpret_cast<volatile long *>(peek(fresh(8))) = 1;
+// What the process has of the memory that RLIMIT_DATA counts.
+static size_t data_bytes() {
+  FILE *const status = fopen("/proc/self/status", "r");
+  size_t kib = 0;
+  for (char line[200]; fgets(line, sizeof line, status) && sscanf(line, "VmData: %zu", &kib) != 1;) {}
+  fclose(status);
+  return kib * KIB;
 }
 
-MAIN(CASE(a_home_is_away), CASE(touch_outside), CASE(touch_null))
+static void out_of_memory() {
+  plain::use(ours());
+  constexpr size_t len = 512 * MIB;
+  char *const shared = reinterpret_cast<char *>(fresh(len)), *const local = static_cast<char *>(calloc(len, 1));
+  long *const counter = reinterpret_cast<long *>(fresh(8));
+  const rlimit limit{data_bytes() + len * 3 / 4, RLIM_INFINITY};
+  CHECK(setrlimit(RLIMIT_DATA, &limit) == 0);
+
+  THROWS(holdfast::Invalid, plain::atomically([=] { ++*counter, memset(shared, 1, len); }));
+  // There is no room to remember what this overwrites.
+  THROWS(std::bad_alloc, plain::atomically([=] { ++*counter, ++local[0], memset(local + 1, 1, len - 1); }));
+  CHECK(local[0] == 0 && local[1] == 0);
+  for (long step = 1; step <= 3; ++step) {
+    CHECK(plain::atomically([=] { return ++*counter; }) == step && peek(reinterpret_cast<hf_addr>(counter)) == step);
+  }
+}
+
+struct Record {
+  long words[64];
+};
+
+// Copies a record within the space, when it is made and twice when it is destroyed.
+struct Saver {
+  Saver() : original(plain::atomically([] { return new (plain::shared) Record; })) { save(); }
+  ~Saver() {
+    save();
+    save();
+    puts("saved");
+  }
+
+  void save() {
+    const long number = ++saves;
+    const Record *const copy = plain::atomically([=] {
+      for (long &word : original->words) word = number;
+      return new (plain::shared) Record(*original);
+    });
+    const holdfast::Ptr<Record> saved(reinterpret_cast<hf_addr>(copy));
+    for (const long word : ours().run([=](holdfast::Section &section) { return section.load(saved); }).words) CHECK(word == number);
+  }
+
+  Record *original;
+  long saves = 0;
+};
+
+// Made before the thread's first section, and so destroyed after whatever that section made.
+struct Late {
+  std::optional<Saver> saver;
+};
+
+static void sections_at_exit() {
+  plain::use(ours());
+  std::thread([] {
+    thread_local Late of_thread;
+    of_thread.saver.emplace();
+  }).join();
+  static Late of_process;
+  of_process.saver.emplace();
+}
+
+MAIN(CASE(a_home_is_away), CASE(fenced_with_no_root), CASE(out_of_memory), CASE(sections_at_exit))

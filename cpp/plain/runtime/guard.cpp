@@ -1,5 +1,7 @@
 // The space's addresses are mapped with no access, so a load or store that bypasses a section faults. The
 // handler here says what that means, and passes every other fault on.
+#include "guard.hpp"
+
 #include <signal.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -7,21 +9,22 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
+#include <holdfast.hpp>
 #include <mutex>
-
-#include "transaction.hpp"
 
 namespace holdfast::plain {
 namespace {
 
 struct sigaction earlier_handler;
 
+void print(const char *text) { [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, text, std::strlen(text)); }
+
 void on_fault(int signal, siginfo_t *fault, void *context) {
   if (is_shared(fault->si_addr)) {
     char where[] = "0x000000000000";
     hf_addr rest = address(fault->si_addr);
     for (char *digit = where + sizeof where - 2; *digit != 'x'; --digit, rest /= 16) *digit = "0123456789abcdef"[rest % 16];
-    stop("shared memory was touched outside a section, or by code that -fgnu-tm did not instrument, at ", where);
+    stop({"shared memory was touched outside a section, or by code that is not instrumented, at ", where});
   }
   if (earlier_handler.sa_flags & SA_SIGINFO) return earlier_handler.sa_sigaction(signal, fault, context);
   if (earlier_handler.sa_handler != SIG_DFL && earlier_handler.sa_handler != SIG_IGN) {
@@ -33,10 +36,10 @@ void on_fault(int signal, siginfo_t *fault, void *context) {
 
 }  // namespace
 
-void stop(const char *reason, const char *more) {
-  for (const char *text : {"holdfast: ", reason, more, "\n"}) {
-    if (write(STDERR_FILENO, text, std::strlen(text)) < 0) break;
-  }
+void stop(std::initializer_list<const char *> message) {
+  print("holdfast: ");
+  for (const char *part : message) print(part);
+  print("\n");
   std::abort();
 }
 

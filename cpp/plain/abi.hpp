@@ -1,0 +1,49 @@
+// What a compiler pass and the runtime agree on. Nothing here is particular to GCC.
+//
+// The pass leaves every function as it is, and adds a *twin* of it that runs only inside sections. A twin makes
+// its accesses through the functions below, and calls only twins. None of these functions throws: if the try has
+// failed they do not return, and the runtime discards the twins' frames and undoes what they did.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// Each object file lists its twins in this ELF section, and refers to this hidden symbol. The reference makes the
+// linker add runtime/module.cpp, which hands the list to the runtime, to each executable and shared library.
+#define HOLDFAST_TWINS_SECTION "holdfast_twins"
+#define HOLDFAST_MODULE_SYMBOL "holdfast_plain_module"
+
+extern "C" {
+
+// An entry of that section. A HOLDFAST_PURE function is its own twin.
+struct holdfast_plain_pair {
+  void *original, *twin;
+};
+void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_plain_pair *end) noexcept;
+
+// What to call instead of `function`. `name` is its link name, or null for a call through a pointer. If it has no
+// twin this stops the program, unless the compiler knows that it `only_reads`.
+void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noexcept;
+
+// Each address may be in the space or in the process's own memory, and have any alignment.
+std::uint8_t holdfast_plain_load1(const void *from) noexcept;
+std::uint16_t holdfast_plain_load2(const void *from) noexcept;
+std::uint32_t holdfast_plain_load4(const void *from) noexcept;
+std::uint64_t holdfast_plain_load8(const void *from) noexcept;
+void holdfast_plain_store1(void *to, std::uint8_t value) noexcept;
+void holdfast_plain_store2(void *to, std::uint16_t value) noexcept;
+void holdfast_plain_store4(void *to, std::uint32_t value) noexcept;
+void holdfast_plain_store8(void *to, std::uint64_t value) noexcept;
+// For bit-fields: `first_bit` is below 8, and `bits` at most 128.
+__uint128_t holdfast_plain_load_bits(const void *from, std::size_t first_bit, std::size_t bits) noexcept;
+void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits, __uint128_t value) noexcept;
+// The ranges may overlap.
+void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept;
+void holdfast_plain_clear(void *to, std::size_t len) noexcept;
+
+// These come before what cannot be undone, and stop the program with `what` in the message. The second lets a
+// write pass if the try itself made that memory, so that it vanishes with the try. The third lets the space pass too.
+[[noreturn]] void holdfast_plain_refuse(const char *what) noexcept;
+void holdfast_plain_require_private(const void *at, const char *what) noexcept;
+void holdfast_plain_before_volatile(const void *at) noexcept;
+}

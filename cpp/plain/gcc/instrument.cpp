@@ -1,0 +1,440 @@
+// Rewrites a twin, just before code generation. Only three kinds of statement touch memory: assignments, calls and
+// assembly. Each is either made to go through the runtime, or known to be harmless, or refused when it is reached.
+#include "pass.hpp"
+
+#include <builtins.h>
+#include <calls.h>
+#include <fold-const.h>
+#include <gimple-iterator.h>
+#include <gimplify-me.h>
+#include <gimplify.h>
+#include <internal-fn.h>
+#include <tree-cfg.h>
+#include <tree-eh.h>
+#include <tree-into-ssa.h>
+#include <tree-pass.h>
+#include <tree-ssa-address.h>
+
+namespace holdfast::pass {
+namespace {
+
+// ---- Building statements ----
+
+// The declarations of the functions in ../abi.hpp that have been needed so far, as a list by name.
+tree runtime_functions;
+
+tree unsigned_of(unsigned bits) { return build_nonstandard_integer_type(bits, true); }
+tree size_constant(HOST_WIDE_INT size) { return build_int_cst(long_unsigned_type_node, size); }
+tree text_constant(const char *text) { return build_string_literal(strlen(text) + 1, text); }
+
+tree runtime_function(const std::string &name, tree result, vec<tree> &parameters) {
+  const tree identifier = get_identifier(("holdfast_plain_" + name).c_str());
+  if (const tree known = purpose_member(identifier, runtime_functions)) return TREE_VALUE(known);
+  const tree type = build_function_type_array(result, parameters.length(), parameters.address());
+  const tree declaration = build_fn_decl(IDENTIFIER_POINTER(identifier), type);
+  SET_DECL_ASSEMBLER_NAME(declaration, identifier);
+  runtime_functions = tree_cons(identifier, declaration, runtime_functions);
+  return declaration;
+}
+
+tree new_temporary(tree type) {
+  const tree temporary = create_tmp_var_raw(TYPE_MAIN_VARIANT(type));
+  TREE_ADDRESSABLE(temporary) = true;
+  gimple_add_tmp_var(temporary);
+  return temporary;
+}
+
+// Adds statements in front of a given one.
+class Builder {
+ public:
+  explicit Builder(gimple *statement) : at_(gsi_for_stmt(statement)), location_(gimple_location(statement)) {}
+
+  void add(gimple *statement) {
+    gimple_set_location(statement, location_);
+    gsi_insert_before(&at_, statement, GSI_SAME_STMT);
+  }
+  tree evaluate(tree expression) {
+    return force_gimple_operand_gsi(&at_, unshare_expr(expression), true, NULL_TREE, true, GSI_SAME_STMT);
+  }
+  tree convert(tree type, tree value) { return evaluate(fold_convert(type, value)); }
+
+  // The arguments' types are those of the parameters, but that any pointer will do.
+  tree call(const std::string &name, tree result_type, std::initializer_list<tree> arguments) {
+    auto_vec<tree> types, values;
+    for (const tree argument : arguments) {
+      types.safe_push(POINTER_TYPE_P(TREE_TYPE(argument)) ? ptr_type_node : TREE_TYPE(argument));
+      values.safe_push(convert(types.last(), argument));
+    }
+    gcall *const call = gimple_build_call_vec(runtime_function(name, result_type, types), values);
+    if (!VOID_TYPE_P(result_type)) gimple_call_set_lhs(call, make_ssa_name(result_type));
+    add(call);
+    return gimple_call_lhs(call);
+  }
+  void copy(tree to, tree from, HOST_WIDE_INT len) { call("copy", void_type_node, {to, from, size_constant(len)}); }
+  void clear(tree to, HOST_WIDE_INT len) { call("clear", void_type_node, {to, size_constant(len)}); }
+  void refuse(const char *what) { call("refuse", void_type_node, {text_constant(what)}); }
+
+  // Takes out the given statement. Nothing can be added afterwards.
+  void remove() {
+    gimple *const statement = gsi_stmt(at_);
+    unlink_stmt_vdef(statement);
+    gsi_remove(&at_, true);
+    release_defs(statement);
+  }
+
+ private:
+  gimple_stmt_iterator at_;
+  location_t location_;
+};
+
+// ---- Places in memory ----
+
+// Only what is reached through a pointer can be in the space.
+bool is_indirect(tree operand) {
+  const tree base = operand ? get_base_address(operand) : NULL_TREE;
+  return base && (TREE_CODE(base) == MEM_REF || TREE_CODE(base) == TARGET_MEM_REF);
+}
+
+// Whether it may outlive a failed try. A twin's own variables cannot.
+bool may_be_older(tree operand) {
+  const tree base = operand ? get_base_address(operand) : NULL_TREE;
+  return is_indirect(operand) || (base && VAR_P(base) && is_global_var(base));
+}
+
+// The bits that a reference names.
+class Place {
+ public:
+  explicit Place(tree reference) {
+    poly_int64 bits, position;
+    machine_mode mode;
+    int is_unsigned, is_reversed = false, is_volatile = false;
+    base_ = get_inner_reference(reference, &bits, &position, &offset_, &mode, &is_unsigned, &is_reversed, &is_volatile);
+    position_ = position.to_constant();
+    // The rest of a long double is padding, which a store leaves alone.
+    bits_ = SCALAR_FLOAT_TYPE_P(TREE_TYPE(reference)) && mode == XFmode ? 80 : bits.to_constant();
+    is_ordinary_ = bits_ >= 0 && !is_reversed && ADDR_SPACE_GENERIC_P(TYPE_ADDR_SPACE(TREE_TYPE(base_))) &&
+                   !(VAR_P(base_) && DECL_HARD_REGISTER(base_)) &&
+                   (is_whole_bytes() || (INTEGRAL_TYPE_P(TREE_TYPE(reference)) && bits_ <= 128));
+  }
+
+  bool is_ordinary() const { return is_ordinary_; }
+  HOST_WIDE_INT bits() const { return bits_; }
+  HOST_WIDE_INT bytes() const { return bits_ / 8; }
+  HOST_WIDE_INT first_bit() const { return position_ & 7; }
+  bool is_whole_bytes() const { return first_bit() == 0 && bits_ % 8 == 0; }
+  bool is_word() const { return is_whole_bytes() && bytes() <= 8 && pow2p_hwi(bytes()); }
+
+  // A small variable may be meant for a register, and a constant has no address at all.
+  bool has_address() const {
+    if (TREE_CODE(base_) == MEM_REF || TREE_CODE(base_) == TARGET_MEM_REF) return true;
+    return DECL_P(base_) && (is_global_var(base_) || int_size_in_bytes(TREE_TYPE(base_)) > 64);
+  }
+
+  // Of the first byte.
+  tree address(Builder &builder) const {
+    if (DECL_P(base_)) TREE_ADDRESSABLE(base_) = true;
+    tree address = TREE_CODE(base_) == TARGET_MEM_REF ? tree_mem_ref_addr(ptr_type_node, base_) : build_fold_addr_expr(base_);
+    address = builder.convert(ptr_type_node, address);
+    if (offset_) address = fold_build_pointer_plus(address, offset_);
+    return builder.evaluate(fold_build_pointer_plus_hwi(address, position_ >> 3));
+  }
+
+ private:
+  tree base_, offset_;
+  HOST_WIDE_INT position_, bits_;
+  bool is_ordinary_;
+};
+
+// ---- Assignments ----
+
+bool is_number_or_pointer(tree type) { return INTEGRAL_TYPE_P(type) || POINTER_TYPE_P(type); }
+
+// Returns what to assign instead of `from`.
+tree load(Builder &builder, tree from) {
+  const Place place(from);
+  const tree type = TYPE_MAIN_VARIANT(TREE_TYPE(from));
+  const tree address = place.address(builder);
+  if (place.is_word() && is_number_or_pointer(type)) {
+    const tree word = builder.call("load" + std::to_string(place.bytes()), unsigned_of(place.bits()), {address});
+    return builder.convert(type, builder.convert(build_nonstandard_integer_type(place.bits(), TYPE_UNSIGNED(type)), word));
+  }
+  if (INTEGRAL_TYPE_P(type)) {
+    const tree bits = builder.call("load_bits", unsigned_of(128), {address, size_constant(place.first_bit()), size_constant(place.bits())});
+    return builder.convert(type, builder.convert(build_nonstandard_integer_type(place.bits(), TYPE_UNSIGNED(type)), bits));
+  }
+  const tree temporary = new_temporary(type);
+  builder.copy(build_fold_addr_expr(temporary), address, place.bytes());
+  return temporary;
+}
+
+void store(Builder &builder, tree to, tree value) {
+  const Place place(to);
+  const tree type = TREE_TYPE(to);
+  const tree address = place.address(builder);
+  if (place.is_word() && is_number_or_pointer(type)) {
+    builder.call("store" + std::to_string(place.bytes()), void_type_node, {address, builder.convert(unsigned_of(place.bits()), value)});
+  } else if (INTEGRAL_TYPE_P(type)) {
+    const tree bits = builder.convert(unsigned_of(128), value);
+    builder.call("store_bits", void_type_node, {address, size_constant(place.first_bit()), size_constant(place.bits()), bits});
+  } else {
+    const tree temporary = new_temporary(TREE_TYPE(value));
+    builder.add(gimple_build_assign(temporary, value));
+    builder.copy(address, build_fold_addr_expr(temporary), MIN(place.bytes(), int_size_in_bytes(TREE_TYPE(value))));
+  }
+}
+
+// A struct or an array may be too large for a copy on the stack. Returns false if one side has no address.
+bool copy_in_place(Builder &builder, tree to, tree from) {
+  const Place target(to);
+  if (!target.has_address()) return false;
+  if (TREE_CODE(from) == CONSTRUCTOR) {
+    gcc_assert(CONSTRUCTOR_NELTS(from) == 0);
+    builder.clear(target.address(builder), target.bytes());
+    return true;
+  }
+  if (TREE_CODE(from) == STRING_CST) {
+    const HOST_WIDE_INT len = MIN(target.bytes(), TREE_STRING_LENGTH(from));
+    const tree address = target.address(builder);
+    builder.copy(address, build_string_literal(len, TREE_STRING_POINTER(from)), len);
+    if (len < target.bytes()) builder.clear(fold_build_pointer_plus_hwi(address, len), target.bytes() - len);
+    return true;
+  }
+  const Place source(from);
+  if (!source.has_address()) return false;
+  // A base class may be shorter than its type, with another's fields in the padding.
+  builder.copy(target.address(builder), source.address(builder), MIN(target.bytes(), source.bytes()));
+  return true;
+}
+
+void visit_assignment(gassign *assignment) {
+  if (!gimple_assign_single_p(assignment) || gimple_clobber_p(assignment)) return;
+  const tree to = gimple_assign_lhs(assignment), from = gimple_assign_rhs1(assignment);
+  const bool writes = may_be_older(to), reads = is_indirect(from);
+  if (!writes && !reads) return;
+
+  Builder builder(assignment);
+  if ((writes && !Place(to).is_ordinary()) || (reads && !Place(from).is_ordinary())) {
+    return builder.refuse("an access to a register variable, to another address space or in another byte order");
+  }
+  if (writes && TREE_THIS_VOLATILE(to)) builder.call("before_volatile", void_type_node, {Place(to).address(builder)});
+  if (!is_gimple_reg_type(TREE_TYPE(to)) && copy_in_place(builder, to, from)) return builder.remove();
+  const tree value = reads ? load(builder, from) : from;
+  if (writes) {
+    store(builder, to, value);
+    return builder.remove();
+  }
+  gimple_stmt_iterator at = gsi_for_stmt(assignment);
+  gimple_assign_set_rhs_from_tree(&at, value);
+  update_stmt(gsi_stmt(at));
+  maybe_clean_or_replace_eh_stmt(assignment, gsi_stmt(at));
+}
+
+// ---- Calls ----
+
+// Objects that may not be copied are passed by address, and the callee's twin makes the accesses.
+bool is_passed_by_value(tree operand) { return !TREE_ADDRESSABLE(TREE_TYPE(operand)); }
+bool has_constant_size(tree operand) { return TREE_CODE(operand) != WITH_SIZE_EXPR && int_size_in_bytes(TREE_TYPE(operand)) >= 0; }
+
+// The code generator itself copies a struct that is passed by value, so it is given a local one.
+void localise_arguments(gcall *call) {
+  for (unsigned nth = 0; nth < gimple_call_num_args(call); ++nth) {
+    const tree argument = gimple_call_arg(call, nth);
+    if (!has_constant_size(argument)) return Builder(call).refuse("passing a struct of variable size");
+    if (!is_indirect(argument) || !is_passed_by_value(argument)) continue;
+    const tree temporary = new_temporary(TREE_TYPE(argument));
+    gimple_call_set_arg(call, nth, temporary);
+    gimple_call_set_tail(call, false);
+    if (is_empty_type(TREE_TYPE(argument))) continue;
+    gassign *const copy = gimple_build_assign(temporary, argument);
+    Builder(call).add(copy);
+    visit_assignment(copy);
+  }
+}
+
+// The callee takes a returned struct for its own variable, so it is given one.
+void localise_result(gcall *call) {
+  const tree result = gimple_call_lhs(call);
+  if (!may_be_older(result) || !is_passed_by_value(result)) return;
+  if (!has_constant_size(result)) return Builder(call).refuse("returning a struct of variable size");
+  const tree temporary = new_temporary(TREE_TYPE(result));
+  gimple_call_set_lhs(call, temporary);
+  gimple_call_set_tail(call, false);
+  gassign *const copy = gimple_build_assign(result, temporary);
+  gimple_set_location(copy, gimple_location(call));
+  if (!stmt_ends_bb_p(call)) {
+    gimple_stmt_iterator at = gsi_for_stmt(call);
+    gsi_insert_after(&at, copy, GSI_SAME_STMT);
+  } else if (const edge returns = find_fallthru_edge(gimple_bb(call)->succs)) {
+    gsi_insert_on_edge_immediate(returns, copy);
+  } else {
+    return;
+  }
+  visit_assignment(copy);
+}
+
+bool only_reads(const gcall *call) { return gimple_call_flags(call) & (ECF_CONST | ECF_PURE); }
+
+bool is_data_pointer(tree type) { return POINTER_TYPE_P(type) && !FUNC_OR_METHOD_TYPE_P(TREE_TYPE(type)); }
+
+template <class Test>
+bool any_argument(const gcall *call, Test test) {
+  for (unsigned nth = 0; nth < gimple_call_num_args(call); ++nth) {
+    if (test(TREE_TYPE(gimple_call_arg(call, nth)))) return true;
+  }
+  return false;
+}
+
+// For what writes through its pointers behind the runtime's back.
+void require_private_pointers(gcall *call, const char *what) {
+  for (unsigned nth = 0; nth < gimple_call_num_args(call); ++nth) {
+    const tree argument = gimple_call_arg(call, nth);
+    if (is_data_pointer(TREE_TYPE(argument))) Builder(call).call("require_private", void_type_node, {argument, text_constant(what)});
+  }
+}
+
+// What only reads needs no help here or below: it is right on local memory, and faults on the space.
+void visit_internal_call(gcall *call) {
+  const char *const name = internal_fn_name(gimple_call_internal_fn(call));
+  if (startswith(name, "ATOMIC_")) return require_private_pointers(call, "an atomic write");
+  if (!only_reads(call) && !(gimple_call_flags(call) & ECF_NOVOPS)) Builder(call).refuse(name);
+}
+
+void visit_machine_intrinsic(gcall *call, const char *name) {
+  if (only_reads(call)) return;
+  if (strstr(name, "scatter")) return Builder(call).refuse(name);
+  if (any_argument(call, is_data_pointer)) return require_private_pointers(call, name);
+  const bool sets_machine_state = gimple_call_num_args(call) > 0 && VOID_TYPE_P(gimple_call_return_type(call));
+  if (sets_machine_state) Builder(call).refuse(name);
+}
+
+// Returns false if it is a function of the C library, to be treated like any other.
+bool visit_builtin(gcall *call, tree callee) {
+  const char *const name = link_name(callee);
+  if (DECL_BUILT_IN_CLASS(callee) == BUILT_IN_MD) {
+    visit_machine_intrinsic(call, name);
+    return true;
+  }
+  if (DECL_BUILT_IN_CLASS(callee) != BUILT_IN_NORMAL) return false;
+  switch (DECL_FUNCTION_CODE(callee)) {
+    CASE_BUILT_IN_ALLOCA:
+    case BUILT_IN_STACK_SAVE:
+    case BUILT_IN_STACK_RESTORE:
+    case BUILT_IN_VA_END:
+    case BUILT_IN_EH_POINTER:
+    case BUILT_IN_EH_FILTER:
+    case BUILT_IN_EH_COPY_VALUES:
+    case BUILT_IN_UNWIND_RESUME:
+    case BUILT_IN_FRAME_ADDRESS:
+    case BUILT_IN_RETURN_ADDRESS:
+    case BUILT_IN_PREFETCH:
+    case BUILT_IN_TRAP:
+    case BUILT_IN_UNREACHABLE:
+    case BUILT_IN_ATOMIC_THREAD_FENCE:
+    case BUILT_IN_ATOMIC_SIGNAL_FENCE:
+    case BUILT_IN_SYNC_SYNCHRONIZE:
+    case BUILT_IN_ATOMIC_LOAD_1:
+    case BUILT_IN_ATOMIC_LOAD_2:
+    case BUILT_IN_ATOMIC_LOAD_4:
+    case BUILT_IN_ATOMIC_LOAD_8:
+    case BUILT_IN_ATOMIC_LOAD_16:
+      return true;
+    case BUILT_IN_VA_START:
+    case BUILT_IN_VA_COPY:
+      require_private_pointers(call, "setting up a va_list");
+      return true;
+    default:
+      break;
+  }
+  if (startswith(name, "__atomic_") || startswith(name, "__sync_")) {
+    require_private_pointers(call, "an atomic write");
+    return true;
+  }
+  // These change nothing but errno, which the runtime puts back.
+  const auto is_float = [](tree type) { return FLOAT_TYPE_P(type); };
+  if (any_argument(call, is_float) && !any_argument(call, is_data_pointer)) return true;
+  if (!startswith(name, "__builtin_")) return false;
+  if (!only_reads(call)) Builder(call).refuse(name);
+  return true;
+}
+
+void look_up_callee(gcall *call, tree callee) {
+  tree target = gimple_call_fn(call);
+  if (TREE_CODE(target) == OBJ_TYPE_REF) target = OBJ_TYPE_REF_EXPR(target);
+  Builder builder(call);
+  const tree name = callee ? text_constant(link_name(callee)) : null_pointer_node;
+  const tree twin = builder.call("twin", ptr_type_node, {target, name, build_int_cst(unsigned_of(8), only_reads(call))});
+  gimple_call_set_nothrow(call, gimple_call_nothrow_p(call));
+  gimple_call_set_fn(call, builder.convert(build_pointer_type(gimple_call_fntype(call)), twin));
+}
+
+void redirect(gcall *call) {
+  if (gimple_call_internal_p(call)) return visit_internal_call(call);
+  const tree callee = gimple_call_fndecl(call);
+  if (!callee) return look_up_callee(call, NULL_TREE);
+  if (is_marked_pure(callee)) return;
+  if (const tree twin = local_twin(callee)) return gimple_call_set_fndecl(call, twin);
+  if (fndecl_built_in_p(callee) && visit_builtin(call, callee)) return;
+  look_up_callee(call, callee);
+}
+
+void visit_call(gcall *call) {
+  // From -ftrivial-auto-var-init. It fills a variable of the twin's own, perhaps through a pointer.
+  if (gimple_call_internal_p(call, IFN_DEFERRED_INIT)) return;
+  localise_arguments(call);
+  localise_result(call);
+  redirect(call);
+  update_stmt(call);
+}
+
+// ---- Assembly ----
+
+// We cannot read assembly, so we go by what it declares. Harmless is a pure function of registers, or a barrier.
+void visit_assembly(gasm *assembly) {
+  bool touches_memory = false;
+  for (unsigned nth = 0; nth < gimple_asm_noutputs(assembly); ++nth) {
+    touches_memory |= may_be_older(TREE_VALUE(gimple_asm_output_op(assembly, nth)));
+  }
+  for (unsigned nth = 0; nth < gimple_asm_ninputs(assembly); ++nth) {
+    touches_memory |= is_indirect(TREE_VALUE(gimple_asm_input_op(assembly, nth)));
+  }
+  const bool has_effects = gimple_asm_volatile_p(assembly) || gimple_asm_clobbers_memory_p(assembly);
+  if (!touches_memory && (!has_effects || !*gimple_asm_string(assembly))) return;
+  Builder(assembly).refuse("inline assembly");
+  // It will never run, and may define labels that the original has already.
+  assembly->string = "";
+}
+
+}  // namespace
+
+void register_gc_roots(const char *plugin) {
+  static const ggc_root_tab roots[] = {
+      {&runtime_functions, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node}, LAST_GGC_ROOT_TAB};
+  register_callback(plugin, PLUGIN_REGISTER_GGC_ROOTS, nullptr, const_cast<ggc_root_tab *>(roots));
+}
+
+unsigned instrument(function *twin) {
+  free_dominance_info(CDI_DOMINATORS);
+  free_dominance_info(CDI_POST_DOMINATORS);
+  auto_vec<gimple *> statements;
+  basic_block block;
+  FOR_EACH_BB_FN(block, twin) {
+    for (gimple_stmt_iterator at = gsi_start_bb(block); !gsi_end_p(at); gsi_next(&at)) statements.safe_push(gsi_stmt(at));
+  }
+  for (gimple *const statement : statements) {
+    if (auto *const assignment = dyn_cast<gassign *>(statement)) {
+      visit_assignment(assignment);
+    } else if (auto *const call = dyn_cast<gcall *>(statement)) {
+      visit_call(call);
+    } else if (auto *const assembly = dyn_cast<gasm *>(statement)) {
+      visit_assembly(assembly);
+    }
+  }
+  // With -fnon-call-exceptions, an access that is now a call had an edge to a handler.
+  bool lost_edges = false;
+  FOR_EACH_BB_FN(block, twin) lost_edges |= gimple_purge_dead_eh_edges(block);
+  mark_virtual_operands_for_renaming(twin);
+  cgraph_edge::rebuild_edges();
+  return TODO_update_ssa_only_virtuals | (lost_edges ? TODO_cleanup_cfg : 0);
+}
+
+}  // namespace holdfast::pass

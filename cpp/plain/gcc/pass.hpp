@@ -1,0 +1,51 @@
+// The GCC plugin behind plain pointers. ../abi.hpp says what it must produce.
+//
+// Once inlining is done, twins.cpp copies each function. GCC compiles the original as if we were not there, and
+// the copies after all originals. When the optimiser has finished with a copy, instrument.cpp rewrites it. That
+// must come last: an optimiser that runs afterwards makes accesses of its own, which no section would see.
+#pragma once
+
+#define INCLUDE_MAP
+#define INCLUDE_SET
+#define INCLUDE_STRING
+#define INCLUDE_VECTOR
+// GCC's headers must come in this order.
+#include <gcc-plugin.h>
+#include <tree.h>
+#include <backend.h>
+#include <gimple.h>
+#include <ssa.h>
+#include <cgraph.h>
+#include <stringpool.h>
+#include <attribs.h>
+
+namespace holdfast::pass {
+
+// Behind HOLDFAST_PURE.
+inline constexpr char pure_attribute[] = "holdfast_pure";
+inline bool is_marked_pure(tree function) { return lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function)); }
+
+// A leading star only tells GCC that the name is final.
+inline const char *link_name(tree decl) {
+  const char *const name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(decl));
+  return name + (*name == '*');
+}
+
+// ---- twins.cpp ----
+
+// Keeps a program's own `operator new` or `malloc` out of its callers, since the runtime stands in for those.
+void protect_allocators();
+// Queues a twin of the function that is being compiled, if it can have one.
+void make_twin(tree original);
+bool is_twin(tree function);
+// Null unless a call to `callee` is sure to reach a function that has a twin in this object file.
+tree local_twin(tree callee);
+void write_twin_table();
+
+// ---- instrument.cpp ----
+
+void register_gc_roots(const char *plugin);
+// Returns the pass manager's to-do flags.
+unsigned instrument(function *twin);
+
+}  // namespace holdfast::pass

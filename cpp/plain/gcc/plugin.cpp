@@ -1,0 +1,90 @@
+// Where the plugin hooks into GCC.
+#include "pass.hpp"
+
+#include <context.h>
+#include <diagnostic.h>
+#include <plugin-version.h>
+#include <plugin.h>
+#include <target.h>
+#include <tree-pass.h>
+
+int plugin_is_GPL_compatible;
+
+namespace holdfast::pass {
+namespace {
+
+const pass_data description = {GIMPLE_PASS, "holdfast", OPTGROUP_NONE, TV_NONE, PROP_ssa | PROP_cfg, 0, 0, 0, 0};
+
+struct InstrumentTwins : gimple_opt_pass {
+  InstrumentTwins() : gimple_opt_pass(description, g) {}
+  bool gate(function *body) override { return is_twin(body->decl); }
+  unsigned execute(function *body) override { return instrument(body); }
+};
+
+void register_attributes(void *, void *) {
+  static const attribute_spec pure = {pure_attribute, 0, 0, true, false, false, false, nullptr, nullptr};
+  register_attribute(&pure);
+}
+
+// A thunk adjusts `this` for a virtual call. One that is written straight in assembly has no body to copy, and
+// would jump to the original. Only a variadic thunk must be of that kind.
+decltype(targetm.asm_out.can_output_mi_thunk) target_can_output_thunk;
+bool can_output_thunk(const_tree thunk, HOST_WIDE_INT delta, HOST_WIDE_INT vcall_offset, const_tree target) {
+  return stdarg_p(TREE_TYPE(thunk)) && target_can_output_thunk(thunk, delta, vcall_offset, target);
+}
+
+void start_unit(void *, void *) {
+  if (!TARGET_64BIT || POINTER_SIZE != 64) error("holdfast: plain pointers need x86-64");
+  if (flag_sanitize & (SANITIZE_ADDRESS | SANITIZE_THREAD)) {
+    error("holdfast: plain pointers do not mix with the address and thread sanitizers");
+  }
+  if (flag_split_stack > 0) error("holdfast: plain pointers do not mix with %<-fsplit-stack%>");
+  if (flag_tm) error("holdfast: plain pointers do not mix with %<-fgnu-tm%>");
+}
+
+// The "comdats" pass moves a static function or table into the group of the one inline function that uses it. The
+// linker may then discard that group, though a twin outside it still needs the table.
+void override_gate(void *runs, void *) {
+  if (current_pass && current_pass->name && strcmp(current_pass->name, "comdats") == 0) *static_cast<bool *>(runs) = false;
+}
+
+bool were_warnings_inhibited;
+
+void start_function(void *, void *) {
+  were_warnings_inhibited = global_dc->dc_inhibit_warnings;
+  if (is_twin(current_function_decl)) {
+    // The original has had them all.
+    global_dc->dc_inhibit_warnings = true;
+  } else {
+    make_twin(current_function_decl);
+  }
+}
+
+void end_function(void *, void *) { global_dc->dc_inhibit_warnings = were_warnings_inhibited; }
+
+}  // namespace
+}  // namespace holdfast::pass
+
+int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
+  using namespace holdfast::pass;
+  if (!plugin_default_version_check(version, &gcc_version)) {
+    error("holdfast: %s was built for another GCC (%s); install Holdfast again with CXX set to this one",
+          plugin->full_name, gcc_version.basever);
+    return 1;
+  }
+  target_can_output_thunk = targetm.asm_out.can_output_mi_thunk;
+  targetm.asm_out.can_output_mi_thunk = can_output_thunk;
+
+  const char *const name = plugin->base_name;
+  register_pass_info last{new InstrumentTwins, "optimized", 1, PASS_POS_INSERT_AFTER};
+  register_callback(name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &last);
+  register_callback(name, PLUGIN_ATTRIBUTES, register_attributes, nullptr);
+  register_callback(name, PLUGIN_START_UNIT, start_unit, nullptr);
+  register_callback(name, PLUGIN_OVERRIDE_GATE, override_gate, nullptr);
+  register_callback(name, PLUGIN_ALL_IPA_PASSES_START, [](void *, void *) { protect_allocators(); }, nullptr);
+  register_callback(name, PLUGIN_ALL_PASSES_START, start_function, nullptr);
+  register_callback(name, PLUGIN_ALL_PASSES_END, end_function, nullptr);
+  register_callback(name, PLUGIN_FINISH_UNIT, [](void *, void *) { write_twin_table(); }, nullptr);
+  register_gc_roots(name);
+  return 0;
+}

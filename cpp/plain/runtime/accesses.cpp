@@ -1,0 +1,94 @@
+// The functions of ../abi.hpp by which twins touch memory.
+#include <cstring>
+
+#include "../abi.hpp"
+#include "block.hpp"
+
+using namespace holdfast::plain;
+
+namespace {
+
+template <class Word>
+Word load(const void *from) {
+  Word value;
+  if (is_shared(from)) {
+    Block::current().read(&value, from, sizeof value);
+  } else {
+    std::memcpy(&value, from, sizeof value);
+  }
+  return value;
+}
+
+template <class Word>
+void store(void *to, Word value) {
+  if (is_shared(to)) return Block::current().copy(to, &value, sizeof value);
+  Block::current().before_local_write(to, &value, sizeof value);
+  std::memcpy(to, &value, sizeof value);
+}
+
+// The bytes that hold a bit-field. Its neighbours in the first and the last keep their bits.
+class BitField {
+ public:
+  BitField(const void *at, std::size_t first_bit, std::size_t bits)
+      : first_bit_(first_bit), mask_(~__uint128_t{0} >> (128 - bits)), len_((first_bit + bits + 7) / 8) {
+    Block::current().copy(&bytes_, at, len_);
+  }
+
+  __uint128_t value() const { return (bytes_.low >> first_bit_ | from_high(bytes_.high)) & mask_; }
+
+  void store(void *at, __uint128_t value) {
+    value &= mask_;
+    bytes_.low = (bytes_.low & ~(mask_ << first_bit_)) | value << first_bit_;
+    bytes_.high = (bytes_.high & ~to_high(mask_)) | to_high(value);
+    Block::current().copy(at, &bytes_, len_);
+  }
+
+ private:
+  // A field of 128 bits may reach into a seventeenth byte.
+  __uint128_t from_high(unsigned char high) const { return first_bit_ ? __uint128_t{high} << (128 - first_bit_) : 0; }
+  unsigned char to_high(__uint128_t value) const { return first_bit_ ? value >> (128 - first_bit_) : 0; }
+
+  const std::size_t first_bit_;
+  const __uint128_t mask_;
+  const std::size_t len_;
+  struct {
+    __uint128_t low;
+    unsigned char high;
+  } bytes_{};
+};
+
+constexpr char advice[] = "; move it out of the section, or into a HOLDFAST_PURE function";
+
+}  // namespace
+
+std::uint8_t holdfast_plain_load1(const void *from) noexcept { return load<std::uint8_t>(from); }
+std::uint16_t holdfast_plain_load2(const void *from) noexcept { return load<std::uint16_t>(from); }
+std::uint32_t holdfast_plain_load4(const void *from) noexcept { return load<std::uint32_t>(from); }
+std::uint64_t holdfast_plain_load8(const void *from) noexcept { return load<std::uint64_t>(from); }
+void holdfast_plain_store1(void *to, std::uint8_t value) noexcept { store(to, value); }
+void holdfast_plain_store2(void *to, std::uint16_t value) noexcept { store(to, value); }
+void holdfast_plain_store4(void *to, std::uint32_t value) noexcept { store(to, value); }
+void holdfast_plain_store8(void *to, std::uint64_t value) noexcept { store(to, value); }
+
+__uint128_t holdfast_plain_load_bits(const void *from, std::size_t first_bit, std::size_t bits) noexcept {
+  return BitField(from, first_bit, bits).value();
+}
+void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits, __uint128_t value) noexcept {
+  BitField(to, first_bit, bits).store(to, value);
+}
+
+void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept { Block::current().copy(to, from, len); }
+void holdfast_plain_clear(void *to, std::size_t len) noexcept { Block::current().fill(to, 0, len); }
+
+void holdfast_plain_refuse(const char *what) noexcept { stop({"a section cannot undo ", what, advice}); }
+
+void holdfast_plain_require_private(const void *at, const char *what) noexcept {
+  if (is_shared(at)) stop({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
+  Block &block = Block::current();
+  if (block.is_for_good()) return block.before_local_write(const_cast<void *>(at), nullptr, 1);
+  if (!block.is_private(at)) stop({"a section cannot undo ", what, " to memory that is older than it", advice});
+}
+
+void holdfast_plain_before_volatile(const void *at) noexcept {
+  if (!is_shared(at)) holdfast_plain_require_private(at, "a volatile write");
+}

@@ -1,0 +1,369 @@
+#include "block.hpp"
+
+#include <cxxabi.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <cstring>
+#include <string>
+
+namespace holdfast::plain {
+namespace {
+
+constexpr std::uint32_t longest_watch_ms = 10'000;
+// Copies and fills go through the stack in parts of this size, so that they need no memory.
+constexpr std::size_t part_bytes = HF_PAGE_SIZE;
+
+std::atomic<hf_space *> the_space{nullptr};
+
+// The C++ ABI's count of this thread's exceptions in flight. A jump out of an unwinding must put it right.
+unsigned &uncaught_exceptions() {
+  struct Globals {
+    void *caught;
+    unsigned uncaught;
+  };
+  return reinterpret_cast<Globals *>(abi::__cxa_get_globals())->uncaught;
+}
+
+}  // namespace
+
+// ---- A block's life ----
+
+void Block::use(hf_space *space) { the_space = space; }
+
+Block::Block(Mode mode) : mode_(mode) {}
+
+Block::~Block() {
+  open_ = nullptr;
+  hf_end(section_);
+  // Empty by now, unless the thread is being cancelled. Then the body's destructors have run.
+  log_.keep();
+}
+
+void Block::run(Body body, void *argument, Mode mode) {
+  if (open_) stop({"a section cannot begin in a HOLDFAST_PURE function or a signal handler that runs inside another"});
+  Block(mode).run_tries(body, argument);
+}
+
+void Block::run_tries(Body body, void *argument) {
+  const int first_errno = errno;
+  for (;;) {
+    errno = first_errno;
+    run_try(body, argument);
+    const int last_errno = errno;
+
+    int again = false;
+    const hf_status status = section_ ? hf_finish(section_, status_, &again) : status_;
+    if (again) {
+      log_.undo();
+      continue;
+    }
+    const bool stands = status == status_;
+    if (stands && (status == HF_OK || thrown_)) {
+      const std::exception_ptr thrown = thrown_ ? *thrown_ : nullptr;
+      hf_end(std::exchange(section_, nullptr));
+      log_.keep();
+      errno = last_errno;
+      if (thrown) std::rethrow_exception(thrown);
+      return;
+    }
+    const std::exception_ptr error = stands && error_ ? error_ : error_for(status);
+    log_.undo();
+    std::rethrow_exception(error);
+  }
+}
+
+// Not inlined, so that no variable of the caller's lies below `first_frame_`.
+__attribute__((noinline)) void Block::run_try(Body body, void *argument) {
+  first_frame_ = address(__builtin_frame_address(0));
+  status_ = HF_OK;
+  thrown_ = nullptr;
+  error_ = nullptr;
+  depth_ = 0;
+  inverses_.clear();
+  frees_.clear();
+  const unsigned uncaught_before = uncaught_exceptions();
+
+  open_ = this;
+  if (_setjmp(exit_) == 0) {
+    try {
+      body(argument);
+    } catch (...) {
+      // Not a C++ exception: the thread is being cancelled.
+      if (!std::current_exception()) throw;
+      thrown_ = hold_exception();
+      status_ = HF_CANCELLED;
+    }
+  } else {
+    for (; handlers_ > 0; --handlers_) abi::__cxa_end_catch();
+    uncaught_exceptions() = uncaught_before;
+  }
+  open_ = nullptr;
+}
+
+std::exception_ptr Block::error_for(hf_status status) const {
+  try {
+    check(status, section_);
+  } catch (...) {
+    return std::current_exception();
+  }
+  stop({"a try was left early, and yet it committed"});
+}
+
+void Block::run_nested(Body body, void *argument) {
+  const std::uint64_t changes_before = changes_;
+  const std::size_t inverses_before = inverses_.size(), frees_before = frees_.size();
+  ++depth_;
+  try {
+    body(argument);
+  } catch (...) {
+    if (!std::current_exception()) throw;
+    --depth_;
+    begin_handler();
+    if (changes_ != changes_before && !std::exchange(keeps_inverses_, true)) leave(HF_CONFLICT);
+    for (; inverses_.size() > inverses_before; inverses_.pop_back()) require(inverses_.back()());
+    frees_.resize(frees_before);
+    end_handler();
+    throw;
+  }
+  if (--depth_ > 0) return;
+  inverses_.clear();
+  for (; !frees_.empty(); frees_.pop_back()) require(hf_free(section_, frees_.back()));
+}
+
+void Block::restart_on_change() {
+  for (int changed = false; !changed;) require(hf_wait_for_change(section(), longest_watch_ms, &changed));
+  leave(HF_CONFLICT);
+}
+
+// ---- Failing ----
+
+hf_section *Block::section() {
+  if (is_for_good()) stop({"the initialiser of a static variable used the space; it would keep what a failed try saw"});
+  if (section_) return section_;
+  if (!the_space) stop({"call holdfast::plain::use(space) before the first section"});
+  require(hf_begin(the_space, static_cast<unsigned>(mode_), &section_));
+  return section_;
+}
+
+void Block::require(hf_status status) {
+  if (status != HF_OK) leave(status);
+}
+
+// The twins take the runtime for unable to throw, so a lack of memory ends the try as any failure does.
+template <class Work>
+void Block::with_memory(Work work) {
+  try {
+    return work();
+  } catch (const std::exception &) {
+    error_ = std::current_exception();
+  }
+  // Like an exception from the body, the error comes out only if what the try read was current.
+  leave(HF_CANCELLED);
+}
+
+void Block::leave(hf_status status) {
+  if (is_for_good()) stop({"a section ran out of memory in the initialiser of a static variable"});
+  status_ = status;
+  _longjmp(exit_, 1);
+}
+
+// ---- Memory of either kind ----
+
+void Block::copy(void *to, const void *from, std::size_t len) {
+  if (len == 0) return;
+  if (!is_shared(to)) {
+    before_local_write(to, is_shared(from) ? nullptr : from, len);
+    if (is_shared(from)) return read(to, from, len);
+    std::memmove(to, from, len);
+    return;
+  }
+  if (!is_shared(from)) return write(to, from, len);
+  copy_within_space(to, from, len);
+}
+
+// Not inlined, so that only such copies pay for the buffer.
+__attribute__((noinline)) void Block::copy_within_space(void *to, const void *from, std::size_t len) {
+  // One round trip for the whole, not one for each part.
+  if (len > part_bytes) prefetch(from, len);
+  char buffer[part_bytes];
+  for (std::size_t done = 0; done < len; done += part_bytes) {
+    const std::size_t part = std::min(len - done, part_bytes);
+    const std::size_t offset = to < from ? done : len - done - part;
+    read(buffer, static_cast<const char *>(from) + offset, part);
+    write(static_cast<char *>(to) + offset, buffer, part);
+  }
+}
+
+void Block::fill(void *to, int byte, std::size_t len) {
+  if (len == 0) return;
+  if (!is_shared(to)) {
+    before_local_write(to, nullptr, len);
+    std::memset(to, byte, len);
+    return;
+  }
+  char buffer[part_bytes];
+  std::memset(buffer, byte, std::min(len, part_bytes));
+  for (std::size_t done = 0; done < len; done += part_bytes) {
+    write(static_cast<char *>(to) + done, buffer, std::min(len - done, part_bytes));
+  }
+}
+
+void Block::add(std::int64_t *counter, std::int64_t delta) {
+  if (!is_shared(counter)) {
+    before_local_write(counter, nullptr, sizeof *counter);
+    __builtin_add_overflow(*counter, delta, counter);
+    return;
+  }
+  require(hf_add(section(), address(counter), delta));
+  if (!begin_change()) return;
+  const auto opposite = static_cast<std::int64_t>(-static_cast<std::uint64_t>(delta));
+  with_memory([&] { inverses_.push_back([=] { return hf_add(section_, address(counter), opposite); }); });
+}
+
+// ---- The space ----
+
+bool Block::begin_change() {
+  ++changes_;
+  return keeps_inverses_ && depth_ > 0;
+}
+
+void Block::read(void *into, const void *shared, std::size_t len) { require(hf_read(section(), address(shared), into, len)); }
+
+void Block::write(void *shared, const void *from, std::size_t len) {
+  hf_section *const section = this->section();
+  if (begin_change()) {
+    hf_status status = HF_OK;
+    with_memory([&] {
+      std::vector<char> old(len);
+      status = hf_read(section, address(shared), old.data(), len);
+      inverses_.push_back([=, old = std::move(old)] { return hf_write(section, address(shared), old.data(), len); });
+    });
+    require(status);
+  }
+  require(hf_write(section, address(shared), from, len));
+}
+
+void Block::prefetch(const void *shared, std::size_t len) {
+  const hf_range range{address(shared), len};
+  require(hf_prefetch(section(), &range, 1));
+}
+
+void *Block::allocate(std::size_t len, const void *near) {
+  hf_addr block;
+  require(hf_alloc(section(), len, is_shared(near) ? address(near) : 0, &block));
+  if (begin_change()) with_memory([&] { inverses_.push_back([=] { return hf_free(section_, block); }); });
+  return reinterpret_cast<void *>(block);
+}
+
+void Block::deallocate(void *shared) {
+  hf_section *const section = this->section();
+  if (begin_change()) return with_memory([&] { frees_.push_back(address(shared)); });
+  require(hf_free(section, address(shared)));
+}
+
+void *Block::root(const char *name, std::uint64_t tag) {
+  name = local_text(name);
+  hf_addr addr;
+  std::uint64_t stored;
+  require(hf_root_get_tagged(section(), name, &addr, &stored));
+  if (addr && !holdfast::detail::tags_agree(stored, tag)) with_memory([&] { throw Invalid(holdfast::detail::wrong_type(name)); });
+  return reinterpret_cast<void *>(addr);
+}
+
+void Block::set_root(const char *name, const void *to, std::uint64_t tag) {
+  name = local_text(name);
+  hf_section *const section = this->section();
+  if (begin_change()) {
+    hf_addr old_addr;
+    std::uint64_t old_tag;
+    require(hf_root_get_tagged(section, name, &old_addr, &old_tag));
+    with_memory([&] {
+      inverses_.push_back([=, name = std::string(name)] { return hf_root_set_tagged(section, name.c_str(), old_addr, old_tag); });
+    });
+  }
+  require(hf_root_set_tagged(section, name, address(to), tag));
+}
+
+// ---- The process's own memory ----
+
+void Block::log_local_write(void *to, const void *from, std::size_t len) {
+  with_memory([&] { is_for_good() ? check_write_for_good(to, from, len) : log_.remember(to, len); });
+}
+
+// Undoing the try must not undo the initialiser's work, nor leave it with a pointer to freed memory.
+void Block::check_write_for_good(const void *to, const void *from, std::size_t len) {
+  bool is_entangled = log_.was_changed(to, len) || log_.was_allocated(to, len);
+  for (std::size_t offset = 0; from && offset + sizeof(void *) <= len; offset += sizeof(void *)) {
+    const void *word;
+    std::memcpy(&word, static_cast<const char *>(from) + offset, sizeof word);
+    is_entangled |= log_.was_allocated(word, 1);
+  }
+  if (is_entangled) stop({"the initialiser of a static variable changed or kept memory that its section may undo"});
+}
+
+bool Block::is_private(const void *at) {
+  bool is_private = is_in_own_frames(at);
+  if (!is_private) with_memory([&] { is_private = log_.was_allocated(at, 1); });
+  return is_private;
+}
+
+void Block::reserve_action() {
+  with_memory([&] { log_.reserve_action(); });
+}
+
+void Block::later(const Action &action) {
+  if (!is_for_good()) return with_memory([&] { log_.add(action); });
+  if (action.on_keep) action.on_keep(action.argument);
+}
+
+void Block::free_later(void (*release)(void *), void *block) {
+  if (!block) return;
+  if (is_shared(block)) return deallocate(block);
+  with_memory([&] {
+    if (is_for_good() && log_.was_allocated(block, 1)) stop({"the initialiser of a static variable freed memory that its section may undo"});
+    // Even what is freed for good waits, since the log may hold changes to it.
+    log_.add({release, is_for_good() ? release : nullptr, block});
+  });
+}
+
+const char *Block::local_text(const char *text) {
+  if (!is_shared(text)) return text;
+  text_.clear();
+  for (char letter = 1; letter; ++text) {
+    read(&letter, text, 1);
+    with_memory([&] { text_.push_back(letter); });
+  }
+  return text_.data();
+}
+
+// ---- Exceptions ----
+
+void Block::begin_handler() {
+  ++handlers_;
+  hold_exception();
+}
+
+// The C++ library destroys an exception with the original destructor, which nothing could undo. So each one that
+// is caught lives until the try ends. If the try is undone, one that it made never existed: the log frees its memory,
+// and the reference to it is forgotten.
+const std::exception_ptr *Block::hold_exception() {
+  std::exception_ptr *held = nullptr;
+  try {
+    log_.reserve_action();
+    held = new std::exception_ptr(std::current_exception());
+    const void *object;
+    static_assert(sizeof object == sizeof *held);
+    std::memcpy(&object, static_cast<void *>(held), sizeof object);
+    const auto let_go = [](void *held) { delete static_cast<std::exception_ptr *>(held); };
+    const auto forget = [](void *held) { ::operator delete(held); };
+    log_.add({let_go, log_.was_allocated(object, 1) ? +forget : +let_go, held});
+  } catch (const std::bad_alloc &) {
+    // Leaving the handler now would run that destructor.
+    stop({"a section ran out of memory while it handled an exception"});
+  }
+  return held;
+}
+
+}  // namespace holdfast::plain

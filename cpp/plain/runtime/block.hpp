@@ -1,0 +1,144 @@
+// One call of `atomically`, with the calls nested in it, run as a Holdfast section.
+//
+// Loads and stores in the space go to the section. Stores to the process's own memory happen in place, and a log
+// undoes them. When an access fails, the body is left by longjmp, at a point where the optimiser never expected it
+// to stop, and with no destructor run. That is sound only because everything that the try did is then undone: to
+// the program, the try never began. So a twin may call only twins and stand-ins, and in the runtime nothing with a
+// destructor may be alive across a call that can fail.
+#pragma once
+
+#include <setjmp.h>
+
+#include <exception>
+#include <functional>
+#include <holdfast.hpp>
+#include <new>
+#include <vector>
+
+#include "guard.hpp"
+#include "undo_log.hpp"
+
+namespace holdfast::plain {
+
+using Body = void (*)(void *);
+
+// It lives on the stack of the outermost call, so a block works at any time of a thread's life.
+class Block {
+ public:
+  static void use(hf_space *space);
+  // These two take a body's twin.
+  static void run(Body body, void *argument, Mode mode);
+  void run_nested(Body body, void *argument);
+
+  // This thread's. Only twins and stand-ins may ask.
+  static Block &current() {
+    if (!open_) stop({"instrumented code ran outside a section; link a program that uses dlopen with -rdynamic"});
+    return *open_;
+  }
+
+  // ---- Memory of either kind ----
+
+  void copy(void *to, const void *from, std::size_t len);
+  void fill(void *to, int byte, std::size_t len);
+  void add(std::int64_t *counter, std::int64_t delta);
+
+  // ---- The space ----
+
+  void read(void *into, const void *shared, std::size_t len);
+  void prefetch(const void *shared, std::size_t len);
+  void *allocate(std::size_t len, const void *near);
+  void deallocate(void *shared);
+  void *root(const char *name, std::uint64_t tag);
+  void set_root(const char *name, const void *to, std::uint64_t tag);
+  [[noreturn]] void restart_on_change();
+
+  // ---- The process's own memory ----
+
+  // Call before copying `from` there. `from` may be null if no address is among the bytes.
+  void before_local_write(void *to, const void *from, std::size_t len) {
+    if (!is_in_own_frames(to)) log_local_write(to, from, len);
+  }
+  // Whether it vanishes with a failed try, and so needs no undoing.
+  bool is_private(const void *at);
+  // Call before making something that must be given to `later`.
+  void reserve_action();
+  void later(const Action &action);
+  void free_later(void (*release)(void *), void *block);
+  // A local copy of a string, good until the next call.
+  const char *local_text(const char *text);
+
+  // ---- Function-local statics ----
+  // Other threads wait for a static's initialiser and then use its result, so it cannot be undone. It runs for good.
+
+  void begin_initialiser() { ++initialisers_; }
+  void end_initialiser() { --initialisers_; }
+  bool is_for_good() const { return initialisers_ > 0; }
+
+  // ---- Exceptions ----
+
+  // Call when a handler has begun, and when it ends.
+  void begin_handler();
+  void end_handler() { --handlers_; }
+  bool is_in_handler() const { return handlers_ > 0; }
+
+ private:
+  explicit Block(Mode mode);
+  Block(const Block &) = delete;
+  ~Block();
+
+  void run_tries(Body body, void *argument);
+  void run_try(Body body, void *argument);
+  std::exception_ptr error_for(hf_status status) const;
+
+  hf_section *section();
+  // Each returns only if all is well.
+  void require(hf_status status);
+  template <class Work>
+  void with_memory(Work work);
+  // Ends the try. A conflict starts the next.
+  [[noreturn]] void leave(hf_status status);
+
+  bool is_in_own_frames(const void *at) const { return address(__builtin_frame_address(0)) <= address(at) && address(at) < first_frame_; }
+  void log_local_write(void *to, const void *from, std::size_t len);
+  void check_write_for_good(const void *to, const void *from, std::size_t len);
+  void copy_within_space(void *to, const void *from, std::size_t len);
+  void write(void *shared, const void *from, std::size_t len);
+  // Counts a change to the space, and says whether it needs an inverse.
+  bool begin_change();
+  const std::exception_ptr *hold_exception();
+
+  static inline thread_local Block *open_ = nullptr;
+
+  const Mode mode_;
+  // Begun when the block first touches the space.
+  hf_section *section_ = nullptr;
+  UndoLog log_;
+  std::vector<char> text_;
+
+  // ---- The present try ----
+
+  jmp_buf exit_;
+  // The body's frames lie below this address.
+  hf_addr first_frame_ = 0;
+  // What the body would return to hf_run.
+  hf_status status_ = HF_OK;
+  // What the body threw. The log owns it.
+  const std::exception_ptr *thrown_ = nullptr;
+  // Why the runtime itself gave up the try.
+  std::exception_ptr error_;
+  unsigned handlers_ = 0, initialisers_ = 0;
+
+  // ---- Nested blocks ----
+  // An exception that leaves one must drop its changes to the space, but a section cannot drop a part. So they are
+  // reversed by hand, which costs a read for each write. Only a block that has met such an exception pays that: it
+  // starts again with `keeps_inverses_`.
+
+  unsigned depth_ = 0;
+  std::uint64_t changes_ = 0;
+  bool keeps_inverses_ = false;
+  std::vector<std::function<hf_status()>> inverses_;
+  // A free has no inverse, so it waits until no nested block is open.
+  std::vector<hf_addr> frees_;
+};
+
+}  // namespace holdfast::plain

@@ -1,0 +1,160 @@
+// Finds what a twin must call, when the pass could not tell: across files, through pointers, and into libraries.
+#include "calls.hpp"
+
+#include <cxxabi.h>
+#include <dlfcn.h>
+#include <elf.h>
+#include <fnmatch.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "../abi.hpp"
+#include "block.hpp"
+
+namespace holdfast::plain {
+namespace {
+
+// A hash table from functions to what sections call instead. It only grows, so readers need no lock. It is never
+// destroyed, since sections may run until the process's very end.
+class TwinTable {
+ public:
+  void *find(const void *original) const {
+    const Slots *const slots = slots_.load(std::memory_order_acquire);
+    if (!slots) return nullptr;
+    const Slot &slot = slots->slot_for(original);
+    return slot.original.load(std::memory_order_acquire) == original ? slot.twin : nullptr;
+  }
+
+  // The first twin of a function stays.
+  void insert(void *original, void *twin) {
+    const std::lock_guard lock(mutex_);
+    Slots *slots = slots_.load(std::memory_order_relaxed);
+    if (!slots || 2 * slots->used >= slots->all.size()) slots = grow(slots);
+    slots->insert(original, twin);
+  }
+
+ private:
+  struct Slot {
+    // Set last, and then for good.
+    std::atomic<void *> original{nullptr};
+    void *twin = nullptr;
+  };
+
+  struct Slots {
+    // A power of two of them, at most half in use.
+    mutable std::vector<Slot> all;
+    std::size_t used;
+    // A reader may still be in the smaller table, so it is kept.
+    const Slots *smaller;
+
+    Slot &slot_for(const void *original) const {
+      for (std::size_t nth = address(original) * 0x9e3779b97f4a7c15 >> 32;; ++nth) {
+        Slot &slot = all[nth & (all.size() - 1)];
+        const void *const occupant = slot.original.load(std::memory_order_acquire);
+        if (!occupant || occupant == original) return slot;
+      }
+    }
+
+    void insert(void *original, void *twin) {
+      Slot &slot = slot_for(original);
+      if (!original || slot.original.load(std::memory_order_relaxed)) return;
+      slot.twin = twin;
+      slot.original.store(original, std::memory_order_release);
+      ++used;
+    }
+  };
+
+  Slots *grow(const Slots *old) {
+    Slots *const larger = new Slots{std::vector<Slot>(old ? 2 * old->all.size() : 1024), 0, old};
+    if (old) {
+      for (const Slot &slot : old->all) larger->insert(slot.original, slot.twin);
+    }
+    slots_.store(larger, std::memory_order_release);
+    return larger;
+  }
+
+  std::atomic<Slots *> slots_{nullptr};
+  std::mutex mutex_;
+};
+
+TwinTable twins;
+
+const StandIns &all_stand_ins() {
+  static const StandIns *const all = [] {
+    auto *const all = new StandIns;
+    for (const StandIns &some : {interface_stand_ins(), language_stand_ins(), library_stand_ins()}) {
+      all->insert(all->end(), some.begin(), some.end());
+    }
+    return all;
+  }();
+  return *all;
+}
+
+// What the dynamic linker knows of a function.
+struct Symbol {
+  explicit Symbol(void *function) {
+    Dl_info found;
+    void *entry = nullptr;
+    if (!dladdr1(function, &found, &entry, RTLD_DL_SYMENT) || found.dli_saddr != function) return;
+    name = found.dli_sname;
+    is_stub = entry && static_cast<const Elf64_Sym *>(entry)->st_shndx == SHN_UNDEF;
+  }
+
+  const char *name = nullptr;
+  // In an executable with fixed addresses, a library's function goes by the address of the stub that calls it.
+  bool is_stub = false;
+};
+
+void *find_stand_in(void *function, const char *name) {
+  for (const StandIn &stand_in : all_stand_ins()) {
+    // The C library picks its `memcpy` to suit the processor, and the one that it picks has no name.
+    const bool matches = name ? fnmatch(stand_in.pattern, name, 0) == 0 : dlsym(RTLD_DEFAULT, stand_in.pattern) == function;
+    if (!matches) continue;
+    if (!stand_in.instead) return function;
+    void *const twin = twins.find(stand_in.instead);
+    return twin ? twin : stand_in.instead;
+  }
+  return nullptr;
+}
+
+[[noreturn]] void refuse_call(const char *name) {
+  const char *const readable = name && name[0] == '_' ? abi::__cxa_demangle(name, nullptr, nullptr, nullptr) : nullptr;
+  stop({"a section called ", readable ? readable : name ? name : "a function through a pointer",
+        ", which is not instrumented and so cannot be undone. Compile it with the flags of holdfast-plain (it may not use "
+        "setjmp or a static table of labels), or call it from a HOLDFAST_PURE function"});
+}
+
+__attribute__((noinline)) void *resolve(void *function, const char *name, bool only_reads) {
+  if (!function) stop({"a section called a null pointer"});
+  const Symbol symbol(function);
+  if (!name) name = symbol.name;
+  void *instead = symbol.is_stub ? twins.find(dlsym(RTLD_NEXT, symbol.name)) : nullptr;
+  if (!instead) instead = find_stand_in(function, name);
+  if (!instead && only_reads) instead = function;
+  if (!instead) {
+    if (Block::current().is_for_good()) return function;
+    refuse_call(name);
+  }
+  twins.insert(function, instead);
+  return instead;
+}
+
+}  // namespace
+
+void *find_twin(const void *function) { return twins.find(function); }
+
+}  // namespace holdfast::plain
+
+using namespace holdfast::plain;
+
+void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_plain_pair *end) noexcept {
+  // The table never forgets, so no other code may come to have this library's addresses.
+  if (Dl_info module; dladdr(begin, &module) && !dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE)) dlerror();
+  for (; begin != end; ++begin) twins.insert(begin->original, begin->twin);
+}
+
+void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noexcept {
+  void *const twin = twins.find(function);
+  return twin ? twin : resolve(function, name, only_reads);
+}

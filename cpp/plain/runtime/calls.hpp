@@ -1,0 +1,30 @@
+// What a section runs in place of a function that has no twin.
+#pragma once
+
+#include <vector>
+
+namespace holdfast::plain {
+
+struct StandIn {
+  template <class Function>
+  StandIn(const char *pattern, Function *instead) : pattern(pattern), instead(reinterpret_cast<void *>(instead)) {}
+  // For a function that leaves nothing to undo, and is called as it is.
+  StandIn(const char *pattern) : pattern(pattern), instead(nullptr) {}
+
+  // Matches link names, as a shell's pattern matches files.
+  const char *pattern;
+  // If this has a twin, the twin is what runs.
+  void *instead;
+};
+using StandIns = std::vector<StandIn>;
+
+// For holdfast/plain.hpp (interface.cpp); for the heap, statics and exceptions (language.cpp); and for strings and
+// containers (library.cpp).
+StandIns interface_stand_ins();
+StandIns language_stand_ins();
+StandIns library_stand_ins();
+
+// Null if it has none.
+void *find_twin(const void *function);
+
+}  // namespace holdfast::plain

@@ -1,0 +1,80 @@
+// The functions behind holdfast/plain.hpp. Ordinary code reaches the first kind, and twins reach their stand-ins.
+#include "block.hpp"
+#include "calls.hpp"
+
+namespace holdfast::plain {
+namespace {
+
+[[noreturn]] void stop_outside() {
+  stop({"the space was used outside a section, or by a HOLDFAST_PURE function; do so inside holdfast::plain::atomically"});
+}
+
+Body twin_of(Body body) {
+  void *const twin = find_twin(reinterpret_cast<void *>(body));
+  if (!twin) stop({"a section's body is not instrumented; compile and link with the flags of holdfast-plain, and keep setjmp out of it"});
+  return reinterpret_cast<Body>(twin);
+}
+
+}  // namespace
+
+void use(const Space &space) {
+  guard_space();
+  Block::use(space.handle());
+}
+
+extern "C" {
+
+void holdfast_plain_run(Body body, void *argument, Mode mode) { Block::run(twin_of(body), argument, mode); }
+void *holdfast_plain_allocate(std::size_t, const void *) noexcept { stop_outside(); }
+void *holdfast_plain_root(const char *, std::uint64_t) noexcept { stop_outside(); }
+void holdfast_plain_set_root(const char *, const void *, std::uint64_t) noexcept { stop_outside(); }
+void holdfast_plain_restart_on_change() noexcept { stop_outside(); }
+
+void holdfast_plain_deallocate(void *block) noexcept {
+  if (block) stop_outside();
+}
+
+void holdfast_plain_prefetch(const void *start, std::size_t) noexcept {
+  if (is_shared(start)) stop_outside();
+}
+
+void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept {
+  if (is_shared(counter)) stop_outside();
+  __builtin_add_overflow(*counter, delta, counter);
+}
+
+}  // extern "C"
+
+namespace inside {
+
+static void run(Body body, void *argument, Mode) { Block::current().run_nested(twin_of(body), argument); }
+static void *allocate(std::size_t len, const void *near) { return Block::current().allocate(len, near); }
+static void *root(const char *name, std::uint64_t tag) { return Block::current().root(name, tag); }
+static void set_root(const char *name, const void *to, std::uint64_t tag) { Block::current().set_root(name, to, tag); }
+static void restart_on_change() { Block::current().restart_on_change(); }
+static void add(std::int64_t *counter, std::int64_t delta) { Block::current().add(counter, delta); }
+
+static void deallocate(void *block) {
+  if (block) Block::current().deallocate(block);
+}
+
+static void prefetch(const void *start, std::size_t len) {
+  if (is_shared(start)) Block::current().prefetch(start, len);
+}
+
+}  // namespace inside
+
+StandIns interface_stand_ins() {
+  return {
+      {"holdfast_plain_run", inside::run},
+      {"holdfast_plain_allocate", inside::allocate},
+      {"holdfast_plain_deallocate", inside::deallocate},
+      {"holdfast_plain_root", inside::root},
+      {"holdfast_plain_set_root", inside::set_root},
+      {"holdfast_plain_restart_on_change", inside::restart_on_change},
+      {"holdfast_plain_add", inside::add},
+      {"holdfast_plain_prefetch", inside::prefetch},
+  };
+}
+
+}  // namespace holdfast::plain

@@ -1,0 +1,295 @@
+// Stand-ins for what the compiler calls of its own accord: for copies, the heap, static variables and exceptions.
+#include <cxxabi.h>
+#include <malloc.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <stdexcept>
+
+#include "block.hpp"
+#include "calls.hpp"
+
+namespace holdfast::plain {
+namespace {
+
+using std::size_t;
+
+Block &block() { return Block::current(); }
+
+// ---- Copies ----
+
+void *move_bytes(void *to, const void *from, size_t len) {
+  block().copy(to, from, len);
+  return to;
+}
+
+void *move_bytes_to_end(char *to, const void *from, size_t len) {
+  block().copy(to, from, len);
+  return to + len;
+}
+
+void *fill_bytes(void *to, int byte, size_t len) {
+  block().fill(to, byte, len);
+  return to;
+}
+
+// For _FORTIFY_SOURCE.
+template <auto operation, class Source>
+void *checked(void *to, Source source, size_t len, size_t room) {
+  if (len > room) stop({"a section overflowed a buffer"});
+  return operation(to, source, len);
+}
+
+// ---- The heap ----
+// A failed try frees what it allocated. Plain `new` is always local, and `delete` goes by the address.
+
+void release_object(void *object) { ::operator delete(object); }
+void release_array(void *array) { ::operator delete[](array); }
+// The log's actions take one argument, so there is a function for each alignment.
+template <size_t... Powers>
+auto release_aligned(bool is_array, std::align_val_t alignment, std::index_sequence<Powers...>) {
+  using Release = void (*)(void *);
+  static constexpr Release objects[] = {[](void *at) { ::operator delete(at, std::align_val_t{size_t{1} << Powers}); }...};
+  static constexpr Release arrays[] = {[](void *at) { ::operator delete[](at, std::align_val_t{size_t{1} << Powers}); }...};
+  return (is_array ? arrays : objects)[__builtin_ctzl(static_cast<size_t>(alignment))];
+}
+auto release_aligned(bool is_array, std::align_val_t alignment) {
+  return release_aligned(is_array, alignment, std::make_index_sequence<64>());
+}
+
+template <class Allocate>
+void *allocated(size_t len, void (*release)(void *), Allocate allocate) {
+  block().reserve_action();
+  void *const made = allocate();
+  if (made) block().later({nullptr, release, made, std::max<size_t>(len, 1)});
+  return made;
+}
+
+void *c_allocate(size_t len) { return allocated(len, std::free, [=] { return std::malloc(len); }); }
+void *c_allocate_zeroed(size_t count, size_t len) { return allocated(count * len, std::free, [=] { return std::calloc(count, len); }); }
+void *c_allocate_aligned(size_t alignment, size_t len) { return allocated(len, std::free, [=] { return std::aligned_alloc(alignment, len); }); }
+void c_free(void *at) { block().free_later(std::free, at); }
+
+int c_allocate_aligned_into(void **into, size_t alignment, size_t len) {
+  int error = 0;
+  void *made = nullptr;
+  allocated(len, std::free, [&] { return (error = posix_memalign(&made, alignment, len)) ? nullptr : made; });
+  if (!error) block().copy(into, &made, sizeof made);
+  return error;
+}
+
+void *c_reallocate(void *old, size_t len) {
+  if (is_shared(old)) stop({"realloc cannot be used on the space"});
+  void *const made = c_allocate(len);
+  if (!made) return nullptr;
+  if (old) block().copy(made, old, std::min(len, malloc_usable_size(old)));
+  c_free(old);
+  return made;
+}
+
+// `Tag` is nothing, or std::nothrow_t.
+template <bool is_array, class... Tag>
+void *new_block(size_t len, const Tag &...tag) {
+  const auto allocate = [&] { return is_array ? ::operator new[](len, tag...) : ::operator new(len, tag...); };
+  return allocated(len, is_array ? release_array : release_object, allocate);
+}
+
+template <bool is_array, class... Tag>
+void *new_aligned(size_t len, std::align_val_t alignment, const Tag &...tag) {
+  const auto allocate = [&] { return is_array ? ::operator new[](len, alignment, tag...) : ::operator new(len, alignment, tag...); };
+  return allocated(len, release_aligned(is_array, alignment), allocate);
+}
+
+// These ignore any further arguments, which the calling convention allows.
+template <bool is_array>
+void delete_block(void *at) { block().free_later(is_array ? release_array : release_object, at); }
+template <bool is_array>
+void delete_aligned(void *at, std::align_val_t alignment) { block().free_later(release_aligned(is_array, alignment), at); }
+template <bool is_array>
+void delete_sized_aligned(void *at, size_t, std::align_val_t alignment) { delete_aligned<is_array>(at, alignment); }
+
+// ---- Static and thread-local variables ----
+
+int acquire_guard(abi::__guard *guard) {
+  const int must_initialise = abi::__cxa_guard_acquire(guard);
+  if (must_initialise) block().begin_initialiser();
+  return must_initialise;
+}
+
+template <void (*end)(abi::__guard *)>
+void end_guard(abi::__guard *guard) {
+  end(guard);
+  block().end_initialiser();
+}
+
+// A thread-local variable is made by ordinary stores, which a failed try undoes. So its destructor is registered
+// only once the try is kept.
+template <auto register_destructor>
+int destroy_at_exit(void (*destroy)(void *), void *object, void *module) {
+  struct Request {
+    void (*destroy)(void *);
+    void *object, *module;
+  };
+  const auto grant = [](void *argument) {
+    const auto *const request = static_cast<Request *>(argument);
+    register_destructor(request->destroy, request->object, request->module);
+    delete request;
+  };
+  block().reserve_action();
+  Request *const request = new (std::nothrow) Request{destroy, object, module};
+  if (!request) stop({"a section ran out of memory while it made a thread-local variable"});
+  block().later({grant, release_object, request});
+  return 0;
+}
+
+// ---- Exceptions ----
+
+void *allocate_exception(size_t len) {
+  return allocated(len, abi::__cxa_free_exception, [=] { return abi::__cxa_allocate_exception(len); });
+}
+
+void free_exception(void *exception) { block().free_later(abi::__cxa_free_exception, exception); }
+
+void *begin_catch(void *header) {
+  void *const caught = abi::__cxa_begin_catch(header);
+  block().begin_handler();
+  return caught;
+}
+
+void end_catch() {
+  block().end_handler();
+  abi::__cxa_end_catch();
+}
+
+void rethrow() {
+  if (!block().is_in_handler()) stop({"a section cannot rethrow an exception that was caught outside it"});
+  abi::__cxa_rethrow();
+}
+
+// A standard exception is a few bytes that own a reference to a message, and the library's own code makes and
+// drops that reference. So these work on a copy of the bytes, and treat the reference as they would a heap block.
+template <class Error, class Argument>
+void construct_error(void *error, const Argument &argument) {
+  block().reserve_action();
+  Error *const made = new Error(argument);
+  alignas(Error) unsigned char bytes[sizeof(Error)];
+  std::memcpy(bytes, static_cast<void *>(made), sizeof bytes);
+  block().later({release_object, [](void *made) { delete static_cast<Error *>(made); }, made});
+  block().copy(error, bytes, sizeof bytes);
+}
+
+template <class Error>
+void construct_error_from_text(void *error, const char *text) { construct_error<Error>(error, block().local_text(text)); }
+
+// `Base` is std::logic_error or std::runtime_error, to which the others add nothing.
+template <class Base>
+void destroy_error(const void *error) {
+  block().reserve_action();
+  void *const copy = ::operator new(sizeof(Base), std::nothrow);
+  if (!copy) stop({"a section ran out of memory while it destroyed an exception"});
+  std::memcpy(copy, error, sizeof(Base));
+  const auto destroy = [](void *copy) {
+    static_cast<Base *>(copy)->Base::~Base();
+    ::operator delete(copy);
+  };
+  block().later({destroy, release_object, copy});
+}
+
+template <class Error, class Base>
+void add_error(StandIns &list, const char *from_text, const char *from_string, const char *from_error, const char *destructor) {
+  static_assert(sizeof(Error) == sizeof(Base));
+  list.emplace_back(from_text, construct_error_from_text<Error>);
+  list.emplace_back(from_string, construct_error<Error, std::string>);
+  list.emplace_back(from_error, construct_error<Error, Error>);
+  list.emplace_back(destructor, destroy_error<Base>);
+}
+
+}  // namespace
+
+StandIns language_stand_ins() {
+  using std::nothrow_t;
+  StandIns list = {
+      {"memcpy", move_bytes},
+      {"memmove", move_bytes},
+      {"mempcpy", move_bytes_to_end},
+      {"memset", fill_bytes},
+      {"__memcpy_chk", checked<move_bytes, const void *>},
+      {"__memmove_chk", checked<move_bytes, const void *>},
+      {"__memset_chk", checked<fill_bytes, int>},
+
+      {"malloc", c_allocate},
+      {"calloc", c_allocate_zeroed},
+      {"realloc", c_reallocate},
+      {"aligned_alloc", c_allocate_aligned},
+      {"posix_memalign", c_allocate_aligned_into},
+      {"free", c_free},
+      // operator new, new[], delete and delete[].
+      {"_Znwm", new_block<false>},
+      {"_Znam", new_block<true>},
+      {"_ZnwmRKSt9nothrow_t", new_block<false, nothrow_t>},
+      {"_ZnamRKSt9nothrow_t", new_block<true, nothrow_t>},
+      {"_ZnwmSt11align_val_t", new_aligned<false>},
+      {"_ZnamSt11align_val_t", new_aligned<true>},
+      {"_ZnwmSt11align_val_tRKSt9nothrow_t", new_aligned<false, nothrow_t>},
+      {"_ZnamSt11align_val_tRKSt9nothrow_t", new_aligned<true, nothrow_t>},
+      {"_ZdlPv", delete_block<false>},
+      {"_ZdaPv", delete_block<true>},
+      {"_ZdlPvm", delete_block<false>},
+      {"_ZdaPvm", delete_block<true>},
+      {"_ZdlPvRKSt9nothrow_t", delete_block<false>},
+      {"_ZdaPvRKSt9nothrow_t", delete_block<true>},
+      {"_ZdlPvSt11align_val_t*", delete_aligned<false>},
+      {"_ZdaPvSt11align_val_t*", delete_aligned<true>},
+      {"_ZdlPvmSt11align_val_t", delete_sized_aligned<false>},
+      {"_ZdaPvmSt11align_val_t", delete_sized_aligned<true>},
+
+      {"__cxa_guard_acquire", acquire_guard},
+      {"__cxa_guard_release", end_guard<abi::__cxa_guard_release>},
+      {"__cxa_guard_abort", end_guard<abi::__cxa_guard_abort>},
+      {"__cxa_atexit", destroy_at_exit<abi::__cxa_atexit>},
+      {"__cxa_thread_atexit", destroy_at_exit<abi::__cxa_thread_atexit>},
+
+      {"__cxa_allocate_exception", allocate_exception},
+      {"__cxa_free_exception", free_exception},
+      {"__cxa_begin_catch", begin_catch},
+      {"__cxa_end_catch", end_catch},
+      {"__cxa_rethrow", rethrow},
+      "__cxa_throw",
+      "__cxa_get_exception_ptr",
+      "_Unwind_Resume",
+      // These throw an exception of the library's own making.
+      "__cxa_bad_cast",
+      "__cxa_bad_typeid",
+      "__cxa_throw_bad_array_new_length",
+      "_ZSt[0-9][0-9]__throw_*",
+      // what(), and destructors that do nothing.
+      "_ZNKSt*4whatEv",
+      "_ZNSt9exceptionD[12]Ev",
+      "_ZNSt9bad_allocD[12]Ev",
+      // These end the process.
+      "abort",
+      "__assert_fail",
+      "_ZSt21__glibcxx_assert_fail*",
+      "_ZSt9terminatev",
+      "__cxa_pure_virtual",
+      "__cxa_call_unexpected",
+  };
+#define ADD_ERROR(length, Error, Base)                                                                               \
+  add_error<std::Error, std::Base>(list, "_ZNSt" #length #Error "C[12]EPKc", "_ZNSt" #length #Error "C[12]ERKNSt7__cxx11*", \
+                                   "_ZNSt" #length #Error "C[12]E[RO]*S_", "_ZNSt" #length #Error "D[12]Ev")
+  ADD_ERROR(11, logic_error, logic_error);
+  ADD_ERROR(12, domain_error, logic_error);
+  ADD_ERROR(16, invalid_argument, logic_error);
+  ADD_ERROR(12, length_error, logic_error);
+  ADD_ERROR(12, out_of_range, logic_error);
+  ADD_ERROR(13, runtime_error, runtime_error);
+  ADD_ERROR(11, range_error, runtime_error);
+  ADD_ERROR(14, overflow_error, runtime_error);
+  ADD_ERROR(15, underflow_error, runtime_error);
+#undef ADD_ERROR
+  return list;
+}
+
+}  // namespace holdfast::plain

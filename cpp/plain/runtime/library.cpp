@@ -1,0 +1,293 @@
+// Stand-ins for the parts of the C and C++ libraries that ordinary code needs, and that are not in headers.
+//
+// This file is compiled with the pass, so what runs is the twins of these functions. It is also compiled with
+// -fno-builtin, so that no loop becomes a call to the very function that it stands in for.
+#include <cmath>
+#include <cstdlib>
+#include <cstring>
+#include <holdfast/plain.hpp>
+#include <list>
+#include <map>
+#include <string>
+#include <unordered_map>
+
+#include "calls.hpp"
+
+// The headers leave these to libstdc++.so, which has no twins.
+template class std::allocator<char>;
+template class std::basic_string<char>;
+
+namespace holdfast::plain {
+namespace {
+
+using std::size_t;
+
+// ---- Bytes and C strings ----
+
+int compare_bytes(const unsigned char *left, const unsigned char *right, size_t len) {
+  for (size_t nth = 0; nth < len; ++nth) {
+    if (left[nth] != right[nth]) return left[nth] - right[nth];
+  }
+  return 0;
+}
+
+const char *find_byte(const char *bytes, int byte, size_t len) {
+  for (size_t nth = 0; nth < len; ++nth) {
+    if (bytes[nth] == static_cast<char>(byte)) return bytes + nth;
+  }
+  return nullptr;
+}
+
+size_t bounded_length(const char *text, size_t limit) {
+  size_t len = 0;
+  while (len < limit && text[len]) ++len;
+  return len;
+}
+
+int compare_bounded(const unsigned char *left, const unsigned char *right, size_t limit) {
+  for (size_t nth = 0; nth < limit; ++nth) {
+    if (left[nth] != right[nth] || !left[nth]) return left[nth] - right[nth];
+  }
+  return 0;
+}
+
+size_t text_length(const char *text) { return bounded_length(text, SIZE_MAX); }
+int compare_texts(const unsigned char *left, const unsigned char *right) { return compare_bounded(left, right, SIZE_MAX); }
+const char *find_letter(const char *text, int letter) { return find_byte(text, letter, text_length(text) + 1); }
+
+char *copy_text_to_end(char *to, const char *from) {
+  const size_t len = text_length(from);
+  std::memmove(to, from, len + 1);
+  return to + len;
+}
+
+char *copy_text(char *to, const char *from) {
+  copy_text_to_end(to, from);
+  return to;
+}
+
+char *append_text(char *to, const char *from) {
+  copy_text_to_end(to + text_length(to), from);
+  return to;
+}
+
+char *copy_padded(char *to, const char *from, size_t room) {
+  const size_t len = bounded_length(from, room);
+  std::memmove(to, from, len);
+  std::memset(to + len, 0, room - len);
+  return to;
+}
+
+char *duplicate_text(const char *text) {
+  char *const copy = static_cast<char *>(std::malloc(text_length(text) + 1));
+  return copy ? copy_text(copy, text) : nullptr;
+}
+
+// For _FORTIFY_SOURCE.
+char *copy_text_checked(char *to, const char *from, size_t room) {
+  if (text_length(from) >= room) std::abort();
+  return copy_text(to, from);
+}
+
+char *copy_padded_checked(char *to, const char *from, size_t len, size_t room) {
+  if (len > room) std::abort();
+  return copy_padded(to, from, len);
+}
+
+// ---- Functions that the library's own code computes, on local copies ----
+
+template <class Work>
+HOLDFAST_PURE auto uninstrumented(Work work) { return work(); }
+
+template <class Number, class Part, Number (*split)(Number, Part *)>
+Number split_number(Number number, Part *into) {
+  Part part;
+  const Number rest = uninstrumented([&] { return split(number, &part); });
+  *into = part;
+  return rest;
+}
+
+using RehashPolicy = std::__detail::_Prime_rehash_policy;
+
+template <auto method, class... Sizes>
+auto ask_policy(RehashPolicy *policy, Sizes... sizes) {
+  RehashPolicy copy = *policy;
+  const auto answer = uninstrumented([&] { return (copy.*method)(sizes...); });
+  if (copy._M_next_resize != policy->_M_next_resize) *policy = copy;
+  return answer;
+}
+
+size_t hash_bytes(const char *bytes, size_t len, size_t seed) {
+  const std::string copy(bytes, len);
+  return uninstrumented([&] { return std::_Hash_bytes(copy.data(), len, seed); });
+}
+
+// ---- Red-black trees. The header's parent is the root, and its children are the first and last nodes. ----
+
+using Node = std::_Rb_tree_node_base;
+constexpr auto red = std::_S_red, black = std::_S_black;
+
+Node *&child(Node *node, bool right) { return right ? node->_M_right : node->_M_left; }
+bool is_red(const Node *node) { return node && node->_M_color == red; }
+bool is_right(const Node *node) { return node == node->_M_parent->_M_right; }
+Node *&link_to(Node *node, Node &header) { return node->_M_parent == &header ? header._M_parent : child(node->_M_parent, is_right(node)); }
+
+void adopt(Node *parent, bool right, Node *node) {
+  child(parent, right) = node;
+  if (node) node->_M_parent = parent;
+}
+
+// To the next node, or the one before.
+template <bool right>
+Node *step(Node *node) {
+  const bool is_header = is_red(node) && node->_M_parent->_M_parent == node;
+  if (is_header) return node->_M_right;
+  if (Node *below = child(node, right)) {
+    while (child(below, !right)) below = child(below, !right);
+    return below;
+  }
+  while (node->_M_parent->_M_parent != node && is_right(node) == right) node = node->_M_parent;
+  return node->_M_parent;
+}
+
+// Moves the node down to one side.
+void rotate(Node *node, bool right, Node &header) {
+  Node *const riser = child(node, !right);
+  link_to(node, header) = riser;
+  riser->_M_parent = node->_M_parent;
+  adopt(node, !right, child(riser, right));
+  adopt(riser, right, node);
+}
+
+void tree_insert(bool left, Node *node, Node *parent, Node &header) {
+  *node = {red, parent, nullptr, nullptr};
+  if (parent == &header) {
+    header._M_parent = header._M_left = header._M_right = node;
+  } else {
+    child(parent, !left) = node;
+    if (child(&header, !left) == parent) child(&header, !left) = node;
+  }
+  for (; parent != &header && is_red(parent); parent = node->_M_parent) {
+    const bool side = is_right(parent);
+    Node *const grandparent = parent->_M_parent, *const uncle = child(grandparent, !side);
+    grandparent->_M_color = red;
+    if (!is_red(uncle)) {
+      if (is_right(node) != side) {
+        rotate(parent, side, header);
+        parent = node;
+      }
+      parent->_M_color = black;
+      return rotate(grandparent, !side, header);
+    }
+    parent->_M_color = uncle->_M_color = black;
+    node = grandparent;
+  }
+  if (parent == &header) node->_M_color = black;
+}
+
+// The paths through `low`, which may be null, have one black node too few.
+void restore_black_height(Node *low, Node *parent, Node &header) {
+  while (parent != &header && !is_red(low)) {
+    const bool side = low == parent->_M_right;
+    if (is_red(child(parent, !side))) {
+      std::swap(child(parent, !side)->_M_color, parent->_M_color);
+      rotate(parent, side, header);
+    }
+    Node *sibling = child(parent, !side);
+    sibling->_M_color = red;
+    if (is_red(sibling->_M_left) || is_red(sibling->_M_right)) {
+      if (!is_red(child(sibling, !side))) {
+        rotate(sibling, !side, header);
+        sibling = sibling->_M_parent;
+      }
+      sibling->_M_color = parent->_M_color;
+      parent->_M_color = child(sibling, !side)->_M_color = black;
+      return rotate(parent, side, header);
+    }
+    low = parent;
+    parent = low->_M_parent;
+  }
+  if (low) low->_M_color = black;
+}
+
+Node *tree_erase(Node *node, Node &header) {
+  if (header._M_left == node) header._M_left = step<true>(node);
+  if (header._M_right == node) header._M_right = step<false>(node);
+  // A node with two children gives its place to the next one, which has at most one.
+  Node *const spliced = node->_M_left && node->_M_right ? step<true>(node) : node;
+  Node *const low = child(spliced, !spliced->_M_left);
+  Node *parent = spliced->_M_parent;
+  const bool was_red = is_red(spliced);
+  link_to(spliced, header) = low;
+  if (low) low->_M_parent = parent;
+  if (spliced != node) {
+    link_to(node, header) = spliced;
+    *spliced = *node;
+    for (const bool side : {false, true}) adopt(spliced, side, child(node, side));
+    if (parent == node) parent = spliced;
+  }
+  if (!was_red) restore_black_height(low, parent, header);
+  return node;
+}
+
+// ---- Lists ----
+
+using Link = std::__detail::_List_node_base;
+
+void tie(Link *first, Link *second) {
+  first->_M_next = second;
+  second->_M_prev = first;
+}
+
+void list_hook(Link *link, Link *before) {
+  tie(before->_M_prev, link);
+  tie(link, before);
+}
+
+void list_unhook(Link *link) { tie(link->_M_prev, link->_M_next); }
+
+void list_transfer(Link *before, Link *first, Link *end) {
+  if (before == end) return;
+  Link *const last = end->_M_prev;
+  tie(first->_M_prev, end);
+  tie(before->_M_prev, first);
+  tie(last, before);
+}
+
+}  // namespace
+
+StandIns library_stand_ins() {
+  return {
+      {"memcmp", compare_bytes},
+      {"bcmp", compare_bytes},
+      {"memchr", find_byte},
+      {"strlen", text_length},
+      {"strnlen", bounded_length},
+      {"strcmp", compare_texts},
+      {"strncmp", compare_bounded},
+      {"strchr", find_letter},
+      {"strcpy", copy_text},
+      {"stpcpy", copy_text_to_end},
+      {"strcat", append_text},
+      {"strncpy", copy_padded},
+      {"strdup", duplicate_text},
+      {"__strcpy_chk", copy_text_checked},
+      {"__strncpy_chk", copy_padded_checked},
+      {"frexp", split_number<double, int, ::frexp>},
+      {"frexpf", split_number<float, int, ::frexpf>},
+      {"modf", split_number<double, double, ::modf>},
+      {"modff", split_number<float, float, ::modff>},
+      {"_ZSt18_Rb_tree_increment*", step<true>},
+      {"_ZSt18_Rb_tree_decrement*", step<false>},
+      {"_ZSt29_Rb_tree_insert_and_rebalance*", tree_insert},
+      {"_ZSt28_Rb_tree_rebalance_for_erase*", tree_erase},
+      {"_ZNSt8__detail15_List_node_base7_M_hookEPS0_", list_hook},
+      {"_ZNSt8__detail15_List_node_base9_M_unhookEv", list_unhook},
+      {"_ZNSt8__detail15_List_node_base11_M_transferEPS0_S1_", list_transfer},
+      {"_ZNKSt8__detail20_Prime_rehash_policy11_M_next_bktEm", ask_policy<&RehashPolicy::_M_next_bkt, size_t>},
+      {"_ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm", ask_policy<&RehashPolicy::_M_need_rehash, size_t, size_t, size_t>},
+      {"_ZSt11_Hash_bytesPKvmm", hash_bytes},
+  };
+}
+
+}  // namespace holdfast::plain

@@ -1,0 +1,70 @@
+// What a try has done to the process's own memory, so that it can be undone.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+namespace holdfast::plain {
+
+// Something to do once a try's fate is known. Either function may be null.
+struct Action {
+  void (*on_keep)(void *);
+  void (*on_undo)(void *);
+  void *argument;
+  // If not 0, `argument` is a block of this length that the try allocated.
+  std::size_t block_len = 0;
+};
+
+// A set of addresses.
+class Ranges {
+ public:
+  void add(const void *start, std::size_t len);
+  bool overlaps(const void *start, std::size_t len) const;
+
+ private:
+  // The ranges are disjoint.
+  std::map<std::uintptr_t, std::uintptr_t> end_by_start_;
+};
+
+// Stores happen in place, and the log holds what they overwrote. Memory that the try frees is needed again if it
+// is undone, so freeing is an action that waits. A method that throws bad_alloc leaves the log fit to be undone.
+class UndoLog {
+ public:
+  // Call before the bytes change.
+  void remember(void *at, std::size_t len);
+  // Makes sure that the next `add` does not throw.
+  void reserve_action();
+  void add(const Action &action) { actions_.push_back(action); }
+
+  bool was_allocated(const void *at, std::size_t len);
+  bool was_changed(const void *at, std::size_t len);
+
+  // Each leaves the log empty.
+  void keep();
+  void undo();
+
+ private:
+  struct Change {
+    void *at;
+    std::size_t len;
+  };
+
+  void clear();
+
+  std::vector<Change> changes_;
+  // What each change overwrote, one after another.
+  std::vector<unsigned char> old_bytes_;
+  // Guesses, by a hash of the address, at an index of `changes_`. They keep a loop over the same few variables
+  // from filling the log.
+  std::array<std::uint32_t, 256> recent_{};
+  std::vector<Action> actions_;
+
+  // Few tries ask, so these are brought up to date only then. They cover the first so many actions and changes.
+  Ranges allocated_, changed_;
+  std::size_t actions_covered_ = 0, changes_covered_ = 0;
+};
+
+}  // namespace holdfast::plain

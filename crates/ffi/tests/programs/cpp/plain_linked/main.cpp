@@ -1,0 +1,42 @@
+// Sections find the right twin across files and libraries, and stop where there is none.
+#include <dlfcn.h>
+
+#include <holdfast/plain.hpp>
+
+#include "../check.hpp"
+#include "parts.hpp"
+
+using holdfast::plain::atomically;
+
+void add_replaceably(long *word) { ++*word; }
+
+static long *shared_word() {
+  holdfast::plain::use(ours());
+  return reinterpret_cast<long *>(fresh(8));
+}
+
+static void every_part() {
+  const auto add_in_loaded = reinterpret_cast<void (*)(long *)>(dlsym(dlopen("./loaded.so", RTLD_NOW), "add_in_loaded"));
+  CHECK(add_in_loaded);
+  void (*volatile functions[])(long *) = {add_in_library, function_of_library(), function_of_foreign(), add_replaceably, add_in_loaded};
+  long *const word = shared_word();
+  atomically([&] {
+    add_in_library(word);
+    add_inline(word);
+    add_replaceably(word);
+    for (const auto function : functions) function(word);
+  });
+  add_in_loaded(word);
+  CHECK(peek(reinterpret_cast<hf_addr>(word)) == 9);
+
+  long undone = 0, kept = 0;
+  THROWS(holdfast::Invalid, atomically([&] { add_in_library(&undone), count_in_library(&kept), ++*word; }, holdfast::Mode::read_only));
+  CHECK(undone == 0 && kept == 1);
+}
+
+static void foreign_part() {
+  long local = 0;
+  atomically([&] { add_in_foreign(&local); });
+}
+
+MAIN(CASE(every_part), CASE(foreign_part))

@@ -1,0 +1,97 @@
+// What a section could not undo, and other misuse. Each case must stop the program. The test knows the messages.
+#include <immintrin.h>
+#include <setjmp.h>
+
+#include <atomic>
+#include <holdfast/plain.hpp>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "check.hpp"
+
+namespace plain = holdfast::plain;
+using plain::atomically;
+
+static long *shared_word() {
+  plain::use(ours());
+  return reinterpret_cast<long *>(fresh(64));
+}
+
+long older[8];
+std::atomic<long> counter;
+
+static void touch_outside() { *static_cast<volatile long *>(shared_word()) = 1; }
+static void touch_null() { *reinterpret_cast<volatile long *>(peek(reinterpret_cast<hf_addr>(shared_word()))) = 1; }
+static void allocate_outside() { plain::allocate(8); }
+
+HOLDFAST_PURE static void touch(long *word) { ++*word; }
+static void touch_when_pure() { atomically([word = shared_word()] { touch(word); }); }
+
+HOLDFAST_PURE static void begin_section() { atomically([] {}); }
+static void section_when_pure() { atomically(begin_section); }
+
+static void print() { atomically([] { snprintf(reinterpret_cast<char *>(older), 9, "%ld", older[2]); }); }
+
+static void print_through_pointer() {
+  int (*volatile put)(const char *) = puts;
+  atomically([&] { put("once for each try"); });
+}
+
+static void lock() {
+  static std::mutex mutex;
+  atomically([] { const std::lock_guard held(mutex); });
+}
+
+static void second_interface() { atomically([word = shared_word()] { peek(reinterpret_cast<hf_addr>(word)); }); }
+
+static void atomic_add() { atomically([] { ++counter; }); }
+static void atomic_store() { atomically([] { counter = 1; }); }
+static void atomic_exchange() { atomically([] { long seen = 0; return counter.compare_exchange_strong(seen, 1); }); }
+static void atomic_test_bit() { atomically([] { return (counter.fetch_or(4) & 4) != 0; }); }
+static void atomic_count_down() { atomically([] { return --counter == 0; }); }
+static void atomic_in_the_space() { atomically([word = shared_word()] { __atomic_fetch_add(word, 1, __ATOMIC_RELAXED); }); }
+static void volatile_write() { atomically([] { *static_cast<volatile long *>(older) = 1; }); }
+
+static void assembly_output() { atomically([] { asm("incq %0" : "+m"(older[0])); }); }
+static void assembly_clobber() { atomically([] { asm volatile("incq (%0)" : : "r"(older) : "memory"); }); }
+static void masked_store() { atomically([] { _mm_maskmoveu_si128(_mm_set1_epi8(1), _mm_set1_epi8(-1), reinterpret_cast<char *>(older)); }); }
+
+static jmp_buf landing;
+__attribute__((noinline)) static long set_jump() { return setjmp(landing) ? 1 : ++older[0]; }
+static void sets_a_jump() { atomically(set_jump); }
+static void jumps_out() {
+  if (!setjmp(landing)) atomically([] { longjmp(landing, 1); });
+}
+
+__attribute__((noinline)) static long interpret() {
+  static void *const labels[] = {&&again, &&done};
+again:
+  goto *labels[++older[0] > older[1]];
+done:
+  return older[0];
+}
+static void table_of_labels() { atomically(interpret); }
+
+static void static_from_the_space() {
+  atomically([word = shared_word()] {
+    static const long first = *word;
+    return first;
+  });
+}
+
+static void static_keeps_a_block() {
+  atomically([] {
+    std::vector<long> numbers(5);
+    static const std::vector<long> kept = std::move(numbers);
+    return kept.size();
+  });
+}
+
+static void rethrow_older() try { throw 1; } catch (int) { atomically([] { throw; }); }
+
+MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_when_pure), CASE(section_when_pure), CASE(print),
+     CASE(print_through_pointer), CASE(lock), CASE(second_interface), CASE(atomic_add), CASE(atomic_store), CASE(atomic_exchange),
+     CASE(atomic_test_bit), CASE(atomic_count_down), CASE(atomic_in_the_space), CASE(volatile_write), CASE(assembly_output),
+     CASE(assembly_clobber), CASE(masked_store), CASE(sets_a_jump), CASE(jumps_out), CASE(table_of_labels),
+     CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(rethrow_older))

@@ -1,0 +1,184 @@
+//! Plain pointers: the compiler pass, its runtime, and the installed package.
+
+mod generated;
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use holdfast_testbed::Cluster;
+
+use crate::tools::{Running, as_user, compile, in_repository, program, run, shell, succeed};
+
+const LEVELS: [&str; 7] = ["-O0", "-O1", "-O2", "-O3", "-Os", "-Og -g", "-O3 -march=native"];
+/// What `restarts.hpp` needs.
+const FORCE_RESTARTS: &str = "-Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish";
+
+/// Runs `check` for each set of compiler options, side by side, each with a cluster of its own.
+fn for_each(options: &[&str], check: impl Fn(&Cluster, &str) + Sync) {
+    thread::scope(|scope| {
+        for &options in options {
+            let check = &check;
+            let thread = thread::Builder::new().name(options.into());
+            thread.spawn_scoped(scope, move || check(&Cluster::start(1, 2), options)).unwrap();
+        }
+    });
+}
+
+/// `-fchecking` has GCC verify the code that the pass leaves.
+fn build(cluster: &Cluster, options: &str, source: &Path) -> PathBuf {
+    compile(cluster, &format!("g++ -fchecking {options}"), source, "holdfast-plain")
+}
+
+fn check_ordinary_code(cluster: &Cluster, options: &str) {
+    let options = format!("{options} -std=c++20 -fopenmp-simd {FORCE_RESTARTS}");
+    run(cluster, &build(cluster, &options, &program("cpp/plain_code.cpp")), &[]);
+}
+
+fn assert_stops(cluster: &Cluster, binary: &Path, case: &str, message: &str) {
+    let output = as_user(cluster, binary).arg(cluster.cluster_file()).arg(case).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    let explained = said.lines().any(|line| line.starts_with("holdfast: ") && line.contains(message));
+    assert!(output.status.signal() == Some(libc::SIGABRT) && explained, "{case}: {}\n{said}", output.status);
+}
+
+#[test]
+fn at_every_level_of_optimization() {
+    for_each(&LEVELS, |cluster, level| {
+        run(cluster, &build(cluster, level, &program("cpp/plain.cpp")), &[]);
+        let queue = build(cluster, level, &in_repository("examples/queue/shared.cpp"));
+        assert_eq!(run(cluster, &queue, &[]), "1300\n");
+        check_ordinary_code(cluster, level);
+    });
+}
+
+#[test]
+fn with_other_options() {
+    let options = [
+        // With or without the pass, GCC 12 then finds fault with std::string.
+        "-O2 -g -flto -Wno-stringop-overread",
+        "-O2 -fPIC -fnon-call-exceptions -ftrivial-auto-var-init=pattern -ffunction-sections -Wl,--gc-sections",
+        "-O2 -no-pie -fno-pie -D_FORTIFY_SOURCE=2 -D_GLIBCXX_ASSERTIONS -fstack-protector-all -fcf-protection",
+    ];
+    for_each(&options, check_ordinary_code);
+}
+
+#[test]
+fn what_cannot_be_undone_stops_the_program() {
+    let cases = [
+        ("touch_outside", "touched outside a section"),
+        ("allocate_outside", "used outside a section"),
+        ("touch_when_pure", "by code that is not instrumented"),
+        ("section_when_pure", "cannot begin in a HOLDFAST_PURE function"),
+        ("print", "called snprintf, which is not instrumented"),
+        ("print_through_pointer", "puts, which is not instrumented"),
+        ("lock", "called pthread_mutex_lock"),
+        ("second_interface", "called hf_begin"),
+        ("atomic_add", "cannot undo an atomic write"),
+        ("atomic_store", "cannot undo an atomic write"),
+        ("atomic_exchange", "cannot undo an atomic write"),
+        ("atomic_test_bit", "cannot undo an atomic write"),
+        ("atomic_count_down", "cannot undo an atomic write"),
+        ("atomic_in_the_space", "an atomic write cannot be used on the space"),
+        ("volatile_write", "cannot undo a volatile write"),
+        ("assembly_output", "cannot undo inline assembly"),
+        ("assembly_clobber", "cannot undo inline assembly"),
+        ("masked_store", "cannot undo __builtin_ia32_maskmovdqu"),
+        ("sets_a_jump", "setjmp"),
+        ("jumps_out", "called longjmp"),
+        ("table_of_labels", "table of labels"),
+        ("static_from_the_space", "static variable used the space"),
+        ("static_keeps_a_block", "static variable changed or kept memory"),
+        ("rethrow_older", "cannot rethrow"),
+    ];
+    for_each(&["-O0", "-O2"], |cluster, level| {
+        let binary = build(cluster, level, &program("cpp/plain_refused.cpp"));
+        for (case, message) in cases {
+            assert_stops(cluster, &binary, case, message);
+        }
+        let other_fault = as_user(cluster, &binary).arg(cluster.cluster_file()).arg("touch_null").output();
+        assert_eq!(other_fault.unwrap().status.signal(), Some(libc::SIGSEGV));
+    });
+}
+
+#[test]
+fn what_cannot_work_stops_the_build() {
+    let cluster = Cluster::start(1, 1);
+    let with_pass = "$(pkg-config --cflags holdfast-plain)";
+    for (options, code, message) in [
+        ("$(pkg-config --cflags holdfast)", "", "plain pointers need g++ and the flags"),
+        (&format!("{with_pass} -fsanitize=address"), "", "do not mix with the address and thread sanitizers"),
+        (with_pass, "struct alignas(64) Line {}; auto line = new (holdfast::plain::shared) Line;", "deleted"),
+    ] {
+        let compiler = format!("g++ {options} -include holdfast/plain.hpp -xc++ -c - -o refused.o");
+        let said = shell(&cluster, &format!("! echo '{code}' | {compiler} 2>&1"));
+        assert!(said.contains(message), "{said}");
+    }
+}
+
+#[test]
+fn across_files_and_libraries() {
+    for_each(&["-O0", "-O2", "-O2 -flto", "-O2 -no-pie -fno-pie"], |cluster, options| {
+        let parts = program("cpp/plain_linked");
+        let parts = parts.display();
+        let flags = "$(pkg-config --cflags --libs holdfast-plain)";
+        shell(cluster, &format!("g++ -O2 -c '{parts}/foreign.cpp'"));
+        for name in ["library", "loaded"] {
+            shell(cluster, &format!("g++ -O2 -shared -fPIC '{parts}/{name}.cpp' {flags} -o {name}.so"));
+        }
+        for library in [&format!("'{parts}/library.cpp'"), "./library.so"] {
+            let inputs = format!("foreign.o {library} '{parts}/main.cpp'");
+            shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
+            let binary = cluster.folder().join("linked");
+            run(cluster, &binary, &["every_part"]);
+            assert_stops(
+                cluster,
+                &binary,
+                "foreign_part",
+                "called add_in_foreign(long*), which is not instrumented",
+            );
+        }
+    });
+}
+
+#[test]
+fn in_trouble() {
+    let mut cluster = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+    let binary = build(&cluster, "-O2", &program("cpp/plain_trouble.cpp"));
+    run(&cluster, &binary, &["out_of_memory"]);
+    assert_eq!(run(&cluster, &binary, &["sections_at_exit"]), "saved\nsaved\n");
+    Running::start(&cluster, &binary, "a_home_is_away").finish_through_an_outage(&mut cluster);
+}
+
+#[test]
+fn fenced_while_the_root_is_away() {
+    let mut cluster = Cluster::start(3, 3);
+    let binary = build(&cluster, "-O2", &program("cpp/plain_trouble.cpp"));
+    let mut running = Running::start(&cluster, &binary, "fenced_with_no_root");
+    running.on("fence me, and pause the root", |program| {
+        cluster.wait_for("the program to join", |status| !status.computes.is_empty());
+        program.signal("STOP");
+        cluster.wait_for("the fence", |status| status.computes.is_empty());
+        cluster.pause(1);
+        cluster.pause(2);
+        program.signal("CONT");
+    });
+    running.on("resume the root", |_| {
+        cluster.resume(1);
+        cluster.resume(2);
+    });
+    running.finish();
+}
+
+#[test]
+fn from_a_separate_cmake_project() {
+    let cluster = Cluster::start(1, 2);
+    let example = in_repository("examples/queue");
+    let mut cmake = as_user(&cluster, "cmake");
+    cmake.args(["-B", "build", "-DCMAKE_CXX_COMPILER=g++", "-S"]).arg(program("project"));
+    succeed(cmake.arg(format!("-DQUEUE_EXAMPLE={}", example.display())));
+    shell(&cluster, "cmake --build build");
+    run(&cluster, &cluster.folder().join("build/run"), &["ok_means_exactly_once"]);
+    let local = compile(&cluster, "g++", &example.join("local.cpp"), "holdfast");
+    assert_eq!(run(&cluster, &cluster.folder().join("build/queue"), &[]), run(&cluster, &local, &[]));
+}
