@@ -10,6 +10,7 @@
 #include <gimplify.h>
 #include <internal-fn.h>
 #include <tree-cfg.h>
+#include <tree-cfgcleanup.h>
 #include <tree-eh.h>
 #include <tree-into-ssa.h>
 #include <tree-pass.h>
@@ -112,12 +113,14 @@ class Place {
     position_ = position.to_constant();
     // The rest of a long double is padding, which a store leaves alone.
     bits_ = SCALAR_FLOAT_TYPE_P(TREE_TYPE(reference)) && mode == XFmode ? 80 : bits.to_constant();
+    is_integer_ = INTEGRAL_TYPE_P(TREE_TYPE(reference)) && bits_ <= 128;
     is_ordinary_ = bits_ >= 0 && !is_reversed && ADDR_SPACE_GENERIC_P(TYPE_ADDR_SPACE(TREE_TYPE(base_))) &&
-                   !(VAR_P(base_) && DECL_HARD_REGISTER(base_)) &&
-                   (is_whole_bytes() || (INTEGRAL_TYPE_P(TREE_TYPE(reference)) && bits_ <= 128));
+                   !(VAR_P(base_) && DECL_HARD_REGISTER(base_)) && (is_whole_bytes() || is_integer_);
   }
 
   bool is_ordinary() const { return is_ordinary_; }
+  // Not one of the wider integers that the optimiser makes out of short copies.
+  bool is_integer() const { return is_integer_; }
   HOST_WIDE_INT bits() const { return bits_; }
   HOST_WIDE_INT bytes() const { return bits_ / 8; }
   HOST_WIDE_INT first_bit() const { return position_ & 7; }
@@ -142,7 +145,7 @@ class Place {
  private:
   tree base_, offset_;
   HOST_WIDE_INT position_, bits_;
-  bool is_ordinary_;
+  bool is_integer_, is_ordinary_;
 };
 
 // ---- Assignments ----
@@ -158,7 +161,7 @@ tree load(Builder &builder, tree from) {
     const tree word = builder.call("load" + std::to_string(place.bytes()), unsigned_of(place.bits()), {address});
     return builder.convert(type, builder.convert(build_nonstandard_integer_type(place.bits(), TYPE_UNSIGNED(type)), word));
   }
-  if (INTEGRAL_TYPE_P(type)) {
+  if (place.is_integer()) {
     const tree bits = builder.call("load_bits", unsigned_of(128), {address, size_constant(place.first_bit()), size_constant(place.bits())});
     return builder.convert(type, builder.convert(build_nonstandard_integer_type(place.bits(), TYPE_UNSIGNED(type)), bits));
   }
@@ -173,7 +176,7 @@ void store(Builder &builder, tree to, tree value) {
   const tree address = place.address(builder);
   if (place.is_word() && is_number_or_pointer(type)) {
     builder.call("store" + std::to_string(place.bytes()), void_type_node, {address, builder.convert(unsigned_of(place.bits()), value)});
-  } else if (INTEGRAL_TYPE_P(type)) {
+  } else if (place.is_integer()) {
     const tree bits = builder.convert(unsigned_of(128), value);
     builder.call("store_bits", void_type_node, {address, size_constant(place.first_bit()), size_constant(place.bits()), bits});
   } else {
@@ -412,7 +415,7 @@ void register_gc_roots(const char *plugin) {
   register_callback(plugin, PLUGIN_REGISTER_GGC_ROOTS, nullptr, const_cast<ggc_root_tab *>(roots));
 }
 
-unsigned instrument(function *twin) {
+void instrument(function *twin) {
   free_dominance_info(CDI_DOMINATORS);
   free_dominance_info(CDI_POST_DOMINATORS);
   auto_vec<gimple *> statements;
@@ -429,12 +432,17 @@ unsigned instrument(function *twin) {
       visit_assembly(assembly);
     }
   }
+  mark_virtual_operands_for_renaming(twin);
+  update_ssa(TODO_update_ssa_only_virtuals);
+
   // With -fnon-call-exceptions, an access that is now a call had an edge to a handler.
   bool lost_edges = false;
   FOR_EACH_BB_FN(block, twin) lost_edges |= gimple_purge_dead_eh_edges(block);
-  mark_virtual_operands_for_renaming(twin);
+  if (lost_edges) {
+    cleanup_tree_cfg();
+    maybe_remove_unreachable_handlers();
+  }
   cgraph_edge::rebuild_edges();
-  return TODO_update_ssa_only_virtuals | (lost_edges ? TODO_cleanup_cfg : 0);
 }
 
 }  // namespace holdfast::pass

@@ -45,7 +45,6 @@ void write_twin_table();
 // ---- instrument.cpp ----
 
 void register_gc_roots(const char *plugin);
-// Returns the pass manager's to-do flags.
-unsigned instrument(function *twin);
+void instrument(function *twin);
 
 }  // namespace holdfast::pass

@@ -18,7 +18,10 @@ const pass_data description = {GIMPLE_PASS, "holdfast", OPTGROUP_NONE, TV_NONE, 
 struct InstrumentTwins : gimple_opt_pass {
   InstrumentTwins() : gimple_opt_pass(description, g) {}
   bool gate(function *body) override { return is_twin(body->decl); }
-  unsigned execute(function *body) override { return instrument(body); }
+  unsigned execute(function *body) override {
+    instrument(body);
+    return 0;
+  }
 };
 
 void register_attributes(void *, void *) {

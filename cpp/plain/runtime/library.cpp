@@ -84,9 +84,15 @@ char *duplicate_text(const char *text) {
 }
 
 // For _FORTIFY_SOURCE.
+template <auto copy>
 char *copy_text_checked(char *to, const char *from, size_t room) {
   if (text_length(from) >= room) std::abort();
-  return copy_text(to, from);
+  return copy(to, from);
+}
+
+char *append_text_checked(char *to, const char *from, size_t room) {
+  if (text_length(to) + text_length(from) >= room) std::abort();
+  return append_text(to, from);
 }
 
 char *copy_padded_checked(char *to, const char *from, size_t len, size_t room) {
@@ -271,7 +277,9 @@ StandIns library_stand_ins() {
       {"strcat", append_text},
       {"strncpy", copy_padded},
       {"strdup", duplicate_text},
-      {"__strcpy_chk", copy_text_checked},
+      {"__strcpy_chk", copy_text_checked<copy_text>},
+      {"__stpcpy_chk", copy_text_checked<copy_text_to_end>},
+      {"__strcat_chk", append_text_checked},
       {"__strncpy_chk", copy_padded_checked},
       {"frexp", split_number<double, int, ::frexp>},
       {"frexpf", split_number<float, int, ::frexpf>},

@@ -184,6 +184,7 @@ SAME(struct_by_value, r = sum_of(*d) + with_job(d->tally, 4).weight)
 SAME(wide_numbers, mine->wide += __int128{n} << 90; d->wide = mine->wide * 3; d->complex += std::complex<double>(n, 2); mine->complex -= d->complex)
 SAME(base_with_padding_in_use, for (Data *it : {d, mine}) static_cast<Padded &>(it->extended) = Padded(n, 'n'))
 SAME(whole_structs, mine->tally = d->tally = {n, 2, 3}; d->pair = {}; const Data copy = *d; *d = *mine; *mine = copy; ++mine->n)
+SAME(short_copies, memcpy(d->a, mine->b + 1, 64); memcpy(mine->a, d->b + 2, 32); memmove(d->b + 1, d->b, 16); memcpy(mine->k, d->name, 3))
 SAME(c_strings, strcat(strcpy(mine->name, d->name), d->name + 4); strncpy(d->name, mine->name + 2, 30);
      r = strlen(d->name) + (strcmp(d->name, mine->name) > 0) + (strchr(d->name, 'm') - d->name) + !strncmp(d->name, "rch", 3))
 

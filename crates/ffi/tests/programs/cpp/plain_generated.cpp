@@ -36,7 +36,14 @@ int main(int, char **argv) {
       return placed++ % 3 == 2 ? std::malloc(len) : plain::allocate(len);
     });
   });
+  // A small program may have nothing in the space.
+  long *const runs = plain::atomically([] { return new (plain::shared) long{0}; });
   restarts.force();
-  CHECK(plain::atomically(run_program) == wanted && restarts.count > 0);
+  const unsigned got = plain::atomically([=] {
+    const unsigned checksum = run_program();
+    ++*runs;
+    return checksum;
+  });
+  CHECK(got == wanted && restarts.count > 0);
   puts("same");
 }

@@ -61,12 +61,12 @@ static size_t data_bytes() {
 static void out_of_memory() {
   plain::use(ours());
   constexpr size_t len = 512 * MIB;
-  char *const shared = reinterpret_cast<char *>(fresh(len)), *const local = static_cast<char *>(calloc(len, 1));
+  char *const shared = reinterpret_cast<char *>(fresh(64 * MIB)), *const local = static_cast<char *>(calloc(len, 1));
   long *const counter = reinterpret_cast<long *>(fresh(8));
+  THROWS(holdfast::Invalid, plain::atomically([=] { ++*counter, memset(shared, 1, 64 * MIB); }));
+
   const rlimit limit{data_bytes() + len * 3 / 4, RLIM_INFINITY};
   CHECK(setrlimit(RLIMIT_DATA, &limit) == 0);
-
-  THROWS(holdfast::Invalid, plain::atomically([=] { ++*counter, memset(shared, 1, len); }));
   // There is no room to remember what this overwrites.
   THROWS(std::bad_alloc, plain::atomically([=] { ++*counter, ++local[0], memset(local + 1, 1, len - 1); }));
   CHECK(local[0] == 0 && local[1] == 0);

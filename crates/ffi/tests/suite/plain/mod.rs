@@ -127,7 +127,9 @@ fn across_files_and_libraries() {
             shell(cluster, &format!("g++ -O2 -shared -fPIC '{parts}/{name}.cpp' {flags} -o {name}.so"));
         }
         for library in [&format!("'{parts}/library.cpp'"), "./library.so"] {
-            let inputs = format!("foreign.o {library} '{parts}/main.cpp'");
+            // LTO compiles only the copy of an inline function that the linker keeps, so that must be ours.
+            let (first, last) = if options.contains("lto") { ("", "foreign.o") } else { ("foreign.o", "") };
+            let inputs = format!("{first} '{parts}/main.cpp' {library} {last}");
             shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
             let binary = cluster.folder().join("linked");
             run(cluster, &binary, &["every_part"]);
