@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 #include <elf.h>
 #include <fnmatch.h>
+#include <link.h>
 
 #include <atomic>
 #include <mutex>
@@ -106,6 +107,20 @@ struct Symbol {
   bool is_stub = false;
 };
 
+// Where a stub leads: to the first library that defines the name. RTLD_NEXT would skip the one that holds this runtime.
+void *behind_stub(const char *name) {
+  for (link_map *library = _r_debug.r_map->l_next; library; library = library->l_next) {
+    void *const handle = dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD);
+    if (!handle) continue;
+    void *const function = dlsym(handle, name);
+    dlclose(handle);
+    Dl_info found;
+    void *owner = nullptr;
+    if (function && dladdr1(function, &found, &owner, RTLD_DL_LINKMAP) && owner == library) return function;
+  }
+  return nullptr;
+}
+
 void *find_stand_in(void *function, const char *name) {
   for (const StandIn &stand_in : all_stand_ins()) {
     // The C library picks its `memcpy` to suit the processor, and the one that it picks has no name.
@@ -129,7 +144,7 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
   if (!function) stop({"a section called a null pointer"});
   const Symbol symbol(function);
   if (!name) name = symbol.name;
-  void *instead = symbol.is_stub ? twins.find(dlsym(RTLD_NEXT, symbol.name)) : nullptr;
+  void *instead = symbol.is_stub ? twins.find(behind_stub(symbol.name)) : nullptr;
   if (!instead) instead = find_stand_in(function, name);
   if (!instead && only_reads) instead = function;
   if (!instead) {
