@@ -65,6 +65,22 @@ fn every_planted_bug_is_caught() {
     assert_eq!(missed.collect::<Vec<_>>(), [] as [&Bug; 0]);
 }
 
+/// These once passed every seed. The wide ones must be able to find their like unaided.
+#[test]
+fn wide_seeds_catch_deposed_leaders_and_fenced_programs() {
+    // The rarest is caught by one seed in 150.
+    const SEEDS: u64 = 2_000;
+    let is_caught = |bug| {
+        plant(bug);
+        (0..SEEDS).any(|seed| run(seed, Options { wide: true, ..Options::default() }).failure.is_some())
+    };
+    let bugs = [Bug::NoticePastCeiling, Bug::AnyHomeShips, Bug::LeaseIgnored, Bug::FenceWithoutLeap];
+    let searches = bugs.map(|bug| (bug, std::thread::spawn(move || is_caught(bug))));
+    for (bug, search) in searches {
+        assert!(search.join().unwrap(), "{bug:?} is missed");
+    }
+}
+
 #[test]
 #[ignore = "a measurement, for journal/simulator.md; takes minutes"]
 fn how_many_seeds_catch_each_bug() {

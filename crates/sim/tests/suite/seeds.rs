@@ -38,6 +38,12 @@ fn seeds_full_of_upheavals_pass() {
 }
 
 #[test]
+fn wide_seeds_pass() {
+    let summary = run_all(0..SEEDS, threads(), 3, Options { wide: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--wide`: {:#?}", summary.failures);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let mut hashes = Vec::new();
     for seed in SEEDS..SEEDS + 20 {

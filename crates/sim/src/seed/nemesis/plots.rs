@@ -88,14 +88,17 @@ impl Nemesis {
         }
     }
 
-    /// A leader sleeps through its deposing, and wakes to a compute node that is told of no other.
+    /// A leader sleeps through its deposing, and wakes to a compute node that is told of no other. Half of the time it
+    /// then hears the root again, though not its own followers: its state is stale, and its view fresh.
     pub(super) fn zombie(&mut self, world: &mut World, node: NodeId, compute: Peer) {
-        let links = cut_from_nodes(world, &[node]);
+        let hears_root = world.rng.random::<bool>();
+        let links = if hears_root { Vec::new() } else { cut_from_nodes(world, &[node]) };
         world.pause(Peer::Node(node));
         world.pause(compute);
-        world.intercept(move |Letter { to, message, .. }| {
-            *to == compute
-                && matches!(message, Message::Leads(..) | Message::FromRoot(RootReply::Beaten { .. }))
+        world.intercept(move |Letter { from, to, message }| match message {
+            Message::Leads(..) | Message::FromRoot(RootReply::Beaten { .. }) => *to == compute,
+            Message::Replica(_) => hears_root && [from, to].contains(&&Peer::Node(node)),
+            _ => false,
         });
         self.wait(world, 550 * MILLI);
         self.hustle(world, 50 * MILLI + 20 * world.setup.latency);
