@@ -22,8 +22,8 @@ pub enum RootRequest {
     /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
     /// [admit](View::admits) the sender.
     Join { name: String, view_version: u64, purpose: Purpose },
-    /// Ends the sender's epoch. Not answered. `in_doubt`: it has sent prepares whose outcome it does not know.
-    Leave { epoch: Epoch, in_doubt: bool },
+    /// Ends the sender's epoch. Not answered.
+    Leave(Epoch),
     /// Answered by `Beaten`.
     Beat(Beat),
     /// Answered by `Pulse`.

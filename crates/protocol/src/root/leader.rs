@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::balance::Balancer;
+use super::leavers::Leavers;
 use super::silences::Silences;
 use super::steward::Steward;
 use super::strays::Strays;
@@ -58,8 +59,7 @@ pub(super) struct Leader {
     lease_stamps: u64,
     /// How many epochs had ended when the last change was applied.
     ended_epochs: u64,
-    /// Those that are leaving, and of which no prepare can be accepted any more.
-    settled_leavers: BTreeSet<Epoch>,
+    leavers: Leavers,
     members: BTreeMap<Epoch, Member>,
     silences: Silences,
     /// The view version of each compute node that waits for an epoch.
@@ -92,7 +92,7 @@ impl Leader {
             leased_until: Promised::NOTHING,
             lease_stamps: cx.config.lease_stamps,
             ended_epochs: state.view.ended_epochs(),
-            settled_leavers: BTreeSet::new(),
+            leavers: Leavers::default(),
             members: BTreeMap::new(),
             silences: Silences::new(&state.silences, cx.config.layout.timing.fence(), cx.now),
             joining: BTreeMap::new(),
@@ -131,14 +131,10 @@ impl Leader {
         Lease { since, until: self.leased_until }
     }
 
-    /// If `change` has ended an epoch, its lease must be over before anybody can hear of that.
-    fn end_leases(&mut self, change: &Change, state: &State) {
+    /// If the last change has ended an epoch, its lease must be over before anybody can hear of that.
+    fn end_leases(&mut self, state: &State) {
         let ended_before = std::mem::replace(&mut self.ended_epochs, state.view.ended_epochs());
-        let is_settled = matches!(change, Change::Fenced(epoch) if self.settled_leavers.remove(epoch));
-        // A leaver speaks only for itself. A restore must be alone even if a copy of that program is still about.
-        let must_be_alone = matches!(change, Change::Joined(_, Purpose::Restore { .. }));
-        let is_fence = self.ended_epochs > ended_before && !is_settled;
-        if (is_fence || must_be_alone) && !planted(Bug::FenceWithoutLeap) {
+        if self.ended_epochs > ended_before && !planted(Bug::FenceWithoutLeap) {
             self.issued = self.issued.map(|issued| issued.max(self.leased_until.time().stamp_count()));
         }
     }
@@ -176,7 +172,7 @@ impl Leader {
                 self.began = Time::of_stamp(self.start);
             }
             Command::Change(change) => {
-                self.end_leases(change, state);
+                self.end_leases(state);
                 self.pending.retain(|pending| pending != change);
                 if let Change::Led { group, .. } = change {
                     self.led_by.insert(*group, state.view.version);
@@ -200,18 +196,14 @@ impl Leader {
             (Peer::Compute(peer), RootRequest::Join { name, view_version, purpose }) => {
                 self.join(peer, &name, purpose, view_version, state)
             }
-            (Peer::Compute(peer), RootRequest::Leave { epoch, in_doubt })
+            (Peer::Compute(peer), RootRequest::Leave(epoch))
                 if state
                     .view
                     .computes
                     .get(&epoch)
                     .is_some_and(|compute| process_of(compute.peer) == process_of(peer)) =>
             {
-                // Programs come and go all the time, and each leap costs others the tries that are on their way.
-                if !in_doubt || planted(Bug::LeaverInDoubtTrusted) {
-                    self.settled_leavers.insert(epoch);
-                }
-                self.propose(Change::Fenced(epoch));
+                self.leavers.add(epoch);
                 None
             }
             (_, RootRequest::MoveSlot { slot, to }) if !state.view.moves.contains_key(&slot) => {
@@ -360,6 +352,7 @@ impl Leader {
             self.logged_ceiling = needed + step;
             self.batch.push(&Command::Ceiling(self.logged_ceiling));
         }
+        self.leavers.take_batch(cx.now).into_iter().for_each(|epoch| self.propose(Change::Fenced(epoch)));
         if tick && self.is_serving() && !seat.handing_over {
             self.fence_the_silent(state, cx);
             self.sum_up_readers();

@@ -5,6 +5,7 @@
 
 mod balance;
 mod leader;
+mod leavers;
 mod silences;
 mod steward;
 mod strays;

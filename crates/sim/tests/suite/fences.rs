@@ -145,7 +145,7 @@ fn a_fence_holds_through_cells() {
 }
 
 #[test]
-pub fn a_program_that_leaves_in_mid_commit_is_fenced_like_any_other() {
+fn a_program_that_leaves_in_mid_commit_is_fenced_like_any_other() {
     let (mut world, a, b) = stage_nine();
     let prepare = hold_a_prepare(&mut world, a);
     part_home_2_from_the_root(&mut world);
@@ -153,19 +153,6 @@ pub fn a_program_that_leaves_in_mid_commit_is_fenced_like_any_other() {
     assert!(world.run_until(SECOND, is_fenced));
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
     assert_too_late(&mut world, &prepare);
-}
-
-#[test]
-fn a_program_that_leaves_with_nothing_in_doubt_costs_others_no_try() {
-    let (mut world, a, b) = stage_nine();
-    let third = world.attach();
-    let prepare = hold_a_prepare(&mut world, b);
-    part_home_2_from_the_root(&mut world);
-    world.detach(a);
-    assert!(world.run_until(SECOND, is_fenced));
-    assert_eq!(read(&mut world, third, [W]), Ok([5]));
-    world.deliver(&prepare);
-    assert!(world.run_until_sent(SECOND, is_yes).is_some());
 }
 
 /// The stamps pass the try's own lease while its prepare is on the way, as they may for a large one on a narrow link.

@@ -49,8 +49,6 @@ pub struct Commits<T> {
     last_key: TryKey,
     /// The tags of the tries that are in doubt, or whose ids a [copy](crate::copies) of this program has committed under.
     pub doubted: FxHashMap<TryId, u32>,
-    /// Some try has ended without an outcome, so its prepares may still be on their way.
-    has_given_up: bool,
 }
 
 struct Unsent<T> {
@@ -96,7 +94,6 @@ impl<T> Commits<T> {
             settling: FxHashMap::default(),
             doubted: FxHashMap::default(),
             last_key: TryKey { epoch: 0, order: 0, tag: 0 },
-            has_given_up: false,
         }
     }
 
@@ -112,10 +109,6 @@ impl<T> Commits<T> {
         bytes < LARGE_BYTES
             || (self.oversize.is_empty()
                 && (self.large.is_empty() || in_flight() + bytes <= MAX_LARGE_BYTES_IN_FLIGHT))
-    }
-
-    pub fn any_in_doubt(&self) -> bool {
-        self.has_given_up || !self.sent.is_empty()
     }
 
     pub fn is_settling(&self, request: RequestId) -> bool {
@@ -336,7 +329,6 @@ impl<T> Coordinator<T> {
 
     fn finish(&mut self, key: TryKey, result: Result<Done, Failure>) {
         let Some(sent) = self.commits.sent.remove(&key) else { return };
-        self.commits.has_given_up |= matches!(result, Err(Failure::Unknown));
         if let Some((request, _)) = sent.asked {
             self.commits.settling.remove(&request);
         }

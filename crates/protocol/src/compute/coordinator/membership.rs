@@ -65,7 +65,7 @@ impl<T> Coordinator<T> {
     /// Ends the epoch for good. Only the messages are still to be drained.
     pub fn leave(&mut self) {
         if let Some(epoch) = self.membership.epoch {
-            self.tell_root(RootRequest::Leave { epoch, in_doubt: self.commits.any_in_doubt() });
+            self.tell_root(RootRequest::Leave(epoch));
             self.fence();
         }
         self.flush_acks();

@@ -1,0 +1,55 @@
+//! When to end the epochs of compute nodes that have said that they leave.
+//!
+//! Such an epoch is fenced like any other, since a prepare of the leaver, or of a [copy](crate::copies) of it, may still be on its
+//! way. But each fence makes the stamps [leap](crate::lease), which uses them up and costs others the tries that it overtakes. So
+//! where programs come and go all the time, their epochs end in batches.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::ids::Epoch;
+use crate::time::Now;
+
+/// Between two batches, in the long run.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// After a quiet spell, this many need not wait.
+const BURST: u32 = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Leavers {
+    waiting: BTreeSet<Epoch>,
+    /// When the batches so far would be over, had each taken an interval.
+    paid_until: Now,
+}
+
+impl Leavers {
+    pub fn add(&mut self, epoch: Epoch) {
+        self.waiting.insert(epoch);
+    }
+
+    /// The epochs to end now.
+    pub fn take_batch(&mut self, now: Now) -> BTreeSet<Epoch> {
+        if self.waiting.is_empty() || self.paid_until >= now + INTERVAL * BURST {
+            return BTreeSet::new();
+        }
+        self.paid_until = self.paid_until.max(now) + INTERVAL;
+        std::mem::take(&mut self.waiting)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_of_leavers_ends_in_one_batch_a_second_and_none_waits_longer() {
+        let (mut leavers, mut batches) = (Leavers::default(), 0);
+        for epoch in 0..6_000 {
+            leavers.add(epoch);
+            let batch = leavers.take_batch(Now::from_millis(10 * epoch));
+            assert!(batch.len() <= 101 && (epoch >= BURST.into() || batch.len() == 1));
+            batches += u32::from(!batch.is_empty());
+        }
+        assert_eq!(batches, BURST + 60);
+    }
+}
