@@ -8,6 +8,7 @@
 //! | [`cache`] | every cached page is true | `commit`, `stamps` |
 //! | [`fences`] | what a fenced epoch commits comes before every try that begins after the fence | `commit`, `stamps` |
 //! | [`moves`] | a slot's new home has every committed write, and spans stay true across the move | `commit`, `stamps` |
+//! | [`recovery`] | a group has one leader in a term and keeps what it committed, through old, empty and twin disks | |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
 //! the homes of [`cluster`]. The rules on which safety rests can be left out one by one, and the tests demand a
@@ -19,6 +20,7 @@ pub mod commit;
 pub mod fences;
 pub mod moves;
 pub mod reads;
+pub mod recovery;
 pub mod stamps;
 
 mod verdict;

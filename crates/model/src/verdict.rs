@@ -27,20 +27,28 @@ where
     M::State: Clone + Hash + PartialEq + Send + Sync,
     M::Action: Clone + PartialEq,
 {
-    let properties = model.properties();
-    let checker =
-        model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    let mut verdict =
-        Verdict { states: checker.unique_state_count(), counterexample: None, never_seen: Vec::new() };
-    for property in properties {
-        match (property.expectation, checker.discovery(property.name)) {
-            (Expectation::Sometimes, None) => verdict.never_seen.push(property.name),
-            (Expectation::Always, Some(path)) if verdict.counterexample.is_none() => {
-                let steps = path.into_actions();
-                verdict.counterexample = Some(Counterexample { property: property.name, steps });
+    Verdict::of(&model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join())
+}
+
+impl<Step: Clone + PartialEq> Verdict<Step> {
+    /// What a checker that has finished found.
+    pub(crate) fn of<M>(checker: &impl Checker<M>) -> Verdict<Step>
+    where
+        M: Model<Action = Step>,
+        M::State: Clone + Hash + PartialEq,
+    {
+        let mut verdict =
+            Verdict { states: checker.unique_state_count(), counterexample: None, never_seen: Vec::new() };
+        for property in checker.model().properties() {
+            match (property.expectation, checker.discovery(property.name)) {
+                (Expectation::Sometimes, None) => verdict.never_seen.push(property.name),
+                (Expectation::Always, Some(path)) if verdict.counterexample.is_none() => {
+                    let steps = path.into_actions();
+                    verdict.counterexample = Some(Counterexample { property: property.name, steps });
+                }
+                _ => {}
             }
-            _ => {}
         }
+        verdict
     }
-    verdict
 }

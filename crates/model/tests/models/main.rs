@@ -5,6 +5,7 @@ mod commit;
 mod fences;
 mod moves;
 mod reads;
+mod recovery;
 mod stamps;
 
 use std::fmt::Debug;

@@ -1,0 +1,266 @@
+//! Restarts and twins, how many of them the group must bear, and what a node hears from the root.
+
+use super::accounts::Floor;
+use super::election::Recovery;
+use super::log::{Entry, ORIGIN, Position, Set};
+use super::world::{Id, Process, World};
+use super::{Design, Faults, Group, Rule, Scope};
+
+/// What a process starts with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Intact,
+    /// Intact, but without the entries that it had sent as a leader and not yet flushed.
+    Unflushed,
+    Old {
+        last: Position,
+        applied: Position,
+    },
+    Empty,
+}
+
+/// The truth about a disk, which no node can see.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Condition {
+    #[default]
+    Sound,
+    /// It may lack what its node has acknowledged.
+    Spoiled,
+    /// Its twin has caught up.
+    Replaced,
+}
+
+fn tolerance(voters: Set) -> u32 {
+    match voters.len() {
+        1 => 0,
+        2..=4 => 1,
+        _ => 2,
+    }
+}
+
+impl World {
+    fn spoiled(&self) -> Set {
+        self.processes.iter().filter(|it| it.condition == Condition::Spoiled).map(|it| it.node).collect()
+    }
+
+    /// The entries whose members may be the group's, now or next.
+    fn latest_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.tree.entries().iter().filter(|entry| entry.at >= self.committed)
+    }
+
+    /// Whether the group must bear it if these nodes' disks are spoiled, beside those that already are.
+    fn bears(&self, more: Set) -> bool {
+        let voters = self.tree[self.committed].members.voters;
+        let knows_five = |id| self[id].condition != Condition::Sound || self.members(id).voters.len() >= 5;
+        let all_know_five = self.ids().filter(|&id| voters.has(self[id].node)).all(knows_five);
+        let count = self.spoiled().union(more).len();
+        (count <= 1 || all_know_five)
+            && count <= tolerance(self.committed_by)
+            && self.latest_entries().all(|entry| count <= tolerance(entry.members.voters))
+    }
+
+    /// A group that shrank with spoiled disks would break the assumption after the event.
+    pub fn bears_faults_with(&self, scope: &Scope, voters: Set) -> bool {
+        scope.faults == Faults::AnyNumberEmpty || self.spoiled().len() <= tolerance(voters)
+    }
+
+    pub fn end_fault(&mut self, id: Id) {
+        let Process { node, started, .. } = self[id];
+        for twin in self.ids().filter(|&twin| twin != id) {
+            if self[twin].node != node {
+                continue;
+            }
+            let caught_up = self.caught_up[usize::from(node)];
+            let is_admitted_later = |entry: &Entry| self.admitted_in(entry.at, twin) > Some(caught_up);
+            let may_return =
+                self[twin].started > started || self.tree.entries().iter().any(is_admitted_later);
+            self[twin].condition = if may_return { Condition::Spoiled } else { Condition::Replaced };
+            for recovery in self.recoveries().filter(|it| it.machines.has(twin)) {
+                recovery.unsound = recovery.unsound.with(node);
+            }
+        }
+        self[id].condition = Condition::Sound;
+    }
+
+    fn recoveries(&mut self) -> impl Iterator<Item = &mut Recovery> {
+        self.processes.iter_mut().filter_map(|it| it.campaign.as_mut()?.recovery.as_mut())
+    }
+
+    pub fn has_twins(&self, scope: &Scope) -> bool {
+        self.ids().end > scope.nodes
+    }
+
+    /// Whether the process may be admitted, or take part in a recovery election in which `unsound` already have.
+    pub fn may_wake(&self, scope: &Scope, id: Id, unsound: Set) -> bool {
+        let more = if self[id].condition == Condition::Sound { unsound } else { unsound.with(self[id].node) };
+        scope.faults == Faults::TwinsAreFree || self.spoiled().covers(more) || self.bears(more)
+    }
+
+    /// The process is admitted, or takes part in a recovery election.
+    pub fn wake(&mut self, scope: &Scope, id: Id) {
+        if self[id].condition == Condition::Replaced && scope.faults == Faults::Assumed {
+            self[id].condition = Condition::Spoiled;
+        }
+    }
+
+    pub fn disks(&self, id: Id) -> impl Iterator<Item = Disk> {
+        let has_faults_left = self.left.spoilings + self.left.twins > 0;
+        let prefixes = self.tree.prefixes(if has_faults_left { self[id].last } else { ORIGIN });
+        let old = prefixes.flat_map(move |last| {
+            let least = self.tree[last].applied;
+            let most = self.tree[last].last_change.min(self[id].applied);
+            let differs =
+                most > least && (least == ORIGIN || self.tree[most].members != self.tree[least].members);
+            [Some(least), differs.then_some(most)]
+                .into_iter()
+                .flatten()
+                .map(move |applied| Disk::Old { last, applied })
+        });
+        [Disk::Intact, Disk::Unflushed, Disk::Empty].into_iter().chain(old)
+    }
+
+    fn may_spoil(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
+        if scope.faults != Faults::AnyNumberEmpty {
+            return self.bears(Set::of(&[self[id].node]));
+        }
+        let remembers = |other: Id| {
+            scope.founders.has(self[other].node)
+                && (self[other].applied != ORIGIN || self[other].heard.is_some())
+        };
+        disk == Disk::Empty && (scope.group == Group::Home || self.ids().any(|it| it != id && remembers(it)))
+    }
+
+    pub fn may_restart(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
+        // A replaced machine that starts again is the last by the registry, and its disk is old.
+        let is_stale = scope.registry && self[id].condition == Condition::Replaced;
+        match disk {
+            Disk::Intact | Disk::Unflushed if is_stale => false,
+            Disk::Intact => true,
+            Disk::Unflushed => scope.late_messages && self.reign(id).is_some_and(|it| it.flushed < it.last),
+            Disk::Old { .. } | Disk::Empty => self.may_spoil(scope, id, disk),
+        }
+    }
+
+    pub fn restart(&mut self, scope: &Scope, id: Id, disk: Disk) {
+        if disk == Disk::Unflushed {
+            self[id].last = self.reign(id).expect("it leads").flushed;
+        }
+        self.follow(scope, id, self[id].term);
+        for recovery in self.recoveries() {
+            recovery.asked = recovery.asked.without(id);
+        }
+        self.start(scope, id, disk);
+    }
+
+    pub fn may_twin(&self, scope: &Scope, id: Id, disk: Disk) -> bool {
+        disk != Disk::Unflushed && self.may_spoil(scope, id, disk)
+    }
+
+    pub fn twin(&mut self, scope: &Scope, id: Id, disk: Disk) {
+        let twin = self.ids().end;
+        // Even an exact copy lacks what the original goes on to acknowledge.
+        self.processes.push(Process { campaign: None, condition: Condition::Spoiled, ..self[id] });
+        self.start(scope, twin, disk);
+    }
+
+    fn start(&mut self, scope: &Scope, id: Id, disk: Disk) {
+        let before = self[id];
+        let spoiled = Process {
+            node: before.node,
+            incarnation: before.incarnation,
+            dropped: before.dropped,
+            condition: Condition::Spoiled,
+            ..Process::default()
+        };
+        self[id] = match disk {
+            Disk::Intact | Disk::Unflushed => self.as_flushed(scope, id),
+            Disk::Empty => Process { blank: true, ..spoiled },
+            Disk::Old { last, applied } => {
+                let was_admitted = self.tree[last].admitted[usize::from(before.node)].is_some();
+                let blank = scope.design == Design::Admissions && !was_admitted;
+                Process { term: last.term, last, applied, blank, ..spoiled }
+            }
+        };
+        self[id].floor = Floor::at_start(scope);
+        if scope.registry {
+            let start =
+                self.processes.iter().map(|it| it.started).chain([before.started]).max().unwrap_or(0) + 1;
+            for twin in self.processes.iter_mut().filter(|it| it.node == before.node) {
+                twin.replaced_by.get_or_insert(start);
+            }
+            self[id].started = start;
+            self[id].replaced_by = None;
+        }
+        if scope.design == Design::Admissions && scope.obeys(Rule::EachStartIsANewIncarnation) {
+            self.draw_incarnation(id);
+        }
+        if scope.group == Group::Home {
+            self[id].heard = None;
+            if scope.design == Design::Admissions && scope.obeys(Rule::StartWaitsForTheView) {
+                self.hear(scope, id);
+            }
+        }
+    }
+
+    fn as_flushed(&self, scope: &Scope, id: Id) -> Process {
+        let mut process = self[id];
+        match scope.without {
+            Some(Rule::BlankIsDurable) => process.blank = false,
+            Some(Rule::NoteIsDurable) => process.heard = None,
+            Some(Rule::VoteIsFlushed) => process.term = process.last.term,
+            _ => {}
+        }
+        process
+    }
+
+    pub fn may_publish(&self, scope: &Scope) -> bool {
+        scope.group == Group::Home && self.tree[self.committed].members.at > self.view
+    }
+
+    /// The last change of members that the root would tell of.
+    fn news(&self, scope: &Scope) -> Position {
+        match scope.group {
+            Group::Home => self.view,
+            Group::Root => self.tree[self.committed].members.at,
+        }
+    }
+
+    fn is_outside(&self, id: Id) -> bool {
+        self.latest_entries().all(|entry| !entry.members.all().has(self[id].node))
+    }
+
+    /// A member that hears more only refuses more, so members are left in the dark.
+    pub fn may_hear(&self, scope: &Scope, id: Id) -> bool {
+        let news = self.news(scope);
+        let members = self.tree[news].members;
+        let is_concerned = match scope.group {
+            Group::Home => members.removed.has(self[id].node),
+            Group::Root => scope.founders.union(members.removed).minus(members.all()).has(self[id].node),
+        };
+        let is_news = is_concerned && self[id].heard < Some(news);
+        self.committed != ORIGIN
+            && (is_news || (self[id].condition == Condition::Spoiled && self.is_outside(id)))
+    }
+
+    pub fn hear(&mut self, scope: &Scope, id: Id) {
+        let news = self.news(scope);
+        if scope.group == Group::Home && self.tree[news].members.removed.has(self[id].node) {
+            self.end_reign(scope, id);
+            let Process { node, started, replaced_by, condition, .. } = self[id];
+            self[id] = Process {
+                node,
+                started,
+                replaced_by,
+                condition,
+                blank: true,
+                dropped: true,
+                ..Process::default()
+            };
+            self.draw_incarnation(id);
+        }
+        self[id].heard = (scope.group == Group::Root || news != ORIGIN).then_some(news);
+        if self[id].condition == Condition::Spoiled && self.is_outside(id) {
+            self.end_fault(id);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! A model of one replicated group whose nodes come back with old, empty and twin disks while its members change.
+//!
+//! It follows `docs/recovery.md`. Raft is modelled as the library has it: voters take effect when their entry is applied,
+//! one change is pending at a time, and a learner may stand. There are no clocks, so anybody may stand at any time. Without
+//! [`Scope::registry`], a leader may also admit any incarnation at any time.
+//!
+//! What keeps it explorable:
+//!
+//! - Messages are not stored. A follower takes any prefix of a leader's log, at any time or never, and with
+//!   [`Scope::late_messages`] even after that leader has gone. A vote or an acknowledgement arrives at once, but a leader may
+//!   put off acting on it for ever, which is what a late or lost one amounts to.
+//! - A log is a position in the tree of all entries ever written.
+//! - An old disk is any prefix of the node's log, with the least term and note that fit it. So no snapshot is stored.
+//! - A follower flushes what it takes in one step, and entries are applied as soon as they are known to be committed.
+//! - A [`Scope::opening`] plays the group to an interesting state by the model's own steps, and a [`Budget`] bounds the rest.
+//!
+//! [`Design::Accounts`] is the design that came before, kept to show that the model finds its three known faults.
+
+mod accounts;
+mod calm;
+mod election;
+mod faults;
+mod log;
+mod replication;
+mod sample;
+mod world;
+
+pub use self::calm::Scene;
+pub use self::faults::Disk;
+pub use self::log::{Position, Set};
+pub use self::sample::sample;
+pub use self::world::Step;
+
+pub const ONE_LEADER: &str = "a term has one leader";
+pub const NOTHING_LOST: &str = "no committed entry is lost or changed";
+pub const STAMPS_ARE_FRESH: &str = "a stamp's tally shows that no later leader was elected";
+pub const RECOVERS: &str = "the group recovers when everybody is present";
+
+/// The clauses of the design. Each can be left out. The tests name three without which nothing is found to fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    EachStartIsANewIncarnation,
+    /// Without it, a replica votes as soon as the candidate's log admits it.
+    VoterIsAdmittedByItsOwnLog,
+    OnlyAdmittedVotesCount,
+    OnlyAdmittedAcknowledgementsCount,
+    OnlyAdmittedTermReportsCount,
+    AdmissionTakesEffectWhenLogged,
+    AdmissionWaitsForPendingChanges,
+    NewcomerWaitsForTheCommit,
+    /// A new leader may not know that the entry which admits its followers is committed.
+    MemberMaySayThatItIsAdmitted,
+    WinnerTalksToItsVoters,
+
+    /// Without it, a majority wins a recovery election.
+    EveryVoterVotes,
+    LearnersVote,
+    PendingMembersVote,
+    /// A process that started after the election began has no vote in it.
+    ElectionNamesItsVoters,
+    VoterComparesLogs,
+    VoterComparesTheLastChange,
+    VoteNeedsAHigherTerm,
+    VoteIsFlushed,
+    VoterBecomesANewIncarnation,
+    /// Without it, a replica that is no member judges by its own log and term, like any other.
+    OutsiderVotesAsAnEmptyDisk,
+    /// A wiped member does not know that it is one.
+    OutsiderIsAdmittedToo,
+    EnoughDisksAreWhole,
+    EnoughPendingDisksAreWhole,
+    BlankIsDurable,
+    BlankLastsUntilAdmission,
+    /// Without it, a group counts as having served once any log has an entry.
+    ServingMeansCommitting,
+
+    StepWaitsForTheView,
+    StartWaitsForTheView,
+    NoteIsDurable,
+    LoneVoterAsksEveryNode,
+    /// The root's only voter promotes another only when the other nodes have noted the newcomer.
+    LoneVoterWaitsForNotes,
+    FoundersAskEveryNode,
+    /// No voter leaves until all who stay have the last change.
+    LeaverWaitsForThoseWhoStay,
+
+    /// With the registry: no vote counts from a process that some voter's view shows to have been replaced.
+    ViewRefusesReplacedVoters,
+    /// With the registry: nor from one that started before the process that the candidate's log admits.
+    LogRefusesReplacedVoters,
+}
+
+/// When a replica that has started may vote again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Design {
+    /// Once its log admits its incarnation.
+    Admissions,
+    /// Once its log has reached a floor that it worked out from its peers' accounts. This is known to lose writes.
+    Accounts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Group {
+    /// Its nodes learn its members from the view, and drop their replicas when they are removed.
+    Home,
+    /// Its nodes keep their replicas for good, and a note of the members that they last heard of.
+    Root,
+}
+
+/// How many disks may be spoiled at once. A disk stays spoiled until its node has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Faults {
+    /// None beside one voter, one beside two to four, and two beside five that know that they are five. A twin that has been
+    /// replaced may wake at any time, but counts as an old disk if it is admitted again or votes in a recovery election.
+    Assumed,
+    /// As above, but a replaced twin never counts.
+    TwinsAreFree,
+    /// Any number, but only by being emptied, and some node remembers that the group has served.
+    AnyNumberEmpty,
+}
+
+/// How often each kind of step may be taken after the opening. Other steps are not limited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub elections: u8,
+    pub recoveries: u8,
+    pub writes: u8,
+    pub admissions: u8,
+    pub changes: u8,
+    /// With the disk intact.
+    pub restarts: u8,
+    /// Restarts with an old or empty disk.
+    pub spoilings: u8,
+    pub twins: u8,
+}
+
+/// How much of the protocol one check covers.
+#[derive(Clone, Copy, Debug)]
+pub struct Scope {
+    pub design: Design,
+    pub group: Group,
+    pub nodes: u8,
+    /// The nodes that the cluster had at first. An old disk may know of no others.
+    pub founders: Set,
+    /// The first voters, all with empty disks.
+    pub voters: Set,
+    /// The voters that the group is to have, in turn. A node that has left a home does not return.
+    pub moves: &'static [Set],
+    pub opening: &'static [Scene],
+    pub budget: Budget,
+    pub faults: Faults,
+    /// Whether anybody acts on the order in which a node's processes started. Safety must not rest on it while
+    /// [`Faults::Assumed`] holds.
+    pub registry: bool,
+    /// Whether part of a log may arrive, a former leader's messages may, and a leader may lose entries that it has sent.
+    pub late_messages: bool,
+    /// Whether [`RECOVERS`] is checked, which takes several times as long as the rest.
+    pub liveness: bool,
+    pub without: Option<Rule>,
+}
+
+impl Scope {
+    fn obeys(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+}

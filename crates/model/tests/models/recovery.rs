@@ -1,0 +1,367 @@
+//! A group keeps what it committed through restarts, twins and changes of members, and each clause of the design is needed.
+
+use std::time::Instant;
+
+use holdfast_model::recovery::{
+    Budget, Design, Disk, Faults, Group, NOTHING_LOST, Position, RECOVERS, Rule, STAMPS_ARE_FRESH, Scene,
+    Scope, Set, Step, sample,
+};
+
+use crate::{assert_story, fails, holds};
+
+const NONE: Budget = Budget {
+    elections: 0,
+    recoveries: 0,
+    writes: 0,
+    admissions: 0,
+    changes: 0,
+    restarts: 0,
+    spoilings: 0,
+    twins: 0,
+};
+
+const fn calm(among: &'static [u8], changes: u8) -> Scene {
+    Scene::Calm { among, changes }
+}
+
+/// Node 0 founds the group, and leads it.
+const FOUNDED: Scene = calm(&[0, 1, 2, 3, 4, 5, 6], 0);
+
+const fn home(voters: u8, budget: Budget) -> Scope {
+    Scope {
+        design: Design::Admissions,
+        group: Group::Home,
+        nodes: voters,
+        founders: Set::first(voters),
+        voters: Set::first(voters),
+        moves: &[],
+        opening: &[FOUNDED],
+        budget,
+        faults: Faults::Assumed,
+        registry: false,
+        late_messages: false,
+        liveness: false,
+        without: None,
+    }
+}
+
+const fn root(voters: u8, budget: Budget) -> Scope {
+    Scope { group: Group::Root, ..home(voters, budget) }
+}
+
+/// The scope holds, but not without any one of the rules.
+fn needs(scope: Scope, rules: &[Rule]) {
+    holds(scope, 2);
+    for &rule in rules {
+        fails(Scope { without: Some(rule), ..scope });
+    }
+}
+
+/// Random walks, which prove nothing, find no counterexample.
+fn survives(scope: Scope, steps: usize, threads: usize) {
+    let began = Instant::now();
+    let verdict = sample(scope, steps, threads);
+    println!("{} random steps in {:.0?}: {scope:?}", verdict.states, began.elapsed());
+    assert!(verdict.counterexample.is_none() && verdict.never_seen.is_empty(), "{scope:?}: {verdict:?}");
+}
+
+const TWIN: Scope = home(3, Budget { elections: 1, writes: 1, admissions: 1, twins: 1, ..NONE });
+
+#[test]
+fn accounts_lose_a_write_to_a_twin() {
+    let found = fails(Scope { design: Design::Accounts, ..TWIN });
+    assert_eq!(found.property, NOTHING_LOST);
+    assert_story!(found, Step::Twin { .. }, Step::Probe { id: 3, .. }, Step::Append { id: 3, .. });
+}
+
+/// Otherwise the counterexamples against that design might be the model's doing.
+#[test]
+fn accounts_bear_an_old_disk_while_the_members_stay() {
+    let budget = Budget { elections: 1, writes: 1, spoilings: 1, ..NONE };
+    holds(Scope { design: Design::Accounts, late_messages: true, ..home(3, budget) }, 2);
+}
+
+#[test]
+fn a_root_that_grew_has_no_second() {
+    let scope = Scope {
+        nodes: 4,
+        founders: Set::first(2),
+        moves: const { &[Set::of(&[0, 2, 3])] },
+        opening: const { &[FOUNDED, calm(&[0, 1, 2, 3], 4)] },
+        ..root(1, Budget { elections: 1, recoveries: 1, spoilings: 1, ..NONE })
+    };
+    holds(scope, 2);
+    let found = fails(Scope { design: Design::Accounts, ..scope });
+    assert_eq!(found.property, NOTHING_LOST);
+    assert_story!(
+        found,
+        Step::Restart { id: 0, disk: Disk::Old { .. } },
+        Step::Probe { id: 0, .. },
+        Step::Stand { id: 0, .. }
+    );
+}
+
+/// Node 1 misses both moves, and node 2 the second.
+#[test]
+fn a_stale_signpost_revives_no_former_members() {
+    let scope = Scope {
+        nodes: 7,
+        moves: const { &[Set::of(&[0, 3, 4]), Set::of(&[0, 5, 6])] },
+        opening: const { &[FOUNDED, calm(&[0, 2, 3, 4], 8), calm(&[0, 3, 4, 5, 6], 8)] },
+        ..home(3, Budget { elections: 1, recoveries: 1, spoilings: 1, ..NONE })
+    };
+    holds(scope, 4);
+    let found = fails(Scope { design: Design::Accounts, ..scope });
+    assert_eq!(found.property, NOTHING_LOST);
+    assert_story!(
+        found,
+        Step::Restart { id: 0, disk: Disk::Old { .. } },
+        Step::Probe { id: 0, .. },
+        Step::Vote { id: 0 | 1, .. }
+    );
+}
+
+#[test]
+fn only_admitted_incarnations_count() {
+    needs(
+        TWIN,
+        &[
+            Rule::EachStartIsANewIncarnation,
+            Rule::OnlyAdmittedVotesCount,
+            Rule::OnlyAdmittedAcknowledgementsCount,
+            Rule::AdmissionTakesEffectWhenLogged,
+            Rule::NewcomerWaitsForTheCommit,
+        ],
+    );
+    assert_eq!(
+        fails(Scope { without: Some(Rule::OnlyAdmittedTermReportsCount), ..TWIN }).property,
+        STAMPS_ARE_FRESH
+    );
+}
+
+#[test]
+fn a_newcomer_does_not_vote_before_it_has_its_admission() {
+    needs(
+        home(3, Budget { elections: 2, admissions: 1, twins: 1, ..NONE }),
+        &[Rule::VoterIsAdmittedByItsOwnLog],
+    );
+}
+
+#[test]
+fn a_recovery_election_finds_the_best_log() {
+    let budget = Budget { recoveries: 1, writes: 1, spoilings: 1, ..NONE };
+    needs(
+        Scope { late_messages: true, ..home(3, budget) },
+        &[Rule::EveryVoterVotes, Rule::VoterComparesLogs],
+    );
+}
+
+#[test]
+fn a_term_has_one_recovery() {
+    let budget = Budget { recoveries: 2, restarts: 1, spoilings: 1, ..NONE };
+    needs(home(2, budget), &[Rule::VoteNeedsAHigherTerm, Rule::VoteIsFlushed]);
+}
+
+#[test]
+fn a_recovery_ends_the_former_incarnations() {
+    needs(
+        home(3, Budget { elections: 1, recoveries: 1, twins: 1, ..NONE }),
+        &[Rule::VoterBecomesANewIncarnation],
+    );
+}
+
+#[test]
+fn a_slow_election_does_not_gather_one_fault_after_another() {
+    needs(home(3, Budget { recoveries: 2, spoilings: 2, ..NONE }), &[Rule::ElectionNamesItsVoters]);
+}
+
+#[test]
+fn a_founding_that_is_cut_short_can_be_repeated() {
+    let budget = Budget { recoveries: 1, elections: 1, spoilings: 1, ..NONE };
+    let scope = Scope { opening: &[], liveness: true, ..root(3, budget) };
+    holds(scope, 2);
+    for rule in
+        [Rule::ServingMeansCommitting, Rule::WinnerTalksToItsVoters, Rule::MemberMaySayThatItIsAdmitted]
+    {
+        assert_eq!(fails(Scope { without: Some(rule), ..scope }).property, RECOVERS);
+    }
+}
+
+const GROWTH: Budget = Budget { recoveries: 1, admissions: 1, changes: 2, restarts: 1, spoilings: 1, ..NONE };
+
+#[test]
+fn a_home_grows_from_one_voter() {
+    let scope = Scope { nodes: 2, moves: const { &[Set::first(2)] }, liveness: true, ..home(1, GROWTH) };
+    needs(
+        scope,
+        &[
+            Rule::LearnersVote,
+            Rule::PendingMembersVote,
+            Rule::VoterComparesTheLastChange,
+            Rule::StepWaitsForTheView,
+            Rule::StartWaitsForTheView,
+            Rule::OutsiderIsAdmittedToo,
+        ],
+    );
+}
+
+#[test]
+fn the_root_grows_from_one_voter() {
+    let scope =
+        Scope { nodes: 3, founders: Set::first(2), moves: const { &[Set::of(&[0, 2])] }, ..root(1, GROWTH) };
+    needs(scope, &[Rule::LoneVoterAsksEveryNode, Rule::LoneVoterWaitsForNotes, Rule::NoteIsDurable]);
+}
+
+#[test]
+fn too_many_empty_disks_stop_the_group() {
+    let budget = Budget { recoveries: 1, writes: 1, restarts: 1, spoilings: 2, ..NONE };
+    let scope = Scope { faults: Faults::AnyNumberEmpty, ..home(3, budget) };
+    needs(scope, &[Rule::EnoughDisksAreWhole, Rule::BlankIsDurable]);
+
+    let budget = Budget { recoveries: 2, writes: 1, spoilings: 2, ..NONE };
+    needs(
+        Scope { late_messages: true, faults: scope.faults, ..home(2, budget) },
+        &[Rule::BlankLastsUntilAdmission],
+    );
+}
+
+#[test]
+fn a_pair_stops_if_its_last_voter_is_emptied() {
+    let budget = Budget { recoveries: 1, changes: 2, spoilings: 1, ..NONE };
+    let scope =
+        Scope { moves: const { &[Set::first(1)] }, faults: Faults::AnyNumberEmpty, ..home(2, budget) };
+    needs(scope, &[Rule::EnoughPendingDisksAreWhole]);
+}
+
+/// Beyond what is assumed: the only disk that acknowledged the write is emptied. The leader committed it while it was still
+/// the only voter, and the other replica has the change but not the write. So the group goes on, where it had better stop.
+#[test]
+fn too_many_empty_disks_can_go_unnoticed_just_after_a_change() {
+    let budget = Budget { writes: 1, restarts: 0, ..GROWTH };
+    let scope = Scope { nodes: 2, moves: const { &[Set::first(2)] }, late_messages: true, ..home(1, budget) };
+    holds(scope, 2);
+    assert_eq!(fails(Scope { faults: Faults::AnyNumberEmpty, ..scope }).property, NOTHING_LOST);
+}
+
+#[test]
+fn an_emptied_root_is_not_founded_again() {
+    let budget = Budget { recoveries: 1, spoilings: 3, ..NONE };
+    let scope =
+        Scope { nodes: 4, founders: Set::first(4), faults: Faults::AnyNumberEmpty, ..root(3, budget) };
+    needs(scope, &[Rule::FoundersAskEveryNode]);
+}
+
+/// Machine 3 replaces node 0. A recovery election admits it, in an entry that node 2 never gets.
+const REPLACED: Scope = Scope {
+    opening: &[
+        FOUNDED,
+        Scene::Step(Step::Twin { id: 0, disk: Disk::Empty }),
+        Scene::Step(Step::StandForRecovery { id: 1, term: 2 }),
+        Scene::Step(Step::Vote { id: 2, candidate: 1 }),
+        Scene::Step(Step::Vote { id: 3, candidate: 1 }),
+        Scene::Step(Step::Append { id: 3, term: 2, upto: Position { term: 2, index: 2 } }),
+        Scene::Step(Step::Commit { leader: 1 }),
+    ],
+    faults: Faults::TwinsAreFree,
+    registry: true,
+    ..home(3, Budget { recoveries: 1, elections: 1, spoilings: 1, ..NONE })
+};
+
+#[test]
+fn a_home_bears_a_woken_twin_beside_an_old_disk() {
+    needs(REPLACED, &[Rule::ViewRefusesReplacedVoters]);
+}
+
+/// The root has no view to ask. So a twin that votes in its recovery election is the one old disk that it can bear.
+#[test]
+fn the_root_cannot_bear_a_woken_twin_beside_an_old_disk() {
+    assert_eq!(fails(Scope { group: Group::Root, ..REPLACED }).property, NOTHING_LOST);
+    holds(Scope { group: Group::Root, faults: Faults::Assumed, registry: false, ..REPLACED }, 2);
+}
+
+#[test]
+fn two_woken_twins_do_not_recover_with_a_replica_that_knows_their_successors() {
+    let opening = const {
+        &[
+            FOUNDED,
+            Scene::Step(Step::Twin { id: 0, disk: Disk::Intact }),
+            calm(&[3, 1, 2], 0),
+            Scene::Step(Step::Twin { id: 1, disk: Disk::Empty }),
+            calm(&[3, 4, 2], 0),
+        ]
+    };
+    let budget = Budget { recoveries: 1, writes: 1, ..NONE };
+    needs(Scope { opening, budget, ..REPLACED }, &[Rule::LogRefusesReplacedVoters]);
+}
+
+#[test]
+fn groups_of_four_and_five_hold() {
+    holds(home(4, Budget { elections: 1, recoveries: 1, admissions: 1, spoilings: 1, ..NONE }), 2);
+    holds(home(5, Budget { recoveries: 1, spoilings: 2, ..NONE }), 2);
+}
+
+/// Long histories, with everything in them.
+fn storms() -> Vec<Scope> {
+    let budget = Budget {
+        elections: 4,
+        recoveries: 5,
+        writes: 4,
+        admissions: 12,
+        changes: 24,
+        restarts: 3,
+        spoilings: 5,
+        twins: 2,
+    };
+    let moving = |scope, nodes, moves| Scope { nodes, moves, ..scope };
+    let emptied =
+        |scope| Scope { faults: Faults::AnyNumberEmpty, budget: Budget { twins: 0, ..budget }, ..scope };
+    let free = |scope| Scope { faults: Faults::TwinsAreFree, ..scope };
+    let home_moves = const { &[Set::of(&[0, 3, 4]), Set::of(&[3])] };
+    let root_moves = const { &[Set::of(&[0, 2, 3]), Set::of(&[2]), Set::of(&[1, 2])] };
+    let small_root = Scope { founders: Set::first(2), ..moving(root(1, budget), 4, root_moves) };
+    let scopes = [
+        home(2, budget),
+        Scope { opening: &[], ..root(3, budget) },
+        home(4, budget),
+        home(5, budget),
+        moving(home(1, budget), 5, const { &[Set::of(&[1, 2]), Set::of(&[1, 2, 3, 4])] }),
+        moving(home(3, budget), 5, home_moves),
+        moving(root(3, budget), 5, const { &[Set::first(5), Set::first(1), Set::of(&[0, 3, 4])] }),
+        small_root,
+        emptied(home(5, budget)),
+        emptied(Scope { nodes: 4, founders: Set::first(4), ..root(3, budget) }),
+        free(home(3, Budget { recoveries: 0, ..budget })),
+        free(Scope { registry: true, ..home(3, budget) }),
+    ];
+    let storm = |scope: Scope| Scope {
+        late_messages: true,
+        liveness: scope.faults == Faults::Assumed || scope.registry,
+        ..scope
+    };
+    scopes.map(storm).into()
+}
+
+#[test]
+fn random_walks_find_nothing() {
+    storms().into_iter().for_each(|scope| survives(scope, 40_000, 1));
+}
+
+/// These rules serve the Raft library, or spare the group some waiting. No failure is known without them.
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn long_walks_find_nothing_without_the_spare_rules() {
+    for rule in [
+        Rule::AdmissionWaitsForPendingChanges,
+        Rule::LeaverWaitsForThoseWhoStay,
+        Rule::OutsiderVotesAsAnEmptyDisk,
+    ] {
+        let moving = storms().into_iter().filter(|scope| !scope.moves.is_empty());
+        moving.for_each(|scope| survives(Scope { without: Some(rule), ..scope }, 1_000_000, 2));
+    }
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn long_walks_find_nothing() {
+    storms().into_iter().for_each(|scope| survives(scope, 10_000_000, 4));
+}
