@@ -48,6 +48,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 
 ## Knowing that it is right
 - [model-check](model-check.md): checking the commit protocol before there was code
+- [model-reads](model-reads.md): checking reads, caches, fences and moves under deposed leaders
 - [simulator](simulator.md): a simulator that runs the real code
 - [checker](checker.md): checking millions of sections for one order
 - [bench-verification](bench-verification.md): showing that each update is there exactly once

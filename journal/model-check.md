@@ -37,4 +37,4 @@ were not in the document when the model was written:
 
 **What it leaves out.** Data, reads, ceilings, slots, and restarts from old disks: it assumes that Raft's log is never
 lost. The worst bug found so far lay in exactly that assumption (`bugs-simulator.md`, the first entry). It is also a model
-of the document and not of the code; the [simulator](simulator.md) covers the code.
+of the document and not of the code; the [simulator](simulator.md) covers the code. Reads, ceilings and slots got [models of their own](model-reads.md) later.
