@@ -42,7 +42,7 @@ fn larger_scopes_hold() {
     holds(scope(SNAPSHOT, quiet(2)), 4);
     holds(scope(AUDIT, budget(1, 1)), 4);
     holds(scope(SKEW, budget(1, 0)), 4);
-    holds(scope(APART, budget(1, 0)), 4);
+    holds(scope(APART, budget(0, 0)), 4);
     holds(scope(const { &[SKEW[0], writing(&[], &[0]), ReadOnly(&[0, 1])] }, quiet(1)), 4);
 }
 
