@@ -51,9 +51,8 @@ pub struct World {
 pub enum Step {
     Cluster(cluster::Step),
     Try(tries::Step),
+    /// The epoch ends, for whatever reason.
     Fence,
-    /// The program ends its epoch itself, and the stamps do not leap.
-    Leave,
     /// The view with the fence reaches a leader.
     LearnFence(At),
     /// A pulse from before the fence reaches a leader, however late, with a lease that ends then.
@@ -90,11 +89,11 @@ impl World {
         Some(())
     }
 
-    fn end_epoch(&mut self, leaps: bool) {
+    fn fence(&mut self, rules: Rules) {
         self.is_fenced = true;
         self.tries.fence(FENCED);
         self.leased_until = self.next_lease();
-        if leaps {
+        if rules.has(Rule::FenceLeapsPastTheLeases) {
             // The next stamp may be this very one, if it is granted in the same round.
             self.cluster.issued = self.leased_until.stamp_count() - 1;
         }
@@ -126,11 +125,7 @@ impl Model for Scope {
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         world.cluster.steps(self.rules, |step| steps.push(Step::Cluster(step)));
         world.tries.steps(&world.cluster, |step| steps.push(Step::Try(step)));
-        if !world.is_fenced {
-            steps.push(Step::Fence);
-            let may_leave = world.tries.has_ended(FENCED) || !self.rules.has(Rule::LeaverInDoubtIsFenced);
-            steps.extend(may_leave.then_some(Step::Leave));
-        }
+        steps.extend((!world.is_fenced).then_some(Step::Fence));
         // Views and leases matter only to a leader that may yet log the fenced try's yes.
         for at in world.tries.unprepared(FENCED).map(|page| world.cluster.current(page)) {
             let heard = world.cluster.leader(at).extra;
@@ -162,8 +157,7 @@ impl Model for Scope {
                 return None;
             }
             Step::Try(step) => world.take_try(step, self.rules)?,
-            Step::Fence => world.end_epoch(self.rules.has(Rule::FenceLeapsPastTheLeases)),
-            Step::Leave => world.end_epoch(false),
+            Step::Fence => world.fence(self.rules),
             Step::LearnFence(at) => world.hear_root(at),
             Step::Renew(at, lease) => world.cluster.leader_mut(at).extra.lease = lease,
             Step::RenewWithoutView(at) => world.cluster.leader_mut(at).extra.lease = world.next_lease(),

@@ -38,10 +38,9 @@ pub enum Rule {
     HomeRefusesAFencedEpoch,
     /// A home's view may be of any age, so not having heard of a fence proves nothing.
     ProposalIsWithinALease,
+    /// Even if the program has left with nothing in doubt: a copy of it may have a prepare on its way.
     FenceLeapsPastTheLeases,
     LeaseIsTakenOnlyWithItsView,
-    /// The root saves the leap only for a program that knows how all its tries have ended.
-    LeaverInDoubtIsFenced,
 
     // home/feed.rs
     /// A proposal or a cut may lie above the ceiling, and a deposed leader's never takes effect.

@@ -83,7 +83,6 @@ fn every_rule_is_needed() {
         Rule::ProposalIsWithinALease,
         Rule::FenceLeapsPastTheLeases,
         Rule::LeaseIsTakenOnlyWithItsView,
-        Rule::LeaverInDoubtIsFenced,
     ] {
         let found = fails(Scope { rules: Rules::ALL.without(rule), ..scope(READ_AFTER, quiet(0)) });
         assert_eq!(found.property, FENCED_WRITE_COMES_FIRST);
