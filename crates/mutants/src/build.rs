@@ -35,11 +35,28 @@ fn write_if_changed(path: &Path, bytes: &[u8]) -> Result<()> {
     std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Removes what an earlier run copied and has since been deleted or moved.
+fn remove_others(directory: &Path, kept: &BTreeSet<PathBuf>) -> Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            remove_others(&path, kept)?;
+        } else if !kept.contains(&path) {
+            std::fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
 fn copy_tree(tree: &Path, except: &[String]) -> Result<()> {
     let listing =
         Command::new("git").args(["ls-files", "--cached", "--others", "--exclude-standard"]).output()?;
     ensure!(listing.status.success(), "git cannot list the files");
+    let switch = tree.join(PROTOCOL_ROOT).with_file_name("switch.rs");
+    write_if_changed(&switch, include_bytes!("switch.rs"))?;
+    let mut kept = BTreeSet::from([switch]);
     for file in String::from_utf8(listing.stdout)?.lines().filter(|file| Path::new(file).is_file()) {
+        kept.insert(tree.join(file));
         let mut bytes = std::fs::read(file)?;
         if file == PROTOCOL_ROOT {
             bytes.extend(b"extern crate self as holdfast_protocol;\npub mod switch;\n");
@@ -48,7 +65,7 @@ fn copy_tree(tree: &Path, except: &[String]) -> Result<()> {
             write_if_changed(&tree.join(file), &bytes)?;
         }
     }
-    write_if_changed(&tree.join(PROTOCOL_ROOT).with_file_name("switch.rs"), include_bytes!("switch.rs"))
+    remove_others(tree, &kept)
 }
 
 /// `files` are given from the repository's root, which is the current directory.
