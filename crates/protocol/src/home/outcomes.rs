@@ -328,4 +328,38 @@ mod tests {
         });
         assert_eq!(marks, [50, 50, 60].map(Time));
     }
+
+    fn acknowledge_first(ledgers: &mut Ledgers, epoch: Epoch) {
+        ledgers.commit(epoch, 0);
+        ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: (0..1).collect() });
+    }
+
+    #[test]
+    fn the_ledgers_that_are_dropped_are_the_longest_spent_and_stay_forgotten() {
+        let mut ledgers = Ledgers::default();
+        let (with_gap, long_lived) = (1, 2);
+        let next_epoch = MAX_SPENT_LEDGERS as Epoch + 100;
+        (long_lived..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
+        ledgers.acknowledge(&Acks { epoch: with_gap, ended: (1..2).collect(), expired: (1..2).collect() });
+        ledgers.age(&[long_lived], next_epoch);
+        assert_eq!(ledgers.by_epoch.len() as Epoch, next_epoch - 1, "none has had its day");
+        pass_a_day(&mut ledgers, next_epoch);
+        assert_eq!(ledgers.outcome(with_gap, 0), None, "a try in doubt can still be told no");
+        assert!(ledgers.by_epoch.contains_key(&long_lived));
+
+        // Older epochs are dropped after newer ones, in one step.
+        let mut ledgers = Ledgers::default();
+        (1..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
+        pass_a_day(&mut ledgers, next_epoch);
+        assert!((1..next_epoch).all(|epoch| ledgers.outcome(epoch, 0) == Some(Outcome::Forgotten)));
+    }
+
+    #[test]
+    fn nothing_is_kept_of_a_forgotten_try() {
+        let mut ledgers = Ledgers::default();
+        ledgers.close(1, 0);
+        acknowledge_first(&mut ledgers, 1);
+        ledgers.commit(1, 0);
+        assert!(ledgers.by_epoch[&1].closed.is_empty() && ledgers.by_epoch[&1].committed.is_empty());
+    }
 }

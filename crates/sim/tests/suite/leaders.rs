@@ -8,7 +8,8 @@ use std::time::Duration;
 use holdfast_protocol::compute::{self, Failure, Mode, Try};
 use holdfast_protocol::ids::TryId;
 use holdfast_protocol::message::{
-    Decision, HomeReply, HomeRequest, Outcome, Participant, Prepare, Refusal, ReplicaBody, RootReply, Vote,
+    Decision, HomeReply, HomeRequest, Outcome, Participant, Prepare, Refusal, ReplicaBody, RootReply,
+    RootRequest, Vote,
 };
 use holdfast_protocol::ops::{Op, OpsBuilder};
 use holdfast_protocol::status::ReplicaStatus;
@@ -193,6 +194,29 @@ fn a_section_that_lost_does_not_lose_to_a_younger_one() {
 }
 
 #[test]
+fn what_a_try_does_not_read_may_change_under_it() {
+    let (mut world, a, b) = stage();
+    let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, Y);
+    attempt.add(X, 1).unwrap();
+    put(&mut attempt, Z, 1);
+    [X, Z].into_iter().for_each(|at| write(&mut world, b, at, 10));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    assert_eq!(read(&mut world, b, [X, Z]), Ok([11, 1]));
+}
+
+#[test]
+fn the_root_is_told_which_slots_are_busy() {
+    let (mut world, a, _) = stage_apart();
+    let mut attempt = blind_write(&mut world, a, Y, 1);
+    world.spawn(a, async move |_| attempt.commit().await);
+    let tells = |letter: &Letter| {
+        let Message::ToRoot(RootRequest::Report(report)) = &letter.message else { return false };
+        report.led.iter().any(|led| led.load.contains(&(1, 1)))
+    };
+    assert!(world.run_until_sent(2 * SECOND, tells).is_some());
+}
+
+#[test]
 fn a_blind_write_does_not_lose_to_a_commit_that_is_over() {
     let (mut world, a, _) = stage();
     let earlier = write_both(&mut world, a);
@@ -225,6 +249,8 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
     let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
     world.run_for(10 * MILLI);
     world.deliver(&decision);
+    world.run_for(50 * MILLI);
+    assert!(reader.is_done());
     assert_eq!(world.finish(reader), Ok(1));
 
     // It waits for the ceiling.

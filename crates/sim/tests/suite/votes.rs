@@ -1,11 +1,11 @@
-//! What a coordinator makes of votes that come twice, late or never.
+//! What a coordinator makes of votes that come twice, late or never, and what it tells witnesses afterwards.
 
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::ids::TryKey;
-use holdfast_protocol::message::{HomeReply, HomeRequest, Refusal, RootReply, Vote};
+use holdfast_protocol::message::{Acks, HomeReply, HomeRequest, Outcome, Refusal, RootReply, Vote};
 use holdfast_protocol::{GroupId, Message, Peer};
 use holdfast_sim::world::{Death, Letter};
-use holdfast_sim::{MILLI, SECOND, Setup, load};
+use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 
 use crate::stage::*;
 
@@ -128,4 +128,64 @@ fn a_late_refusal_of_an_earlier_epoch_does_not_end_the_present_one() {
     let refusal = HomeReply::Vote(TryKey { epoch: 1, order: 1, tag: 0 }, Vote::No(Refusal::Fenced(1)));
     world.deliver(&Letter { from: Peer::Node(0), to: a, message: Message::FromHome(0, refusal) });
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
+}
+
+fn acks_in(letter: &Letter) -> Option<&Acks> {
+    if let Message::ToHome(0, HomeRequest::Acknowledge(acks)) = &letter.message { Some(acks) } else { None }
+}
+
+fn next_acks(world: &mut World, from: Peer, within: u64) -> Option<Acks> {
+    let letter = world.run_until_sent(within, move |letter| letter.from == from && acks_in(letter).is_some());
+    letter.as_ref().and_then(acks_in).cloned()
+}
+
+#[test]
+fn an_idle_coordinator_stops_repeating_itself_and_carries_on_where_it_was() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    world.intercept(|letter| acks_in(letter).is_some());
+    world.run_for(200 * SECOND);
+    let repeats = world.stop_intercepting().len();
+    assert!((5..50).contains(&repeats), "{repeats}");
+    assert_eq!(next_acks(&mut world, a, 30 * SECOND), None);
+    write(&mut world, a, X, 2);
+    let ended = next_acks(&mut world, a, 30 * SECOND).expect("there is news").ended;
+    assert!(ended.contains(0) && ended.contains(1));
+}
+
+#[test]
+fn a_try_in_doubt_is_acknowledged_once_it_is_known_even_long_after_a_fence() {
+    let (mut world, a, _) = stage();
+    let mut attempt = write_both(&mut world, a);
+    let id = attempt.id();
+    world.intercept(|letter| is_yes(letter) || asks_witness(letter));
+    assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unknown));
+    world.stop_intercepting();
+    world.pause(a);
+    world.run_for(5 * SECOND);
+    world.resume(a);
+    world.run_for(200 * SECOND);
+    world.intercept(|letter| acks_in(letter).is_some());
+    let outcome = world.perform(a, async move |program| load::outcome(&program, id).await);
+    assert_eq!(outcome, Some(Outcome::Committed));
+    // The program may exit now.
+    let sent = world.stop_intercepting();
+    assert!(
+        sent.iter().filter_map(acks_in).any(|acks| acks.epoch == id.epoch && acks.ended.contains(id.serial))
+    );
+}
+
+#[test]
+fn acknowledgements_for_an_epoch_that_has_not_begun_are_ignored() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    let ended = next_acks(&mut world, a, 30 * SECOND).expect("there is news").ended;
+    let acks = Acks { epoch: world.view().unwrap().next_epoch, expired: ended.clone(), ended };
+    let message = Message::ToHome(0, HomeRequest::Acknowledge(Box::new(acks)));
+    world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+    world.run_for(2 * SECOND);
+    let newcomer = world.attach();
+    world.perform(newcomer, async |program| load::join(&program).await);
+    let attempt = write_both(&mut world, newcomer);
+    assert_eq!(commit(&mut world, newcomer, attempt), Ok(()));
 }

@@ -377,3 +377,14 @@ fn nothing_is_kept_of_a_commit_whose_witness_was_asked() {
     let mut requests = (0..=coordinator.requests).map(|nth| nth * crate::compute::port::MAX_QUESTIONS as u64);
     assert!(!requests.any(|request| coordinator.commits.is_settling(request)));
 }
+
+#[test]
+fn a_try_that_was_never_let_in_leaves_no_record() {
+    let bench = Bench::new();
+    bench.0.borrow_mut().coordinator.admission = Admission::new(Some(1));
+    let mut running = bench.begin(Mode::Writing);
+    bench.run(running.read(0, &mut [0])).unwrap();
+    bench.0.borrow_mut().timeout = 4 * STEP;
+    assert_eq!(bench.run(bench.begin_writing(&[0]).commit()), Err(Failure::Overloaded));
+    assert_eq!(bench.0.borrow().coordinator.tries.len(), 1);
+}

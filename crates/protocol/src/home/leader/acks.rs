@@ -50,3 +50,27 @@ impl UnloggedAcks {
         commands
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{decode, encode};
+
+    fn acks(ended: Serials, expired: Serials) -> Acks {
+        Acks { epoch: 1, ended, expired }
+    }
+
+    #[test]
+    fn acknowledgements_add_up_and_malformed_ones_are_dropped() {
+        let below = |bound| (0..bound).collect::<Serials>();
+        let mut bytes = Vec::new();
+        encode(&(9_u64, vec![8_u64, 7]), &mut bytes);
+        let malformed: Serials = decode(&bytes).unwrap().0;
+        let mut unlogged = UnloggedAcks::default();
+        unlogged.add(acks(below(2), below(1)));
+        unlogged.add(acks(below(4), below(3)));
+        unlogged.add(acks(malformed.clone(), below(0)));
+        unlogged.add(acks(below(0), malformed));
+        assert_eq!(unlogged.by_epoch[&1], acks(below(4), below(3)));
+    }
+}

@@ -73,3 +73,24 @@ impl Unapplied {
         self.commands.drain(..count)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::Time;
+
+    #[test]
+    fn each_entry_brings_the_commands_that_it_holds() {
+        let large = || Command::Age { live: vec![u64::MAX; 1 << 15], next_epoch: 0, sweep_below: Time::ZERO };
+        let small = || Command::Ceiling(Time::ZERO);
+        let mut unapplied = Unapplied::default();
+        let mut entries = Vec::new();
+        for round in [vec![small(), large(), small()], vec![large()], vec![], vec![small(), small()]] {
+            round.into_iter().for_each(|command| unapplied.push(command));
+            assert!(unapplied.take(&Seat { handing_over: true, ..Seat::default() }).is_empty());
+            entries.extend(unapplied.take(&Seat::default()));
+        }
+        let counts: Vec<_> = entries.iter().map(|entry| unapplied.of_entry(entry).count()).collect();
+        assert_eq!(counts, [2, 1, 1, 2]);
+    }
+}
