@@ -113,4 +113,25 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn only_the_next_part_or_the_start_of_a_later_shipment_is_admitted() {
+        let shipment = |by_move, attempt| Shipment { by_move, from: 1, term: 1, attempt };
+        let arriving = Tenure::Arriving { shipment: shipment(5, 2), parts: 3 };
+        let given = Tenure::Given { by_move: 5, from: Time::ZERO, since: Time(1), kept: true };
+        let held = Tenure::Held { by_move: 5, since: Time(1) };
+        let offers = [(5, 1, 0), (5, 2, 0), (5, 2, 3), (5, 2, 4), (5, 3, 0), (5, 3, 3), (6, 1, 0), (6, 1, 1)];
+        let admitted = |tenure| {
+            let is_admitted = |&(by_move, attempt, part): &(u64, u64, u64)| {
+                let mut tenures = Tenures::new(0, 2);
+                tenures.set(1, tenure);
+                tenures.admit(1, shipment(by_move, attempt), part)
+            };
+            offers.into_iter().filter(is_admitted).collect::<Vec<_>>()
+        };
+        assert_eq!(admitted(Tenure::Never), [(5, 1, 0), (5, 2, 0), (5, 3, 0), (6, 1, 0)]);
+        assert_eq!(admitted(arriving), [(5, 2, 3), (5, 3, 0), (6, 1, 0)]);
+        assert_eq!(admitted(given), [(6, 1, 0)]);
+        assert_eq!(admitted(held), []);
+    }
 }
