@@ -12,8 +12,7 @@ use holdfast_protocol::message::{
     RootRequest, Vote,
 };
 use holdfast_protocol::ops::{Op, OpsBuilder};
-use holdfast_protocol::status::ReplicaStatus;
-use holdfast_protocol::{GroupId, HomeId, Message, Peer, Time};
+use holdfast_protocol::{Message, Peer, Time};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_storage::MemoryDisk;
@@ -23,12 +22,6 @@ use crate::stage::*;
 /// Home 1 is on nodes 3 to 5, away from the root and home 0.
 fn stage_apart() -> (World, Peer, Peer) {
     stage_with(Setup::new(6, 2, 3).on_machines(3))
-}
-
-fn status_of(world: &World, home: HomeId) -> ReplicaStatus {
-    let leader = world.leader(GroupId::Home(home));
-    let mut replicas = world.replicas().remove(&GroupId::Home(home)).unwrap().into_iter();
-    replicas.find(|&(node, _)| Some(node) == leader).expect("the home has a leader").1
 }
 
 fn is_inquiry(letter: &Letter) -> bool {

@@ -19,6 +19,7 @@ mod restores;
 mod rules;
 mod scale;
 mod seeds;
+mod shipments;
 mod stage;
 mod traps;
 mod tries;

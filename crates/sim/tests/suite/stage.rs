@@ -6,6 +6,7 @@ use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, Vote};
 use holdfast_protocol::orders::Duty;
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_protocol::status::ReplicaStatus;
 use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter, Program, raft_kind};
 use holdfast_sim::{SECOND, Setup, World, load};
@@ -44,6 +45,13 @@ pub fn fail_over(world: &mut World, home: HomeId) {
     world.kill(Peer::Node(old), Death::PowerLoss);
     assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Home(home)).is_some()));
     world.start(old);
+}
+
+/// What the home's leader says of itself.
+pub fn status_of(world: &World, home: HomeId) -> ReplicaStatus {
+    let leader = world.leader(GroupId::Home(home));
+    let mut replicas = world.replicas().remove(&GroupId::Home(home)).unwrap().into_iter();
+    replicas.find(|&(node, _)| Some(node) == leader).expect("the home has a leader").1
 }
 
 pub fn lose_all_power(world: &mut World) {
