@@ -18,8 +18,8 @@ use crate::time::Time;
 /// The root's word that no epoch ends before `until`, except those that had ended in its view when it said so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
-    /// It does not extend a lease that ended by this time. A new leader of the root leaves out those of its predecessors
-    /// so, until it has heard from every compute node or fenced it.
+    /// It does not extend a lease that ended by this time. Zero, unless the root suspects that some compute node is dead and
+    /// has not fenced it yet.
     pub since: Time,
     pub until: Promised,
 }
@@ -28,7 +28,7 @@ impl Lease {
     /// When the lease of a try ends, for a node that holds this one and whose view does not fence the try's epoch.
     ///
     /// A large try may be on its way for longer than its `own` lease lasts, so the node's extends it. But not while the
-    /// root's new leader has yet to find out who is dead: a dead program's tries must be settled within a fixed time.
+    /// root is finding out who is dead, as after its own failover: a dead program's tries must be settled within a fixed time.
     #[inline]
     pub(crate) fn extend(&self, own: Time) -> Time {
         let is_covered = own > self.since || planted(Bug::LeaseOutlivesRootLeader);

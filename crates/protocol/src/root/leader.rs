@@ -1,11 +1,12 @@
 //! The root's leader: it issues stamps, admits and fences compute nodes, and sums up for the homes what they
 //! may forget.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use super::balance::Balancer;
+use super::leases::Leases;
 use super::leavers::Leavers;
 use super::silences::Silences;
 use super::steward::Steward;
@@ -16,7 +17,6 @@ use crate::ceiling::Promised;
 use crate::context::Context;
 use crate::copies::{Voice, process_of};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
-use crate::lease::Lease;
 use crate::message::{
     Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
 };
@@ -50,15 +50,7 @@ pub(super) struct Leader {
     /// Where this leader's stamps start, and the highest ceiling that it has logged.
     start: u64,
     logged_ceiling: u64,
-    /// Where `start` stood when this leader began to serve. Every earlier leader's leases end by then.
-    began: Time,
-    /// The live epochs from before that, of which it has had no beat that was sent since.
-    unheard: BTreeSet<Epoch>,
-    /// The end of the longest lease that this leader has given.
-    leased_until: Promised,
-    lease_stamps: u64,
-    /// How many epochs had ended when the last change was applied.
-    ended_epochs: u64,
+    leases: Leases,
     leavers: Leavers,
     members: BTreeMap<Epoch, Member>,
     silences: Silences,
@@ -87,11 +79,7 @@ impl Leader {
             issued_this_round: false,
             start: state.ceiling_count() + if forced.is_some() { super::FORCED_LEAP } else { 0 },
             logged_ceiling: 0,
-            began: Time::ZERO,
-            unheard: state.view.computes.keys().copied().collect(),
-            leased_until: Promised::NOTHING,
-            lease_stamps: cx.config.lease_stamps,
-            ended_epochs: state.view.ended_epochs(),
+            leases: Leases::new(cx.config.lease_stamps, &state.ceiling, &state.view),
             leavers: Leavers::default(),
             members: BTreeMap::new(),
             silences: Silences::new(&state.silences, cx.config.layout.timing.fence(), cx.now),
@@ -124,19 +112,8 @@ impl Leader {
         state.ceiling.cap(self.latest())
     }
 
-    fn give_lease(&mut self, state: &State) -> Lease {
-        self.leased_until =
-            state.ceiling.cap(Time::of_stamp(self.latest().stamp_count() + self.lease_stamps));
-        let since = if self.unheard.is_empty() { Time::ZERO } else { self.began };
-        Lease { since, until: self.leased_until }
-    }
-
-    /// If the last change has ended an epoch, its lease must be over before anybody can hear of that.
-    fn end_leases(&mut self, state: &State) {
-        let ended_before = std::mem::replace(&mut self.ended_epochs, state.view.ended_epochs());
-        if self.ended_epochs > ended_before && !planted(Bug::FenceWithoutLeap) {
-            self.issued = self.issued.map(|issued| issued.max(self.leased_until.time().stamp_count()));
-        }
+    fn leap_past_leases(&mut self) {
+        self.issued = self.issued.map(|issued| issued.max(self.leases.floor().stamp_count()));
     }
 
     pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat, state: &State) -> Option<Grant> {
@@ -150,7 +127,7 @@ impl Leader {
         (self.issued, self.issued_this_round) = (Some(count), true);
         Some(Grant {
             stamp: self.promised(state),
-            lease: self.give_lease(state),
+            lease: self.leases.give(self.latest(), &state.ceiling),
             voters: seat.voters.clone(),
             view_version: state.view.version,
             map_version: state.view.map_version,
@@ -167,12 +144,10 @@ impl Leader {
 
     pub fn applied(&mut self, command: &Command, state: &State, cx: &mut Context) {
         match command {
-            Command::Ceiling(_) if self.issued.is_none() => {
-                self.issued = Some(self.start);
-                self.began = Time::of_stamp(self.start);
-            }
+            Command::Ceiling(_) if self.issued.is_none() => self.issued = Some(self.start),
             Command::Change(change) => {
-                self.end_leases(state);
+                self.leases.follow_view(&state.view);
+                self.leap_past_leases();
                 self.pending.retain(|pending| pending != change);
                 if let Change::Led { group, .. } = change {
                     self.led_by.insert(*group, state.view.version);
@@ -267,9 +242,7 @@ impl Leader {
         if state.view.computes.contains_key(&beat.epoch)
             && !beat.readers.horizon.is_wild_beside(self.latest())
         {
-            if beat.readers.horizon >= self.began {
-                self.unheard.remove(&beat.epoch);
-            }
+            self.leases.hear(beat.epoch, beat.readers.horizon);
             self.silences.hear(beat.epoch, beat.sent_at_ms, cx.now);
             let member = self.members.entry(beat.epoch).or_default();
             member.open_sections = beat.open_sections;
@@ -336,7 +309,7 @@ impl Leader {
         let (readers, settled) = (self.readers.clone(), self.settled.clone());
         Pulse {
             latest: self.promised(state),
-            lease: self.give_lease(state),
+            lease: self.leases.give(self.latest(), &state.ceiling),
             view_version: state.view.version,
             view: state.update_after(view_version),
             readers,
@@ -346,7 +319,7 @@ impl Leader {
 
     pub fn advance(&mut self, seat: &Seat, tick: bool, state: &State, cx: &Context) -> Vec<Bytes> {
         self.issued_this_round = false;
-        let needed = self.issued.unwrap_or(0).max(self.start) + self.lease_stamps;
+        let needed = self.issued.unwrap_or(0).max(self.start) + cx.config.lease_stamps;
         let step = cx.config.ceiling_step * CEILING_STEPS;
         if needed + step / 2 > self.logged_ceiling {
             self.logged_ceiling = needed + step;
@@ -392,11 +365,16 @@ impl Leader {
 
     fn fence_the_silent(&mut self, state: &State, cx: &Context) {
         self.members.retain(|epoch, _| state.view.computes.contains_key(epoch));
-        self.unheard.retain(|epoch| state.view.computes.contains_key(epoch));
         for (&epoch, compute) in &state.view.computes {
             // One that has not yet been heard may have readers of any age.
             self.members.entry(epoch).or_default();
-            if self.silences.is_due(epoch, cx.now) && !self.pending.contains(&Change::Fenced(epoch)) {
+            if !self.silences.is_due(epoch, cx.now) {
+                continue;
+            }
+            if self.pending.contains(&Change::Fenced(epoch)) {
+                self.leases.doubt(epoch);
+                self.leap_past_leases();
+            } else {
                 tracing::warn!(epoch, name = compute.name, "fencing a silent compute node");
                 self.propose(Change::Fenced(epoch));
             }

@@ -5,6 +5,7 @@
 
 mod balance;
 mod leader;
+mod leases;
 mod leavers;
 mod silences;
 mod steward;

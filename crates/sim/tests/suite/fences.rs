@@ -3,7 +3,7 @@
 //! Nine nodes, of which the root's five have no replica of home 2.
 
 use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::message::{RootReply, RootRequest};
+use holdfast_protocol::message::{ReplicaBody, RootReply, RootRequest};
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter};
@@ -189,6 +189,25 @@ pub fn a_dead_programs_try_is_settled_in_time_though_the_root_was_away() {
     away.iter().for_each(|&node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.run_for(P3_BOUND);
     start_all(&mut world, away);
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    world.run_for(300 * MILLI);
+    assert!(!is_fenced(&world));
+    assert_too_late(&mut world, &prepare);
+}
+
+/// The root issues stamps, but its log is stuck, as if its disks were.
+#[test]
+pub fn a_dead_programs_try_is_settled_in_time_though_its_fence_cannot_be_logged() {
+    let (mut world, a, b) = stage_nine();
+    let prepare = hold_a_prepare(&mut world, a);
+    world.kill(a, Death::PowerLoss);
+    world.intercept(|letter| match &letter.message {
+        Message::Replica(it) if it.group == GroupId::Root => {
+            matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty())
+        }
+        _ => false,
+    });
+    world.run_for(P3_BOUND);
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
     world.run_for(300 * MILLI);
     assert!(!is_fenced(&world));

@@ -45,6 +45,7 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::LeaseIgnored => a_word_that_was_read_unchanged_after_a_fence_stays_so,
         Bug::FenceWithoutLeap => a_fenced_write_is_not_applied_over_a_later_commit,
         Bug::LeaseOutlivesRootLeader => a_dead_programs_try_is_settled_in_time_though_the_root_was_away,
+        Bug::LeaseWaitsForFence => a_dead_programs_try_is_settled_in_time_though_its_fence_cannot_be_logged,
         Bug::FailoverRestartsSilence => a_failover_of_the_root_does_not_put_a_fence_off,
         Bug::LateBeatCountsAsFresh => a_dead_programs_last_beats_do_not_put_its_fence_off,
         Bug::OldEntryReported => a_follower_does_not_report_a_yes_from_an_earlier_term,
