@@ -47,7 +47,8 @@ the tries that are on their way. The model agreed: it held with that exception, 
 But meanwhile the root had learnt to live with copies of one program, which share an epoch. A leaver cannot know what its copy
 has sent, so the failing case was reachable after all. We saw it on reading the two changes side by side, with that counterexample in mind, and
 staged it in the simulator: a dead copy's prepare was accepted 5 s after the original had left. No search found it, because the
-model had one program for each epoch. The exception is gone from the model, in which every end of an epoch leaps.
+model had one program for each epoch. Now every end of an epoch leaps, in the code and in the model. The test is
+`a_dead_copys_write_is_not_applied_long_after_the_original_has_left`.
 
 ## Making it small enough
 The first drafts were too large for a test. Each cut below keeps every run that matters, by an argument in the code's comments.

@@ -2,12 +2,15 @@
 //!
 //! Nine nodes, of which the root's five have no replica of home 2.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::message::{ReplicaBody, RootReply, RootRequest};
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter};
-use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 
 use crate::stage::*;
 
@@ -152,6 +155,39 @@ fn a_program_that_leaves_in_mid_commit_is_fenced_like_any_other() {
     world.detach(a);
     assert!(world.run_until(SECOND, is_fenced));
     assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    assert_too_late(&mut world, &prepare);
+}
+
+/// The original leaves with nothing in doubt, and knows nothing of the copy's prepare. Home 2 does not hear that the epoch has ended.
+#[test]
+fn a_dead_copys_write_is_not_applied_long_after_the_original_has_left() {
+    let (mut world, _, reader) = stage_nine();
+    let is_ready = Rc::new(Cell::new(false));
+    let its_readiness = is_ready.clone();
+    let original = world.attach_copyable(1, 1, async move |program, _| {
+        load::join(&program).await;
+        let mut attempt = program.begin(Mode::Writing);
+        get(&mut attempt, W).await.unwrap();
+        program.sleep(5 * MILLI).await;
+        its_readiness.set(true);
+        program.sleep(20 * MILLI).await;
+        put(&mut attempt, W, 1);
+        _ = attempt.commit().await;
+    });
+    assert!(world.run_until(SECOND, |_| is_ready.get()));
+    let epoch = world.epoch_of(original).unwrap();
+    let snapshot = world.take_snapshot(original);
+
+    part_home_2_from_the_root(&mut world);
+    world.intercept(|letter| is_prepare(letter, 2));
+    world.detach(original);
+    let copy = world.resume_copy(snapshot, 30 * MILLI);
+    world.kill(copy, Death::PowerLoss);
+    let prepare = world.stop_intercepting().remove(0);
+
+    world.run_for(P3_BOUND);
+    assert!(world.view().unwrap().is_fenced(epoch));
+    assert_eq!(read(&mut world, reader, [W]), Ok([5]));
     assert_too_late(&mut world, &prepare);
 }
 
