@@ -23,7 +23,8 @@ fn replace_every_node(cluster: &mut Cluster, ghosts: u32) {
     (first_heir..first_heir + 3).for_each(|node| cluster.start_node(node));
     succeeds(&folder, &format!("{replace} --timeout 120"));
     (0..3).for_each(|node| cluster.kill(node));
-    cluster.wait_healthy();
+    let listed: Vec<_> = cluster.wait_healthy().nodes.iter().map(|node| node.id).collect();
+    assert_eq!(listed, Vec::from_iter(first_heir..first_heir + 3));
 }
 
 #[test]
