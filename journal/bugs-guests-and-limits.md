@@ -10,6 +10,7 @@ Random numbers now come from a global counter, and a lint keeps `rand::rng()` an
 - `hf_last_error` was empty in an exit handler, since its string had been destroyed. It is now 1 KiB with no destructor.
 - Only the C handles knew about forks. A child's copy of a Rust `Space` sent requests to a thread that it did not have. And a section that was open at the fork never ended in
   the child, so each of that thread's later ones would have been born earlier than the last.
+- A section that outgrew the process's memory aborted it. The write buffer's large allocations now fail the try. Small ones, and the copies made at commit, still abort.
 - Our threads took the program's signals. The mask is now set *before* a thread starts, since one that sets its own is open until it has.
 
 ## A body runs many times
@@ -25,7 +26,7 @@ It added up the sizes of the listed fields, one of which `#[cfg]` had removed. F
   no node may have let us in. The price: a wrong secret takes the full 10 s to report if a node is down or was removed.
 - **One more node was tried every 100 ms, from node 0 on,** so 10 s reached a hundred. After a second in which no node has answered, the search now covers all of them in 3.2 s, newest first. With cells
   there was a second list, of gateways, walked one silence at a time, so the search goes round the cells. With 600 removed nodes both kinds of cluster failed before, and attach now.
-- `status` asked for the view from every n-th node and the first root, all of which may be gone. It now asks those that answered.
+- `status` asked for the view from every n-th node and the first root, all of which may be gone. It then judged by the view of the cluster's first day, listed 606 nodes, and still said HEALTHY. It now asks those that answered.
 
 ## Open files
 Strangers were bounded and programs were not, so links took every file and the node exited at its next log segment. Retrying the `open` would only have turned the exit into a freeze. Connections now have a budget that leaves the disk

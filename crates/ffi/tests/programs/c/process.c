@@ -1,8 +1,9 @@
-/* The library as a guest in somebody's process: its signals, and the ends of its threads and of itself. */
+/* The library as a guest in somebody's process: its signals, its memory, and the ends of its threads and of itself. */
 #include "check.h"
 #include <dirent.h>
 #include <holdfast/collections.h>
 #include <signal.h>
+#include <sys/resource.h>
 
 static hf_collection queue;
 
@@ -108,4 +109,22 @@ static void signals_are_left_to_the_program(void) {
   CHECK(sigwait(&wanted, &got) == 0 && got == SIGTERM);
 }
 
-MAIN(CASE(signals_are_left_to_the_program), CASE(sections_run_as_a_thread_ends), CASE(sections_run_at_exit))
+static void a_section_that_outgrows_the_process_is_refused(void) {
+  static const char bytes[1 << 20] = {1};
+  const hf_addr block = fresh(512 * MIB);
+  struct rlimit before;
+  getrlimit(RLIMIT_DATA, &before);
+  CHECK(setrlimit(RLIMIT_DATA, &(struct rlimit){200 * MIB, before.rlim_max}) == 0);
+  hf_section *section = begin(0);
+  hf_status status = HF_OK;
+  for (size_t at = 0; at < 512 * MIB && status == HF_OK; at += MIB) status = hf_write(section, block + at, bytes, MIB);
+  IS(HF_INVALID, status);
+  CHECK(strstr(hf_last_error(), "no memory"));
+  hf_end(section);
+  poke(block + 8, 5);
+  CHECK(peek(block) == 0 && peek(block + 8) == 5);
+  setrlimit(RLIMIT_DATA, &before);
+}
+
+MAIN(CASE(a_section_that_outgrows_the_process_is_refused), CASE(signals_are_left_to_the_program),
+     CASE(sections_run_as_a_thread_ends), CASE(sections_run_at_exit))

@@ -46,6 +46,8 @@ const MAX_BUFFER_BYTES: usize = 1 << 30;
 /// So much may be written whatever the buffer takes for it.
 const PROMISED_WRITE_BYTES: usize = 16 << 20;
 const TOO_LARGE: Failure = Failure::Invalid("the section writes too much; split it into smaller ones");
+const OUT_OF_MEMORY: Failure =
+    Failure::Invalid("this process has no memory for the section's writes; split it into smaller ones");
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
 const AGE_EPOCH_BITS: u32 = 20;
 
@@ -297,6 +299,9 @@ impl<P: Port> Try<P> {
         }
         for extent in Extent::split(offset, from.len() as u64) {
             let (here, rest) = from.split_at(extent.len.into());
+            if !self.this.writes.make_room() {
+                return Err(self.fail(OUT_OF_MEMORY));
+            }
             self.this.writes.write(extent, here);
             from = rest;
         }

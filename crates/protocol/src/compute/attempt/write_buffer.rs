@@ -17,6 +17,8 @@ use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PAGE_BYTES, PageNo, each
 /// From this many runs of bytes on, a page's writes are packed as one op. That is smaller from three on, but tells less
 /// exactly where a conflict was.
 const SCATTERED_RUNS: u32 = 8;
+/// A smaller buffer grows as any small allocation does, which ends the process if it fails.
+const FALLIBLE_FROM_LINES: usize = 4096;
 
 #[derive(Default)]
 pub struct WriteBuffer {
@@ -89,6 +91,15 @@ impl WriteBuffer {
     /// How much the program has written, counting each time that it wrote a byte.
     pub fn written_bytes(&self) -> usize {
         self.written_bytes
+    }
+
+    /// Makes sure that one more page's write finds room. False if the process cannot have the memory.
+    #[inline]
+    pub fn make_room(&mut self) -> bool {
+        const PAGE_LINES: usize = PAGE_BYTES / LINE_BYTES;
+        let Store { bytes, written } = &mut self.store;
+        bytes.len() < FALLIBLE_FROM_LINES
+            || (bytes.try_reserve(PAGE_LINES).is_ok() && written.try_reserve(PAGE_LINES).is_ok())
     }
 
     pub fn clear(&mut self) {
