@@ -144,7 +144,12 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let restore = backup.fit(&file.layout).with_context(cannot_restore)?;
     let mut operator = Operator::new(&file)?;
     let last_restorer = await_vacancy(&mut operator, summary.checksum, file.layout.timing.fence() * 3)?;
-    let turn = Turn::take(&args.cluster.path, last_restorer).with_context(cannot_restore)?;
+    let turn = Turn::take(&args.cluster.path, last_restorer);
+    if matches!(turn, Err(BackupError::Cluster(holdfast::Error::Unavailable(_)))) {
+        // The root also keeps a restore waiting for a program that had only just attached, and was in no view yet.
+        await_vacancy(&mut operator, summary.checksum, Duration::ZERO)?;
+    }
+    let turn = turn.with_context(cannot_restore)?;
     close(&mut operator, &turn, summary.checksum)?;
     restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;
