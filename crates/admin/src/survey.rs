@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use holdfast_protocol::identity::{History, Kinship};
 use holdfast_protocol::orders::Duty;
 use holdfast_protocol::status::NodeStatus;
 use holdfast_protocol::{Layout, Message, NodeId, Peer, View};
@@ -70,15 +71,23 @@ pub struct Surveyor {
     endpoint: Endpoint,
     layout: Layout,
     view: View,
+    first_view: View,
+    /// What most of the nodes that answered last had.
+    history: History,
+    /// Asks every node for its view, and not only a few.
+    pub asks_all_for_views: bool,
 }
 
 impl Surveyor {
     pub fn new(cluster: &ClusterFile) -> Result<Surveyor, EndpointError> {
-        let layout = cluster.layout.clone();
+        let view = View::knowing(&cluster.layout, &cluster.added);
         Ok(Surveyor {
             endpoint: Endpoint::dial_only(cluster)?,
-            view: View::knowing(&layout, &cluster.added),
-            layout,
+            layout: cluster.layout.clone(),
+            first_view: view.clone(),
+            view,
+            history: History::default(),
+            asks_all_for_views: false,
         })
     }
 
@@ -88,6 +97,30 @@ impl Surveyor {
 
     /// The nodes that are not `wanted` count as silent.
     pub fn survey_some(&mut self, wanted: impl Fn(NodeId) -> bool) -> Survey {
+        let mut survey = self.ask_all(&wanted);
+        let histories = || survey.statuses().map(|status| &status.history);
+        let kin =
+            |history: &History| histories().filter(|it| it.kinship(history) != Kinship::Unrelated).count();
+        // Asked of every node, this would take the square of their number.
+        let mut distinct: Vec<&History> = histories().filter(|it| it.is_founded()).collect();
+        distinct.dedup();
+        if let Some(most) = distinct.into_iter().max_by_key(|it| (kin(it), it.generation())) {
+            self.history = most.clone();
+        }
+        if self.history.kinship(&self.view.history) == Kinship::Unrelated {
+            self.view = self.first_view.clone();
+            survey = self.ask_all(&wanted);
+        }
+        for answer in &mut survey.answers {
+            if matches!(answer, Answer::Status(it) if it.history.kinship(&self.history) == Kinship::Unrelated)
+            {
+                *answer = Answer::Denied(Refusal::OtherHistory);
+            }
+        }
+        survey
+    }
+
+    fn ask_all(&mut self, wanted: impl Fn(NodeId) -> bool) -> Survey {
         self.discard_late_answers();
         let (mut survey, has_view) = self.gather(&wanted, false);
         let answered = (0..survey.answers.len() as NodeId).filter(|&node| survey.status_of(node).is_some());
@@ -128,9 +161,14 @@ impl Surveyor {
                 let (node, answer) = match event {
                     Event::Message(Peer::Node(node), Message::Status(mut status)) => {
                         has_view |= status.view.is_some();
-                        if let Some(view) = status.view.take().filter(|view| view.version > self.view.version)
-                        {
-                            self.view = *view;
+                        let is_kin = |view: &View| {
+                            [&self.history, &self.view.history]
+                                .map(|it| it.kinship(&view.history))
+                                .iter()
+                                .all(|it| *it != Kinship::Unrelated)
+                        };
+                        if let Some(view) = status.view.take().filter(|view| is_kin(view)) {
+                            take_newer(&mut self.view, *view);
                         }
                         (node, Answer::Status(status))
                     }
@@ -190,6 +228,7 @@ impl Surveyor {
         let stride = self.view.nodes.len().div_ceil(SPARE_VIEWS);
         for &node in nodes {
             let with_view = all_with_view
+                || self.asks_all_for_views
                 || (node as usize).is_multiple_of(stride)
                 || self.view.root.members.contains(&node);
             self.endpoint.send(Peer::Node(node), &Message::AskStatus { with_view });
@@ -202,5 +241,14 @@ impl Surveyor {
         while std::mem::take(&mut heard) {
             self.endpoint.poll(Duration::ZERO, |_| heard = true);
         }
+    }
+}
+
+/// A node that has not heard from the root since its start has no view, but its note may name nodes that nobody else does.
+fn take_newer(view: &mut View, other: View) {
+    if other.version > view.version {
+        *view = other;
+    } else if view.version == 0 {
+        view.nodes.extend(other.nodes.into_iter().skip(view.nodes.len()));
     }
 }

@@ -39,7 +39,7 @@ impl Scene {
                     term: 5,
                     last: Default::default(),
                     applied: 0,
-                    members: Members { voters: members.clone(), learners: Vec::new() },
+                    members: Members { voters: members.clone(), ..Members::default() },
                     in_step: if leads { members.clone() } else { Vec::new() },
                     pages: 1024,
                     pages_received: 0,
@@ -80,7 +80,10 @@ fn a_replica_is_caught_up_only_if_it_and_its_leader_both_say_so() {
         |scene| scene.survey.answers[2] = Answer::Silent,
         |scene| scene.of_home_0(2).standing = Standing::Probing,
         |scene| scene.of_home_0(0).in_step = vec![0, 1],
-        |scene| scene.of_home_0(0).members = Members { voters: vec![0, 1], learners: vec![2] },
+        |scene| {
+            scene.of_home_0(0).members =
+                Members { voters: vec![0, 1], learners: vec![2], ..Members::default() }
+        },
     ];
     for fault in faults {
         let mut scene = Scene::new(3, 3, 1);

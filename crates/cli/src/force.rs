@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{bail, ensure};
-use holdfast_admin::{Status, Survey, Surveyor};
+use holdfast_admin::{Operator, Status, Survey, Surveyor};
+use holdfast_protocol::forcing::Survivor;
+use holdfast_protocol::orders::Step;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
 use holdfast_protocol::{GroupId, HomeId, Layout, Message, NodeId};
 
@@ -45,24 +47,28 @@ pub struct Args {
 /// What is left of a group that has no leader.
 struct Remains {
     group: GroupId,
-    best: Option<(NodeId, ReplicaStatus)>,
+    best: Option<(Survivor, ReplicaStatus)>,
     absent: Vec<NodeId>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let (layout, mut surveyor) = (&cluster.layout, Surveyor::new(&cluster)?);
+    surveyor.asks_all_for_views = true;
     if let Some(home) = args.homes.iter().find(|&&home| home >= layout.homes) {
         bail!("there is no home {home}: the cluster has {}, numbered from 0", layout.homes);
     }
     let named = args.homes.iter().map(|&home| GroupId::Home(home)).chain(args.root.then_some(GroupId::Root));
     let named: Vec<GroupId> = named.collect();
-    let mut stuck =
-        leaderless(layout, &surveyor.reach()?, |group| named.is_empty() || named.contains(&group));
+    let mut survey = surveyor.reach()?;
+    let mut stuck = leaderless(layout, &survey, |group| named.is_empty() || named.contains(&group));
     if !stuck.is_empty() {
         thread::sleep(layout.timing.failover() * FAILOVERS_TO_WAIT);
-        stuck = leaderless(layout, &surveyor.reach()?, |group| stuck.iter().any(|it| it.group == group));
+        survey = surveyor.reach()?;
+        stuck = leaderless(layout, &survey, |group| stuck.iter().any(|it| it.group == group));
     }
+    let mut salvaged = Box::new(survey.view.clone());
+    salvaged.salvage(survey.statuses());
     if stuck.is_empty() {
         return crate::print("Nothing to force: each has a leader.\n");
     }
@@ -71,16 +77,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         stuck.truncate(1);
         crate::print("The root comes first. Run this again afterwards, for the homes that still need it.\n")?;
     }
+    ensure!(
+        stuck[0].group == GroupId::Root || Status::new(layout, &survey).root.leader.is_some(),
+        "the root has no leader, and no home can go on without it. Bring its nodes back, or use --root first"
+    );
     stuck.iter().try_for_each(|remains| crate::print(&format!("{remains}\n")))?;
     ensure!(args.accept_loss, "nothing was changed. To go on and bear that loss, add --accept-loss");
 
+    let steps: Vec<Step> = stuck.iter().filter_map(Remains::step).collect();
+    if !steps.is_empty() {
+        Operator::new(&cluster)?.order(|_, _| Ok(steps.clone()))?;
+    }
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !stuck.is_empty() && Instant::now() < deadline {
-        // Repeating is safe: the message names the term that we saw, and forcing ends that term.
-        for Remains { group, best, .. } in &stuck {
-            if let Some((node, replica)) = best {
-                surveyor.tell(*node, &Message::Force(*group, replica.term));
-            }
+        // Repeating is safe: the message names the replica as we saw it, and forcing changes that.
+        if let Remains { group: GroupId::Root, best: Some((survivor, _)), .. } = &stuck[0] {
+            surveyor.tell(survivor.node, &Message::ForceRoot(*survivor, salvaged.clone()));
         }
         thread::sleep(Duration::from_millis(100));
         let left = leaderless(layout, &surveyor.reach()?, |_| true);
@@ -96,22 +108,33 @@ fn leaderless(layout: &Layout, survey: &Survey, wanted: impl Fn(GroupId) -> bool
     let status = Status::new(layout, survey);
     let stuck = status.groups().filter(|&(id, group)| group.leader.is_none() && wanted(id));
     let remains = stuck.filter_map(|(id, group)| {
-        let all = survey.statuses().flat_map(|status| status.replicas.iter().map(|it| (status.node, it)));
-        let replicas: Vec<_> = all.filter(|(_, replica)| replica.group == id).collect();
+        let mut replicas = survey.statuses().flat_map(|status| &status.replicas).filter(|it| it.group == id);
         // One that is elected has its majority, and waits only for the root.
-        let elected = replicas.iter().any(|(_, replica)| replica.standing == Standing::Elected);
-        let best = replicas.into_iter().max_by_key(|(_, replica)| (replica.last, replica.applied));
+        let elected = replicas.any(|replica| replica.standing == Standing::Elected);
+        let best = survey.view.best_replica(id, survey.statuses());
         let absent =
             group.replicas.iter().copied().filter(|&node| survey.status_of(node).is_none()).collect();
-        (!elected).then(|| Remains { group: id, best: best.map(|(node, it)| (node, it.clone())), absent })
+        (!elected).then(|| Remains {
+            group: id,
+            best: best.map(|(node, it)| (Survivor::new(node, it), it.clone())),
+            absent,
+        })
     });
     remains.collect()
+}
+
+impl Remains {
+    /// The order that forces a home on.
+    fn step(&self) -> Option<Step> {
+        let (GroupId::Home(home), Some((survivor, _))) = (self.group, &self.best) else { return None };
+        Some(Step::Force(home, *survivor))
+    }
 }
 
 impl fmt::Display for Remains {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Remains { group, best, absent } = self;
-        let Some((node, replica)) = best else {
+        let Some((Survivor { node, .. }, replica)) = best else {
             return write!(
                 f,
                 "{group}: no replica answers. Start one of nodes {absent:?}, even with an empty directory."
@@ -121,8 +144,8 @@ impl fmt::Display for Remains {
         match (group, entry) {
             (GroupId::Root, _) => write!(
                 f,
-                "{group}: goes on from node {node}, at log entry {entry}. Every compute node is fenced, and the root \
-                 may forget where replicas have moved and which homes have held data."
+                "{group}: goes on from node {node}, at log entry {entry}. It learns where the homes are from the \
+                 nodes that answer, and no home's data is touched. It may forget orders, and that a restore was cut short."
             )?,
             (_, 0) => write!(
                 f,
@@ -134,6 +157,14 @@ impl fmt::Display for Remains {
                  at this home, while its writes at other homes stay."
             )?,
         }
+        if let Some(repair) = replica.repair.as_ref().filter(|repair| repair.lost_pages > 0) {
+            write!(
+                f,
+                " {} of its pages are damaged on every disk that answers, and will read as ZERO.",
+                repair.lost_pages
+            )?;
+        }
+        write!(f, " Programs that are attached must attach again.")?;
         if !absent.is_empty() {
             write!(f, " What nodes {absent:?} hold of it is discarded when they return.")?;
         }

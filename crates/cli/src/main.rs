@@ -77,6 +77,9 @@ enum Command {
     },
 }
 
+/// The exit status of a node that a later process has replaced. A supervisor that started it again would replace that one.
+const REPLACED: u8 = 3;
+
 fn main() -> ExitCode {
     let cli = Cli::parse();
     logging::start(&cli.logging);
@@ -104,7 +107,10 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(holdfast_node::Error::Replaced(_)) => ExitCode::from(REPLACED),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

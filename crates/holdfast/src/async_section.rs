@@ -129,7 +129,7 @@ impl AsyncSection {
     /// The present try's id, for [`Space::outcome`]. It may be taken, and stored, before the commit. It is cheapest
     /// once the try has read or written something.
     pub fn id(&mut self) -> SectionId {
-        SectionId::new(self.attempt.id(), self.space.0.cluster.id)
+        SectionId::new(self.attempt.id(), self.space.id_seal())
     }
 
     /// Fails the try with `error`, unless it is over already, and returns what it has failed with.

@@ -135,7 +135,8 @@ impl Lane {
             }
             coordinator.advance(now);
             if std::mem::replace(&mut view_version, coordinator.view().version) != view_version {
-                endpoint.set_nodes(&coordinator.view().nodes);
+                endpoint.set_history(&coordinator.view().history);
+                endpoint.follow_view(coordinator.view());
             }
             coordinator.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
             endpoint.flush();
@@ -176,6 +177,7 @@ impl Lane {
             match event {
                 Event::Message(from, message) => coordinator.handle_message(now, from, message),
                 Event::LinkDown(peer) => coordinator.handle_link_down(now, peer),
+                Event::LaterHistory(_) | Event::Replaced => {}
                 Event::Denied(node, why) => drop(lock(&self.refusals).insert(node, why)),
             }
         });

@@ -13,7 +13,7 @@ use holdfast_protocol::compute::{self, Cache, Config, Failure, Mode};
 use holdfast_protocol::message::Outcome;
 use holdfast_protocol::restores::Purpose;
 use holdfast_protocol::{Epoch, GroupId, Layout, NodeId};
-use holdfast_transport::{ClusterFile, Counters, Refusal, local_node};
+use holdfast_transport::{ClusterFile, ClusterId, Counters, Refusal, local_node};
 
 use crate::lane::{FORKED, Lane, LanePort};
 use crate::{
@@ -113,7 +113,7 @@ impl Space {
     }
 
     pub async fn outcome_async(&self, id: SectionId) -> Result<bool> {
-        let id = id.try_id(self.0.cluster.id).ok_or_else(|| {
+        let id = id.try_id(self.id_seal()).ok_or_else(|| {
             Error::Invalid(
                 "this is not the id of a section of this cluster; pass all 32 bytes, unchanged".into(),
             )
@@ -201,6 +201,16 @@ impl Space {
         self.begin_read_only_async().run(body).await
     }
 
+    fn is_left_behind(&self) -> bool {
+        self.0.first_lane.refusals().values().any(|why| *why == Refusal::OtherHistory)
+    }
+
+    /// What ties a section's id to this cluster. Emptied nodes found a new history, which counts its epochs from 1 again.
+    pub(crate) fn id_seal(&self) -> ClusterId {
+        let origin = u128::from(self.0.first_lane.shared.origin());
+        ClusterId((u128::from_le_bytes(self.0.cluster.id.0) ^ origin).to_le_bytes())
+    }
+
     pub(crate) fn describe(&self, failure: Failure) -> Error {
         match failure {
             // A line above the space belongs to the heap or the roots, and has no address.
@@ -208,7 +218,15 @@ impl Space {
                 Error::Conflict(offset.filter(|&offset| offset < self.len_bytes()).map(Addr::at_offset))
             }
             Failure::Fenced => Error::Fenced,
+            Failure::Unavailable(group) if self.is_left_behind() => Error::Unavailable(format!(
+                "{group} did not answer within the timeout. Some node has another history than this program attached to: if \
+                 the cluster was forced on or founded anew, attach again"
+            )),
             Failure::Unavailable(group) => Error::Unavailable(unavailable(group)),
+            Failure::OtherHistory => Error::Denied(
+                "the cluster was forced on since this program attached, so what it has read may no longer exist; attach again"
+                    .into(),
+            ),
             Failure::Overloaded => Error::Unavailable(
                 "the timeout passed while the section queued behind this process's others; run fewer at once, or \
                  raise the timeout"

@@ -9,10 +9,8 @@
 mod disk_threads;
 mod helpers;
 mod metrics;
-mod retry;
-mod roster;
+mod note;
 mod server;
-mod signpost;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -45,6 +43,13 @@ pub enum Error {
     Endpoint(#[from] EndpointError),
     #[error("{}: {cause}", dir.display())]
     Storage { dir: PathBuf, cause: holdfast_storage::Error },
+    #[error("node {0} is running already, at {1}, which is not this machine. Check --id")]
+    RunsElsewhere(NodeId, String),
+    #[error(
+        "another process has started as node {0} since this one did, and has taken its place. If that was a mistake, stop \
+         the other one and start this one again"
+    )]
+    Replaced(NodeId),
     #[error("cannot {0}: {1}. Check this user's limits on processes and open files")]
     System(&'static str, std::io::Error),
 }
@@ -52,7 +57,7 @@ pub enum Error {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
     Stopped,
-    /// The operator asked for a restart, and the caller should start the node again.
+    /// The operator asked for a restart, or the machine was put back to a snapshot, and the caller should start the node again.
     Restart,
 }
 

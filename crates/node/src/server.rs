@@ -4,16 +4,15 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::Now;
-use holdfast_protocol::node::{Config, LinkSample, Node, Restore};
+use holdfast_protocol::node::{self, Config, LinkSample, Node, Restore};
+use holdfast_protocol::{NodeId, Now};
 use holdfast_storage::{Identity, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
 use crate::metrics::Metrics;
-use crate::roster::Roster;
-use crate::signpost::SignpostFile;
+use crate::note::NoteFile;
 use crate::{Ending, Error, Options};
 
 /// The longest that a request to stop goes unnoticed.
@@ -32,8 +31,8 @@ pub struct Server {
     disk: DiskThreads,
     helpers: Helpers,
     dir: PathBuf,
-    roster: Roster,
-    signpost: SignpostFile,
+    id: NodeId,
+    note: NoteFile,
     metrics: Metrics,
     origin: Instant,
     /// The version of the view whose addresses the endpoint has.
@@ -48,17 +47,22 @@ impl Server {
         let Options { cluster_file, id, dir, memory_budget_bytes, log_limit_bytes } = options;
         let origin = Instant::now();
         let mut cluster = ClusterFile::load(cluster_file)?;
-        let roster = Roster::recall(&dir, &mut cluster);
+        let (note_file, note) = NoteFile::recall(&dir);
+        // They are only where to look: the view has the last word.
+        cluster.added.extend(note.added.iter().skip(cluster.added.len()).cloned());
         let nodes = cluster.nodes();
         // Checked before the directory is claimed for that node.
         let Some(me) = nodes.get(id as usize) else {
             return Err(EndpointError::NoSuchNode(id, nodes.len()).into());
         };
 
+        if Endpoint::is_running_elsewhere(&cluster, id) {
+            return Err(Error::RunsElsewhere(id, me.address.clone()));
+        }
+
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
-        (config.added, config.founded) = (cluster.added.clone(), roster.is_founded());
-        let signpost;
-        (signpost, config.signpost) = SignpostFile::recall(&dir);
+        config.added.clone_from(&cluster.added);
+        config.note = note;
         if let Some(bytes) = memory_budget_bytes {
             config.memory_budget_bytes = bytes as usize;
         }
@@ -70,7 +74,8 @@ impl Server {
             .map_err(|cause| Error::Storage { dir: dir.clone(), cause })?;
         let node = restore.finish(origin.elapsed());
 
-        let endpoint = Endpoint::listen(&cluster, id)?;
+        let mut endpoint = Endpoint::listen(&cluster, id)?;
+        endpoint.set_history(&node.note().history);
         let metrics = Metrics::new(storage.meter.clone());
         let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
         let start_ms = origin.elapsed().as_millis();
@@ -82,8 +87,8 @@ impl Server {
             disk,
             helpers: Helpers::start()?,
             dir,
-            roster,
-            signpost,
+            id,
+            note: note_file,
             metrics,
             origin,
             addressed: None,
@@ -101,7 +106,7 @@ impl Server {
         let dir = self.dir.clone();
         let failed = |cause| Error::Storage { dir: dir.clone(), cause };
         let mut counters_logged = Instant::now();
-        while !stop.load(Ordering::Relaxed) && !self.may_restart() {
+        while !stop.load(Ordering::Relaxed) && !self.may_restart() && self.node.ending().is_none() {
             self.round().map_err(failed)?;
             self.pacer.pause(&self.endpoint);
             if counters_logged.elapsed() >= LOG_COUNTERS_EVERY {
@@ -114,12 +119,20 @@ impl Server {
         self.disk.stop().map_err(failed)?;
         self.metrics.log();
         tracing::info!("stopped");
-        Ok(if stop.load(Ordering::Relaxed) { Ending::Stopped } else { Ending::Restart })
+        match self.node.ending() {
+            _ if stop.load(Ordering::Relaxed) => Ok(Ending::Stopped),
+            Some(node::Ending::Replaced) => Err(Error::Replaced(self.id)),
+            Some(node::Ending::RolledBack) => {
+                tracing::warn!("this machine was put back to a snapshot, so the node starts afresh");
+                Ok(Ending::Restart)
+            }
+            None => Ok(Ending::Restart),
+        }
     }
 
     /// A restart would forget what is still to be written, so the operator's order waits for that.
     fn may_restart(&self) -> bool {
-        self.node.wants_restart() && !self.roster.retry.is_pending() && !self.signpost.retry.is_pending()
+        self.node.wants_restart() && !self.note.is_behind()
     }
 
     fn round(&mut self) -> holdfast_storage::Result<()> {
@@ -134,13 +147,14 @@ impl Server {
         }
         self.node.advance(self.origin.elapsed());
 
-        self.roster.follow(self.node.view(), woke);
-        self.signpost.follow(self.node.signpost(), woke);
+        self.note.follow(self.node.note(), woke);
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
         let (view, endpoint) = (self.node.view(), &mut self.endpoint);
+        endpoint.set_history(&self.node.note().history);
+        endpoint.set_registered_at(self.node.registered_at());
         if self.addressed.replace(view.version) != Some(view.version) {
-            endpoint.set_nodes(&view.nodes);
+            endpoint.follow_view(view);
         }
         self.node.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
         endpoint.flush();
@@ -162,6 +176,7 @@ impl Server {
             return self.origin.elapsed();
         }
         let (mut woke, mut now, mut count) = (None, Now::ZERO, 0);
+        let mut later_history = None;
         self.endpoint.poll(wait, |event| {
             if count % EVENTS_PER_CLOCK_READING == 0 {
                 now = self.origin.elapsed();
@@ -176,8 +191,12 @@ impl Server {
                     tracing::warn!(node, %why, "cannot link to a node");
                 }
                 Event::Denied(..) => {}
+                Event::LaterHistory(history) => later_history = Some(history),
+                Event::Replaced => self.node.handle_replaced(),
             }
         });
+        // Only now, since the rest of the poll came over connections of the old one. The round closes those.
+        later_history.iter().for_each(|history| self.node.handle_history(history));
         woke.unwrap_or_else(|| self.origin.elapsed())
     }
 }

@@ -3,11 +3,12 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::disk::{DiskOp, Record};
+use crate::disk::{DiskOp, Position, Record};
+use crate::identity::{Incarnation, Note, ProcessId};
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::{Layout, NodeInfo};
 use crate::lease::Lease;
-use crate::message::{Message, Signpost};
+use crate::message::Message;
 use crate::time::Now;
 use crate::view::View;
 
@@ -18,13 +19,9 @@ pub struct Config {
     pub layout: Layout,
     /// The nodes that were added since, as far as the cluster file and the node's directory tell.
     pub added: Vec<NodeInfo>,
-    /// The root is known to exist, so it is never started afresh. The driver must remember this durably from when
-    /// [`View::ordered_at`] is set, before it does that round's writes: the root may then leave all its founders.
-    pub founded: bool,
-    /// Where the root was when this node last saw it elsewhere. The driver must remember
-    /// [`Node::signpost`](crate::node::Node::signpost) durably.
-    pub signpost: Option<Signpost>,
-    /// Must be fresh at each start: it is what tells this life from the earlier ones.
+    /// What [`Node::note`](crate::node::Node::note) was when the driver last wrote it to the disk.
+    pub note: Note,
+    /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
     /// For old versions and for the log that lagging followers need, beyond the data itself.
     pub memory_budget_bytes: usize,
@@ -54,8 +51,7 @@ impl Config {
             id,
             layout,
             added: Vec::new(),
-            founded: false,
-            signpost: None,
+            note: Note::default(),
             seed,
             memory_budget_bytes: 256 << 20,
             chunk_bytes: 256 << 10,
@@ -82,15 +78,28 @@ pub(crate) enum Ailment {
     StuckDisk,
 }
 
+/// Why a node must stop at once. It sends and writes nothing more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Another process has started as this node since.
+    Replaced,
+    /// Its peers have seen it do what it does not remember, so its machine was put back to a snapshot. It must start afresh.
+    RolledBack,
+}
+
 pub(crate) struct Context {
     pub config: Config,
     /// Time spent awake. It stands still while this node is paused, so that it never blames a peer for that.
     pub now: Now,
     pub view: View,
-    /// The view is at least as new as the root's was at some moment since this node started.
-    pub view_is_fresh: bool,
     /// Holds for every epoch that `view` does not fence.
     lease: Lease,
+    pub process: ProcessId,
+    /// The version of the view that registered this process, once this node has seen that. Its view is then newer than its start.
+    pub registered_at: Option<u64>,
+    pub note: Note,
+    pub ending: Option<Ending>,
+    incarnations: u64,
     /// Set by whoever waits for a newer view, to have the node ask sooner.
     pub awaiting_view: bool,
     /// The disk is quick and has room, and the root is heard from.
@@ -107,6 +116,8 @@ pub(crate) struct Context {
     pub disk_behind: bool,
     /// Part of the log could not be read, so the disk may hold a replica that it seems not to.
     pub disk_in_doubt: bool,
+    /// Something on the disk was written and cannot be read, so this is no first start.
+    pub has_remains: bool,
     pub has_met_contradiction: bool,
     /// How often a replica here has differed from a majority.
     pub replicas_outvoted: u64,
@@ -131,11 +142,17 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(config: Config) -> Context {
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
         Context {
             now: Now::ZERO,
-            view: View::knowing(&config.layout, &config.added),
-            view_is_fresh: false,
             lease: Lease::default(),
+            view: View::knowing(&config.layout, added),
+            process: ProcessId(rng.random()),
+            registered_at: None,
+            note: config.note.clone(),
+            ending: None,
+            incarnations: 0,
             awaiting_view: false,
             fit: true,
             strained: false,
@@ -145,6 +162,7 @@ impl Context {
             disk_low: false,
             disk_behind: false,
             disk_in_doubt: false,
+            has_remains: false,
             has_met_contradiction: false,
             replicas_outvoted: 0,
             receiving: None,
@@ -157,7 +175,7 @@ impl Context {
             disk_ops: Vec::new(),
             messages: Vec::new(),
             loopback: Vec::new(),
-            rng: SmallRng::seed_from_u64(config.seed),
+            rng,
             config,
         }
     }
@@ -171,17 +189,35 @@ impl Context {
         (self.config.chunk_bytes * 2).min(self.log_budget_bytes / 4).max(1)
     }
 
-    pub fn is_founded(&self) -> bool {
-        self.config.founded || self.view.ordered_at > 0 || self.config.signpost.is_some()
+    pub fn is_registered(&self) -> bool {
+        self.registered_at.is_some()
     }
 
-    pub fn signpost(&self, group: GroupId) -> Option<Signpost> {
-        if group == GroupId::Root { self.config.signpost.clone() } else { self.signpost_by_view(group) }
+    /// A home's replica may be of members that are long gone, which only a view from after this node's start can tell.
+    pub fn takes_part_in(&self, group: GroupId) -> bool {
+        group == GroupId::Root || self.is_registered()
     }
 
-    pub fn signpost_by_view(&self, group: GroupId) -> Option<Signpost> {
-        let members = self.view.group(group).filter(|_| self.view_is_fresh)?.members.clone();
-        Some(Signpost { view_version: self.view.version, members })
+    pub fn new_incarnation(&mut self) -> Incarnation {
+        self.incarnations += 1;
+        Incarnation { process: self.process, serial: self.incarnations }
+    }
+
+    /// The group's last change of members that this node has heard of.
+    pub fn last_change(&self, group: GroupId) -> Position {
+        let by_view = self.view.group(group).map(|group| group.changed_at).unwrap_or_default();
+        if group == GroupId::Root { by_view.max(self.note.root_changed_at) } else { by_view }
+    }
+
+    /// Whether the group may have acknowledged anything, as far as this node knows. A forced root may have forgotten.
+    pub fn has_served(&self, group: GroupId) -> bool {
+        match group {
+            GroupId::Root => self.note.history.is_founded() || self.has_remains,
+            GroupId::Home(_) => {
+                self.note.history.generation() > 0
+                    || self.view.group(group).is_some_and(|it| it.leader.is_some())
+            }
+        }
     }
 
     pub fn lease(&self) -> &Lease {
@@ -220,6 +256,9 @@ impl Context {
     }
 
     pub fn hosts(&self, group: GroupId) -> smallvec::SmallVec<[NodeId; 6]> {
+        if group == GroupId::Root && self.note.root_changed_at > self.view.root.changed_at {
+            return self.note.root_members.iter().copied().collect();
+        }
         self.view.group(group).into_iter().flat_map(|group| group.hosts()).collect()
     }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::home::ChunkContent;
+use crate::identity::{Admission, History};
 use crate::ids::{GroupId, NodeId, Term};
 use crate::space::PageNo;
 
@@ -25,11 +26,29 @@ pub struct Position {
 pub struct Members {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// The entry that last changed the voters or the learners.
+    pub changed_at: Position,
+    /// At most one for each member. A member that has none does not count.
+    pub admitted: Vec<Admission>,
+    /// Kept here so that no data can be on a disk without the name of its history.
+    pub history: History,
 }
 
 impl Members {
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn admission_of(&self, node: NodeId) -> Option<&Admission> {
+        self.admitted.iter().find(|admission| admission.node == node)
+    }
+
+    /// In place of the member's former incarnation. Does nothing for a node that is no member.
+    pub fn admit(&mut self, admission: Admission) {
+        self.admitted.retain(|former| former.node != admission.node);
+        if self.all().any(|node| node == admission.node) {
+            self.admitted.push(admission);
+        }
     }
 }
 

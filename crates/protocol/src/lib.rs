@@ -4,7 +4,7 @@
 //! the same code runs in the server, in the library and under the simulator. `docs/protocol.md` tells
 //! the story; the modules follow it:
 //!
-//! - the vocabulary: [`ids`], [`time`], [`space`], [`layout`], [`view`], [`ops`], [`message`], [`disk`]
+//! - the vocabulary: [`ids`], [`identity`], [`time`], [`space`], [`layout`], [`view`], [`ops`], [`message`], [`disk`]
 //! - [`stamps`]: how anyone gets a stamp from the root
 //! - [`ceiling`] and [`lease`]: why a deposed leader and a fenced program can do no harm
 //! - [`compute`]: a compute node, which runs sections inside a program
@@ -20,7 +20,9 @@ pub mod compute;
 mod context;
 pub mod copies;
 pub mod disk;
+pub mod forcing;
 mod home;
+pub mod identity;
 pub mod ids;
 pub mod layout;
 pub mod lease;

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, NodeId};
+use crate::forcing::Survivor;
+use crate::ids::{Epoch, HomeId, NodeId};
 use crate::layout::NodeInfo;
 use crate::planted::{Bug, planted};
 use crate::view::{Change, View};
@@ -57,6 +58,8 @@ pub struct Order {
 pub enum Step {
     Add(NodeId, NodeInfo),
     Assign(NodeId, Duty),
+    /// The home goes on from this replica alone. See [`forcing`](crate::forcing).
+    Force(HomeId, Survivor),
     /// Sets [`View::restoring`] to the backup's checksum.
     BeginRestore {
         restorer: Epoch,
@@ -153,6 +156,7 @@ impl View {
                     node == nodes - 1
                 }
                 Step::Assign(node, _) => node < nodes,
+                Step::Force(home, survivor) => (home as usize) < self.homes.len() && survivor.node < nodes,
                 Step::BeginRestore { .. } | Step::EndRestore { .. } => true,
             })
     }
@@ -184,6 +188,7 @@ impl View {
                 },
                 Step::Assign(node, Duty::Serving) => drop(self.duties.remove(&node)),
                 Step::Assign(node, duty) => drop(self.duties.insert(node, duty)),
+                Step::Force(home, survivor) => self.order_force(home, survivor),
                 Step::BeginRestore { backup, .. } => self.restoring = Some(backup),
                 Step::EndRestore { restorer } => {
                     self.restoring = None;

@@ -9,32 +9,40 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::context::Context;
+use crate::disk::Position;
 use crate::ids::{GroupId, NodeId, Term};
-use crate::message::{Grant, Message, RootRequest};
+use crate::message::{Grant, Mandate, Message, RootRequest};
 use crate::planted::{Bug, planted};
 use crate::time::{Now, Time};
 
 /// The answers to one ask so far. Make a new one, with a new ask number, to ask again.
 #[derive(Debug, Default)]
 pub struct Tally {
-    terms: SmallVec<[(NodeId, Term); 6]>,
+    mandates: SmallVec<[(NodeId, Mandate); 6]>,
     /// The latest grant of the highest term: the voters that an earlier one names may since have left.
     grant: Option<(NodeId, Term, Grant)>,
 }
 
 impl Tally {
     /// Counts an answer. Once the grant can be believed, returns it and the leader that gave it.
-    pub fn count(&mut self, from: NodeId, term: Term, grant: Option<Grant>) -> Option<(NodeId, Grant)> {
-        if !self.terms.contains(&(from, term)) {
-            self.terms.push((from, term));
+    pub fn count(&mut self, from: NodeId, mandate: Mandate, grant: Option<Grant>) -> Option<(NodeId, Grant)> {
+        if !self.mandates.contains(&(from, mandate)) {
+            self.mandates.push((from, mandate));
         }
+        let term = mandate.term;
         if let Some(grant) = grant
             && self.grant.as_ref().is_none_or(|(_, best, _)| *best <= term)
         {
             self.grant = Some((from, term, grant));
         }
         let (leader, term, grant) = self.grant.as_ref()?;
-        let agreeing = grant.voters.iter().filter(|&&voter| self.terms.contains(&(voter, *term))).count();
+        let agrees = |&&(voter, admitted_at): &&(NodeId, Option<Position>)| {
+            self.mandates.iter().any(|&(node, it)| {
+                let is_admitted = Some(it.admitted_at) == admitted_at || planted(Bug::TwinBacksStamp);
+                node == voter && it.term == *term && is_admitted
+            })
+        };
+        let agreeing = grant.voters.iter().filter(agrees).count();
         (agreeing > grant.voters.len() / 2 || planted(Bug::StampWithoutMajority))
             .then(|| (*leader, grant.clone()))
     }
@@ -57,9 +65,9 @@ impl StampAsk {
         StampAsk { ask: cx.random(), above, tally: Tally::default(), send_at: cx.now, granted: None }
     }
 
-    pub fn handle_answer(&mut self, from: NodeId, ask: u64, term: Term, grant: Option<Grant>) {
+    pub fn handle_answer(&mut self, from: NodeId, ask: u64, mandate: Mandate, grant: Option<Grant>) {
         if ask == self.ask && self.granted.is_none() {
-            self.granted = self.tally.count(from, term, grant).map(|(_, grant)| grant);
+            self.granted = self.tally.count(from, mandate, grant).map(|(_, grant)| grant);
         }
     }
 
@@ -91,13 +99,13 @@ mod tests {
         let grant = |voters: &[NodeId]| Grant {
             stamp: Default::default(),
             lease: Default::default(),
-            voters: voters.into(),
+            voters: voters.iter().map(|&voter| (voter, Some(Position::default()))).collect(),
             view_version: 1,
             map_version: 1,
             fenced: false,
         };
-        let mut tally = Tally::default();
-        assert_eq!(tally.count(2, 5, Some(grant(&[0, 2]))), None);
-        assert_eq!(tally.count(2, 5, Some(grant(&[2]))), Some((2, grant(&[2]))));
+        let (mut tally, mandate) = (Tally::default(), Mandate { term: 5, ..Mandate::default() });
+        assert_eq!(tally.count(2, mandate, Some(grant(&[0, 2]))), None);
+        assert_eq!(tally.count(2, mandate, Some(grant(&[2]))), Some((2, grant(&[2]))));
     }
 }

@@ -4,12 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
 use crate::disk::{Members, Position, Scrub};
+use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, NodeId, Term};
 use crate::view::View;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node: NodeId,
+    pub process: ProcessId,
+    pub history: History,
     pub replicas: Vec<ReplicaStatus>,
     pub disk_low: bool,
     pub scrub: Scrub,
@@ -25,9 +28,9 @@ pub struct NodeStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
-    /// Restarted, and waiting for enough peers to say how far the group had got. Neither votes nor answers.
+    /// Restarted, and waiting to be admitted by a leader, or for every member to be there. Neither votes nor answers.
     Probing,
-    /// Knows how far the group had got, and is not there yet.
+    /// Is being sent the log, and has not reached the entry that admits it.
     CatchingUp,
     Following,
     /// Elected, and not yet serving.

@@ -7,6 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk::Position;
+use crate::forcing::Forcing;
+use crate::identity::{History, ProcessId, Registration, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
 use crate::message::Stray;
@@ -24,13 +27,20 @@ pub struct GroupView {
     pub wanted: Vec<NodeId>,
     /// Where the replicas were when the group's leader last reported, learners included.
     pub members: Vec<NodeId>,
+    /// The entry of the group's log that made them so.
+    pub changed_at: Position,
     /// The last leader that the root heard of. Once set, the group may hold data and never starts afresh.
     pub leader: Option<(NodeId, Term)>,
 }
 
 impl GroupView {
     fn new(replicas: Vec<NodeId>) -> GroupView {
-        GroupView { wanted: replicas.clone(), members: replicas, leader: None }
+        GroupView {
+            wanted: replicas.clone(),
+            members: replicas,
+            changed_at: Position::default(),
+            leader: None,
+        }
     }
 
     /// Whether the replicas are not where they are wanted.
@@ -74,8 +84,12 @@ pub struct Moved {
 pub struct View {
     /// How many changes have been applied.
     pub version: u64,
+    pub history: History,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeInfo>,
+    /// Each node's latest process.
+    pub processes: BTreeMap<NodeId, Registration>,
+    pub forcing: Forcing,
     /// Of the nodes that are not simply serving.
     pub duties: BTreeMap<NodeId, Duty>,
     /// The version that the last order made, or 0.
@@ -102,6 +116,15 @@ pub struct View {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
+    /// Names the history. The root's first change.
+    Founded(u64),
+    /// Registers a node's process, unless another has been since the one of version `after`. So a late request from a
+    /// process that has died does not replace its successor.
+    Started {
+        node: NodeId,
+        process: ProcessId,
+        after: Option<u64>,
+    },
     /// Begins epoch `next_epoch`, if the view [admits](View::admits) it.
     Joined(ComputeView, Purpose),
     /// Ends an epoch, because its compute node left or fell silent.
@@ -111,6 +134,7 @@ pub enum Change {
         leader: NodeId,
         term: Term,
         members: Vec<NodeId>,
+        changed_at: Position,
     },
     Wanted {
         group: GroupId,
@@ -191,6 +215,9 @@ impl View {
     pub fn initial(layout: &Layout) -> View {
         View {
             version: 0,
+            history: History::default(),
+            processes: BTreeMap::new(),
+            forcing: Forcing::default(),
             nodes: layout.nodes.clone(),
             duties: BTreeMap::new(),
             ordered_at: 0,
@@ -237,6 +264,15 @@ impl View {
             && (slot as usize) < self.slots.len()
     }
 
+    pub fn registered_at(&self, node: NodeId) -> Option<u64> {
+        self.processes.get(&node).map(|registration| registration.version)
+    }
+
+    /// Whether a later process has been registered as `node` than the one that was at this version.
+    pub fn has_replaced(&self, node: NodeId, registered_at: Option<u64>) -> bool {
+        registered_at.is_some() && self.registered_at(node) > registered_at
+    }
+
     /// An epoch too new for this copy is not fenced.
     pub fn is_fenced(&self, epoch: Epoch) -> bool {
         epoch < self.next_epoch && !self.computes.contains_key(&epoch)
@@ -267,12 +303,28 @@ impl View {
             Change::Fenced(epoch) => {
                 self.computes.remove(epoch);
             }
-            Change::Led { group, leader, term, members } => {
-                if let Some(group) = self.group_mut(*group)
-                    && group.leader.is_none_or(|(_, known)| known <= *term)
-                {
-                    group.leader = Some((*leader, *term));
+            &Change::Founded(name) if !self.history.is_founded() => self.history = self.history.branch(name),
+            Change::Founded(_) => {}
+            &Change::Started { node, process, after } => {
+                if self.registered_at(node) == after {
+                    self.processes.insert(node, Registration { process, version: self.version });
+                }
+            }
+            &Change::Led { group: id, leader, term, ref members, changed_at } => {
+                let Some(group) = self.group_mut(id) else { return };
+                if group.leader.is_some_and(|(_, known)| known > term) {
+                    return;
+                }
+                let former = group.leader.replace((leader, term));
+                // A report that was overtaken must not bring back the former members.
+                if changed_at > group.changed_at {
                     group.members.clone_from(members);
+                    group.changed_at = changed_at;
+                }
+                if let GroupId::Home(home) = id
+                    && generation(term) > former.map_or(0, |(_, term)| generation(term))
+                {
+                    self.note_forced(home, generation(term));
                 }
             }
             Change::Wanted { group, replicas } => {

@@ -54,6 +54,8 @@ pub enum Seen {
     RestartedInTurn,
     GroupLost,
     Forced,
+    Twin,
+    TwinGaveUp,
     CacheNotice,
     CachedPageChanged,
     ReadsConfirmed,

@@ -33,6 +33,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("messages   bytes   round trip   MB/s each way   CPU a message, one end");
     for (count, len) in SHAPES {
         let message = Message::ToRoot(RootRequest::Join {
+            history: Default::default(),
             name: "x".repeat(len),
             view_version: 1,
             purpose: Default::default(),

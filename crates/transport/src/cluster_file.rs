@@ -8,13 +8,14 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, process};
 
-use holdfast_protocol::Layout;
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::space::{MAX_SPACE_BYTES, PAGE_BYTES};
+use holdfast_protocol::{Layout, message};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Raised whenever an older program could misread the file.
-const FILE_VERSION: u32 = 1;
+const FILE_VERSION: u32 = 2;
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const MAX_HOMES: u32 = 16_384;
 const MAX_REPLICAS: u32 = 9;
@@ -23,9 +24,28 @@ const MIN_TIMEOUT_MS: u64 = 100;
 const HEADING: &str = "# A Holdfast cluster, written by `holdfast init`. Give every machine an exact copy.\n\
                        # Keep it private: whoever can read the secret can read and write the space.\n\n";
 
-/// Drawn at random by `holdfast init`. Not secret.
+/// Eight bytes that `holdfast init` draws at random, and eight that tie them to the layout. Not secret.
+///
+/// Disks and connections are checked against the id, so they cannot be used with any other layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
+
+impl ClusterId {
+    /// Covers all that decides where data lies. Timings and addresses may be edited, as long as the first placement stays.
+    fn seal(random: [u8; 8], layout: &Layout) -> ClusterId {
+        let Layout { nodes, homes, replicas, space_bytes, cells, timing: _ } = layout;
+        let shape =
+            (nodes.len(), homes, replicas, space_bytes, cells, layout.place_root(), layout.place_homes());
+        let mut bytes = random.to_vec();
+        message::encode(&shape, &mut bytes);
+        let seal = xxh3_64(&bytes).to_le_bytes();
+        ClusterId(std::array::from_fn(|at| if at < 8 { random[at] } else { seal[at - 8] }))
+    }
+
+    fn fits(self, layout: &Layout) -> bool {
+        ClusterId::seal(std::array::from_fn(|at| self.0[at]), layout) == self
+    }
+}
 
 impl fmt::Display for ClusterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -67,6 +87,12 @@ pub enum ClusterFileError {
     )]
     Broken(PathBuf, String),
     #[error(
+        "the layout in the cluster file {0} was edited. The numbers of nodes, homes, replicas and cells, the size of the space, \
+         and which nodes share a machine or a domain are fixed at `holdfast init`. Put the file back; to change those, use \
+         `holdfast add`, or restore a backup into a new cluster"
+    )]
+    Edited(PathBuf),
+    #[error(
         "the cluster file {0} has version {1}, and this program reads version {FILE_VERSION}. \
          Use the release of Holdfast that the cluster runs"
     )]
@@ -82,7 +108,7 @@ impl ClusterFile {
     /// A new cluster, with an id and a secret of its own.
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
-        let (id, secret) = (ClusterId(rand::random()), Secret(rand::random()));
+        let (id, secret) = (ClusterId::seal(rand::random(), &layout), Secret(rand::random()));
         Ok(ClusterFile { version: FILE_VERSION, id, secret, layout, added: Vec::new() })
     }
 
@@ -116,6 +142,9 @@ impl ClusterFile {
         }
         let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
         check_layout(&file.layout).map_err(|why| broken(why.0))?;
+        if !file.id.fits(&file.layout) {
+            return Err(ClusterFileError::Edited(path.into()));
+        }
         for node in &file.added {
             split_address(&node.address).map_err(|why| broken(why.0))?;
         }

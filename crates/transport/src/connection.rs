@@ -7,6 +7,7 @@
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
+use holdfast_protocol::identity::History;
 use holdfast_protocol::{NodeId, Peer};
 use mio::net::TcpStream;
 use serde::Serialize;
@@ -36,6 +37,8 @@ pub enum Failure {
     Refused(#[from] Refusal),
     #[error("another connection serves the pair")]
     Redundant,
+    #[error("one end has yet to learn the other's history")]
+    Behind,
     #[error("it made no progress")]
     Stalled,
 }
@@ -104,6 +107,8 @@ pub struct Connection {
     pub stage: Stage,
     /// Of a link: its dialler's mark, by which both ends know it.
     pub name: Mark,
+    /// The other end's, once it has said hello.
+    pub history: Option<History>,
     pub offsets: Offsets,
     pub splitter: Splitter,
     tls: Tls,
@@ -130,6 +135,7 @@ impl Connection {
             stream,
             stage,
             name: Mark::default(),
+            history: None,
             offsets: Offsets::default(),
             splitter: Splitter::default(),
             tls: Tls::Silent,

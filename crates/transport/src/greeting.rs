@@ -1,5 +1,6 @@
 //! The first frames of a connection: the listener's [`Hello`], the dialler's, and the listener's [`Verdict`].
 
+use holdfast_protocol::identity::History;
 use holdfast_protocol::message::{self, WIRE_VERSION};
 use holdfast_protocol::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ClusterId;
 use crate::frames;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// Comes first in every version, so that any two can tell that they differ.
     pub wire_version: u32,
@@ -16,6 +17,10 @@ pub struct Hello {
     pub mark: Mark,
     /// From a dialler that does not want a new link, but a spare for the one whose dialler had this mark.
     pub spare_for: Option<Mark>,
+    /// Empty from a command, and from a program or a node that has yet to learn it.
+    pub history: History,
+    /// From a node that the root has registered: its place among that node's processes.
+    pub registered_at: Option<u64>,
 }
 
 /// A moment in a process's life, by which to tell a new dial from one that its maker has given up.
@@ -37,6 +42,8 @@ pub enum Verdict {
     Named(u64),
     /// The listener has no file to spare for another compute node.
     Full,
+    /// The listener knows of a later process of the dialler's node.
+    Replaced,
 }
 
 /// Why the process at a node's address will not do, as opposed to not answering.
@@ -59,6 +66,13 @@ pub enum Refusal {
          Stop some, or restart it with a higher limit (ulimit -Hn)"
     )]
     Full,
+    #[error(
+        "its data is of another history of the cluster: nodes were emptied, or the root was forced on, without it. \
+         If its data is not the one to keep, stop it and empty its directory"
+    )]
+    OtherHistory,
+    #[error("a process answers at its address that a later start of that node has replaced. Switch it off")]
+    Replaced,
 }
 
 impl Hello {

@@ -101,11 +101,14 @@ pub fn local_node(nodes: &[NodeInfo]) -> Option<NodeId> {
     let named = std::env::var("HOLDFAST_MACHINE").ok();
     let is_ours = |node: &NodeInfo| match &named {
         Some(name) => node.machine() == name,
-        None => {
-            look_up(&node.address).is_ok_and(|address| std::net::UdpSocket::bind((address.ip(), 0)).is_ok())
-        }
+        None => is_local(&node.address),
     };
     let mut seen = std::collections::BTreeSet::new();
     let mut ours = (0..).zip(nodes).filter(|(_, node)| seen.insert(node.machine()) && is_ours(node));
     ours.next().filter(|_| ours.next().is_none()).map(|(id, _)| id)
+}
+
+/// Whether the address is one of this machine's own.
+pub fn is_local(address: &str) -> bool {
+    look_up(address).is_ok_and(|address| std::net::UdpSocket::bind((address.ip(), 0)).is_ok())
 }

@@ -110,9 +110,9 @@ fn every_node_restarts_in_turn_into_the_replaced_program() {
 }
 
 #[test]
-fn a_node_keeps_trying_to_write_its_roster_and_restarts_only_then() {
+fn a_node_keeps_trying_to_write_its_note_and_restarts_only_then() {
     let cluster = Cluster::start(3, 3);
-    let obstacles = [0, 1, 2].map(|node| cluster.dir(node).join("roster"));
+    let obstacles = [0, 1, 2].map(|node| cluster.dir(node).join("note.new"));
     let count = |words| (0..3).map(|node| cluster.log(node).matches(words).count()).sum::<usize>();
     obstacles.iter().for_each(|path| fs::create_dir(path).unwrap());
     succeeds(cluster.folder(), "restart --cluster cluster.toml --no-wait");

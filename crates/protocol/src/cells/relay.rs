@@ -11,11 +11,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use smallvec::smallvec;
-
 use crate::context::Context;
-use crate::ids::{Epoch, GroupId, NodeId, Peer, Term};
-use crate::message::{Address, Gathered, Grant, Message, Pulse, RootReply, RootRequest};
+use crate::ids::{Epoch, GroupId, NodeId, Peer};
+use crate::message::{Address, Gathered, Grant, Mandate, Message, Pulse, RootReply, RootRequest};
 use crate::stamps::Tally;
 use crate::time::{Now, Time};
 use crate::view::{RecentChanges, ViewUpdate};
@@ -38,7 +36,7 @@ struct Ask {
     number: u64,
     askers: Vec<Asker>,
     tally: Tally,
-    granted: Option<(NodeId, Term, Grant)>,
+    granted: Option<(NodeId, Mandate, Grant)>,
 }
 
 #[derive(Debug, Default)]
@@ -109,16 +107,16 @@ impl Relay {
         &mut self,
         from: NodeId,
         number: u64,
-        term: Term,
+        mandate: Mandate,
         grant: Option<Grant>,
         cx: &Context,
     ) {
         let Some(ask) = self.asks.iter_mut().find(|ask| ask.number == number && ask.granted.is_none()) else {
             return;
         };
-        let Some((leader, grant)) = ask.tally.count(from, term, grant) else { return };
+        let Some((leader, grant)) = ask.tally.count(from, mandate, grant) else { return };
         self.is_hurried |= grant.view_version > cx.view.version;
-        ask.granted = Some((leader, term, grant));
+        ask.granted = Some((leader, mandate, grant));
         self.hand_out_stamps(cx);
     }
 
@@ -126,12 +124,12 @@ impl Relay {
         let is_ready =
             |ask: &Ask| ask.granted.as_ref().is_some_and(|it| it.2.view_version <= cx.view.version);
         let Some(last) = self.asks.iter().rposition(is_ready) else { return };
-        let Some((leader, term, grant)) = self.asks[last].granted.take() else { return };
+        let Some((leader, mandate, grant)) = self.asks[last].granted.take() else { return };
         for Asker { address, ask, epoch } in self.asks.drain(..=last).flat_map(|ask| ask.askers) {
             let fenced = epoch.is_some_and(|epoch| cx.view.is_fenced(epoch));
             // The other voters have been counted here.
-            let grant = Grant { voters: smallvec![leader], fenced, ..grant.clone() };
-            self.replies.push((leader, address, RootReply::Stamp { ask, term, grant: Some(grant) }));
+            let grant = Grant { voters: vec![(leader, Some(mandate.admitted_at))], fenced, ..grant.clone() };
+            self.replies.push((leader, address, RootReply::Stamp { ask, mandate, grant: Some(grant) }));
         }
     }
 

@@ -7,6 +7,7 @@
 //!
 //! The two also have a little memory in common: [`Shared`] and the [`Cache`].
 
+mod allegiance;
 mod attempt;
 mod cache;
 mod coordinator;

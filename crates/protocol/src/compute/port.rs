@@ -44,6 +44,8 @@ pub enum Failure {
     Unknown,
     Invalid(&'static str),
     NoSpace,
+    /// The cluster has given up commits since this program attached. It gets no further epoch.
+    OtherHistory,
 }
 
 impl From<Refusal> for Failure {

@@ -110,6 +110,11 @@ impl Shared {
         self.shut_out.load(Relaxed)
     }
 
+    /// The first name of the history that the program has attached to, or 0.
+    pub fn origin(&self) -> u64 {
+        self.cache.allegiance.origin()
+    }
+
     pub(super) fn set_shut_out(&self, shut_out: bool) {
         self.shut_out.store(shut_out, Relaxed);
     }

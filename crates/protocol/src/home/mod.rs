@@ -31,8 +31,9 @@ use self::state::{Command, State};
 use self::tenure::Tenure;
 use self::versions::History;
 use crate::context::Context;
+use crate::identity::generation;
 use crate::ids::{GroupId, HomeId, NodeId, Peer, Term};
-use crate::message::{Grant, HomeReply, HomeRequest, Led, Message, Pulse};
+use crate::message::{Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse};
 use crate::replica::Seat;
 use crate::stamps::StampAsk;
 use crate::status::ReplicaStatus;
@@ -111,11 +112,11 @@ impl Home {
         }
     }
 
-    pub fn handle_stamp(&mut self, from: NodeId, ask: u64, term: Term, grant: Option<Grant>) {
+    pub fn handle_stamp(&mut self, from: NodeId, ask: u64, mandate: Mandate, grant: Option<Grant>) {
         match &mut self.role {
             Role::Follower => {}
-            Role::Elected(_, stamp) => stamp.handle_answer(from, ask, term, grant),
-            Role::Leader(leader) => leader.handle_stamp(from, ask, term, grant),
+            Role::Elected(_, stamp) => stamp.handle_answer(from, ask, mandate, grant),
+            Role::Leader(leader) => leader.handle_stamp(from, ask, mandate, grant),
         }
     }
 
@@ -142,8 +143,9 @@ impl Home {
         if let Role::Elected(term, stamp) = &mut self.role
             && let Some(stamp) = stamp.poll(cx)
         {
-            // Nothing is acknowledged before the root knows that this home may hold data.
-            if cx.view.group(GroupId::Home(self.id)).is_some_and(|group| group.leader.is_some()) {
+            // Nothing is acknowledged before the root knows that this home may hold data, or that it has given some up.
+            let known = cx.view.group(GroupId::Home(self.id)).and_then(|group| group.leader);
+            if known.is_some_and(|(_, known)| generation(known) == generation(*term)) {
                 self.role = Role::Leader(Box::new(Leader::new(self.id, *term, stamp, self.state.get(), cx)));
             } else {
                 cx.awaiting_view = true;

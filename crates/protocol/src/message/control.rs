@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::activity::Activity;
 use crate::ceiling::Promised;
 use crate::copies::Voice;
+use crate::disk::Position;
+use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::lease::Lease;
 use crate::orders::Order;
@@ -21,7 +23,8 @@ pub enum RootRequest {
     AskStamp { ask: u64, epoch: Option<Epoch>, above: Time },
     /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
     /// [admit](View::admits) the sender.
-    Join { name: String, view_version: u64, purpose: Purpose },
+    /// A sender that is not of the root's history gets only `Hearsay`.
+    Join { name: String, history: History, view_version: u64, purpose: Purpose },
     /// Ends the sender's epoch. Not answered.
     Leave(Epoch),
     /// Answered by `Beaten`.
@@ -41,7 +44,7 @@ pub enum RootReply {
     /// The replica's term when the ask reached it; the leader adds a grant.
     Stamp {
         ask: u64,
-        term: Term,
+        mandate: Mandate,
         grant: Option<Grant>,
     },
     Joined {
@@ -56,16 +59,23 @@ pub enum RootReply {
     },
     Pulse(Pulse),
     CellPulse(Pulse),
-    /// From a node that does not lead the root: its own copy of the view, which names nodes that the asker's may not.
+    /// The sender's own copy of the view, which names a history or nodes that the asker's does not.
     Hearsay(Box<View>),
+}
+
+/// The term that a replica of the root is in, and the entry that admits it. A twin may still report a term that is over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mandate {
+    pub term: Term,
+    pub admitted_at: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub stamp: Promised,
     pub lease: Lease,
-    /// A majority of these must report the leader's term before the grant is believed.
-    pub voters: smallvec::SmallVec<[NodeId; 6]>,
+    /// A majority of these, each as admitted by this entry, must report the leader's term before the grant is believed.
+    pub voters: Vec<(NodeId, Option<Position>)>,
     pub view_version: u64,
     pub map_version: u64,
     /// The asker's epoch has ended.
@@ -99,6 +109,8 @@ pub struct Readers {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub view_version: u64,
+    /// The sender's process, until it has seen that registered.
+    pub unregistered: Option<ProcessId>,
     pub led: Vec<Led>,
 }
 
@@ -119,6 +131,7 @@ pub struct Led {
     pub group: GroupId,
     pub term: Term,
     pub members: Vec<NodeId>,
+    pub changed_at: Position,
     /// The members that are not fit voters in step with the log.
     pub behind: Vec<NodeId>,
     /// Every try that this home has prepared, or will, with a lower proposal is durably decided here.

@@ -16,11 +16,13 @@ pub use replication::*;
 pub use section::*;
 use serde::{Deserialize, Serialize};
 
+use crate::forcing::Survivor;
 use crate::ids::{GroupId, HomeId, NodeId, Term};
 use crate::status::NodeStatus;
+use crate::view::View;
 
 /// Raised whenever the encoding of a message changes.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
 /// The most that one try may write, in bytes of packed ops over all its homes.
 pub const MAX_TRY_BYTES: usize = 60 << 20;
 /// No encoded message is longer.
@@ -47,9 +49,9 @@ pub enum Message {
         with_view: bool,
     },
     Status(Box<NodeStatus>),
-    /// The operator's word that the group goes on from this replica's log alone, whatever is lost. Ignored
-    /// unless the replica is still in this term and has no leader.
-    Force(GroupId, Term),
+    /// The operator's word that the root goes on from this replica's log alone, whatever is lost, and with what the nodes
+    /// still knew. Homes are forced by an [order](crate::orders::Step::Force).
+    ForceRoot(Survivor, Box<View>),
     /// Other messages, on their way through the cells of a large cluster.
     Parcel(Parcel),
     /// From a node that cannot reach the home's leader: the receiver sends this to the home's replicas.

@@ -5,21 +5,21 @@ use serde::{Deserialize, Serialize};
 
 use super::{CompareMessage, RepairMessage};
 use crate::disk::{Entry, Members, Position};
+use crate::identity::Incarnation;
 use crate::ids::{GroupId, NodeId, Term};
-
-/// One life of one replica: drawn at random when it starts, so that no disk can repeat it.
-pub type Life = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaMessage {
     pub group: GroupId,
-    #[serde(with = "postcard::fixint::le")]
-    pub from_life: Life,
-    /// The receiver's life as the sender knows it. What was meant for another life is dropped.
-    #[serde(with = "postcard::fixint::le")]
-    pub to_life: Life,
-    /// In a request for a vote, the receiver's ballot as the sender last heard it; otherwise the sender's.
-    pub ballot: u64,
+    pub from: Incarnation,
+    /// What was meant for another incarnation is dropped.
+    pub to: Incarnation,
+    /// The entry by which the sender is admitted, once it has flushed that.
+    pub admitted_at: Option<Position>,
+    /// The sender's next batch for its disk, and the latest that it has seen from `to`. A process whose machine was put back to
+    /// a snapshot finds that it was seen further on than it is.
+    pub batch: u64,
+    pub seen_batch: u64,
     pub condition: Condition,
     pub body: ReplicaBody,
 }
@@ -27,16 +27,18 @@ pub struct ReplicaMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaBody {
     Raft(RaftMessage),
-    /// From a replica that has restarted: how far has the group got? The receiver first moves to `term`, if it is behind.
+    /// From a replica that is not admitted, or that has too few admitted peers. With a candidacy, it asks for a vote.
     Probe {
         round: u64,
-        term: Term,
+        candidacy: Option<Candidacy>,
+        /// The candidate counts the receiver among the members, so it needs it to have a replica.
+        to_member: bool,
     },
     Account {
         round: u64,
-        account: Account,
+        account: Box<Account>,
     },
-    /// Only tells the receiver the sender's life and ballot.
+    /// Only tells the receiver the sender's incarnation.
     Hello,
     /// Part of a copy of the leader's state. The last part says where in the log the copy stands.
     Copy {
@@ -86,30 +88,35 @@ pub struct Condition {
     pub disk_low: bool,
 }
 
-/// A replica's answer to a probe.
+/// A replica's standing in a recovery election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidacy {
+    pub term: Term,
+    pub last: Position,
+}
+
+/// The answer to a probe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub term: Term,
     pub last: Position,
-    pub applied: u64,
-    pub members: Members,
-    pub leads: bool,
-    /// From a leader: the members changed so lately that a candidate could still win by the old ones' votes.
-    pub members_are_new: bool,
-    /// It has caught up since it last started.
-    pub confirmed: bool,
+    pub applied: Position,
+    pub admitted_at: Option<Position>,
+    /// The voters as the sender counts them, each with the entry that admits it. Empty if the sender cannot stand.
+    pub voters: Vec<(NodeId, Option<Position>)>,
+    /// It has stood in several ordinary elections since it last had a leader.
+    pub stands_in_vain: bool,
     /// Its disk was empty or damaged, and it has not caught up since.
     pub blank: bool,
-    /// Its node knows that the root has served, whatever the disks now hold.
-    pub founded: bool,
-    pub signpost: Option<Signpost>,
-    /// From a replica of the root: the version of the view that its log has built.
+    /// The term in which it has voted for the asker, durably.
+    pub voted_in: Option<Term>,
+    /// The last change of members that its node has heard of.
+    pub changed_at: Position,
+    /// Its node knows that the group may have acknowledged something, whatever the disks now hold.
+    pub has_served: bool,
+    /// How many nodes its node knows of.
+    pub nodes: u32,
     pub view_version: u64,
-}
-
-/// Where a group's replicas were, by a view that its node had from the root itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signpost {
-    pub view_version: u64,
-    pub members: Vec<NodeId>,
+    /// See [`Registration::version`](crate::identity::Registration::version).
+    pub registered_at: Option<u64>,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::ids::{GroupId, Peer};
-use crate::message::{Message, RootReply, RootRequest, Signpost};
+use crate::message::{Message, RootReply, RootRequest};
 use crate::orders::{Duty, Step};
 
 const CALL_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,7 +18,7 @@ impl Node {
     /// None unless it is this node's turn.
     fn has_restarted(&self) -> Option<bool> {
         let Duty::Restarting { since } = self.cx.view.duty(self.cx.me()) else { return None };
-        Some(self.first_version? >= since)
+        Some(self.cx.registered_at? >= since)
     }
 
     /// Has its replicas hand over, as an unfit node's do.
@@ -30,22 +30,6 @@ impl Node {
         if let (Some(true), Some(leader)) = (self.has_restarted(), self.root_leader) {
             let order = self.cx.view.order(vec![Step::Assign(self.cx.me(), Duty::Serving)]);
             self.cx.send(Peer::Node(leader), Message::ToRoot(RootRequest::Order(order)));
-        }
-    }
-
-    /// For the driver to keep on the disk, as the next start's [`Config::signpost`](super::Config::signpost).
-    pub fn signpost(&self) -> Option<&Signpost> {
-        self.cx.config.signpost.as_ref()
-    }
-
-    /// This node may once have held the root, on a disk that has since been wiped or put back. The root sends it no log
-    /// any more, so this is how it catches up.
-    pub(super) fn note_root_elsewhere(&mut self) {
-        let cx = &mut self.cx;
-        let Some(signpost) = cx.signpost_by_view(GroupId::Root) else { return };
-        let known = cx.config.signpost.as_ref().map_or(&self.founders, |known| &known.members);
-        if signpost.members != *known && !signpost.members.contains(&cx.me()) {
-            cx.config.signpost = Some(signpost);
         }
     }
 

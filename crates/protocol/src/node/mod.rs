@@ -6,6 +6,8 @@
 
 mod duty;
 mod health;
+mod hosting;
+mod identity;
 mod post;
 mod restore;
 mod upkeep;
@@ -20,17 +22,18 @@ use self::health::Health;
 use self::post::Post;
 use self::upkeep::Upkeep;
 use crate::ceiling::Promised;
-pub use crate::context::Config;
 use crate::context::Context;
+pub use crate::context::{Config, Ending};
 use crate::disk::{DiskEvent, DiskOp, Record};
 pub use crate::home::Chore;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
-use crate::message::{BEAT_INTERVAL, HomeRequest, Led, Message, Pulse, Report, RootReply, RootRequest, Way};
+use crate::message::{
+    BEAT_INTERVAL, HomeRequest, Led, Mandate, Message, Pulse, Report, RootReply, RootRequest, Way,
+};
 pub use crate::replica::{CONTRADICTION, DIFFERENCE};
-use crate::replica::{Machine, Replica, Stored, answer_as_absent, offer_nothing};
-use crate::stamps::StampAsk;
+use crate::replica::{Machine, Replica};
 use crate::status::NodeStatus;
-use crate::time::{Now, Time};
+use crate::time::Now;
 use crate::view::{View, ViewUpdate};
 
 const TICK: Duration = Duration::from_millis(25);
@@ -47,14 +50,10 @@ pub struct Node {
     /// The driver's clock at the last call.
     driver_now: Now,
     tick_at: Now,
-    /// Proves the view fresh, once, after the start.
-    first_stamp: StampAsk,
-    /// The view's version then.
-    first_version: Option<u64>,
-    /// The view version, and whether it was fresh, when the replicas were last matched to it.
-    hosted_for: Option<(u64, bool)>,
-    /// The root's first members.
-    founders: Vec<NodeId>,
+    /// The version of the view, and the registration, when the replicas were last matched to them.
+    hosted_for: Option<(u64, Option<u64>)>,
+    /// For each home, the generation of the last order to force it on that this node has turned down or carried out.
+    void_forces: BTreeMap<HomeId, u64>,
     root_leader: Option<NodeId>,
     /// Where somebody else last said that the root's leader is.
     root_hint: Option<NodeId>,
@@ -71,17 +70,15 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(mut cx: Context, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
+    fn new(cx: Context, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
         Node {
-            first_stamp: StampAsk::new(Time::ZERO, &mut cx),
             post: Post::new(&cx),
-            first_version: None,
-            founders: cx.view.root.members.clone(),
             cx,
             replicas,
             driver_now: now,
             tick_at: Now::ZERO,
             hosted_for: None,
+            void_forces: BTreeMap::new(),
             root_leader: None,
             root_hint: None,
             root_heard_at: Now::ZERO,
@@ -125,12 +122,7 @@ impl Node {
                 if node as usize >= self.cx.view.nodes.len() {
                     self.root_hint = Some(node);
                 }
-                if let Some(replica) = self.replicas.get_mut(&message.group) {
-                    replica.handle_message(node, *message, &mut self.cx);
-                } else {
-                    answer_as_absent(node, &message, &mut self.cx);
-                    offer_nothing(node, &message, &mut self.cx);
-                }
+                self.handle_replica_message(node, *message);
             }
             (_, Message::ToRoot(request)) => self.handle_root_request(from, request),
             (Peer::Node(node), Message::FromRoot(reply)) => self.handle_root_reply(node, reply),
@@ -156,11 +148,7 @@ impl Node {
             (_, Message::AskStatus { with_view }) => {
                 self.cx.send(from, Message::Status(Box::new(self.status(with_view))));
             }
-            (_, Message::Force(group, term)) => {
-                if let Some(replica) = self.replicas.get_mut(&group) {
-                    replica.force(term, &mut self.cx);
-                }
-            }
+            (_, Message::ForceRoot(survivor, salvaged)) => self.force_root(&survivor, salvaged),
             _ => {}
         }
     }
@@ -201,12 +189,12 @@ impl Node {
             RootRequest::AskStamp { above, .. }
                 if matches!(from, Peer::Compute(_))
                     && replica.machine.as_root().is_some_and(|root| root.is_wild(above)) => {}
-            RootRequest::AskStamp { ask, epoch, above } if replica.is_confirmed() => {
-                let (term, seat) = (replica.term(), replica.seat(&self.cx));
+            RootRequest::AskStamp { ask, epoch, above } => {
+                let Some(admitted_at) = replica.admitted_at() else { return };
+                let (mandate, seat) = (Mandate { term: replica.term(), admitted_at }, replica.seat(&self.cx));
                 let grant = replica.machine.as_root().and_then(|root| root.grant(epoch, above, &seat));
-                self.cx.send(from, Message::FromRoot(RootReply::Stamp { ask, term, grant }));
+                self.cx.send(from, Message::FromRoot(RootReply::Stamp { ask, mandate, grant }));
             }
-            RootRequest::AskStamp { .. } => {}
             _ => match replica.machine.as_root().filter(|root| root.is_serving()) {
                 Some(root) => root.handle_request(from, request, &mut self.cx),
                 None => {
@@ -232,14 +220,13 @@ impl Node {
 
     fn handle_root_reply(&mut self, from: NodeId, reply: RootReply) {
         match reply {
-            RootReply::Stamp { ask, term, grant } => {
+            RootReply::Stamp { ask, mandate, grant } => {
                 for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
-                    home.handle_stamp(from, ask, term, grant.clone());
+                    home.handle_stamp(from, ask, mandate, grant.clone());
                 }
                 if let Some(post) = &mut self.post {
-                    post.relay.handle_stamp(from, ask, term, grant.clone(), &self.cx);
+                    post.relay.handle_stamp(from, ask, mandate, grant.clone(), &self.cx);
                 }
-                self.first_stamp.handle_answer(from, ask, term, grant);
             }
             RootReply::Hearsay(view) => self.update_view(&ViewUpdate::Whole(view)),
             RootReply::Pulse(pulse) => self.handle_pulse(from, &pulse),
@@ -252,6 +239,7 @@ impl Node {
         self.post.iter_mut().for_each(|post| post.relay.note_update(update, &self.cx));
         if self.cx.view.update(update) {
             self.post.iter_mut().for_each(|post| post.router.follow_view(&self.cx.view, self.cx.now));
+            self.take_note_of_view();
         }
     }
 
@@ -269,7 +257,10 @@ impl Node {
     pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
         self.set_clock(now);
         self.post.iter_mut().for_each(|post| post.router.handle_link_down(peer, self.cx.now));
-        self.suspect(peer);
+        // Whoever first learns the history's name closes its connections, and that is no reason for an election.
+        if self.cx.note.history.is_founded() {
+            self.suspect(peer);
+        }
     }
 
     fn suspect(&mut self, peer: Peer) {
@@ -316,13 +307,15 @@ impl Node {
             self.post.iter_mut().for_each(|post| post.router.tick(self.cx.now));
         }
         loop {
-            self.cx.awaiting_view = false;
-            self.cx.view_is_fresh = self.cx.view_is_fresh || self.first_stamp.poll(&mut self.cx).is_some();
-            self.first_version = self.first_version.or(self.cx.view_is_fresh.then_some(self.cx.view.version));
+            self.cx.awaiting_view = !self.cx.is_registered();
             self.host_replicas();
-            for replica in self.replicas.values_mut() {
-                replica.advance(tick, &mut self.cx);
+            self.force_homes();
+            for (group, replica) in &mut self.replicas {
+                if self.cx.takes_part_in(*group) {
+                    replica.advance(tick, &mut self.cx);
+                }
             }
+            self.follow_own_root();
             self.announce_leaders();
             self.report();
             self.advance_relay();
@@ -337,6 +330,10 @@ impl Node {
         self.cut_batch();
         self.end_doubt_once_healed();
         self.send_parcels();
+        if self.cx.ending.is_some() {
+            self.cx.messages.clear();
+            self.cx.disk_ops.clear();
+        }
     }
 
     fn cut_batch(&mut self) {
@@ -374,36 +371,6 @@ impl Node {
         self.inquirers.retain(|_, asked_at| cx.now < *asked_at + Duration::from_secs(1));
     }
 
-    /// Starts and drops replicas as the view says, and replaces those of a history that was given up.
-    fn host_replicas(&mut self) {
-        let cx = &mut self.cx;
-        let view_now = Some((cx.view.version, cx.view_is_fresh));
-        if self.hosted_for == view_now && !self.replicas.values().any(|replica| replica.obsolete) {
-            return;
-        }
-        self.hosted_for = view_now;
-        self.replicas.retain(|&group, replica| {
-            if let Some((_, term)) = cx.view.group(group).and_then(|group| group.leader) {
-                replica.shares_history(term);
-            }
-            // An old view must not make a node throw away a replica that it was given later.
-            // The root's is small, and kept for good: its log is what stops the former members going on by themselves.
-            let moved_away =
-                group != GroupId::Root && cx.view_is_fresh && !cx.hosts(group).contains(&cx.me());
-            if moved_away || replica.obsolete {
-                tracing::info!(%group, moved_away, "dropping a replica");
-                replica.stop(cx);
-                cx.records.push(Record::Drop { group });
-            }
-            !moved_away && !replica.obsolete
-        });
-        let hosted = cx.view.groups().filter(|(_, group)| group.hosts().any(|node| node == cx.config.id));
-        for group in hosted.map(|(group, _)| group).collect::<Vec<_>>() {
-            self.replicas.entry(group).or_insert_with(|| Replica::start(Stored::blank(group, cx), cx));
-        }
-        self.note_root_elsewhere();
-    }
-
     fn announce_leaders(&mut self) {
         self.inquirers.retain(|&(group, peer), _| {
             let serving = self.replicas.get(&group).and_then(Replica::serving);
@@ -432,6 +399,7 @@ impl Node {
                 group,
                 term,
                 members,
+                changed_at: replica.members().changed_at,
                 behind: replica.behind(&self.cx),
                 settled_below: Promised::NOTHING,
                 load: Vec::new(),
@@ -443,7 +411,8 @@ impl Node {
             }
             Some(led)
         });
-        let report = Report { view_version: self.cx.view.version, led: led.collect() };
+        let unregistered = (!self.cx.is_registered()).then_some(self.cx.process);
+        let report = Report { view_version: self.cx.view.version, unregistered, led: led.collect() };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
             None => self.tell_root(RootRequest::Report(report)),
@@ -472,7 +441,8 @@ impl Node {
 
     /// When to run the next round if nothing arrives, by the driver's clock.
     pub fn next_wake(&self) -> Now {
-        let replicas = self.replicas.values().filter_map(|replica| replica.next_wake(&self.cx));
+        let replicas = self.replicas.iter().filter(|(group, _)| self.cx.takes_part_in(**group));
+        let replicas = replicas.filter_map(|(_, replica)| replica.next_wake(&self.cx));
         let hurried = self.cx.awaiting_view.then(|| self.report_at());
         let post = self.post.as_ref().and_then(|post| post.relay.gathers_until());
         self.driver_now
@@ -503,6 +473,8 @@ impl Node {
     pub fn status(&self, with_view: bool) -> NodeStatus {
         let mut status = NodeStatus {
             node: self.cx.me(),
+            process: self.cx.process,
+            history: self.cx.note.history.clone(),
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
             disk_low: self.cx.disk_low,
             scrub: self.upkeep.scrub,
@@ -512,6 +484,9 @@ impl Node {
         };
         if let Some(Machine::Root(root)) = self.replicas.get(&GroupId::Root).map(|replica| &replica.machine) {
             root.describe(&mut status);
+            if let Some(view) = status.view.as_mut().filter(|view| view.version < root.view().version) {
+                (**view).clone_from(root.view());
+            }
         }
         status
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::Node;
 use crate::context::{Config, Context};
 use crate::disk::{Record, Remains, Replay};
+use crate::identity::Kinship;
 use crate::ids::GroupId;
 use crate::replica::{Replica, Stored};
 use crate::space::PageNo;
@@ -32,9 +33,10 @@ impl Restore {
     }
 
     pub fn finish(mut self, now: Now) -> Node {
+        self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
         for group in self.spoilt {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
-            self.cx.config.founded = true;
+            self.cx.has_remains = true;
             self.groups.insert(group, Stored::senseless(group, &self.cx));
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
@@ -43,10 +45,17 @@ impl Restore {
     }
 }
 
+/// The note may be lost, or behind the log.
+fn recall_history(stored: &Stored, cx: &mut Context) {
+    if matches!(cx.note.history.kinship(stored.history()), Kinship::Later | Kinship::Unrelated) {
+        cx.note.history.clone_from(stored.history());
+    }
+}
+
 impl Replay for Restore {
     fn end_is_unknown(&mut self) {
         self.cx.disk_in_doubt = true;
-        self.cx.config.founded = true;
+        self.cx.has_remains = true;
     }
 
     fn record(&mut self, record: Record) {
@@ -86,7 +95,8 @@ impl Replay for Restore {
         let lost = self.lost_pages.remove(&group).unwrap_or_default();
         let has_checkpoint = !self.spoilt.remove(&group);
         tracing::warn!(%group, has_checkpoint, lost_pages = lost.len(), "the disk's copy is damaged, and is kept until it is repaired");
-        self.cx.config.founded |= remains.outline.last.index > 0;
+        self.cx.has_remains |= remains.outline.last.index > 0;
+        self.groups.get(&group).inspect(|stored| recall_history(stored, &mut self.cx));
         let salvaged = self.groups.remove(&group).map(|stored| (stored, lost));
         self.groups.insert(group, Stored::set_aside(group, remains, salvaged, &self.cx));
     }

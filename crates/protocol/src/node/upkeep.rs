@@ -43,7 +43,7 @@ impl Node {
         if !cx.disk_in_doubt {
             return;
         }
-        if !cx.view_is_fresh || self.replicas.values().any(|replica| replica.is_damaged()) {
+        if !cx.is_registered() || self.replicas.values().any(|replica| replica.is_damaged()) {
             self.upkeep.healed_batch = None;
         } else if *self.upkeep.healed_batch.get_or_insert(cx.batch - 1) <= self.upkeep.flushed_batch {
             cx.disk_in_doubt = false;

@@ -4,7 +4,7 @@
 //! where the last one stopped, and a command can tell when nothing is left to do. In order of urgency:
 //!
 //! 1. Replicas leave the nodes that are gone or draining.
-//! 2. The root is kept at its size, and on its founders ([`root`]).
+//! 2. The root is kept at its size, and if it can be, on its first nodes ([`root`]).
 //! 3. Replicas, and then preferred leaders, are spread evenly ([`spread`]).
 //!
 //! A step only changes what is *wanted*. The group's leader adds the newcomer before it drops anyone.
@@ -31,7 +31,7 @@ pub enum Presence {
     Gone,
     Silent,
     Up,
-    /// Up for long enough to be given work that could stay where it is.
+    /// Up for long enough to be given work that could stay where it is, and it has noted the operator's last order.
     Steady,
 }
 
@@ -162,21 +162,19 @@ impl<'a> Plan<'a> {
 
     /// Replicas that are gone come before those that still serve.
     fn evacuate(&self) -> Option<Change> {
-        let must_go = |id, node| {
-            !self.view.duty(node).stays()
-                || self.presence(node) == Presence::Gone && !self.is_pinned(id, node)
-        };
+        let must_go = |node| !self.view.duty(node).stays() || self.presence(node) == Presence::Gone;
         let groups = self.view.groups();
         let groups =
             groups.filter(|(_, group)| self.is_led(group) && (self.may_start() || group.is_moving()));
         let leavers = groups.flat_map(|(id, group)| group.wanted.iter().map(move |&node| (id, group, node)));
-        let mut leavers: Vec<_> = leavers.filter(|&(id, _, node)| must_go(id, node)).collect();
+        let mut leavers: Vec<_> = leavers.filter(|&(.., node)| must_go(node)).collect();
         leavers.sort_by_key(|&(.., node)| self.presence(node) >= Presence::Up);
         leavers.into_iter().find_map(|(id, group, leaver)| {
             let mut replicas = without(&group.wanted, leaver);
             // Only a group that had to share a machine may go on sharing one.
             replicas.push(self.heir(group, &replicas, self.shared(leaver, &replicas).0)?);
-            Some(Change::Wanted { group: id, replicas })
+            (id != GroupId::Root || self.root_may_move_to(&replicas))
+                .then_some(Change::Wanted { group: id, replicas })
         })
     }
 

@@ -1,12 +1,6 @@
 //! Placing the root.
 //!
-//! A node that starts with no replica of the root knows only the cluster file, so if every *founder* (a node that
-//! the file gives the root to) had lost its replica, they would together start a second root. So repair always
-//! leaves the root on a majority of the founders, and a founder that comes back gets its replica back.
-//!
-//! The operator may drain them all. A node that has seen an order remembers that the root exists, which serves the
-//! same end: see [`Config::founded`](crate::node::Config::founded). A second root needs an answer from every founder,
-//! so once one has been removed, repair need not spare the others.
+//! Its first nodes, the *founders*, are where a new program or node looks first. So a founder that comes back gets its replica back.
 
 use super::{Plan, Presence, without};
 use crate::ids::{GroupId, NodeId};
@@ -14,13 +8,12 @@ use crate::layout::root_size;
 use crate::view::Change;
 
 impl Plan<'_> {
-    pub(super) fn is_pinned(&self, group: GroupId, node: NodeId) -> bool {
-        let left = || self.founders.iter().filter(|node| self.view.root.wanted.contains(node)).count();
-        let all_stay = || self.founders.iter().all(|&founder| self.view.duty(founder).stays());
-        group == GroupId::Root
-            && self.founders.contains(&node)
-            && all_stay()
-            && left() <= self.founders.len() / 2 + 1
+    /// A lone voter that comes back with an old disk asks the nodes that it knew then whether the root has grown. So before it
+    /// grows, the nodes that were there before a newcomer must have noted that one.
+    pub(super) fn root_may_move_to(&self, replicas: &[NodeId]) -> bool {
+        let newest = replicas.iter().copied().max().unwrap_or(0);
+        self.view.root.wanted.len() > 1
+            || self.view.staying().all(|node| node >= newest || self.presence(node) == Presence::Steady)
     }
 
     pub(super) fn tend_root(&self) -> Option<Change> {
@@ -28,7 +21,7 @@ impl Plan<'_> {
             return None;
         }
         let replicas = self.resize_root().or_else(|| self.bring_back_founder())?;
-        Some(Change::Wanted { group: GroupId::Root, replicas })
+        self.root_may_move_to(&replicas).then_some(Change::Wanted { group: GroupId::Root, replicas })
     }
 
     /// To the size that `init` would give it on the nodes that stay.

@@ -138,6 +138,10 @@ impl Replica {
         cx: &mut Context,
     ) {
         let group = self.group;
+        // A copy, or what mends a damaged log, holds state that is nowhere else on the disk.
+        if self.needs_base || at.index > self.raft.raft.raft_log.persisted {
+            self.base_batch = cx.batch;
+        }
         self.end_damage();
         cx.records.push(Record::Base { group, file, at, members });
         cx.records

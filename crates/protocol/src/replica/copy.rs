@@ -220,9 +220,10 @@ impl Replica {
     }
 
     pub(super) fn handle_copy(&mut self, from: NodeId, part: Part, cx: &mut Context) {
-        if !self.shares_history(part.term) || !self.knows_floor() || part.term < self.term() {
+        if !self.shares_history(part.term) || part.term < self.term() {
             return;
         }
+        self.has_rejoined = true;
         let is_current = |inbound: &Inbound| inbound.copy == part.copy;
         if part.number == 0 && !self.inbound.as_ref().is_some_and(is_current) {
             self.abandon_inbound(cx);
@@ -320,6 +321,7 @@ impl Replica {
         self.abandon_checkpoint(cx);
         self.machine = machine;
         self.members = members.clone();
+        self.pending_members = None;
         self.raft.mut_store().reset(at);
 
         self.raft.raft.raft_log.applied = at.index;

@@ -13,13 +13,14 @@ use super::codec::raft_id;
 use super::{PeerState, Replica, Seat};
 use crate::context::{Ailment, Context};
 use crate::ids::NodeId;
+use crate::message::ReplicaBody;
 use crate::time::Now;
 
 const STAGGER: Duration = Duration::from_millis(40);
-/// A new group is in no hurry, and would have to hand over if it elected another than its first choice.
-const NEW_GROUP_STAGGERS: u32 = 10;
+/// Split votes seldom come this often in a row, so then the voters cannot hear each other.
+const ELECTIONS_IN_VAIN: u32 = 4;
 const HEARTBEATS_PER_FAILOVER: u32 = 10;
-/// Followers otherwise never talk to each other, and would start an election with stale ballots.
+/// Followers otherwise never talk to each other, and would not know of each other's restarts.
 const GREETING_INTERVAL: Duration = Duration::from_secs(1);
 /// A failed hand-over refuses prepares while it lasts, so it is kept short and not soon repeated.
 const HAND_OVER_LIMIT: Duration = Duration::from_millis(200);
@@ -84,16 +85,22 @@ impl Replica {
     /// Somebody is standing, maybe this replica: gives that election time to finish.
     pub(super) fn wait_for_election(&mut self, cx: &mut Context) {
         let patience = STAGGER * 3 * (self.election.attempts.min(8) + 1);
-        let deference =
-            if self.last().index == 0 { self.stagger(cx) * NEW_GROUP_STAGGERS } else { Duration::ZERO };
-        self.election.stand_at =
-            cx.now + deference + patience + patience.mul_f64((cx.random() % 100) as f64 / 200.0);
+        self.election.stand_at = cx.now + patience + patience.mul_f64((cx.random() % 100) as f64 / 200.0);
     }
 
-    pub(super) fn begin_standing(&mut self, leaderless: bool, cx: &Context) {
-        let wait = if leaderless && !self.has_live_leader(cx) { Duration::ZERO } else { cx.failover() };
-        let staggers = if self.last().index == 0 { NEW_GROUP_STAGGERS } else { 2 };
-        self.election.stand_at = cx.now + wait + self.stagger(cx) * staggers;
+    /// This replica has just been admitted.
+    pub(super) fn begin_standing(&mut self, cx: &Context) {
+        let wait = if self.members.voters == [cx.me()] { Duration::ZERO } else { cx.failover() };
+        self.election.stand_at = self.election.stand_at.max(cx.now + wait + self.stagger(cx));
+    }
+
+    pub(super) fn stands_in_vain(&self) -> bool {
+        self.election.attempts > ELECTIONS_IN_VAIN && !self.is_leader()
+    }
+
+    pub(super) fn forget_leader(&mut self) {
+        self.election.attempts = 0;
+        self.election.leader_heard = None;
     }
 
     pub fn handle_link_down(&mut self, node: NodeId, cx: &Context) {
@@ -124,7 +131,8 @@ impl Replica {
 
     pub(super) fn stands_at(&self, cx: &Context) -> Option<Now> {
         let log = &self.raft.raft.raft_log;
-        let eligible = self.is_confirmed() && self.members.all().any(|node| node == cx.me());
+        let is_admitted = self.is_confirmed() && self.admitted_at == self.own_entry(cx);
+        let eligible = is_admitted && self.members.all().any(|node| node == cx.me());
         let deference = cx.failover() * if self.members.voters.contains(&cx.me()) { 0 } else { 3 };
         (eligible && !self.is_leader() && log.persisted == log.last_index())
             .then_some(self.election.stand_at + deference)
@@ -143,7 +151,10 @@ impl Replica {
         }
         if tick && cx.now >= self.election.greet_at {
             self.election.greet_at = cx.now + GREETING_INTERVAL;
-            self.greet_peers(cx);
+            let me = cx.me();
+            for &voter in self.members.voters.iter().filter(|&&voter| voter != me) {
+                self.send(voter, ReplicaBody::Hello, cx);
+            }
         }
     }
 
@@ -289,7 +300,7 @@ impl Replica {
         let voters = &self.members.voters;
         let is_low = |voter: &&NodeId| self.peers.get(voter).is_some_and(|peer| peer.disk_low);
         Seat {
-            voters: voters.iter().copied().collect(),
+            voters: self.admitted_voters().collect(),
             reconfiguring: self.raft.raft.has_pending_conf(),
             handing_over: self.raft.raft.lead_transferee.is_some(),
             out_of_room: cx.disk_low || voters.iter().filter(is_low).count() >= voters.len().div_ceil(2),

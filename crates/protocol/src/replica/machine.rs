@@ -5,6 +5,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
+use crate::disk::Position;
 use crate::home::{Home, vital_bytes, vital_chunk};
 use crate::ids::{GroupId, NodeId, Term};
 use crate::message::{Digest, Malformed, encode};
@@ -58,7 +59,8 @@ impl Batch {
 /// What a leader needs to know of its group.
 #[derive(Clone, Debug, Default)]
 pub struct Seat {
-    pub voters: smallvec::SmallVec<[NodeId; 6]>,
+    /// Each with the entry that admits it.
+    pub voters: smallvec::SmallVec<[(NodeId, Option<Position>); 5]>,
     /// A change of the configuration is in the log and not applied.
     pub reconfiguring: bool,
     /// Leadership is being handed over, so new work would only be lost.
@@ -112,7 +114,7 @@ impl Machine {
     /// This replica is elected and has applied all that earlier leaders logged.
     pub fn lead(&mut self, term: Term, cx: &mut Context) {
         match self {
-            Machine::Root(root) => root.lead(term, cx),
+            Machine::Root(root) => root.lead(cx),
             Machine::Home(home) => home.lead(term, cx),
         }
     }

@@ -1,6 +1,6 @@
 //! Moving a group's replicas to where the root wants them, one safe step at a time.
 //!
-//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes and all who stay know it.
+//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes.
 //! A voter that leaves is a learner first, so it keeps its log until the others have committed something without it.
 //! An entry that reconfigures holds the whole configuration, so applying it does not depend on what came before.
 
@@ -25,23 +25,36 @@ pub(super) fn decode(data: &[u8]) -> Members {
 
 impl Replica {
     pub(super) fn advance_membership(&mut self, cx: &mut Context) {
-        // A view that names this leader is newer than any that an earlier leader acted on. It must name the members too,
-        // since a node drops the replicas that the view does not give it.
+        // A view that names this leader is newer than any that an earlier leader acted on. It must show the last change too:
+        // a node drops the replicas that the view does not give it, and a restarted one learns the members from it.
         let known_to_root = cx.view.group(self.group).is_some_and(|group| {
-            group.leader == Some((cx.me(), self.term()))
-                && group.members.len() == self.members.all().count()
-                && self.members.all().all(|node| group.members.contains(&node))
+            group.leader == Some((cx.me(), self.term())) && group.changed_at == self.members.changed_at
         });
         cx.awaiting_view |= !known_to_root;
         if known_to_root
-            && self.raft.raft.lead_transferee.is_none()
-            && !self.raft.raft.has_pending_conf()
+            && self.may_change_members()
             && let Some(members) = self.next_members(cx)
         {
-            tracing::info!(group = %self.group, ?members, "reconfiguring");
-            self.raft.raft.pending_conf_index = self.last().index + 1;
-            self.append(entry(Position::default(), &members));
+            tracing::info!(group = %self.group, ?members.voters, ?members.learners, "reconfiguring");
+            self.append_members(members, cx);
         }
+    }
+
+    pub(super) fn may_change_members(&self) -> bool {
+        self.raft.raft.lead_transferee.is_none() && !self.raft.raft.has_pending_conf()
+    }
+
+    /// Where a leader's next entry goes.
+    pub(super) fn next_position(&self) -> Position {
+        Position { term: self.term(), index: self.last().index + 1 }
+    }
+
+    pub(super) fn append_members(&mut self, mut members: Members, cx: &Context) {
+        members.history.clone_from(&cx.note.history);
+        let entry = entry(self.next_position(), &members);
+        self.raft.raft.pending_conf_index = entry.at.index;
+        self.pending_members = Some((entry.at.index, members));
+        self.append(entry);
     }
 
     fn is_ready(&self, node: NodeId, cx: &Context) -> bool {
@@ -54,24 +67,9 @@ impl Replica {
         voters.chain(&self.members.learners).copied().collect()
     }
 
-    /// From a leader: whether a candidate may count votes by other members than these. With its disk far behind, a leader
-    /// can have announced a change that it has not yet applied.
-    pub(super) fn members_are_new(&self) -> bool {
-        let raft = &self.raft.raft;
-        let is_announced = raft.has_pending_conf() && raft.raft_log.committed >= raft.pending_conf_index;
-        self.is_leader() && (is_announced || self.applied() < self.members_known_at)
-    }
-
-    /// Whether the voter has the entry that carries the news of the last change, or this term's first if that is later.
-    fn knows_members(&self, node: NodeId) -> bool {
-        let matched = self.raft.raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
-        matched >= self.members_known_at.min(self.last().index)
-            && self.log().position(matched).is_some_and(|at| at.term == self.term())
-    }
-
     fn next_members(&self, cx: &Context) -> Option<Members> {
         let wanted = cx.wanted(self.group);
-        let Members { mut voters, mut learners } = self.members.clone();
+        let Members { mut voters, mut learners, mut admitted, history, .. } = self.members.clone();
         if let Some(unwanted) = learners.iter().position(|node| !wanted.contains(node)) {
             learners.remove(unwanted);
         } else if let Some(&new) =
@@ -80,16 +78,15 @@ impl Replica {
             learners.push(new);
         } else if let Some(ready) = learners.iter().position(|&node| self.is_ready(node, cx)) {
             voters.push(learners.remove(ready));
-        } else if learners.is_empty() && wanted.iter().all(|&node| self.knows_members(node)) {
-            // Whoever leaves drops its replica. With that, a voter that had missed the newcomers and an old disk would
-            // be the former members in full, and would go on without all that was committed since.
+        } else if learners.is_empty() {
             // A leader that is not wanted hands over first, and its successor removes it.
             let leaver = voters.iter().position(|&node| !wanted.contains(&node) && node != cx.me())?;
             learners.push(voters.remove(leaver));
         } else {
             return None;
         }
-        Some(Members { voters, learners })
+        admitted.retain(|admission| voters.contains(&admission.node) || learners.contains(&admission.node));
+        Some(Members { voters, learners, changed_at: self.next_position(), admitted, history })
     }
 
     /// Steps down, having told the followers what is committed.
@@ -99,7 +96,8 @@ impl Replica {
         self.raft.raft.become_follower(term, 0);
     }
 
-    pub(super) fn reconfigure(&mut self, members: Members) {
+    pub(super) fn reconfigure(&mut self, at: Position, members: Members) {
+        self.pending_members.take_if(|(index, _)| *index <= at.index);
         // A replica can be elected with its own removal in its log, and Raft cannot go on leading without it.
         if self.is_leader() && members.voters.iter().all(|&voter| raft_id(voter) != self.raft.raft.id) {
             self.leave_it_to_the_voters();
@@ -116,10 +114,8 @@ impl Replica {
             let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
             self.raft.apply_conf_change(&change).expect("a single step keeps a voter");
         }
-        // A follower learns that an entry is committed from a later one.
         if self.is_leader() {
-            self.append(Entry { at: Position::default(), reconfigures: false, data: Default::default() });
-            self.members_known_at = self.last().index;
+            self.welcome_newcomers(at);
         }
     }
 }

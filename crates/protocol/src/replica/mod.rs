@@ -2,7 +2,9 @@
 //!
 //! The library decides what is committed and who may lead. Around it:
 //!
-//! - [`recovery`]: after a start, finding out from its peers' [`accounts`] how far the group had got, before taking part
+//! - [`admission`]: which incarnation of each member counts, and how a leader admits one that has restarted
+//! - [`recovery`]: the unanimous election by which a group goes on when too few of those are left
+//! - [`force`]: the operator's last resort
 //! - [`election`]: when to stand, when to step down, and whom to hand over to
 //! - [`membership`]: moving replicas to where the root wants them
 //! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
@@ -11,12 +13,13 @@
 //! The library is never ticked. Its timers are ours, so a seed replays exactly and a closed connection can
 //! cut a timeout short.
 
-mod accounts;
+mod admission;
 mod checkpoint;
 mod codec;
 mod compare;
 mod copy;
 mod election;
+mod force;
 mod log;
 mod machine;
 mod membership;
@@ -31,7 +34,7 @@ pub use compare::DIFFERENCE;
 pub(crate) use machine::{Batch, Machine, Seat, StreamId, Streamed};
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
-pub(crate) use recovery::{answer_as_absent, generation};
+pub(crate) use recovery::answer_as_absent;
 pub(crate) use repair::offer_nothing;
 pub(crate) use stored::Stored;
 
@@ -43,15 +46,17 @@ use self::election::Election;
 use self::log::Log;
 use self::recovery::Recovery;
 use self::repair::{Damage, Lender};
-use crate::context::Context;
+use crate::context::{Context, Ending};
 use crate::disk::{DiskEvent, Entry, Members, Position, Record};
+use crate::identity::Incarnation;
 use crate::ids::{GroupId, NodeId, Peer, Term};
-use crate::message::{Condition, Life, Message, RaftMessage, ReplicaBody, ReplicaMessage};
+use crate::message::{Condition, Message, RaftMessage, ReplicaBody, ReplicaMessage};
 use crate::planted::{Bug, planted};
 use crate::rhythm::Rhythm;
 use crate::space::PAGE_BYTES;
 use crate::status::{ReplicaStatus, Standing};
 use crate::time::Now;
+use crate::view::GroupView;
 
 /// Together these bound what a leader has on its way to one follower.
 const MAX_APPENDS_IN_FLIGHT: usize = 256;
@@ -63,21 +68,22 @@ pub const CONTRADICTION: &str = "a try was decided both ways";
 
 pub(crate) struct Replica {
     group: GroupId,
-    life: Life,
-    /// Raised whenever a peer restarts. A request for a vote counts only if it names the present value.
-    ballot: u64,
+    incarnation: Incarnation,
+    /// The flushed entry that admits this incarnation. Until there is one it does not vote.
+    admitted_at: Option<Position>,
     raft: RawNode<Log>,
     /// As of the last applied entry.
     members: Members,
-    /// In a leader: once this entry is committed, whoever can still be elected knows of `members`.
-    members_known_at: u64,
+    /// The last change in the log and its index, unless that is applied.
+    pending_members: Option<(u64, Members)>,
     pub machine: Machine,
     /// The term in which the machine was told to lead, while it does.
     leading: Option<Term>,
-    /// None once this replica is confirmed.
-    recovery: Option<Recovery>,
-    /// The batch that records the confirmation. Until it is flushed, a crash would undo it.
-    confirmed_batch: u64,
+    recovery: Recovery,
+    /// It has voted, or heard from a leader, since it started. So its group goes on without whatever its disk has lost.
+    has_rejoined: bool,
+    /// Until this batch is flushed, the disk lacks state that Raft takes to be there.
+    base_batch: u64,
     /// The disk was empty or damaged, and this replica has not been confirmed since.
     blank: bool,
     /// The disk does not hold this replica's state, and nothing is logged before a new base.
@@ -107,8 +113,10 @@ pub(crate) struct Replica {
 
 #[derive(Debug, Default)]
 struct PeerState {
-    life: Life,
-    ballot: u64,
+    /// As of its last message.
+    incarnation: Incarnation,
+    admitted_at: Option<Position>,
+    batch: u64,
     /// When it last answered this replica as its follower.
     follower_heard: Option<Now>,
     /// No further answer to a heartbeat is shown to Raft before this.
@@ -126,11 +134,17 @@ struct PeerState {
     copied_to: Option<u64>,
 }
 
+impl PeerState {
+    fn of(incarnation: Incarnation) -> PeerState {
+        PeerState { incarnation, ..PeerState::default() }
+    }
+}
+
 /// One of Raft's outputs, waiting for the disk.
 struct Unflushed {
     batch: u64,
     ready: u64,
-    /// Addressed when Raft made them: a later life or ballot must not lend them its name.
+    /// Addressed when Raft made them: a later incarnation must not lend them its name.
     messages: Vec<(Peer, Message)>,
 }
 
@@ -157,16 +171,17 @@ impl Replica {
         log.initial = (state, members.clone());
         let mut replica = Replica {
             group,
-            life: cx.random().max(1),
-            ballot: 1,
+            incarnation: cx.new_incarnation(),
+            admitted_at: None,
             reported: log.last().index,
             raft: start_raft(cx.me(), log, applied),
             members,
-            members_known_at: 0,
+            pending_members: None,
             machine,
             leading: None,
-            recovery: (blank || !planted(Bug::OldDiskVotes)).then(Recovery::default),
-            confirmed_batch: 0,
+            recovery: Recovery::default(),
+            has_rejoined: false,
+            base_batch: 0,
             blank,
             needs_base,
             damage,
@@ -184,6 +199,12 @@ impl Replica {
             outbound: BTreeMap::new(),
             inbound: None,
         };
+        replica.pending_members = replica.unapplied_members().last();
+        if let Some(former) = replica.latest_members().admission_of(cx.me()).copied()
+            && planted(Bug::OldDiskVotes)
+        {
+            replica.incarnation = former.incarnation;
+        }
         if needs_base && replica.damage.is_none() {
             replica.write_base(None, Position::default(), replica.members.clone(), cx);
         }
@@ -200,8 +221,10 @@ impl Replica {
         self.raft.raft.term
     }
 
-    pub fn is_confirmed(&self) -> bool {
-        self.recovery.is_none()
+    /// Whether the view shows that this replica has left the group. A forced root may know only of members from before it came.
+    pub fn has_left(&self, group: &GroupView, me: NodeId) -> bool {
+        let own = self.draft_members().unwrap_or(&self.members);
+        group.hosts().all(|host| host != me) && group.changed_at >= own.changed_at
     }
 
     pub fn members(&self) -> &Members {
@@ -239,26 +262,31 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, cx: &mut Context) {
-        self.notice_life(from, message.from_life, cx);
-        let for_this_life = message.to_life == self.life;
+        let is_for_this_incarnation = message.to == self.incarnation;
+        if is_for_this_incarnation && message.seen_batch > cx.batch && !planted(Bug::OldDiskVotes) {
+            cx.ending = Some(Ending::RolledBack);
+            return;
+        }
         let peer = self.peers.entry(from).or_default();
+        if peer.incarnation != message.from {
+            *peer = PeerState::of(message.from);
+        }
+        peer.admitted_at = peer.admitted_at.max(message.admitted_at);
+        peer.batch = peer.batch.max(message.batch);
         (peer.disk_low, peer.lossy) = (message.condition.disk_low, message.condition.lossy);
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.now));
         let is_well = message.condition.fit && !message.condition.strained;
         peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.now));
-        if !matches!(message.body, ReplicaBody::Raft(_)) {
-            peer.ballot = peer.ballot.max(message.ballot);
-        }
         match message.body {
             ReplicaBody::Repair(repair) => self.handle_repair(from, repair, cx),
             _ if self.is_withdrawn(cx) => {}
             ReplicaBody::Hello => {}
-            ReplicaBody::Probe { round, term } => self.answer_probe(from, round, term, cx),
-            _ if !for_this_life => self.send(from, ReplicaBody::Hello, cx),
-            ReplicaBody::Account { round, account } => self.handle_account(from, round, account, cx),
+            ReplicaBody::Probe { .. } => self.answer_probe(from, &message, cx),
+            _ if !is_for_this_incarnation => self.send(from, ReplicaBody::Hello, cx),
+            ReplicaBody::Account { round, account } => self.handle_account(from, round, *account, cx),
             ReplicaBody::Raft(mut raft) => {
                 let compare = raft.compare.take();
-                self.handle_raft(from, raft, message.ballot, cx);
+                self.handle_raft(from, raft, cx);
                 compare.into_iter().for_each(|compare| self.handle_comparison(from, *compare, cx));
             }
             ReplicaBody::Copy { term, copy, part, bytes, end } => {
@@ -269,14 +297,20 @@ impl Replica {
         }
     }
 
-    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, ballot: u64, cx: &mut Context) {
+    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Context) {
         let all_hold = message.all_hold;
         let Some(message) = codec::incoming(message, from, cx.me()) else { return };
         let (kind, term) = (message.msg_type, message.term);
-        let peer = self.peers.entry(from).or_default();
-        if kind != MessageType::MsgRequestVote {
-            peer.ballot = peer.ballot.max(ballot);
+        if !self.shares_history(term) || !self.heeds(from, kind) {
+            return;
         }
+        // A leader names in a heartbeat only what this very incarnation has acknowledged.
+        if kind == MessageType::MsgHeartbeat && term >= self.term() && message.commit > self.last().index {
+            cx.ending = Some(Ending::RolledBack);
+            return;
+        }
+        self.has_rejoined = true;
+        let peer = self.peers.entry(from).or_default();
         if matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse) {
             peer.follower_heard = Some(cx.now);
         }
@@ -290,16 +324,7 @@ impl Replica {
             }
             peer.probe_after = cx.now + PROBE_GAP;
         }
-        let admitted = match kind {
-            MessageType::MsgRequestVote if ballot != self.ballot => false,
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-                self.may_vote_for(Position { term: message.log_term, index: message.index })
-            }
-            MessageType::MsgTimeoutNow => self.is_confirmed(),
-            MessageType::MsgAppend if cx.disk_behind => false,
-            _ => self.knows_floor(),
-        };
-        if !self.shares_history(term) || !admitted {
+        if kind == MessageType::MsgAppend && cx.disk_behind {
             return;
         }
         if kind == MessageType::MsgRequestPreVote && term > self.term() {
@@ -318,17 +343,48 @@ impl Replica {
         self.sync_role(cx);
     }
 
+    /// The rule of `docs/recovery.md`: which of Raft's messages the library is shown.
+    fn heeds(&self, from: NodeId, kind: MessageType) -> bool {
+        match kind {
+            // A leader sends these only to an incarnation whose admission has taken effect.
+            MessageType::MsgAppend | MessageType::MsgHeartbeat => true,
+            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+                self.has_rejoined
+                    && (self.follower(from) == Some(self.last_heard(from))
+                        || planted(Bug::FormerIncarnationCounts))
+            }
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
+                self.is_confirmed() && self.counts(from)
+            }
+            _ => self.is_confirmed(),
+        }
+    }
+
+    fn last_heard(&self, node: NodeId) -> Incarnation {
+        self.peers.get(&node).map(|peer| peer.incarnation).unwrap_or_default()
+    }
+
     fn send(&self, to: NodeId, body: ReplicaBody, cx: &mut Context) {
-        let (to, message) = self.address(to, body, self.ballot, cx);
+        let incarnation = match body {
+            ReplicaBody::Copy { .. } => self.follower(to).unwrap_or_default(),
+            _ => self.last_heard(to),
+        };
+        let (to, message) = self.address((to, incarnation), body, cx);
         cx.send(to, message);
     }
 
-    fn address(&self, to: NodeId, body: ReplicaBody, ballot: u64, cx: &Context) -> (Peer, Message) {
+    fn address(&self, (node, to): (NodeId, Incarnation), body: ReplicaBody, cx: &Context) -> (Peer, Message) {
         let message = ReplicaMessage {
             group: self.group,
-            from_life: self.life,
-            to_life: self.peers.get(&to).map_or(0, |peer| peer.life),
-            ballot,
+            from: self.incarnation,
+            to,
+            admitted_at: self.admitted_at,
+            batch: cx.batch,
+            seen_batch: self
+                .peers
+                .get(&node)
+                .filter(|peer| peer.incarnation == to)
+                .map_or(0, |peer| peer.batch),
             condition: Condition {
                 fit: cx.fit && self.is_confirmed(),
                 strained: cx.strained,
@@ -337,18 +393,24 @@ impl Replica {
             },
             body,
         };
-        (Peer::Node(to), Message::Replica(Box::new(message)))
+        (Peer::Node(node), Message::Replica(Box::new(message)))
     }
 
     fn address_raft(&mut self, message: eraftpb::Message, cx: &Context) -> Option<(Peer, Message)> {
-        let to = node_id(message.to)?;
-        let ballot = match message.msg_type {
-            MessageType::MsgRequestVote => self.peers.get(&to).map_or(0, |peer| peer.ballot),
-            _ => self.ballot,
+        let node = node_id(message.to)?;
+        let to = match message.msg_type {
+            _ if planted(Bug::FormerIncarnationCounts) && self.counts(node) => self.last_heard(node),
+            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow => {
+                self.follower(node)?
+            }
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                self.latest_members().admission_of(node)?.incarnation
+            }
+            _ => self.last_heard(node),
         };
         let mut message = codec::outgoing(message, self.all_hold)?;
-        message.compare = self.comparison.outbox.remove(&to).map(Box::new);
-        Some(self.address(to, ReplicaBody::Raft(message), ballot, cx))
+        message.compare = self.comparison.outbox.remove(&node).map(Box::new);
+        Some(self.address((node, to), ReplicaBody::Raft(message), cx))
     }
 
     pub fn handle_disk(&mut self, event: &DiskEvent, cx: &mut Context) {
@@ -377,6 +439,7 @@ impl Replica {
             self.raft.on_persist_ready(ready);
             cx.messages.extend(messages);
         }
+        self.notice_own_admission(cx);
         let (flushed, term) = (self.raft.raft.raft_log.persisted, self.term());
         if let (Machine::Home(home), true) = (&self.machine, self.is_confirmed()) {
             let new = self.log().after(self.reported).take_while(|entry| entry.at.index <= flushed);
@@ -402,6 +465,7 @@ impl Replica {
         if tick && self.leading.is_some() {
             self.advance_membership(cx);
         }
+        self.admit_a_newcomer(cx);
         self.install_copy(cx);
         // Applying comes first so that the votes it sends, and the commands it queues, leave in this round.
         self.process_ready(cx);
@@ -444,6 +508,7 @@ impl Replica {
             }
             for entry in ready.take_entries().into_iter().map(codec::entry) {
                 self.raft.mut_store().put(entry.clone());
+                self.note_entry(&entry);
                 if !self.needs_base {
                     cx.records.push(Record::Entry { group: self.group, entry });
                 }
@@ -486,7 +551,7 @@ impl Replica {
             let entry = self.log().after(self.applied()).next().expect("a committed entry is kept").clone();
             self.raft.raft.raft_log.applied = entry.at.index;
             if entry.reconfigures {
-                self.reconfigure(membership::decode(&entry.data));
+                self.reconfigure(entry.at, membership::decode(&entry.data));
                 // Otherwise a restart would wait for a member that was removed because it is dead.
                 self.write_state(cx);
             } else {
@@ -500,6 +565,8 @@ impl Replica {
         if self.needs_base {
             return self.log_while_damaged(cx);
         }
+        // The entry that admits it follows all that it may have lost, and is flushed no later than this.
+        self.blank &= self.own_entry(cx).is_none();
         let raft = &self.raft.raft;
         if self.written_vote != (raft.term, raft.vote) {
             self.written_vote = (raft.term, raft.vote);
@@ -548,12 +615,13 @@ impl Replica {
     }
 
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
-        let standing = match &self.recovery {
-            Some(recovery) => recovery.standing(),
-            None if self.flushed_batch < self.confirmed_batch => Standing::CatchingUp,
-            None if self.machine.is_serving() => Standing::Leading,
-            None if self.is_leader() => Standing::Elected,
-            None => Standing::Following,
+        let standing = match self.is_confirmed() {
+            _ if self.is_lost(cx) => Standing::Lost,
+            false if self.has_live_leader(cx) => Standing::CatchingUp,
+            false => Standing::Probing,
+            true if self.machine.is_serving() => Standing::Leading,
+            true if self.is_leader() => Standing::Elected,
+            true => Standing::Following,
         };
         let voters = self.members.voters.iter().copied();
         let mut status = ReplicaStatus {

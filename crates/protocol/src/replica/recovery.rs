@@ -1,273 +1,431 @@
-//! No amnesia: a replica that has started takes no part until its peers have told it how far the group got.
+//! Recovery elections: how a group goes on when too few admitted incarnations are left to elect a leader.
 //!
-//! It cannot tell whether its disk is current, so it always assumes not. Its peers' accounts give it a
-//! *floor*, a log position at least as up to date as anything that it may have acknowledged. It is
-//! *confirmed* once its own flushed log reaches the floor. `docs/protocol.md` has the argument.
+//! After a power loss every replica is a stranger with a disk that may be old. One disk of each quorum is right, but
+//! nobody knows which. So the group takes the best log of all: it holds a Raft election that must be unanimous, and in
+//! which any incarnation may vote. A new group is founded in the same way.
+//!
+//! A replica that needs such an election first **probes** the others, whose **accounts** tell it whether to stand. That
+//! only avoids useless elections. Safety rests on the four conditions of `docs/recovery.md`, which are numbered below.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use raft::Progress;
+use raft::StateRole;
 
-use super::accounts::{Finding, may_have_moved_on, weigh};
 use super::codec::raft_id;
-use super::{MAX_APPENDS_IN_FLIGHT, Machine, PeerState, Replica, membership, start_raft};
+use super::{Machine, Replica};
 use crate::context::Context;
-use crate::disk::{Entry, Members, Position, Record};
+use crate::disk::{Members, Position};
+use crate::identity::{Admission, Incarnation, ProcessId, generation};
 use crate::ids::{GroupId, NodeId, Peer, Term};
-use crate::message::{Account, Condition, Life, Message, ReplicaBody, ReplicaMessage};
+use crate::message::{Account, Candidacy, Condition, Message, ReplicaBody, ReplicaMessage};
 use crate::planted::{Bug, planted};
-use crate::status::Standing;
 use crate::time::Now;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// No replica draws this.
-const NO_LIFE: Life = 0;
 
-/// Forcing a group on starts a new history, whose terms share these high bits.
-pub(crate) fn generation(term: Term) -> u64 {
-    term >> 32
-}
+type Accounts = BTreeMap<NodeId, Account>;
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
+    /// Numbers the probes, so that a late answer does not replace a newer one.
     round: u64,
     probe_at: Now,
-    /// Each peer's latest account, with the round that it answers. All were given after this life began.
-    accounts: BTreeMap<NodeId, (u64, Account)>,
-    /// The lowest floor found so far; any one of them is enough.
-    floor: Option<Position>,
-    /// There may be no leader to catch up from until this replica helps to elect one.
-    votes_early: bool,
-    /// Above every term in which an earlier life can have acknowledged anything. See [`Finding::TermStillOpen`].
-    new_term: Option<Term>,
-    /// The round since which the accounts have shown no leader, and the term still open.
-    open_since: Option<u64>,
-    lost: bool,
+    answers: BTreeMap<NodeId, Answer>,
+    campaign: Option<Campaign>,
+    vote: Option<Vote>,
+    /// The entry in which this replica, as the winner, admitted its voters.
+    pub won_at: Option<Position>,
+    /// The last change of members that another node has told of.
+    told_of_change: Position,
+    is_lost: bool,
 }
 
-impl Recovery {
-    pub fn standing(&self) -> Standing {
-        match self.floor {
-            Some(_) => Standing::CatchingUp,
-            None if self.lost => Standing::Lost,
-            None => Standing::Probing,
-        }
+#[derive(Debug)]
+struct Answer {
+    round: u64,
+    heard_at: Now,
+    from: Incarnation,
+    account: Account,
+}
+
+/// This replica's standing in a recovery election.
+#[derive(Debug)]
+struct Campaign {
+    term: Term,
+    /// The members' processes before it began. Only their votes count, so all the disks that vote were there at one moment.
+    /// A slow candidate could otherwise collect old disks one at a time, each caught up again before the next.
+    processes: BTreeMap<NodeId, ProcessId>,
+}
+
+/// The vote with which this incarnation began.
+#[derive(Debug)]
+struct Vote {
+    candidate: (NodeId, Incarnation),
+    term: Term,
+    /// The probe to answer once the vote is flushed.
+    unanswered: Option<u64>,
+}
+
+/// The account of a node that has no log to offer. It needs no term, since it will never be counted on.
+fn absent_account(group: GroupId, candidacy: Option<Candidacy>, cx: &Context) -> Account {
+    let changed_at = cx.last_change(group);
+    let agrees = |it: &Candidacy| it.last >= changed_at || planted(Bug::LaterMembersIgnored);
+    Account {
+        blank: true,
+        changed_at,
+        has_served: cx.has_served(group),
+        nodes: cx.view.nodes.len() as u32,
+        view_version: cx.view.version,
+        registered_at: cx.registered_at,
+        voted_in: candidacy.filter(agrees).map(|candidacy| candidacy.term),
+        ..Account::default()
     }
 }
 
-/// Answers a probe for a group that this node has no replica of, as an empty disk would. The asker may be waiting for
-/// this very node: one that was removed just before a crash, or that lost its disk and cannot yet reach the root.
+/// Answers a probe for a group that this node has no replica of. The asker may be waiting for this very node: one that was
+/// removed just before a crash, or any node at all if the root is being founded.
 pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
-    if let ReplicaBody::Probe { round, term } = probe.body {
-        let answer = ReplicaMessage {
-            group: probe.group,
-            from_life: NO_LIFE,
-            to_life: probe.from_life,
-            ballot: 0,
-            condition: Condition::default(),
-            body: ReplicaBody::Account {
-                round,
-                account: Account {
-                    term,
-                    blank: true,
-                    founded: cx.is_founded(),
-                    signpost: cx.signpost(probe.group),
-                    ..Account::default()
-                },
-            },
-        };
-        cx.send(Peer::Node(from), Message::Replica(Box::new(answer)));
+    if let ReplicaBody::Probe { round, candidacy, .. } = probe.body {
+        let account = Box::new(absent_account(probe.group, candidacy, cx));
+        reply_as_absent(from, probe, ReplicaBody::Account { round, account }, cx);
     }
+}
+
+pub(super) fn reply_as_absent(to: NodeId, asked: &ReplicaMessage, body: ReplicaBody, cx: &mut Context) {
+    let answer = ReplicaMessage {
+        group: asked.group,
+        from: Incarnation { process: cx.process, serial: 0 },
+        to: asked.from,
+        admitted_at: None,
+        batch: cx.batch,
+        seen_batch: 0,
+        condition: Condition::default(),
+        body,
+    };
+    cx.send(Peer::Node(to), Message::Replica(Box::new(answer)));
+}
+
+/// Condition 4: whether the disks that are not known to be empty or damaged overlap every quorum.
+fn has_enough_disks(members: &Members, accounts: &Accounts) -> bool {
+    let whole = members.voters.iter().filter(|voter| accounts.get(voter).is_some_and(|it| !it.blank));
+    whole.count() >= members.voters.len().div_ceil(2) || planted(Bug::EmptyDisksSuffice)
+}
+
+/// Whether the admitted incarnations that are left can elect the one among them with the best log.
+fn can_elect(accounts: &Accounts) -> bool {
+    let admitted = accounts.values().filter(|account| account.admitted_at.is_some());
+    admitted.max_by_key(|account| (account.last, account.applied)).is_some_and(|best| {
+        let counts = |(voter, at): &&(NodeId, Option<Position>)| {
+            at.is_some() && accounts.get(voter).is_some_and(|account| account.admitted_at == *at)
+        };
+        let counting = best.voters.iter().filter(counts).count();
+        counting == best.voters.len() || counting > best.voters.len() / 2 && !best.stands_in_vain
+    })
 }
 
 impl Replica {
-    /// A peer that has restarted may have forgotten its acknowledgements and its vote.
-    pub(super) fn notice_life(&mut self, from: NodeId, life: Life, cx: &mut Context) {
-        if self.peers.get(&from).is_some_and(|peer| peer.life == life) {
-            return;
-        }
-        // What Raft has already queued was meant for the earlier life.
-        self.raft.raft.msgs.retain(|message| message.to != raft_id(from));
-        self.peers.insert(from, PeerState { life, ..Default::default() });
-        self.close_outbound(from);
-        let next = self.last().index + 1;
-        if self.is_leader()
-            && let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(from))
-        {
-            *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
-        }
-        // A candidate may hold the earlier life's vote. It must not add ours after we have given an account.
-        self.ballot += u64::from(!planted(Bug::RestartVoidsNoElection));
-        self.greet_peers(cx);
+    pub(super) fn is_lost(&self, cx: &Context) -> bool {
+        self.recovery.is_lost && !self.has_live_leader(cx)
     }
 
-    pub(super) fn greet_peers(&mut self, cx: &mut Context) {
-        for voter in self.members.voters.clone() {
-            if voter != cx.me() {
-                self.send(voter, ReplicaBody::Hello, cx);
-            }
+    fn is_member(&self, cx: &Context) -> bool {
+        self.members.all().any(|node| node == cx.me())
+    }
+
+    /// Condition 2, apart from this replica's own log.
+    fn last_change(&self, cx: &Context) -> Position {
+        match planted(Bug::LaterMembersIgnored) {
+            true => Position::default(),
+            false => cx.last_change(self.group).max(self.recovery.told_of_change),
         }
     }
 
-    fn account(&self, cx: &Context) -> Account {
+    /// The log that a candidate's must match. What a removed replica holds beyond its removal was never counted.
+    fn offered_log(&self, cx: &Context) -> Position {
+        if self.is_member(cx) { self.last() } else { self.members.changed_at }
+    }
+
+    fn account(&self, asker: (NodeId, Incarnation), cx: &Context) -> Account {
+        let vote = self.recovery.vote.as_ref().filter(|vote| vote.candidate == asker);
+        let is_member = self.is_member(cx);
         Account {
             term: self.term(),
-            last: self.last(),
-            applied: self.applied(),
-            members: self.members.clone(),
-            leads: self.leading.is_some(),
-            members_are_new: self.members_are_new(),
-            confirmed: self.is_confirmed(),
-            blank: self.blank,
-            founded: cx.is_founded(),
-            signpost: cx.signpost(self.group),
-            view_version: if let Machine::Root(root) = &self.machine { root.version() } else { 0 },
+            last: self.offered_log(cx),
+            applied: self.stream_end().0,
+            admitted_at: self.admitted_at.filter(|_| is_member),
+            voters: self.admitted_voters().filter(|_| is_member && !self.needs_base).collect(),
+            stands_in_vain: self.stands_in_vain(),
+            blank: self.blank || !is_member,
+            changed_at: self.last_change(cx),
+            voted_in: vote.map(|vote| vote.term).filter(|&term| term == self.term()),
+            ..absent_account(self.group, None, cx)
         }
     }
 
-    pub(super) fn answer_probe(&mut self, from: NodeId, round: u64, term: Term, cx: &mut Context) {
-        if term > self.term() && self.shares_history(term) {
-            self.raft.raft.become_follower(term, 0);
-            self.sync_role(cx);
-        }
-        self.send(from, ReplicaBody::Account { round, account: self.account(cx) }, cx);
-    }
-
-    pub(super) fn handle_account(&mut self, from: NodeId, round: u64, account: Account, cx: &mut Context) {
-        if self.shares_history(account.term)
-            && let Some(recovery) = &mut self.recovery
-            && recovery.accounts.get(&from).is_none_or(|(known, _)| *known <= round)
+    pub(super) fn answer_probe(&mut self, from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
+        let ReplicaBody::Probe { round, candidacy, .. } = probe.body else { return };
+        let asker = (from, probe.from);
+        if let Some(Candidacy { term, last }) = candidacy
+            && self.shares_history(term)
+            && term > self.term()
+            && last >= self.offered_log(cx).max(self.last_change(cx))
+            && (!self.has_live_leader(cx) || self.leader_hint() == Some(from))
         {
-            recovery.accounts.insert(from, (round, account));
-            self.find_floor(cx);
+            self.vote_for(asker, term, cx);
         }
-    }
-
-    fn find_floor(&mut self, cx: &mut Context) {
-        let own = self.account(cx);
-        let Some(recovery) = &mut self.recovery else { return };
-        let others = recovery.accounts.iter().map(|(&node, (_, account))| (node, account));
-        let accounts: BTreeMap<_, _> = others.chain([(cx.me(), &own)]).collect();
-        let has_led = cx.view.group(self.group).is_some_and(|group| group.leader.is_some());
-        let never_served = match self.group {
-            GroupId::Root => {
-                !has_led && accounts.values().all(|account| account.last.index == 0 && !account.founded)
+        match &mut self.recovery.vote {
+            Some(vote) if vote.candidate == asker && self.vote_batch > self.flushed_batch => {
+                vote.unanswered = Some(round);
             }
-            GroupId::Home(_) => !has_led && cx.view_is_fresh,
-        };
-        let term = accounts.values().map(|account| account.term).max().unwrap_or(0);
-        let finding = weigh(&accounts, never_served, recovery.new_term);
-        if matches!(finding, Finding::AllPresent(_) | Finding::TermStillOpen)
-            && may_have_moved_on(self.group, &accounts)
-        {
+            _ => self.send_account(asker, round, cx),
+        }
+    }
+
+    fn send_account(&self, asker: (NodeId, Incarnation), round: u64, cx: &mut Context) {
+        let account = Box::new(self.account(asker, cx));
+        let (to, message) = self.address(asker, ReplicaBody::Account { round, account }, cx);
+        cx.send(to, message);
+    }
+
+    fn vote_for(&mut self, candidate: (NodeId, Incarnation), term: Term, cx: &mut Context) {
+        // What Raft has yet to send is the former incarnation's.
+        self.process_ready(cx);
+        self.abandon_inbound(cx);
+        // Condition 3.
+        if !planted(Bug::VoterStaysAdmitted) || !self.is_confirmed() {
+            self.incarnation = cx.new_incarnation();
+            self.admitted_at = None;
+        }
+        self.raft.raft.become_follower(term, 0);
+        self.raft.raft.vote = raft_id(candidate.0);
+        self.forget_leader();
+        self.has_rejoined = true;
+        self.sync_role(cx);
+        self.write_state(cx);
+        self.recovery.vote = Some(Vote { candidate, term, unanswered: None });
+        self.recovery.campaign = None;
+    }
+
+    pub(super) fn handle_account(&mut self, node: NodeId, round: u64, account: Account, cx: &mut Context) {
+        // A replica from before the group was forced on is about to be dropped, and has nothing to offer.
+        if account.last.index > 0 && !self.shares_history(account.term) {
             return;
         }
-        if finding != Finding::TermStillOpen {
-            recovery.open_since = None;
-        } else if recovery.new_term.is_none() {
-            // Accounts from before and after a hand-over may show no leader either, and a new term would depose it.
-            // So fresh ones are given a whole round to arrive.
-            if recovery.round < *recovery.open_since.get_or_insert(recovery.round) + 2 {
-                return;
+        self.recovery.told_of_change = self.recovery.told_of_change.max(account.changed_at);
+        // Otherwise it might wait for a member that the others know to be removed.
+        for committed in [account.applied, account.changed_at] {
+            if !self.is_leader() && committed.index <= self.last().index {
+                self.raft.raft.raft_log.maybe_commit(committed.index, committed.term);
             }
-            (recovery.new_term, recovery.probe_at) = (Some(term + 1), cx.now);
-            return self.raft.raft.become_follower(term + 1, 0);
         }
-        recovery.lost = finding == Finding::TooFewDisks && (has_led || self.group == GroupId::Root);
-        let (Finding::Led(floor) | Finding::AllPresent(floor)) = finding else { return };
-        recovery.votes_early = matches!(finding, Finding::AllPresent(_));
-        if recovery.floor.replace(recovery.floor.map_or(floor, |known| known.min(floor))).is_none() {
-            // An earlier life may have voted in this term, so this one acts as if it had.
-            let raft = &mut self.raft.raft;
-            raft.become_follower(term, 0);
-            raft.vote = if term == 0 { 0 } else { raft.id };
+        if self.recovery.answers.get(&node).is_none_or(|known| known.round <= round) {
+            let from = self.last_heard(node);
+            self.recovery.answers.insert(node, Answer { round, heard_at: cx.now, from, account });
         }
+    }
+
+    /// Whether a replica that may vote has heard of so many restarts that it can win no ordinary election.
+    fn lacks_a_quorum(&self, cx: &Context) -> bool {
+        let may_count =
+            |voter: &&NodeId| **voter == cx.me() || !self.peers.contains_key(voter) || self.counts(**voter);
+        let (counting, voters) =
+            (self.members.voters.iter().filter(may_count).count(), self.members.voters.len());
+        counting <= voters / 2 || counting < voters && self.stands_in_vain()
+    }
+
+    fn needs_recovery(&self, cx: &Context) -> bool {
+        if self.is_confirmed() {
+            // A leader that has just won is still waiting for its voters to catch up.
+            return self.lacks_a_quorum(cx) && !self.awaits_its_voters();
+        }
+        // The root's replica is kept when the root moves away.
+        let has_left = self.last() < self.last_change(cx) && !cx.hosts(self.group).contains(&cx.me());
+        !self.has_live_leader(cx) && self.own_entry(cx).is_none() && !(has_left && cx.is_registered())
+    }
+
+    fn awaits_its_voters(&self) -> bool {
+        let has_voted = |voter: &&NodeId| {
+            self.peers.get(voter).is_none_or(|peer| self.follower(**voter) == Some(peer.incarnation))
+        };
+        self.is_leader()
+            && self.members.voters.iter().filter(has_voted).count() > self.members.voters.len() / 2
     }
 
     pub(super) fn advance_recovery(&mut self, cx: &mut Context) {
-        if self.recovery.as_ref().is_some_and(|recovery| cx.now >= recovery.probe_at) {
-            self.probe(cx);
-            self.find_floor(cx);
-        }
-        let flushed = self.log().position(self.raft.raft.raft_log.persisted);
-        if let Some(Recovery { floor: Some(floor), votes_early, .. }) = self.recovery
-            && flushed.is_some_and(|flushed| flushed >= floor)
-            && !self.raft.has_ready()
-            && !self.needs_base
+        if self.vote_batch <= self.flushed_batch
+            && let Some(vote) = &mut self.recovery.vote
+            && let Some(round) = vote.unanswered.take()
         {
-            tracing::info!(group = %self.group, index = floor.index, "caught up");
-            self.recovery = None;
-            self.confirmed_batch = if std::mem::take(&mut self.blank) { cx.batch } else { 0 };
-            self.write_state(cx);
-            self.begin_standing(votes_early, cx);
+            let candidate = vote.candidate;
+            self.send_account(candidate, round, cx);
         }
+        if !self.needs_recovery(cx) {
+            self.recovery.answers.clear();
+            self.recovery.campaign = None;
+            self.recovery.is_lost = false;
+            return;
+        }
+        self.consider_standing(cx);
+        if cx.now >= self.recovery.probe_at {
+            self.probe(cx);
+        }
+    }
+
+    /// The applied members, and any later ones.
+    fn configurations(&self) -> Vec<Members> {
+        [self.members.clone()].into_iter().chain(self.unapplied_members().map(|(_, it)| it)).collect()
+    }
+
+    /// The nodes that must vote although they are no members. A root that is new, or that has a single voter, has no other
+    /// member that could remember a later one.
+    fn outsiders(&self, cx: &Context) -> Vec<NodeId> {
+        let Machine::Root(root) = &self.machine else { return Vec::new() };
+        if cx.has_served(self.group) && (self.members.voters.len() > 1 || planted(Bug::LoneVoterAsksNobody)) {
+            return Vec::new();
+        }
+        let told = self.recovery.answers.values().map(|answer| answer.account.nodes);
+        let nodes = told.fold(cx.view.nodes.len() as NodeId, NodeId::max);
+        (0..nodes).filter(|&node| node != cx.me() && root.view().duty(node).stays()).collect()
+    }
+
+    fn has_vote_of(&self, node: NodeId) -> bool {
+        let (Some(campaign), Some(answer)) = (&self.recovery.campaign, self.recovery.answers.get(&node))
+        else {
+            return false;
+        };
+        answer.account.voted_in == Some(campaign.term)
+            && campaign.processes.get(&node).is_none_or(|&process| process == answer.from.process)
+    }
+
+    /// Whether a member's answer comes from a twin that has woken up. Its disk is old, though it looks like any other.
+    fn is_replaced(&self, node: NodeId, account: &Account, cx: &Context) -> bool {
+        let by_log = matches!(&self.machine, Machine::Root(root) if root.view().has_replaced(node, account.registered_at));
+        (by_log || cx.view.has_replaced(node, account.registered_at)) && !planted(Bug::TwinRecovers)
+    }
+
+    /// The members' accounts that are recent or are votes, this replica's among them.
+    fn accounts(&self, members: &BTreeSet<NodeId>, cx: &Context) -> Accounts {
+        let is_current = |&(&node, answer): &(&NodeId, &Answer)| {
+            members.contains(&node) && (self.has_vote_of(node) || cx.now < answer.heard_at + cx.failover())
+        };
+        let others = self.recovery.answers.iter().filter(is_current);
+        let others = others.map(|(&node, answer)| (node, answer.account.clone()));
+        let all = others.chain([(cx.me(), self.account((cx.me(), self.incarnation), cx))]);
+        all.filter(|(node, account)| !self.is_replaced(*node, account, cx)).collect()
+    }
+
+    /// Whether this replica has the best log, or the first of the best.
+    fn is_best(&self, accounts: &Accounts, cx: &Context) -> bool {
+        let rank = |node: NodeId| self.latest_members().all().position(|it| it == node).unwrap_or(usize::MAX);
+        let replicas = accounts.iter().filter(|(_, account)| !account.voters.is_empty());
+        let best = replicas.max_by_key(|&(&node, it)| (it.last, it.applied, !it.blank, Reverse(rank(node))));
+        best.is_some_and(|(&node, _)| node == cx.me())
+    }
+
+    /// Whether some member will never vote in this campaign: it has restarted, or is in the term without having voted.
+    fn is_spoilt(&self, campaign: &Campaign, accounts: &Accounts) -> bool {
+        let will_not_vote = |(&node, &process): (&NodeId, &ProcessId)| {
+            self.recovery.answers.get(&node).is_some_and(|answer| answer.from.process != process)
+                || accounts.get(&node).is_some_and(|it| it.term >= campaign.term && !self.has_vote_of(node))
+        };
+        self.term() != campaign.term
+            || campaign.processes.iter().any(will_not_vote)
+            || accounts.len() != campaign.processes.len() + 1
+    }
+
+    fn consider_standing(&mut self, cx: &mut Context) {
+        let log = &self.raft.raft.raft_log;
+        if log.persisted < log.last_index() || log.applied < log.committed || !self.is_member(cx) {
+            return;
+        }
+        let configurations = self.configurations();
+        let members: BTreeSet<NodeId> = configurations.iter().flat_map(Members::all).collect();
+        let accounts = self.accounts(&members, cx);
+
+        // Condition 1.
+        let needed = if planted(Bug::MajorityRecovers) { members.len() / 2 + 1 } else { members.len() };
+        if accounts.len() < needed {
+            self.recovery.is_lost = false;
+            return;
+        }
+        // Conditions 2 and 4.
+        let has_served =
+            cx.has_served(self.group) || self.recovery.answers.values().any(|it| it.account.has_served);
+        let has_disks = !has_served || configurations.iter().all(|it| has_enough_disks(it, &accounts));
+        let is_current = self.last() >= self.last_change(cx);
+        let is_needed = !can_elect(&accounts);
+        let highest_term = accounts.values().map(|account| account.term).max().unwrap_or(0);
+        let is_listed = cx.hosts(self.group).iter().all(|host| members.contains(host));
+        self.recovery.is_lost = is_needed && !has_disks && (is_current || is_listed && cx.is_registered());
+
+        let may_lead = is_needed
+            && has_disks
+            && is_current
+            && self.is_best(&accounts, cx)
+            && generation(highest_term) == generation(self.term());
+        if !may_lead || self.recovery.campaign.as_ref().is_some_and(|it| self.is_spoilt(it, &accounts)) {
+            self.recovery.campaign = None;
+            return;
+        }
+        let voters: Vec<NodeId> = accounts.keys().copied().filter(|&node| node != cx.me()).collect();
+        if self.recovery.campaign.is_none() {
+            self.stand(highest_term + 1, &voters, cx);
+        }
+        if voters.iter().chain(&self.outsiders(cx)).all(|&node| self.has_vote_of(node)) {
+            // A home's candidate knows of every twin that a voter knows of. The root's has them in its log.
+            if self.group == GroupId::Root || accounts.values().all(|it| it.view_version <= cx.view.version) {
+                self.win(&voters, cx);
+            } else {
+                cx.awaiting_view = true;
+            }
+        }
+    }
+
+    fn stand(&mut self, term: Term, voters: &[NodeId], cx: &mut Context) {
+        tracing::debug!(group = %self.group, term, "standing in a recovery election");
+        self.vote_for((cx.me(), Incarnation::default()), term, cx);
+        let processes = voters.iter().map(|node| (*node, self.recovery.answers[node].from.process)).collect();
+        self.recovery.campaign = Some(Campaign { term, processes });
+        self.recovery.probe_at = cx.now;
+    }
+
+    fn win(&mut self, voters: &[NodeId], cx: &mut Context) {
+        tracing::info!(group = %self.group, term = self.term(), "won a recovery election");
+        self.raft.raft.state = StateRole::Candidate;
+        self.raft.raft.become_leader();
+        let at = self.next_position();
+        let mut members = self.latest_members().clone();
+        members.admitted.clear();
+        let others = voters.iter().map(|node| (*node, self.recovery.answers[node].from));
+        for (node, incarnation) in others.chain([(cx.me(), self.incarnation)]) {
+            if incarnation.is_a_replica() {
+                members.admit(Admission { node, incarnation, at });
+            }
+        }
+        self.recovery.won_at = Some(at);
+        self.recovery.campaign = None;
+        self.append_members(members, cx);
     }
 
     fn probe(&mut self, cx: &mut Context) {
-        let Some(recovery) = &mut self.recovery else { return };
-        recovery.round += 1;
-        recovery.probe_at = cx.now + PROBE_INTERVAL;
-        let (round, term) = (recovery.round, recovery.new_term.unwrap_or(0));
-        let accounts = || recovery.accounts.values().map(|(_, account)| account);
-        let told = accounts().flat_map(|account| account.members.all());
-        let own = cx.signpost(self.group);
-        let signposts = accounts().flat_map(|account| &account.signpost).chain(&own);
-        let mut peers: Vec<NodeId> = told.chain(self.members.all()).chain(cx.hosts(self.group)).collect();
-        peers.extend(signposts.flat_map(|signpost| &signpost.members));
-        peers.sort_unstable();
-        peers.dedup();
-        peers.retain(|&peer| peer != cx.me());
+        self.recovery.round += 1;
+        self.recovery.probe_at = cx.now + PROBE_INTERVAL;
+        // A leader hears of this incarnation by these probes too, wherever the group has moved.
+        let members: BTreeSet<NodeId> = self.configurations().iter().flat_map(Members::all).collect();
+        let mut peers = members.clone();
+        peers.extend(cx.hosts(self.group));
+        let last = self.last();
+        let candidacy =
+            self.recovery.campaign.as_ref().map(|campaign| Candidacy { term: campaign.term, last });
+        if candidacy.is_some() {
+            peers.extend(self.outsiders(cx).into_iter().filter(|&node| !self.has_vote_of(node)));
+        }
+        peers.remove(&cx.me());
         for peer in peers {
-            self.send(peer, ReplicaBody::Probe { round, term }, cx);
+            let to_member = candidacy.is_some() && members.contains(&peer);
+            self.send(peer, ReplicaBody::Probe { round: self.recovery.round, candidacy, to_member }, cx);
         }
-    }
-
-    pub(super) fn knows_floor(&self) -> bool {
-        self.recovery.as_ref().is_none_or(|recovery| recovery.floor.is_some())
-    }
-
-    pub(super) fn has_reached_floor(&self) -> bool {
-        let flushed = self.log().position(self.raft.raft.raft_log.persisted);
-        self.recovery.as_ref().is_none_or(|recovery| recovery.floor.is_some() && flushed >= recovery.floor)
-    }
-
-    pub(super) fn may_vote_for(&self, last: Position) -> bool {
-        self.recovery
-            .as_ref()
-            .is_none_or(|recovery| recovery.votes_early && recovery.floor.is_some_and(|floor| last >= floor))
-    }
-
-    /// Whether a peer in `term` belongs to this replica's history. One of a later history voids this replica.
-    pub fn shares_history(&mut self, term: Term) -> bool {
-        let (ours, theirs) = (generation(self.term()), generation(term));
-        self.obsolete |= theirs > ours && (self.last().index > 0 || self.knows_floor());
-        theirs >= ours && !self.obsolete
-    }
-
-    /// Goes on as the group's only member, taking its whole log as committed. The others rejoin empty.
-    pub fn force(&mut self, term: Term, cx: &mut Context) {
-        self.process_ready(cx);
-        if term != self.term() || self.has_live_leader(cx) || !self.unflushed.is_empty() {
-            return;
-        }
-        if self.needs_base {
-            // The order is repeated, and is carried out once the disk holds what is left.
-            return self.settle_for_remains(cx);
-        }
-        tracing::warn!(group = %self.group, "forced to go on from this replica alone");
-        let at = Position { term: (generation(term) + 1) << 32, index: self.last().index + 1 };
-        let entry: Entry = membership::entry(at, &Members { voters: vec![cx.me()], learners: Vec::new() });
-        let mut log = self.log().clone();
-        log.put(entry.clone());
-        let state = raft::eraftpb::HardState { term: at.term, commit: at.index, ..Default::default() };
-        log.initial = (state, self.members.clone());
-        self.raft = start_raft(cx.me(), log, self.applied());
-        self.abandon_inbound(cx);
-        (self.recovery, self.blank) = (None, false);
-        cx.records.push(Record::Entry { group: self.group, entry });
-        self.write_state(cx);
-        self.process_ready(cx);
-        self.begin_standing(true, cx);
     }
 }

@@ -10,6 +10,7 @@ use super::repair::{Damage, Draft, Mending};
 use super::{Machine, membership};
 use crate::context::Context;
 use crate::disk::{Entry, Members, Position, Remains};
+use crate::identity::History;
 use crate::ids::{GroupId, NodeId, Term};
 use crate::space::PageNo;
 
@@ -34,7 +35,7 @@ impl Stored {
             GroupId::Root => layout.place_root(),
             GroupId::Home(home) => layout.place_homes().into_iter().nth(home as usize).unwrap_or_default(),
         };
-        let members = Members { voters, learners: Vec::new() };
+        let members = Members { voters, history: cx.note.history.clone(), ..Members::default() };
         let damage = cx.disk_in_doubt.then_some(Damage::Unknown);
         Stored { needs_base: true, damage, ..Stored::from_base(group, Position::default(), members, cx) }
     }
@@ -134,6 +135,14 @@ impl Stored {
             HardState { term, vote: vote.map_or(0, raft_id), commit: self.applied, ..Default::default() };
         self.blank = blank;
         true
+    }
+
+    /// The history that its data belongs to.
+    pub fn history(&self) -> &History {
+        match &self.machine {
+            Machine::Root(root) => &root.view().history,
+            Machine::Home(_) => &self.members.history,
+        }
     }
 
     /// A replica whose records pass their checksums and still make no sense.

@@ -57,8 +57,6 @@ pub(super) struct Leader {
     /// The view version of each compute node that waits for an epoch.
     joining: BTreeMap<u64, u64>,
     elected_at: Now,
-    /// For each group, a version of the view that has its last [`Change::Led`].
-    led_by: BTreeMap<GroupId, u64>,
     pub steward: Steward,
     /// Each home's last mark, and when it last moved or was fully up to date.
     settled_below: BTreeMap<HomeId, (Time, Now)>,
@@ -71,13 +69,13 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn new(forced: Option<u64>, state: &State, cx: &Context) -> Leader {
+    pub fn new(state: &State, cx: &mut Context) -> Leader {
         let mut leader = Leader {
             batch: Batch::default(),
             pending: Vec::new(),
             issued: None,
             issued_this_round: false,
-            start: state.ceiling_count() + if forced.is_some() { super::FORCED_LEAP } else { 0 },
+            start: state.ceiling_count(),
             logged_ceiling: 0,
             leases: Leases::new(cx.config.lease_stamps, &state.ceiling, &state.view),
             leavers: Leavers::default(),
@@ -85,7 +83,6 @@ impl Leader {
             silences: Silences::new(&state.silences, cx.config.layout.timing.fence(), cx.now),
             joining: BTreeMap::new(),
             elected_at: cx.now,
-            led_by: state.view.groups().map(|(group, _)| (group, state.view.version)).collect(),
             steward: Steward::new(cx),
             settled_below: BTreeMap::new(),
             readers: Readers::default(),
@@ -94,8 +91,8 @@ impl Leader {
             balancer: Balancer::default(),
             strays: Strays::default(),
         };
-        if let Some(generation) = forced {
-            leader.batch.push(&Command::Forced { generation });
+        if !state.view.history.is_founded() {
+            leader.propose(Change::Founded(cx.random()));
         }
         leader
     }
@@ -128,7 +125,7 @@ impl Leader {
         Some(Grant {
             stamp: self.promised(state),
             lease: self.leases.give(self.latest(), &state.ceiling),
-            voters: seat.voters.clone(),
+            voters: seat.voters.to_vec(),
             view_version: state.view.version,
             map_version: state.view.map_version,
             fenced: epoch.is_some_and(|epoch| state.view.is_fenced(epoch)),
@@ -149,9 +146,6 @@ impl Leader {
                 self.leases.follow_view(&state.view);
                 self.leap_past_leases();
                 self.pending.retain(|pending| pending != change);
-                if let Change::Led { group, .. } = change {
-                    self.led_by.insert(*group, state.view.version);
-                }
                 if let (Change::Moved { since, .. }, Some(issued)) = (change, &mut self.issued) {
                     *issued = since.stamp_count().max(*issued);
                 }
@@ -168,7 +162,10 @@ impl Leader {
 
     pub fn handle_request(&mut self, from: Peer, request: RootRequest, state: &State, cx: &mut Context) {
         let reply = match (from, request) {
-            (Peer::Compute(peer), RootRequest::Join { name, view_version, purpose }) => {
+            (_, RootRequest::Join { history, .. }) if history != state.view.history => {
+                Some(RootReply::Hearsay(Box::new(state.view.clone())))
+            }
+            (Peer::Compute(peer), RootRequest::Join { name, view_version, purpose, .. }) => {
                 self.join(peer, &name, purpose, view_version, state)
             }
             (Peer::Compute(peer), RootRequest::Leave(epoch))
@@ -261,8 +258,21 @@ impl Leader {
     }
 
     fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) {
-        self.steward.hear_node(node, cx);
-        for Led { group, term, members, behind, settled_below, load, given, strays } in report.led {
+        // A forced root may have forgotten nodes. They are unheard until the operator adds them again.
+        let is_known = |node: &NodeId| (*node as usize) < state.view.nodes.len();
+        if !is_known(&node) {
+            return;
+        }
+        self.steward.hear_node(node, report.view_version, cx);
+        let after = state.view.registered_at(node);
+        if let Some(process) = report.unregistered
+            && after.is_none_or(|version| version <= report.view_version)
+            && state.view.processes.get(&node).is_none_or(|it| it.process != process)
+        {
+            self.propose(Change::Started { node, process, after });
+        }
+        for Led { group, term, members, changed_at, behind, settled_below, load, given, strays } in report.led
+        {
             let settled_below = settled_below.time();
             load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
             for (slot, number, since) in given {
@@ -281,13 +291,13 @@ impl Leader {
                 continue;
             }
             self.steward.hear_group(group, behind, cx);
-            // A report that was overtaken must not bring back the former members.
-            let is_recent = self.led_by.get(&group).is_some_and(|&version| report.view_version >= version);
-            if known.leader != Some((node, term)) || is_recent && known.members != members {
-                self.propose(Change::Led { group, leader: node, term, members });
+            if (known.leader != Some((node, term)) || changed_at > known.changed_at)
+                && members.iter().all(is_known)
+            {
+                self.propose(Change::Led { group, leader: node, term, members, changed_at });
             }
             if let GroupId::Home(home) = group {
-                if state.generation > 0 && settled_below > Time::ZERO {
+                if state.view.history.generation() > 0 && settled_below > Time::ZERO {
                     self.strays.hear(home, strays);
                 }
                 // Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.

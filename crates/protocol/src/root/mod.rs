@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 use self::leader::Leader;
 use crate::ceiling::Ceiling;
 use crate::context::Context;
-use crate::ids::{Epoch, NodeId, Peer, Term};
+use crate::identity::History;
+use crate::ids::{Epoch, NodeId, Peer};
 use crate::layout::Layout;
 use crate::message::{Grant, Malformed, RootReply, RootRequest, decode, encode};
-use crate::replica::{Seat, generation};
+use crate::replica::Seat;
 use crate::status::NodeStatus;
 use crate::time::Time;
 use crate::view::{Change, RecentChanges, View, ViewUpdate};
@@ -33,9 +34,10 @@ enum Command {
     Change(Change),
     Ceiling(u64),
     Silences(silences::Steps),
-    /// The operator forced the root on, so it may have lost the end of its log: it leaps past that.
+    /// The operator forced the root on, so it may have lost the end of its log. It takes what the nodes knew, and leaps.
     Forced {
-        generation: u64,
+        history: History,
+        salvaged: Box<View>,
     },
 }
 
@@ -45,7 +47,6 @@ struct State {
     /// No leader has issued a later stamp, or given a longer lease.
     ceiling: Ceiling,
     silences: silences::Steps,
-    generation: u64,
     #[serde(skip)]
     recent: RecentChanges,
 }
@@ -59,11 +60,14 @@ impl State {
             }
             Command::Ceiling(ceiling) => self.ceiling.raise(Time::of_stamp(*ceiling)),
             Command::Silences(silences) => self.silences.clone_from(silences),
-            Command::Forced { generation } => {
-                self.generation = *generation;
-                self.ceiling.raise(Time::of_stamp(self.ceiling_count() + FORCED_LEAP));
-                self.view.version += FORCED_LEAP;
-                self.view.next_epoch += FORCED_LEAP;
+            Command::Forced { history, salvaged } => {
+                self.view.take_in(salvaged);
+                self.view.history.clone_from(history);
+                // Past the earlier branches too, which this log may know nothing of.
+                let leap = |count: u64| count.max(FORCED_LEAP * (history.generation() - 1)) + FORCED_LEAP;
+                self.ceiling.raise(Time::of_stamp(leap(self.ceiling_count())));
+                self.view.version = leap(self.view.version);
+                self.view.next_epoch = leap(self.view.next_epoch);
                 self.view.computes.clear();
                 self.recent.clear();
             }
@@ -97,7 +101,6 @@ impl Root {
             view: View::initial(layout),
             ceiling: Ceiling::default(),
             silences: silences::Steps::new(),
-            generation: 0,
             recent: RecentChanges::default(),
         };
         Root { state, leader: None }
@@ -114,9 +117,15 @@ impl Root {
         }
     }
 
-    pub fn lead(&mut self, term: Term, cx: &Context) {
-        let forced = Some(generation(term)).filter(|&generation| generation > self.state.generation);
-        self.leader = Some(Leader::new(forced, &self.state, cx));
+    /// The entry with which a forced root begins `history`.
+    pub fn forced_entry(history: History, salvaged: Box<View>) -> Bytes {
+        let mut entry = Vec::new();
+        encode(&Command::Forced { history, salvaged }, &mut entry);
+        entry.into()
+    }
+
+    pub fn lead(&mut self, cx: &mut Context) {
+        self.leader = Some(Leader::new(&self.state, cx));
     }
 
     pub fn follow(&mut self) {
@@ -127,8 +136,9 @@ impl Root {
         self.leader.as_ref().is_some_and(Leader::is_serving)
     }
 
-    pub fn version(&self) -> u64 {
-        self.state.view.version
+    /// As this replica's log has built it.
+    pub fn view(&self) -> &View {
+        &self.state.view
     }
 
     /// Whether this replica leads, and does not hear from the node.

@@ -35,6 +35,8 @@ pub(super) struct Steward {
     plan_at: Now,
     /// Each node has been heard without a break from then until then.
     heard: BTreeMap<NodeId, (Now, Now)>,
+    /// The newest view that each node has reported.
+    view_versions: BTreeMap<NodeId, u64>,
     health: BTreeMap<GroupId, Health>,
     /// The last order, and when this leader first saw it.
     ordered: (u64, Now),
@@ -49,12 +51,15 @@ impl Steward {
             // By then every node that is up has reported.
             plan_at: cx.now + cx.failover(),
             heard: BTreeMap::new(),
+            view_versions: BTreeMap::new(),
             health: BTreeMap::new(),
             ordered: (0, cx.now),
         }
     }
 
-    pub fn hear_node(&mut self, node: NodeId, cx: &Context) {
+    pub fn hear_node(&mut self, node: NodeId, view_version: u64, cx: &Context) {
+        let known = self.view_versions.entry(node).or_default();
+        *known = view_version.max(*known);
         let since = if self.presence(node, cx) >= Presence::Up { self.heard[&node].0 } else { cx.now };
         self.heard.insert(node, (since, cx.now));
     }
@@ -92,7 +97,11 @@ impl Steward {
         if self.ordered.0 != view.ordered_at {
             self.ordered = (view.ordered_at, cx.now);
         }
-        let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(|node| self.presence(node, cx)).collect();
+        let presence = |node| match self.view_versions.get(&node) {
+            Some(&version) if version >= view.ordered_at => self.presence(node, cx),
+            _ => self.presence(node, cx).min(Presence::Up),
+        };
+        let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(presence).collect();
         let is_whole = |group| self.health(group, cx).is_some_and(|health| health.behind.is_empty());
         let change = self
             .planner

@@ -59,6 +59,13 @@ impl Drive {
         }
     }
 
+    /// The ones that are under way.
+    pub(super) fn chores(&self) -> Vec<Chore> {
+        let all =
+            [(Chore::Tend, true), (Chore::Flush, self.flushing), (Chore::File, !self.file_ops.is_empty())];
+        all.into_iter().filter_map(|(chore, is_on)| is_on.then_some(chore)).collect()
+    }
+
     pub fn fail_next_flush(&mut self) {
         self.failing = self.storage.is_some();
         if self.failing {

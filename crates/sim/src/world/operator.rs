@@ -2,6 +2,7 @@
 //!
 //! No cluster file is updated unless it must be, save that a new node's lists the nodes up to itself.
 
+use holdfast_protocol::identity::Note;
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::message::RootRequest;
 use holdfast_protocol::node::{Config, Node};
@@ -107,12 +108,10 @@ impl World {
         }
     }
 
-    /// What a node learns from its cluster file and its roster.
-    pub(super) fn recall_roster(&self, config: &mut Config) {
-        let (first, roster) = (self.setup.layout.nodes.len(), self.machines[config.id as usize].roster);
-        config.added = (first..roster.unwrap_or(0).max(config.id as usize + 1)).map(added_node).collect();
-        config.founded = roster.is_some() || !config.added.is_empty();
-        config.signpost.clone_from(&self.machines[config.id as usize].signpost);
+    /// What a node learns from its cluster file and its note.
+    pub(super) fn recall_note(&self, config: &mut Config) {
+        config.added = (self.setup.layout.nodes.len()..config.id as usize + 1).map(added_node).collect();
+        config.note.clone_from(&self.machines[config.id as usize].note);
     }
 
     /// Programs get a new cluster file if theirs lists no node that is still part of the cluster.
@@ -125,21 +124,21 @@ impl World {
 
     /// Whether the root has left this founder, which has not heard of that since its disk was spoiled.
     pub fn is_a_founder_left_behind(&self, node: NodeId) -> bool {
-        self.machines[node as usize].signpost.is_none()
+        let noted = &self.machines[node as usize].note.root_members;
+        (noted.is_empty() || noted.contains(&node))
             && self.view().is_some_and(|view| !view.root.members.contains(&node))
             && self.setup.layout.place_root().contains(&node)
     }
 
-    pub fn lose_roster(&mut self, node: NodeId) {
-        let machine = &mut self.machines[node as usize];
-        (machine.roster, machine.signpost) = (None, None);
+    pub fn lose_note(&mut self, node: NodeId) {
+        self.machines[node as usize].note = Note::default();
     }
 
     /// A node cannot dial one whose address it has not learnt.
     pub(super) fn knows_address(&self, from: Peer, to: Peer) -> bool {
         let (Peer::Node(from), Peer::Node(to)) = (from, to) else { return true };
         let in_view = self.node(from).map_or(0, |node| node.view().nodes.len());
-        to <= from || (to as usize) < in_view.max(self.machines[from as usize].roster.unwrap_or(0))
+        to <= from || (to as usize) < in_view
     }
 
     pub(super) fn restart_if_wanted(&mut self, id: NodeId) {

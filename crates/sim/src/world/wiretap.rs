@@ -3,9 +3,10 @@
 //! The history check sees only what reaches a program. A contradiction on the wire is a bug even if no program
 //! happened to look, and it is caught here at the moment when it is sent.
 
+use holdfast_protocol::identity::Incarnation;
 use holdfast_protocol::ids::{TryId, TryKey};
 use holdfast_protocol::message::{
-    Decision, HomeReply, HomeRequest, Life, Outcome, Refusal, ReplicaBody, RequestId, Testimony, Vote,
+    Decision, HomeReply, HomeRequest, Outcome, Refusal, ReplicaBody, RequestId, Testimony, Vote,
 };
 use holdfast_protocol::{GroupId, HomeId, Message, Peer, Term, Time, View};
 use rustc_hash::FxHashMap;
@@ -29,7 +30,7 @@ pub struct Wiretap {
     questions: FxHashMap<(Peer, RequestId), TryId>,
     /// Whether the witness has said that the try committed.
     outcomes: FxHashMap<TryId, bool>,
-    leaders: FxHashMap<(GroupId, Term), (Peer, Life)>,
+    leaders: FxHashMap<(GroupId, Term), (Peer, Incarnation)>,
     newest_leaders: FxHashMap<GroupId, (Term, Peer)>,
 }
 
@@ -89,7 +90,7 @@ impl Wiretap {
                         agree(
                             &mut self.leaders,
                             (message.group, raft.term),
-                            (from, message.from_life),
+                            (from, message.from),
                             "leaders",
                         )?;
                     }

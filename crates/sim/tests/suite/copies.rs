@@ -175,8 +175,7 @@ fn copies_of_a_fenced_or_joining_program_are_given_different_epochs() {
     for is_joining in [false, true] {
         for mut world in with_and_without_cells() {
             let original = world.attach_copyable(2, 0, async |_, _| {});
-            let is_join =
-                |letter: &Letter| matches!(letter.message, Message::ToRoot(RootRequest::Join { .. }));
+            let is_join = |letter: &Letter| matches!(&letter.message, Message::ToRoot(RootRequest::Join { history, .. }) if history.is_founded());
             assert!(world.run_until_sent(SECOND, is_join).is_some());
             world.run_for(if is_joining { 0 } else { SECOND });
             let snapshots = [(); 2].map(|()| world.take_snapshot(original));

@@ -349,7 +349,7 @@ fn a_commit_is_forgotten_though_the_other_participant_is_idle() {
 
 #[test]
 fn a_forced_home_settles_a_try_that_the_others_have_forgotten() {
-    let (mut world, a, b) = stage_apart();
+    let (mut world, a, _) = stage_apart();
     // Node 5 has the yes and never gets the decision.
     let attempt = write_both(&mut world, a);
     world.intercept(|letter| is_decision(letter, 1));
@@ -374,6 +374,7 @@ fn a_forced_home_settles_a_try_that_the_others_have_forgotten() {
     world.demand_agreement(5 * SECOND);
 
     // That is for the tries from before. A deposed leader that asked so about a later one could be told anything.
+    let b = world.attach();
     write(&mut world, b, Y, 2);
     half_prepared(&mut world, b);
     world.kill(b, Death::Killed);

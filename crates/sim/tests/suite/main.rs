@@ -8,6 +8,7 @@ mod doubts;
 mod fences;
 mod golden;
 mod grey;
+mod identity;
 mod leaders;
 mod members;
 mod moves;

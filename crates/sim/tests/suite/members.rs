@@ -36,7 +36,7 @@ fn members_at(world: &World, node: NodeId) -> Option<Members> {
 
 fn restart_with(world: &mut World, node: NodeId, disk: MemoryDisk) {
     world.kill(Peer::Node(node), Death::Killed);
-    world.lose_roster(node);
+    world.lose_note(node);
     world.drive(node).disk = disk;
     world.start(node);
 }
@@ -77,7 +77,7 @@ fn the_former_members_of_the_root_are_not_revived() {
 }
 
 #[test]
-fn nor_if_one_of_them_was_wiped_since() {
+pub fn nor_if_one_of_them_was_wiped_since() {
     revive_the_former_root(|world, _| restart_with(world, 1, MemoryDisk::new(1)));
 }
 

@@ -148,7 +148,10 @@ fn trap_12_a_move_survives_the_loss_of_both_leaders() {
     order_the_move(&mut world, b);
     for home in [0, 1] {
         assert!(world.run_until_sent(2 * SECOND, is_load).is_some());
+        // Or the next leader might finish the move before the next failure.
+        world.intercept(is_load);
         fail_over(&mut world, home);
+        world.stop_intercepting();
     }
     assert!(world.run_until(5 * SECOND, has_moved));
     assert_eq!(read(&mut world, b, [X]), Ok([1]));

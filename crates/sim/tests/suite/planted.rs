@@ -6,6 +6,7 @@ use holdfast_sim::seed::{Options, run};
 
 use crate::deposed::*;
 use crate::fences::*;
+use crate::identity::*;
 use crate::rules::*;
 use crate::traps::*;
 
@@ -29,8 +30,16 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::NoCeiling | Bug::StampWithoutMajority => trap_07_a_deposed_leader_cannot_mislead_a_reader,
         Bug::IgnoredFence => trap_08_the_receiver_checks_the_epoch,
         Bug::OldDiskVotes => trap_09_an_old_disk_does_not_vote,
-        Bug::RestartVoidsNoElection => trap_09_a_forgotten_vote_elects_no_second_leader,
-        Bug::RestartLeavesTermOpen => trap_09_a_dead_leaders_last_append_makes_no_quorum_with_its_lost_disk,
+        Bug::MajorityRecovers => trap_09_after_a_restart_of_all_every_replica_must_be_present,
+        Bug::FormerIncarnationCounts => a_twin_that_wakes_up_makes_no_majority,
+        Bug::NewcomerAdmitsItself => a_deposed_leader_and_a_newcomer_make_no_majority,
+        Bug::LaterMembersIgnored => crate::members::nor_if_one_of_them_was_wiped_since,
+        Bug::LoneVoterAsksNobody => a_root_that_has_grown_is_not_revived_by_its_first_disk,
+        Bug::VoterStaysAdmitted => a_voter_in_a_recovery_election_leaves_its_former_quorums,
+        Bug::EmptyDisksSuffice => two_empty_disks_and_one_that_was_behind_are_lost,
+        Bug::TwinRecovers => a_twin_does_not_stand_in_for_its_successor_in_a_recovery_election,
+        Bug::TwinBacksStamp => a_twins_term_backs_no_stamp,
+        Bug::ProgramOutlivesForce => a_program_does_not_outlive_a_forced_home,
         Bug::SkippedFlush => trap_10_what_was_acknowledged_survives_losing_unflushed_writes,
         Bug::AddAppliedTwice => trap_11_a_snapshot_sees_adds_by_commit_time,
         Bug::CheckpointMissesWrites => trap_11_replay_over_a_checkpoint_adds_nothing_twice,

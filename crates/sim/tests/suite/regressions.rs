@@ -170,7 +170,7 @@ fn a_follower_that_took_a_copy_is_left_the_entries_that_follow_it() {
 #[test]
 fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
     // Home 0 is on nodes 0 to 2, and home 1 on nodes 3 to 5.
-    let (mut world, a, b) = stage_with(Setup::new(6, 2, 3));
+    let (mut world, a, _) = stage_with(Setup::new(6, 2, 3));
     let attempt = write_both(&mut world, a);
     world.intercept(|letter| is_decision(letter, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
@@ -191,7 +191,8 @@ fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
     world.run_for(5 * SECOND);
     world.force_a_lost_group();
     world.run_for(5 * SECOND);
-    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
+    let reader = world.attach();
+    assert_eq!(read(&mut world, reader, [X, Y]), Ok([0, 0]));
 
     world.stop_intercepting();
     await_whole(&mut world);
@@ -201,8 +202,13 @@ fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
 #[test]
 fn a_new_group_elects_its_first_choice_though_the_first_election_fails() {
     let mut world = World::new(Setup::new(3, 1, 3), 1);
-    world.intercept(|letter| is_raft(letter, "vote"));
-    assert!(world.run_until_sent(SECOND, |letter| is_raft(letter, "vote")).is_some());
+    let is_vote = |letter: &Letter| {
+        let Message::Replica(it) = &letter.message else { return false };
+        it.group == GroupId::Home(0)
+            && matches!(&it.body, ReplicaBody::Account { account, .. } if account.voted_in.is_some())
+    };
+    world.intercept(is_vote);
+    assert!(world.run_until_sent(SECOND, is_vote).is_some());
     world.run_for(10 * MILLI);
     world.stop_intercepting();
     await_whole(&mut world);

@@ -32,14 +32,19 @@ impl Endpoint {
     pub(super) fn handle_greeting(&mut self, key: Key, body: &[u8]) -> Result<(), Failure> {
         match self.connections[key].stage {
             Stage::AwaitingHello(node) => {
-                match self.hello.read_other(body)?.from {
+                let hello = self.hello.read_other(body)?;
+                match hello.from {
                     Peer::Node(other) if other == node => {}
                     Peer::Node(other) => return Err(Refusal::OtherNode(other).into()),
                     Peer::Compute(_) => return Err(Refusal::OtherCluster.into()),
                 }
+                self.compare_histories(key, &hello)?;
+                if self.is_replaced(&hello) {
+                    return Err(Refusal::Replaced.into());
+                }
                 self.hello.mark.dials += 1;
                 self.connections[key].name = self.hello.mark;
-                let hello = Hello { from: self.name_at(node), ..self.hello };
+                let hello = Hello { from: self.name_at(node), ..self.hello.clone() };
                 self.connections[key].say(&hello);
                 self.connections[key].stage = Stage::AwaitingVerdict(node);
             }
@@ -47,6 +52,10 @@ impl Endpoint {
                 let mark = match frames::decode(body)? {
                     Verdict::Welcome(mark) => mark,
                     Verdict::Crossed => return Err(Failure::Redundant),
+                    Verdict::Replaced => {
+                        self.notices.push(Event::Replaced);
+                        return Err(Failure::Redundant);
+                    }
                     Verdict::Named(name) => {
                         self.names.insert(node, name);
                         self.newest_name = name;
@@ -65,6 +74,11 @@ impl Endpoint {
                 if !self.has_room_for_link(hello.from) {
                     self.connections[key].say(&Verdict::Full);
                     return Err(Refusal::Full.into());
+                }
+                self.compare_histories(key, &hello)?;
+                if self.is_replaced(&hello) {
+                    self.connections[key].say(&Verdict::Replaced);
+                    return Err(Refusal::Replaced.into());
                 }
                 if !self.welcomes(hello.from, hello.mark) {
                     self.connections[key].say(&Verdict::Crossed);

@@ -6,6 +6,7 @@
 
 mod accept;
 mod dial;
+mod identity;
 mod link;
 mod spares;
 
@@ -14,6 +15,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use holdfast_protocol::identity::History;
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::message::WIRE_VERSION;
 use holdfast_protocol::{Message, NodeId, Peer};
@@ -51,6 +53,10 @@ pub enum Event {
     /// A peer that is only silent causes none.
     LinkDown(Peer),
     Denied(NodeId, Refusal),
+    /// To a node: another node's history goes on from ours. No link to it is made until [`Endpoint::set_history`].
+    LaterHistory(History),
+    /// To a node: a peer knows of a later process with our number.
+    Replaced,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -146,6 +152,8 @@ impl Route {
 
 pub struct Endpoint {
     hello: Hello,
+    /// When each node's latest process was registered, by [`NodeId`].
+    registrations: Vec<Option<u64>>,
     credentials: Credentials,
     poll: Poll,
     events: Events,
@@ -199,7 +207,16 @@ impl Endpoint {
         resolver.set_nodes(&cluster.nodes());
         let mark = Mark { life: unique_number(), dials: 0 };
         Ok(Endpoint {
-            hello: Hello { wire_version: WIRE_VERSION, cluster: cluster.id, from: me, mark, spare_for: None },
+            hello: Hello {
+                wire_version: WIRE_VERSION,
+                cluster: cluster.id,
+                from: me,
+                mark,
+                spare_for: None,
+                history: History::default(),
+                registered_at: None,
+            },
+            registrations: Vec::new(),
             credentials: Credentials::new(&cluster.secret),
             poll,
             events: Events::with_capacity(MAX_EVENTS_PER_POLL),

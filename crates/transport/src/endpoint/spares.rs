@@ -89,7 +89,7 @@ impl Endpoint {
         }
         let spare_for = Some(self.connections[self.link_of(peer)].name);
         let Peer::Node(node) = peer else { unreachable!("only nodes are dialled") };
-        let hello = Hello { from: self.name_at(node), spare_for, ..self.hello };
+        let hello = Hello { from: self.name_at(node), spare_for, ..self.hello.clone() };
         self.connections[key].say(&hello);
         self.connections[key].stage = Stage::Spare(peer, Spare::Dialled);
         self.feed_spares(peer);

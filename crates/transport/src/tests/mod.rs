@@ -45,7 +45,12 @@ fn cluster(nodes: usize) -> ClusterFile {
 /// A message that carries `number`, and `len` bytes that depend on it.
 fn numbered(number: u64, len: usize) -> Message {
     let name = (0..len as u64).map(|at| char::from(((at + number) % 127) as u8)).collect();
-    Message::ToRoot(RootRequest::Join { name, view_version: number, purpose: Default::default() })
+    Message::ToRoot(RootRequest::Join {
+        name,
+        history: Default::default(),
+        view_version: number,
+        purpose: Default::default(),
+    })
 }
 
 /// An endpoint, and all that it has heard.

@@ -53,7 +53,18 @@ fn say_hello(
 ) -> io::Result<Stream> {
     let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
     assert_eq!(receive::<Hello>(&mut stream)?.from, Peer::Node(0));
-    send(&mut stream, &Hello { wire_version, cluster: cluster.id, from, mark: MARK, spare_for });
+    send(
+        &mut stream,
+        &Hello {
+            wire_version,
+            cluster: cluster.id,
+            from,
+            mark: MARK,
+            spare_for,
+            history: Default::default(),
+            registered_at: None,
+        },
+    );
     Ok(stream)
 }
 

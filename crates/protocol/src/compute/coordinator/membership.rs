@@ -87,6 +87,9 @@ impl<T> Coordinator<T> {
     pub(super) fn await_epoch(&mut self, ticket: T, deadline: Now) {
         match self.membership.epoch.filter(|_| self.membership.knows_time) {
             Some(_) => self.complete(ticket, Ok(Done::Nothing)),
+            None if self.shared.cache.allegiance.is_over() => {
+                self.complete(ticket, Err(Failure::OtherHistory))
+            }
             None => self.membership.joiners.push((ticket, deadline)),
         }
     }
@@ -124,7 +127,9 @@ impl<T> Coordinator<T> {
                     activity,
                 })
             }
+            None if self.shared.cache.allegiance.is_over() => return self.probe_sought(),
             None => RootRequest::Join {
+                history: self.view.history.clone(),
                 name: self.config.name.clone(),
                 view_version,
                 purpose: self.config.purpose,
@@ -170,12 +175,16 @@ impl<T> Coordinator<T> {
 
     pub(super) fn handle_root(&mut self, from: NodeId, reply: RootReply) {
         match reply {
-            RootReply::Stamp { ask, term, grant } => self.handle_stamp(from, ask, term, grant),
+            RootReply::Stamp { ask, mandate, grant } => self.handle_stamp(from, ask, mandate, grant),
             RootReply::Joined { epoch, view } => {
                 self.follow_root(Some(from));
                 self.update_view(&view);
                 let is_new = epoch > self.membership.last_epoch && !self.view.is_fenced(epoch);
-                if is_new && self.membership.epoch.is_none() && !self.membership.has_left {
+                if is_new
+                    && self.membership.epoch.is_none()
+                    && !self.membership.has_left
+                    && self.shared.cache.allegiance.allows_epoch(&self.view)
+                {
                     (self.membership.epoch, self.membership.last_epoch) = (Some(epoch), epoch);
                     self.uplink.iter_mut().for_each(|uplink| uplink.draw(epoch, &self.view, self.now));
                     self.shared.begin_epoch(epoch, &self.view);
@@ -192,7 +201,14 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.shared.set_shut_out(self.is_shut_out());
             }
-            RootReply::Hearsay(view) => self.update_view(&ViewUpdate::Whole(view)),
+            RootReply::Hearsay(view) if self.shared.cache.allegiance.accepts(&view) => {
+                if !self.view.history.is_founded() {
+                    self.follow_root(None);
+                    self.beat_now();
+                }
+                self.update_view(&ViewUpdate::Whole(view));
+            }
+            RootReply::Hearsay(_) => {}
             RootReply::Pulse(_) | RootReply::CellPulse(_) => {}
         }
     }
@@ -223,6 +239,7 @@ impl<T> Coordinator<T> {
 
     fn update_view(&mut self, update: &ViewUpdate) {
         if self.view.update(update) {
+            self.shared.cache.allegiance.follow(&self.view);
             self.shared.follow_map(&self.view);
             self.follow_view();
             self.uplink.iter_mut().for_each(|uplink| uplink.follow_view(&self.view, self.now));

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Coordinator;
+use crate::identity::generation;
 use crate::ids::{GroupId, HomeId, NodeId, Peer, Term, TryKey};
 use crate::message::{Decision, HomeRequest, Message};
 use crate::time::Now;
@@ -108,7 +109,9 @@ impl<T> Coordinator<T> {
     pub(super) fn handle_leads(&mut self, node: NodeId, home: HomeId, term: Term) {
         let route = self.routes.get(home);
         let is_forgotten = route.heard_at.is_some_and(|at| self.since(at) > TERM_FORGOTTEN_AFTER);
-        if term < route.term && !is_forgotten {
+        let by_view = self.view.homes[home as usize].leader.map_or(0, |(_, term)| term);
+        // A leader that was only cut off when its home was forced on has data that no longer exists.
+        if term < route.term && !is_forgotten || generation(term) < generation(by_view) {
             return;
         }
         if (route.leader, route.term) != (Some(node), term) {

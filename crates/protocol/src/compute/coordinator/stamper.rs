@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::Coordinator;
 use crate::compute::port::{Caller, Done, Failure, Role};
-use crate::ids::{GroupId, NodeId, Peer, Term};
-use crate::message::{Grant, Message, RootRequest};
+use crate::ids::{GroupId, NodeId, Peer};
+use crate::message::{Grant, Mandate, Message, RootRequest};
 use crate::planted::{Bug, planted};
 use crate::stamps::Tally;
 use crate::time::{Now, Time};
@@ -180,10 +180,10 @@ impl<T> Coordinator<T> {
             .extend(self.view.root.hosts().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
     }
 
-    pub(super) fn handle_stamp(&mut self, from: NodeId, number: u64, term: Term, grant: Option<Grant>) {
+    pub(super) fn handle_stamp(&mut self, from: NodeId, number: u64, mandate: Mandate, grant: Option<Grant>) {
         let Some(place) = self.stamper.asks.iter().position(|ask| ask.number == number) else { return };
         let ask = &mut self.stamper.asks[place];
-        let Some((leader, grant)) = ask.tally.count(from, term, grant) else { return };
+        let Some((leader, grant)) = ask.tally.count(from, mandate, grant) else { return };
         let granted = Granted {
             ask: number,
             sent_at: ask.sent_at,

@@ -70,12 +70,12 @@ impl World {
                 let grant = Grant {
                     stamp,
                     lease,
-                    voters: [0][..].into(),
+                    voters: [(0, Some(Default::default()))][..].into(),
                     view_version: 0,
                     map_version: 0,
                     fenced: false,
                 };
-                Message::FromRoot(RootReply::Stamp { ask, term: 1, grant: Some(grant) })
+                Message::FromRoot(RootReply::Stamp { ask, mandate: Default::default(), grant: Some(grant) })
             }
             Message::WhoLeads(GroupId::Home(home)) | Message::ToHome(home, _)
                 if self.silent_home == Some(home) =>

@@ -202,7 +202,10 @@ impl Leader {
                 if direct && !self.seat.reconfiguring && self.seat.voters.len() > 1 =>
             {
                 self.batch.mark_reports();
-                Some(Box::new(Report { coordinator, voters: self.seat.voters.clone() }))
+                Some(Box::new(Report {
+                    coordinator,
+                    voters: self.seat.voters.iter().map(|&(voter, _)| voter).collect(),
+                }))
             }
             _ => None,
         };

@@ -20,10 +20,11 @@ use super::Leader;
 use crate::context::Context;
 use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
+use crate::identity::generation;
 use crate::ids::{GroupId, HomeId, Peer, SlotId};
 use crate::message::{HomeRequest, Message, Readers, RootReply, Shipment, SlotPart, Stray};
 use crate::planted::{Bug, planted};
-use crate::replica::{Pace, StreamId, generation};
+use crate::replica::{Pace, StreamId};
 use crate::space::PageNo;
 use crate::time::{Now, Time};
 use crate::view::Move;
@@ -364,7 +365,7 @@ impl Leader {
 }
 
 fn root_was_forced(cx: &Context) -> bool {
-    cx.view.root.leader.is_some_and(|(_, term)| generation(term) > 0)
+    cx.view.history.generation() > 0
 }
 
 pub(super) fn strays(state: &State, cx: &Context) -> Vec<Stray> {

@@ -6,10 +6,10 @@ use super::Leader;
 use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::{Command, State};
+use crate::identity::generation;
 use crate::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
 use crate::message::{Decision, HomeReply, HomeRequest, Message, Outcome, Participant, Testimony, Way};
 use crate::planted::{Bug, planted};
-use crate::replica::generation;
 use crate::time::Time;
 
 /// Inquiries are repeated, less and less often, until the asked home has a leader again.

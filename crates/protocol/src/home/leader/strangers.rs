@@ -7,8 +7,8 @@ use super::Leader;
 use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::State;
-use crate::ids::{NodeId, Term, TryId};
-use crate::message::{Grant, HomeReply, Refusal};
+use crate::ids::{NodeId, TryId};
+use crate::message::{Grant, HomeReply, Mandate, Refusal};
 use crate::stamps::StampAsk;
 use crate::time::Time;
 
@@ -31,9 +31,9 @@ impl Strangers {
 }
 
 impl Leader {
-    pub fn handle_stamp(&mut self, from: NodeId, ask: u64, term: Term, grant: Option<Grant>) {
+    pub fn handle_stamp(&mut self, from: NodeId, ask: u64, mandate: Mandate, grant: Option<Grant>) {
         if let Some((stamp, _)) = &mut self.strangers.stamp {
-            stamp.handle_answer(from, ask, term, grant);
+            stamp.handle_answer(from, ask, mandate, grant);
         }
     }
 

@@ -7,10 +7,9 @@ use std::time::Duration;
 use super::Damage;
 use crate::context::Context;
 use crate::disk::{DiskOp, Entry, Outline};
-use crate::ids::{NodeId, Peer};
-use crate::message::{
-    Condition, HeldState, Inventory, Message, RepairMessage, ReplicaBody, ReplicaMessage, StatePart,
-};
+use crate::ids::NodeId;
+use crate::message::{HeldState, Inventory, RepairMessage, ReplicaBody, ReplicaMessage, StatePart};
+use crate::replica::recovery::reply_as_absent;
 use crate::replica::{Machine, Replica, StreamId, Streamed};
 use crate::space::PageNo;
 use crate::time::Now;
@@ -39,18 +38,8 @@ struct Loan {
 /// Answers for a group that this node has no replica of, so that the asker need not wait for it.
 pub(crate) fn offer_nothing(to: NodeId, asked: &ReplicaMessage, cx: &mut Context) {
     if let ReplicaBody::Repair(RepairMessage::Ask { from }) = asked.body {
-        let answer = ReplicaMessage {
-            group: asked.group,
-            from_life: 0,
-            to_life: asked.from_life,
-            ballot: 0,
-            condition: Condition::default(),
-            body: ReplicaBody::Repair(RepairMessage::Inventory(Box::new(Inventory {
-                from,
-                ..Inventory::default()
-            }))),
-        };
-        cx.send(Peer::Node(to), Message::Replica(Box::new(answer)));
+        let nothing = Box::new(Inventory { from, ..Inventory::default() });
+        reply_as_absent(to, asked, ReplicaBody::Repair(RepairMessage::Inventory(nothing)), cx);
     }
 }
 

@@ -16,9 +16,10 @@ use super::lend::MAX_NAMED_PAGES;
 use super::{Damage, Draft};
 use crate::context::Context;
 use crate::disk::{Entry, Outline, Position, Record, Remains};
+use crate::identity::generation;
 use crate::ids::{GroupId, NodeId, Term};
 use crate::message::{HeldState, Inventory, RepairMessage, StatePart};
-use crate::replica::{Stored, StreamId, generation};
+use crate::replica::{Stored, StreamId};
 use crate::space::PageNo;
 use crate::status::{RepairStatus, ReplicaStatus};
 use crate::time::Now;
@@ -333,7 +334,6 @@ impl Mending {
     fn ask(&mut self, cx: &Context) -> Vec<(NodeId, RepairMessage)> {
         let mut nodes: BTreeSet<NodeId> = cx.hosts(self.group).into_iter().chain([cx.me()]).collect();
         nodes.extend(self.states().flat_map(|(_, state)| state.members.all()));
-        nodes.extend(cx.signpost(self.group).into_iter().flat_map(|signpost| signpost.members));
 
         let wanted = self.wanted();
         let lacks = |node| self.sources.get(&node).is_some_and(|source| source.lacks == wanted);
@@ -367,6 +367,7 @@ impl Mending {
         let Some(draft) = &self.draft else { return };
         status.last = self.last().unwrap_or(draft.at);
         status.applied = draft.at.index;
+        status.members.clone_from(&draft.members);
         status.pages = draft.machine.pages();
         let missing_entries =
             self.next_of_own_log().map_or(0, |next| self.remains.outline.last.index + 1 - next);

@@ -21,8 +21,8 @@ pub(crate) use self::lend::offer_nothing;
 pub(super) use self::mending::Mending;
 use super::{Replica, Stored};
 use crate::context::Context;
-use crate::disk::Record;
-use crate::ids::NodeId;
+use crate::disk::{Members, Record};
+use crate::ids::{GroupId, NodeId};
 use crate::message::{RepairMessage, ReplicaBody};
 use crate::status::{RepairStatus, ReplicaStatus};
 
@@ -43,7 +43,7 @@ impl Replica {
         match &self.damage {
             Some(Damage::Mending(mending)) => !mending.has_done_what_it_can,
             // A full disk could keep the whole group waiting.
-            Some(Damage::Saving { .. }) => !cx.disk_low && !self.knows_floor(),
+            Some(Damage::Saving { .. }) => !cx.disk_low && !self.has_rejoined,
             Some(Damage::Unknown) | None => false,
         }
     }
@@ -54,7 +54,13 @@ impl Replica {
 
     /// Whether it is damaged, and no repair is in sight.
     pub fn is_stranded(&self) -> bool {
-        matches!(self.damage, Some(Damage::Mending(_) | Damage::Unknown)) && !self.knows_floor()
+        matches!(self.damage, Some(Damage::Mending(_) | Damage::Unknown)) && !self.has_rejoined
+    }
+
+    /// The members as far as the damaged disk tells. Raft is shown none of it.
+    pub(super) fn draft_members(&self) -> Option<&Members> {
+        let Some(Damage::Mending(mending)) = &self.damage else { return None };
+        mending.draft.as_ref().filter(|_| !self.has_rejoined).map(|draft| &draft.members)
     }
 
     pub(super) fn handle_repair(&mut self, from: NodeId, message: RepairMessage, cx: &mut Context) {
@@ -87,7 +93,7 @@ impl Replica {
         if self.damage.is_none() {
             return;
         }
-        if !self.knows_floor()
+        if !self.has_rejoined
             && let Some(Damage::Mending(mending)) = &mut self.damage
         {
             let messages = mending.advance(cx);
@@ -99,11 +105,11 @@ impl Replica {
             }
         }
         // A node keeps the root's replica when the root leaves it, but is sent nothing more.
-        if cx.view_is_fresh && !cx.hosts(self.group).contains(&cx.me()) {
+        if self.group == GroupId::Root && cx.is_registered() && !cx.hosts(self.group).contains(&cx.me()) {
             self.settle_for_remains(cx);
         }
         // The last attempt may have failed.
-        let is_good = matches!(self.damage, Some(Damage::Saving { .. })) || self.has_reached_floor();
+        let is_good = matches!(self.damage, Some(Damage::Saving { .. })) || self.own_entry(cx).is_some();
         if tick && is_good && !cx.disk_low {
             self.begin_checkpoint(true, cx);
         }
@@ -124,7 +130,7 @@ impl Replica {
         let Some(Damage::Mending(mending)) = self.damage.take() else {
             unreachable!("only mending has a draft")
         };
-        let stored = mending.into_stored(self.term(), !self.knows_floor(), cx);
+        let stored = mending.into_stored(self.term(), !self.has_rejoined, cx);
         self.start_over(stored, cx);
     }
 
@@ -144,7 +150,7 @@ impl Replica {
     /// Stands in for the records of a damaged replica. Once it takes part in its group again, it makes promises that its old
     /// files know nothing of. So those must never count as whole, even if they can be read in full some day.
     pub(super) fn log_while_damaged(&mut self, cx: &mut Context) {
-        if self.knows_floor() {
+        if self.has_rejoined {
             cx.records.push(Record::Forfeit { group: self.group, is_wrong: false });
             if let Some(Damage::Saving { is_whole }) = &mut self.damage {
                 *is_whole = false;
@@ -163,7 +169,7 @@ impl Replica {
     pub(super) fn describe_repair(&self, status: &mut ReplicaStatus) {
         status.repair = self.damage.as_ref().map(|_| RepairStatus::default());
         if let Some(Damage::Mending(mending)) = &self.damage
-            && !self.knows_floor()
+            && !self.has_rejoined
         {
             mending.describe(status);
         }

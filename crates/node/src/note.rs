@@ -1,0 +1,128 @@
+//! The file `note` in a node's directory: what it must remember of the cluster even if it holds no replica.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use holdfast_protocol::identity::Note;
+use holdfast_protocol::{Now, message};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Each attempt makes the round wait for the disk.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub struct NoteFile {
+    path: PathBuf,
+    /// What the disk is known to hold.
+    written: Note,
+    /// Set while the last attempt has failed.
+    retry_at: Option<Now>,
+}
+
+impl NoteFile {
+    /// A note that is damaged is like one that is lost: the node learns it again from the others.
+    pub fn recall(dir: &Path) -> (NoteFile, Note) {
+        let path = dir.join("note");
+        let note = match fs::read(&path).map(|bytes| parse(&bytes)) {
+            Ok(Some(note)) => note,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Note::default(),
+            _ => {
+                tracing::warn!(path = %path.display(), "damaged or unreadable, so this node will learn it again");
+                Note::default()
+            }
+        };
+        // The last process may have got no further than the rename.
+        let written = if flush_name(&path).is_ok() { note.clone() } else { Note::default() };
+        (NoteFile { path, written, retry_at: None }, note)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    /// Waits for the disk, but only when the note has changed, which is rare.
+    pub fn follow(&mut self, note: &Note, now: Now) {
+        if *note == self.written || self.retry_at.is_some_and(|due| now < due) {
+            return;
+        }
+        let (path, result) = (self.path.display(), write(&self.path, note));
+        match (&result, self.is_behind()) {
+            (Err(error), false) => tracing::warn!(%error, %path, "cannot write, and will keep trying"),
+            (Ok(()), true) => tracing::info!(%path, "written at last"),
+            _ => {}
+        }
+        self.retry_at = result.is_err().then_some(now + RETRY_AFTER);
+        if result.is_ok() {
+            self.written.clone_from(note);
+        }
+    }
+}
+
+fn write(path: &Path, note: &Note) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    message::encode(note, &mut bytes);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    let new = path.with_extension("new");
+    let mut file = File::create(&new)?;
+    file.write_all(&bytes)?;
+    file.sync_all()?;
+    fs::rename(new, path)?;
+    flush_name(path)
+}
+
+fn parse(bytes: &[u8]) -> Option<Note> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| Some(message::decode(body).ok()?.0))?
+}
+
+/// Makes a file's entry in its directory durable.
+fn flush_name(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn note(root_members: &[u32]) -> Note {
+        Note { root_members: root_members.to_vec(), ..Note::default() }
+    }
+
+    #[test]
+    fn the_last_note_is_recalled_and_a_damaged_one_is_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut file, none) = NoteFile::recall(dir.path());
+        assert_eq!(none, Note::default());
+        for note in [note(&[3, 14, 15]), note(&[2])] {
+            file.follow(&note, Now::ZERO);
+            assert_eq!(NoteFile::recall(dir.path()).1, note);
+        }
+        let bytes = fs::read(&file.path).unwrap();
+        for at in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[at] ^= 1;
+            assert_eq!((parse(&damaged), parse(&bytes[..at])), (None, None));
+        }
+    }
+
+    #[test]
+    fn a_write_that_fails_is_tried_again_until_it_succeeds() {
+        let dir = tempfile::tempdir().unwrap();
+        let obstacle = dir.path().join("note.new");
+        let (mut file, _) = NoteFile::recall(dir.path());
+        let mut follow = |now| {
+            file.follow(&note(&[3]), now);
+            (NoteFile::recall(dir.path()).1, file.is_behind())
+        };
+        fs::create_dir(&obstacle).unwrap();
+        (0..3).for_each(|nth| assert_eq!(follow(RETRY_AFTER * nth), (Note::default(), true)));
+        fs::remove_dir(&obstacle).unwrap();
+        assert_eq!(
+            follow(RETRY_AFTER * 5 / 2),
+            (Note::default(), true),
+            "every round would wait for the disk"
+        );
+        assert_eq!(follow(RETRY_AFTER * 3), (note(&[3]), false));
+    }
+}

@@ -1,0 +1,52 @@
+//! The history that a program belongs to.
+//!
+//! A program holds data outside any section: cached pages, the heap's reserves, addresses and ids of its own. If the
+//! cluster gives up commits, all of that may be of a past that no longer exists. So a program never follows it there.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::identity::{History, Kinship};
+use crate::planted::{Bug, planted};
+use crate::view::View;
+
+#[derive(Debug, Default)]
+pub(super) struct Allegiance {
+    history: OnceLock<History>,
+    /// [`Forcing::losses`](crate::forcing::Forcing::losses) when the program's first epoch began.
+    losses: OnceLock<u64>,
+    is_over: AtomicBool,
+}
+
+impl Allegiance {
+    /// Whether the view is of the program's history. The first one that has any decides which that is.
+    pub fn accepts(&self, view: &View) -> bool {
+        if !view.history.is_founded() {
+            return false;
+        }
+        let kinship = self.history.get_or_init(|| view.history.clone()).kinship(&view.history);
+        self.is_over.fetch_or(kinship == Kinship::Later, Relaxed);
+        kinship == Kinship::Same
+    }
+
+    /// Whether an epoch may begin under this view, which is as new as the epoch.
+    pub fn allows_epoch(&self, view: &View) -> bool {
+        self.losses.get_or_init(|| view.forcing.losses);
+        self.follow(view);
+        !self.is_over()
+    }
+
+    pub fn follow(&self, view: &View) {
+        let has_lost = self.losses.get().is_some_and(|&losses| losses < view.forcing.losses);
+        self.is_over.fetch_or(has_lost && !planted(Bug::ProgramOutlivesForce), Relaxed);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    pub fn origin(&self) -> u64 {
+        self.history.get().map_or(0, History::origin)
+    }
+}

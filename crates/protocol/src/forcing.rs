@@ -1,0 +1,102 @@
+//! `holdfast force`: the operator's word that a group which has lost its majority goes on from one replica.
+//!
+//! A home is forced through the root, which gives each such order a [generation](crate::identity::generation) of its own. So
+//! of two orders the later wins, whatever the replicas knew of each other. The root has nobody above it, so forcing it begins a
+//! branch of the [history](crate::identity::History), and two branches never meet.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Position;
+use crate::identity::ProcessId;
+use crate::ids::{GroupId, HomeId, NodeId, Term};
+use crate::status::{NodeStatus, ReplicaStatus};
+use crate::view::View;
+
+/// The low bits of a home's generation count the orders. The high ones put it above any that a forced root has forgotten.
+const ORDER_BITS: u32 = 20;
+
+/// The replica that the operator was shown. If it has restarted or found a leader since, the order does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    pub node: NodeId,
+    pub process: ProcessId,
+    pub term: Term,
+    pub last: Position,
+}
+
+impl Survivor {
+    pub fn new(node: &NodeStatus, replica: &ReplicaStatus) -> Survivor {
+        Survivor { node: node.node, process: node.process, term: replica.term, last: replica.last }
+    }
+}
+
+/// The root's record of the homes that were forced on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forcing {
+    orders: u64,
+    /// The orders that have not been seen to take effect, each with its generation.
+    pub pending: BTreeMap<HomeId, (Survivor, u64)>,
+    /// How many have. A program that attached before one of them may hold what was given up, and is refused for good.
+    pub losses: u64,
+}
+
+impl View {
+    pub(crate) fn order_force(&mut self, home: HomeId, survivor: Survivor) {
+        self.forcing.orders += 1;
+        let generation = (self.history.generation() << ORDER_BITS) + self.forcing.orders;
+        self.forcing.pending.insert(home, (survivor, generation));
+    }
+
+    /// The home has a leader of a new generation, which serves only once the view shows this.
+    pub(crate) fn note_forced(&mut self, home: HomeId, generation: u64) {
+        self.forcing.pending.retain(|&other, (_, ordered)| other != home || *ordered > generation);
+        self.forcing.losses += 1;
+        self.computes.clear();
+    }
+
+    /// The replica that a group would go on from. An empty one on a former member does not stand in for data that is only away.
+    pub fn best_replica<'a>(
+        &self,
+        group: GroupId,
+        statuses: impl Iterator<Item = &'a NodeStatus>,
+    ) -> Option<(&'a NodeStatus, &'a ReplicaStatus)> {
+        let hosts: Vec<NodeId> = self.group(group)?.hosts().collect();
+        let all = statuses.flat_map(|status| status.replicas.iter().map(move |replica| (status, replica)));
+        let replicas =
+            all.filter(|(node, it)| it.group == group && (it.last.index > 0 || hosts.contains(&node.node)));
+        replicas.max_by_key(|(_, replica)| (replica.last, replica.applied))
+    }
+
+    /// For a root that is about to be forced on: puts each home where its replicas say that it is.
+    pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
+        for replica in statuses.flat_map(|status| &status.replicas) {
+            let members: Vec<NodeId> = replica.members.all().collect();
+            if let GroupId::Home(home) = replica.group
+                && let Some(group) = self.homes.get_mut(home as usize)
+                && replica.members.changed_at > group.changed_at
+                && members.iter().all(|&node| (node as usize) < self.nodes.len())
+            {
+                // It may have been in mid-move, with a member more than it should keep.
+                group.wanted = members.iter().copied().take(group.wanted.len()).collect();
+                group.members = members;
+                group.changed_at = replica.members.changed_at;
+            }
+        }
+    }
+
+    /// Becomes the newer of the two views, with all the nodes and the latest members that either has.
+    pub(crate) fn take_in(&mut self, salvaged: &View) {
+        let mut older = salvaged.clone();
+        if older.version >= self.version {
+            std::mem::swap(self, &mut older);
+        }
+        self.nodes.extend(older.nodes.into_iter().skip(self.nodes.len()));
+        for (group, other) in self.homes.iter_mut().zip(older.homes) {
+            if other.changed_at > group.changed_at {
+                *group = other;
+            }
+        }
+    }
+}

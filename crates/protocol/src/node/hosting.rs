@@ -1,0 +1,105 @@
+//! Which replicas a node has: it starts and drops them as the view says, and forces them on as the operator does.
+
+use bytes::Bytes;
+
+use super::Node;
+use crate::disk::Record;
+use crate::forcing::Survivor;
+use crate::identity::first_term_of;
+use crate::ids::{GroupId, NodeId};
+use crate::message::{ReplicaBody, ReplicaMessage};
+use crate::replica::{Replica, Stored, answer_as_absent, offer_nothing};
+use crate::root::Root;
+use crate::view::View;
+
+impl Node {
+    pub(super) fn handle_replica_message(&mut self, from: NodeId, message: ReplicaMessage) {
+        let group = message.group;
+        if !self.cx.takes_part_in(group) {
+            return;
+        }
+        // No view tells a node with an empty disk that it is a member of a root that cannot go on without it.
+        if group == GroupId::Root && matches!(message.body, ReplicaBody::Probe { to_member: true, .. }) {
+            self.host(group);
+        }
+        match self.replicas.get_mut(&group) {
+            Some(replica) => replica.handle_message(from, message, &mut self.cx),
+            None => {
+                answer_as_absent(from, &message, &mut self.cx);
+                offer_nothing(from, &message, &mut self.cx);
+            }
+        }
+    }
+
+    fn host(&mut self, group: GroupId) {
+        let cx = &mut self.cx;
+        self.replicas.entry(group).or_insert_with(|| Replica::start(Stored::blank(group, cx), cx));
+    }
+
+    /// Starts and drops replicas as the view says, and replaces those whose logs were given up.
+    pub(super) fn host_replicas(&mut self) {
+        let cx = &mut self.cx;
+        let view_now = Some((cx.view.version, cx.registered_at));
+        if self.hosted_for == view_now && !self.replicas.values().any(|replica| replica.obsolete) {
+            return;
+        }
+        self.hosted_for = view_now;
+        self.replicas.retain(|&id, replica| {
+            let group = cx.view.group(id);
+            let term = match id {
+                GroupId::Root => Some(first_term_of(cx.note.history.generation())),
+                GroupId::Home(_) => group.and_then(|group| group.leader).map(|(_, term)| term),
+            };
+            if let Some(term) = term {
+                replica.shares_history(term);
+            }
+            // The root's is small, and kept for good: its log outlives a note that is lost.
+            let moved_away = id != GroupId::Root
+                && cx.is_registered()
+                && group.is_some_and(|group| replica.has_left(group, cx.me()));
+            if moved_away || replica.obsolete {
+                tracing::info!(group = %id, moved_away, "dropping a replica");
+                replica.stop(cx);
+                cx.records.push(Record::Drop { group: id });
+            }
+            !moved_away && !replica.obsolete
+        });
+        let groups = cx.view.groups().map(|(group, _)| group);
+        let hosted = groups.filter(|&group| cx.takes_part_in(group) && cx.hosts(group).contains(&cx.me()));
+        for group in hosted.collect::<Vec<_>>() {
+            self.host(group);
+        }
+    }
+
+    pub(super) fn force_root(&mut self, survivor: &Survivor, salvaged: Box<View>) {
+        let cx = &mut self.cx;
+        if let Some(replica) = self.replicas.get_mut(&GroupId::Root)
+            && replica.is_as_shown(survivor, cx)
+            && salvaged.homes.len() == cx.view.homes.len()
+        {
+            let mut history = cx.note.history.clone();
+            while history.generation() <= cx.note.history.generation() {
+                history = history.branch(cx.random());
+            }
+            replica.force(history.generation(), Root::forced_entry(history, salvaged), cx);
+        }
+    }
+
+    pub(super) fn force_homes(&mut self) {
+        if !self.cx.is_registered() {
+            return;
+        }
+        for (home, (survivor, generation)) in self.cx.view.forcing.pending.clone() {
+            // An order that came too late must not take effect at some later failover.
+            if self.void_forces.get(&home) == Some(&generation) {
+                continue;
+            }
+            match self.replicas.get_mut(&GroupId::Home(home)) {
+                Some(replica) if replica.is_as_shown(&survivor, &self.cx) => {
+                    replica.force(generation, Bytes::new(), &mut self.cx);
+                }
+                _ => _ = self.void_forces.insert(home, generation),
+            }
+        }
+    }
+}

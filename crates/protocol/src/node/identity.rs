@@ -1,0 +1,73 @@
+//! A node's place among its own processes, and among the cluster's histories.
+//!
+//! The driver does its part. It lets through only what comes from a peer of the same history that is not known to be
+//! replaced, keeps the [`Note`] on the disk, and stops the node when it has an [`Ending`].
+
+use super::{Ending, Node};
+use crate::identity::{History, Kinship, Note};
+use crate::ids::GroupId;
+use crate::replica::Machine;
+
+impl Node {
+    /// To be written to the disk whenever it has changed, before the round's messages are sent.
+    pub fn note(&self) -> &Note {
+        &self.cx.note
+    }
+
+    pub fn registered_at(&self) -> Option<u64> {
+        self.cx.registered_at
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        self.cx.ending
+    }
+
+    /// A peer knows of a later process of this node.
+    pub fn handle_replaced(&mut self) {
+        self.cx.ending = Some(Ending::Replaced);
+    }
+
+    /// Another node has this history. If it goes on from this node's, the driver must deliver nothing more from the old one.
+    pub fn handle_history(&mut self, history: &History) {
+        let cx = &mut self.cx;
+        if cx.note.history.kinship(history) == Kinship::Later {
+            tracing::info!(%history, "joining a history");
+            cx.note.history.clone_from(history);
+            // A forced root may have forgotten this process.
+            cx.registered_at = None;
+            self.hosted_for = None;
+        }
+    }
+
+    /// A history begins in the root's log, and nobody may hear of it before that is on a disk.
+    pub(super) fn follow_own_root(&mut self) {
+        if let Some(replica) = self.replicas.get(&GroupId::Root).filter(|replica| replica.is_confirmed())
+            && let Machine::Root(root) = &replica.machine
+            && root.view().history != self.cx.note.history
+        {
+            self.handle_history(&root.view().history.clone());
+        }
+    }
+
+    pub(super) fn take_note_of_view(&mut self) {
+        let history = self.cx.view.history.clone();
+        self.handle_history(&history);
+        let cx = &mut self.cx;
+        let added = &cx.view.nodes[cx.config.layout.nodes.len()..];
+        if added.len() > cx.note.added.len() {
+            cx.note.added = added.to_vec();
+        }
+        if cx.view.root.changed_at > cx.note.root_changed_at {
+            cx.note.root_changed_at = cx.view.root.changed_at;
+            cx.note.root_members.clone_from(&cx.view.root.members);
+        }
+        if cx.view.history != cx.note.history {
+            return;
+        }
+        if cx.view.has_replaced(cx.me(), cx.registered_at) {
+            cx.ending = Some(Ending::Replaced);
+        } else if let Some(own) = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.process) {
+            cx.registered_at = Some(own.version);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The operator's word that a group goes on from one replica, whatever is lost.
+
+use bytes::Bytes;
+
+use super::{Recovery, Replica, membership, start_raft};
+use crate::context::Context;
+use crate::disk::{Entry, Members, Position, Record};
+use crate::forcing::Survivor;
+use crate::identity::{Admission, first_term_of, generation};
+use crate::ids::Term;
+
+impl Replica {
+    /// Whether a peer in `term` has this replica's log, and not one that was given up. A later generation voids this replica.
+    pub fn shares_history(&mut self, term: Term) -> bool {
+        let (ours, theirs) = (generation(self.term()), generation(term));
+        self.obsolete |= theirs > ours && self.last().index > 0;
+        theirs >= ours && !self.obsolete
+    }
+
+    /// Whether this is still the replica that the operator was shown, and as leaderless as it was then.
+    pub fn is_as_shown(&self, survivor: &Survivor, cx: &Context) -> bool {
+        if survivor.node != cx.me() || survivor.process != cx.process || self.has_live_leader(cx) {
+            return false;
+        }
+        let status = self.status(cx);
+        survivor.term == status.term && survivor.last == status.last
+    }
+
+    /// Goes on as the group's only member, taking its whole log as committed, and `command` after it. The others rejoin
+    /// empty. It may first have to wait for the disk, so the caller repeats it.
+    pub fn force(&mut self, generation: u64, command: Bytes, cx: &mut Context) {
+        self.process_ready(cx);
+        let term = first_term_of(generation);
+        if term <= self.term() || !self.unflushed.is_empty() {
+            return;
+        }
+        if self.needs_base {
+            return self.settle_for_remains(cx);
+        }
+        tracing::warn!(group = %self.group, "forced to go on from this replica alone");
+        self.abandon_inbound(cx);
+        self.incarnation = cx.new_incarnation();
+        self.admitted_at = None;
+        self.recovery = Recovery::default();
+        self.has_rejoined = true;
+
+        let at = Position { term, index: self.last().index + 1 };
+        let members = Members {
+            voters: vec![cx.me()],
+            learners: Vec::new(),
+            changed_at: at,
+            admitted: vec![Admission { node: cx.me(), incarnation: self.incarnation, at }],
+            history: cx.note.history.clone(),
+        };
+        let last = Position { term, index: at.index + 1 };
+        let mut log = self.log().clone();
+        for entry in [membership::entry(at, &members), Entry { at: last, reconfigures: false, data: command }]
+        {
+            log.put(entry.clone());
+            cx.records.push(Record::Entry { group: self.group, entry });
+        }
+        let state = raft::eraftpb::HardState { term, commit: last.index, ..Default::default() };
+        log.initial = (state, self.members.clone());
+        self.raft = start_raft(cx.me(), log, self.applied());
+        self.pending_members = Some((at.index, members));
+        // Raft takes the log that it starts with for flushed.
+        self.base_batch = cx.batch;
+        self.write_state(cx);
+        self.process_ready(cx);
+    }
+}

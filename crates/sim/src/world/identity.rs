@@ -1,0 +1,106 @@
+//! What the transport does about histories, and a node's two processes at once.
+//!
+//! The transport also turns away a process that it knows to be replaced. That only spares the others some disturbance, so
+//! here the twin is let in.
+
+use holdfast_protocol::identity::{History, Kinship};
+use holdfast_protocol::node::{Ending, Node};
+use holdfast_protocol::{NodeId, Peer};
+use holdfast_storage::MemoryDisk;
+
+use super::{Chore, Death, Event, Input, Machine, World};
+use crate::{Micros, Seen};
+
+/// Begins a packet that is let in whatever the receiver's history.
+pub(super) const ANY_HISTORY: u8 = u8::MAX;
+
+impl World {
+    fn history_of(&self, peer: Peer) -> Option<&History> {
+        match peer {
+            Peer::Node(node) => Some(&self.node(node)?.note().history),
+            Peer::Compute(number) => {
+                Some(&self.computes[number as usize].1.as_ref()?.coordinator.view().history)
+            }
+        }
+    }
+
+    /// The byte that begins a packet from `peer`, and stands for its connection's greeting.
+    pub(super) fn greeting_of(&mut self, peer: Peer) -> u8 {
+        let Some(history) = self.history_of(peer) else { return ANY_HISTORY };
+        let place = self.histories.iter().position(|known| known == history).unwrap_or(self.histories.len());
+        if place == self.histories.len() {
+            self.histories.push(history.clone());
+        }
+        u8::try_from(place).ok().filter(|&place| place != ANY_HISTORY).expect("a run has few histories")
+    }
+
+    /// Whether the packet is let in. Of two nodes, the one that is behind learns the other's history instead.
+    pub(super) fn greet(&mut self, from: Peer, greeting: u8, to: Peer) -> bool {
+        let (Some(theirs), Some(ours)) = (self.histories.get(usize::from(greeting)), self.history_of(to))
+        else {
+            return true;
+        };
+        let is_unbound = |peer, history: &History| matches!(peer, Peer::Compute(_)) && !history.is_founded();
+        match (ours.kinship(theirs), from, to) {
+            (Kinship::Same, ..) => return true,
+            _ if is_unbound(from, theirs) || is_unbound(to, ours) => return true,
+            (Kinship::Later, Peer::Node(_), Peer::Node(_)) => self.arrive(to, Input::History(theirs.clone())),
+            (Kinship::Earlier, Peer::Node(_), Peer::Node(_)) if !self.network.is_cut(to, from) => {
+                let news = Event::Arrive(from, Input::History(ours.clone()));
+                self.schedule(self.now + self.setup.latency, news);
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// The node's machine hangs, and another with `disk` takes over its name. The first becomes its twin, in place of any other.
+    pub fn replace_hung(&mut self, node: NodeId, disk: MemoryDisk) {
+        self.say(format_args!("*** n{node} hangs, and is replaced"));
+        self.coverage.note(Seen::Twin);
+        let mut machine = Machine::new(&self.setup, &mut self.rng);
+        machine.drive.disk = disk;
+        self.twins.insert(node, machine);
+        self.swap_twins(node);
+    }
+
+    /// A new history counts its terms, epochs and times from the start again.
+    pub fn forget_the_past(&mut self) {
+        self.wiretap = Default::default();
+        self.setup.shares_cache = false;
+        self.dismiss_oracle();
+    }
+
+    pub fn twinned(&self) -> Vec<NodeId> {
+        self.twins.keys().copied().collect()
+    }
+
+    /// The one of the two that was running hangs, and the other runs and gets the node's packets.
+    pub fn swap_twins(&mut self, node: NodeId) {
+        self.say(format_args!("*** n{node} changes places with its twin"));
+        let (machine, twin) =
+            (&mut self.machines[node as usize], self.twins.get_mut(&node).expect("it has one"));
+        std::mem::swap(machine, twin);
+        // What was scheduled for either is void.
+        machine.drive.life = machine.drive.life.max(twin.drive.life) + 1;
+        machine.process.round_at = Micros::MAX;
+        if machine.node.is_some() {
+            machine.drive.chores().into_iter().for_each(|chore: Chore| self.begin_chore(node, chore));
+            self.wake(Peer::Node(node), self.now);
+        }
+    }
+
+    pub(super) fn end_if_it_must(&mut self, node: NodeId) {
+        let Some(ending) = self.node(node).and_then(|node| node.ending()) else { return };
+        let registered_at = |machine: &Machine| machine.node.as_ref().and_then(Node::registered_at);
+        let own = registered_at(&self.machines[node as usize]);
+        let is_the_older =
+            self.twins.get(&node).is_some_and(|twin| registered_at(twin).is_none_or(|it| Some(it) > own));
+        assert!(
+            ending == Ending::Replaced && is_the_older || self.expected_ending == Some(ending),
+            "n{node} ends for no reason: {ending:?}"
+        );
+        self.coverage.note(Seen::TwinGaveUp);
+        self.kill(Peer::Node(node), Death::Killed);
+    }
+}

@@ -1,0 +1,460 @@
+//! Twins, histories and `force`: each clause of `docs/recovery.md`, staged.
+
+use holdfast_protocol::compute::Failure;
+use holdfast_protocol::disk::Position;
+use holdfast_protocol::message::{Grant, Mandate, ReplicaBody};
+use holdfast_protocol::node::Ending;
+use holdfast_protocol::stamps::Tally;
+use holdfast_protocol::status::Standing;
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_sim::world::{Death, Letter, World};
+use holdfast_sim::{MILLI, SECOND, Setup};
+use holdfast_storage::MemoryDisk;
+
+use crate::stage::*;
+
+const HOME: GroupId = GroupId::Home(0);
+
+fn kill(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
+    nodes.into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+}
+
+fn give_disk(world: &mut World, node: NodeId, disk: MemoryDisk) {
+    world.lose_note(node);
+    world.drive(node).disk = disk;
+}
+
+fn wipe(world: &mut World, nodes: impl IntoIterator<Item = NodeId>) {
+    nodes.into_iter().for_each(|node| give_disk(world, node, MemoryDisk::new(1)));
+}
+
+fn replace(world: &mut World, node: NodeId) {
+    world.replace_hung(node, MemoryDisk::new(1));
+    world.start(node);
+}
+
+fn fresh_read(world: &mut World, word: u64) -> Result<u64, Failure> {
+    let reader = world.attach();
+    read(world, reader, [word]).map(|[value]| value)
+}
+
+fn fresh_write(world: &mut World, word: u64, value: u64) {
+    let writer = world.attach();
+    write(world, writer, word, value);
+}
+
+fn standing(world: &World, group: GroupId, node: NodeId) -> Option<Standing> {
+    world.replicas().remove(&group)?.into_iter().find(|(at, _)| *at == node).map(|(_, it)| it.standing)
+}
+
+fn is_of_home_with(letter: &Letter, node: NodeId) -> bool {
+    matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+        && [letter.from, letter.to].contains(&Peer::Node(node))
+}
+
+/// So that a twin does not learn that it is one.
+fn is_from_root_to(letter: &Letter, node: NodeId) -> bool {
+    letter.to == Peer::Node(node) && matches!(letter.message, Message::FromRoot(_))
+}
+
+/// Forces the root on, and then each home.
+fn force_all(world: &mut World) {
+    world.run_for(2 * SECOND);
+    for group in [GroupId::Root, HOME] {
+        world.force(group);
+        world.run_for(2 * SECOND);
+    }
+}
+
+/// Home 0 is on nodes 0 to 2, and X is 2 on nodes 0 and 1 alone. Node 0's twin, which sleeps, has X = 1, and so has node 2.
+fn stage_a_twin() -> World {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    replace(&mut world, 0);
+    world.run_for(SECOND);
+    await_whole(&mut world);
+    world.intercept(|letter| is_of_home_with(letter, 2));
+    write(&mut world, a, X, 2);
+    world
+}
+
+#[test]
+pub fn a_twin_that_wakes_up_makes_no_majority() {
+    let mut world = stage_a_twin();
+    world.intercept(|letter| is_of_home_with(letter, 1) || is_from_root_to(letter, 0));
+    world.swap_twins(0);
+    world.run_for(3 * SECOND);
+    assert_ne!(fresh_read(&mut world, X), Ok(1));
+
+    world.stop_intercepting();
+    assert!(world.run_until(SECOND, |world| !world.is_up(Peer::Node(0))), "the twin runs on");
+    world.swap_twins(0);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, X), Ok(2));
+}
+
+#[test]
+pub fn a_twin_does_not_stand_in_for_its_successor_in_a_recovery_election() {
+    let mut world = stage_a_twin();
+    kill(&mut world, [1]);
+    wipe(&mut world, [1]);
+    world.intercept(|letter| is_from_root_to(letter, 0));
+    world.swap_twins(0);
+    world.start(1);
+    world.run_for(3 * SECOND);
+    assert_ne!(fresh_read(&mut world, X), Ok(1));
+
+    world.stop_intercepting();
+    world.swap_twins(0);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, X), Ok(2));
+}
+
+#[test]
+pub fn a_twins_term_backs_no_stamp() {
+    let [former, present] = [3, 8].map(|index| Position { term: 1, index });
+    let grant = Grant {
+        stamp: Default::default(),
+        lease: Default::default(),
+        voters: [0, 1, 2].into_iter().map(|voter| (voter, Some(present))).collect(),
+        view_version: 1,
+        map_version: 1,
+        fenced: false,
+    };
+    let (mut tally, by) = (Tally::default(), |admitted_at| Mandate { term: 1, admitted_at });
+    assert_eq!(tally.count(0, by(present), Some(grant)), None);
+    assert_eq!(tally.count(1, by(former), None), None);
+    assert!(tally.count(1, by(present), None).is_some());
+}
+
+#[test]
+pub fn a_deposed_leader_and_a_newcomer_make_no_majority() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    world.pause(Peer::Node(0));
+    world.intercept(|letter| is_of_home_with(letter, 0));
+    write(&mut world, a, X, 2);
+    kill(&mut world, [1]);
+    wipe(&mut world, [1]);
+    world.intercept(|letter| is_of_home_with(letter, 2));
+    world.start(1);
+    world.run_for(SECOND);
+    world.resume(Peer::Node(0));
+    world.run_for(2 * SECOND);
+    assert_eq!(standing(&world, HOME, 1), Some(Standing::Probing));
+
+    world.stop_intercepting();
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, X), Ok(2));
+}
+
+#[test]
+pub fn a_voter_in_a_recovery_election_leaves_its_former_quorums() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    // Node 0 gets the best log. Node 1 stays up, and never hears from it as the winner.
+    world.intercept(|letter| is_raft(letter, "append") || is_raft(letter, "ping"));
+    world.spawn(a, async |program| {
+        run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(Z, &[1])).await
+    });
+    world.run_for(20 * MILLI);
+    kill(&mut world, [0]);
+    replace(&mut world, 2);
+    world.start(0);
+    world.intercept(|letter| {
+        letter.to == Peer::Node(1) && (is_raft(letter, "append") || is_raft(letter, "ping"))
+    });
+    fresh_write(&mut world, X, 2);
+
+    world.intercept(|letter| is_of_home_with(letter, 0) || is_from_root_to(letter, 2));
+    world.swap_twins(2);
+    world.run_for(3 * SECOND);
+    assert_ne!(fresh_read(&mut world, X), Ok(1));
+    world.stop_intercepting();
+    world.swap_twins(2);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, X), Ok(2));
+}
+
+#[test]
+pub fn two_empty_disks_and_one_that_was_behind_are_lost() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    world.intercept(|letter| is_of_home_with(letter, 2));
+    write(&mut world, a, X, 2);
+    kill(&mut world, [0, 1]);
+    wipe(&mut world, [0, 1]);
+    world.stop_intercepting();
+    start_all(&mut world, [0, 1]);
+    assert!(matches!(fresh_read(&mut world, X), Err(Failure::Unavailable(_))));
+    assert_eq!(standing(&world, HOME, 0), Some(Standing::Lost));
+}
+
+#[test]
+pub fn a_root_that_has_grown_is_not_revived_by_its_first_disk() {
+    // The root is on node 0 alone.
+    let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
+    let old = world.drive(0).disk.copy();
+    resize(&mut world, 2, &[]);
+    let has_grown = |world: &World| world.view().unwrap().root.members.len() == 3 && world.is_whole();
+    assert!(world.run_until(30 * SECOND, has_grown), "{}", world.describe());
+    write(&mut world, a, X, 1);
+
+    kill(&mut world, [0]);
+    give_disk(&mut world, 0, old);
+    let links: Vec<_> = [(0, 2), (2, 0), (0, 3), (3, 0)].map(|(a, b)| (Peer::Node(a), Peer::Node(b))).into();
+    world.cut(&links);
+    world.start(0);
+    let leads = |world: &World| standing(world, GroupId::Root, 0).is_some_and(Standing::is_confirmed);
+    assert!(!world.run_until(3 * SECOND, leads), "there are two roots");
+    world.mend(&links);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, X), Ok(1));
+}
+
+/// Home 2 goes from nodes 6, 7 and 8 to 6, 9 and 10 while node 7 is dead, and on to 6, 11 and 12 while node 8 is cut off.
+#[test]
+fn a_home_that_has_moved_twice_is_not_revived_by_its_first_members() {
+    let (mut world, a, _) = stage_with(Setup::new(9, 3, 3));
+    let (word, home) = (2 * Y, GroupId::Home(2));
+    write(&mut world, a, word, 1);
+    world.run_for(SECOND);
+    let old = world.drive(6).disk.copy();
+    kill(&mut world, [7]);
+    for (leaving, heirs) in [([7, 8], [9, 10]), ([9, 10], [11, 12])] {
+        resize(&mut world, 2, &[]);
+        world.run_for(SECOND);
+        resize(&mut world, 0, &leaving);
+        await_removal(&mut world, &leaving);
+        assert!(
+            heirs.iter().all(|heir| world.view().unwrap().homes[2].members.contains(heir)),
+            "{}",
+            world.describe()
+        );
+        world.run_for(SECOND);
+        world.intercept(|letter| is_from_root_to(letter, 8));
+    }
+    write(&mut world, a, word, 2);
+
+    kill(&mut world, [6]);
+    give_disk(&mut world, 6, old);
+    world.intercept(move |letter| {
+        let is_with_heirs =
+            [11, 12].map(Peer::Node).iter().any(|heir| [letter.from, letter.to].contains(heir));
+        is_from_root_to(letter, 8)
+            || is_with_heirs && matches!(&letter.message, Message::Replica(it) if it.group == home)
+    });
+    start_all(&mut world, [6, 7]);
+    world.run_for(4 * SECOND);
+    assert_ne!(fresh_read(&mut world, word), Ok(1));
+    world.stop_intercepting();
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, word), Ok(2));
+}
+
+#[test]
+fn empty_nodes_found_nothing_while_another_remembers() {
+    for others_restart in [false, true] {
+        let (mut world, a, _) = stage_with(Setup::new(8, 8, 3));
+        write(&mut world, a, X, 7);
+        let disks: Vec<_> = (0..5).map(|node| world.drive(node).disk.copy()).collect();
+        let restarted = if others_restart { 0..8 } else { 0..5 };
+        kill(&mut world, restarted.clone());
+        wipe(&mut world, 0..5);
+        start_all(&mut world, restarted);
+        assert!(matches!(fresh_read(&mut world, X), Err(Failure::Unavailable(_))));
+        assert_eq!(standing(&world, GroupId::Root, 0), Some(Standing::Lost));
+
+        kill(&mut world, 0..5);
+        (0..).zip(disks).for_each(|(node, disk)| give_disk(&mut world, node, disk));
+        start_all(&mut world, 0..5);
+        assert_eq!(fresh_read(&mut world, X), Ok(7));
+    }
+}
+
+#[test]
+fn nor_while_another_is_silent() {
+    let (mut world, ..) = stage_with(Setup::new(8, 8, 3));
+    kill(&mut world, 0..8);
+    wipe(&mut world, 0..7);
+    start_all(&mut world, 0..7);
+    assert!(!world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+}
+
+#[test]
+fn a_first_start_survives_a_power_loss_at_any_moment() {
+    for after in (0..400).step_by(7) {
+        let mut world = World::new(Setup::new(3, 2, 3), after);
+        world.run_for(after * MILLI / 2);
+        lose_all_power(&mut world);
+        start_all(&mut world, 0..3);
+        await_whole(&mut world);
+    }
+}
+
+/// Every node is emptied, and X goes from 666 to 2. Returns a program and node 2's disk from before.
+fn found_anew() -> (World, Peer, MemoryDisk) {
+    let (mut world, old_program, _) = stage_with(Setup::new(3, 1, 3));
+    for _ in 0..50 {
+        write(&mut world, old_program, X, 666);
+    }
+    (0..20).for_each(|_| assert_eq!(read(&mut world, old_program, [X]), Ok([666])));
+    let old_disk = world.drive(2).disk.copy();
+    kill(&mut world, 0..3);
+    wipe(&mut world, 0..3);
+    world.forget_the_past();
+    start_all(&mut world, 0..3);
+    fresh_write(&mut world, X, 2);
+    (world, old_program, old_disk)
+}
+
+#[test]
+fn a_disk_of_another_history_stays_out() {
+    let (mut world, _, old_disk) = found_anew();
+    kill(&mut world, [2]);
+    give_disk(&mut world, 2, old_disk);
+    world.start(2);
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, X), Ok(2));
+    kill(&mut world, [0]);
+    world.start(0);
+    assert_ne!(fresh_read(&mut world, X), Ok(666));
+
+    kill(&mut world, [2]);
+    wipe(&mut world, [2]);
+    world.start(2);
+    assert_eq!(fresh_read(&mut world, X), Ok(2));
+}
+
+#[test]
+fn a_program_of_another_history_is_refused() {
+    let (mut world, old_program, _) = found_anew();
+    assert!(matches!(read(&mut world, old_program, [X]), Err(Failure::Unavailable(_))));
+}
+
+#[test]
+pub fn a_program_does_not_outlive_a_forced_home() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    world.intercept(|letter| is_of_home_with(letter, 2));
+    write(&mut world, a, X, 100);
+    (0..20).for_each(|_| assert_eq!(read(&mut world, a, [X]), Ok([100])));
+    kill(&mut world, [0, 1]);
+    world.stop_intercepting();
+    world.run_for(2 * SECOND);
+    world.force(HOME);
+    assert_eq!(fresh_read(&mut world, X), Ok(1));
+    assert_eq!(read(&mut world, a, [X]), Err(Failure::OtherHistory));
+}
+
+#[test]
+fn the_later_of_two_forced_homes_wins() {
+    // Home 1 is on nodes 5 to 7, which hold no root.
+    let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
+    let home = GroupId::Home(1);
+    write(&mut world, a, Y, 1);
+    kill(&mut world, [6, 7]);
+    world.run_for(2 * SECOND);
+    world.force(home);
+    world.run_for(SECOND);
+    (0..20).for_each(|_| fresh_write(&mut world, Y, 2));
+
+    kill(&mut world, [5]);
+    start_all(&mut world, [6, 7]);
+    world.run_for(2 * SECOND);
+    world.force(home);
+    world.run_for(SECOND);
+    fresh_write(&mut world, Y, 3);
+    world.start(5);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), Ok(3));
+}
+
+#[test]
+fn two_forced_roots_never_meet() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));
+    write(&mut world, a, X, 1);
+    kill(&mut world, [1, 2]);
+    force_all(&mut world);
+    (0..20).for_each(|_| fresh_write(&mut world, X, 2));
+
+    kill(&mut world, [0]);
+    start_all(&mut world, [1, 2]);
+    force_all(&mut world);
+    fresh_write(&mut world, X, 3);
+    world.start(0);
+    world.run_for(5 * SECOND);
+    assert_eq!(fresh_read(&mut world, X), Ok(3));
+    assert_eq!(standing(&world, GroupId::Root, 0), Some(Standing::Probing));
+}
+
+#[test]
+fn an_order_to_force_that_came_too_late_is_void_for_good() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    // The home has its leader all along, so the order does nothing, even when that dies later.
+    world.force(HOME);
+    world.run_for(SECOND);
+    let named = world.view().unwrap().forcing.pending[&0].0.node;
+    world.intercept(move |letter| is_of_home_with(letter, named));
+    write(&mut world, a, X, 2);
+    world.run_for(3 * SECOND);
+    world.stop_intercepting();
+    await_whole(&mut world);
+    assert_eq!(read(&mut world, a, [X]), Ok([2]));
+}
+
+#[test]
+fn a_forced_root_keeps_the_homes_that_it_had_forgotten() {
+    for others_restart in [false, true] {
+        // The root is on nodes 0 to 2, and home 1 moves from nodes 3 to 5 to the next three.
+        let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+        write(&mut world, a, Y, 7);
+        resize(&mut world, 3, &[3, 4, 5]);
+        await_removal(&mut world, &[3, 4, 5]);
+        world.run_for(10 * SECOND);
+        await_whole(&mut world);
+        let root = world.view().unwrap().root.members.clone();
+        let keepers: Vec<_> = (6..9).filter(|node| !root.contains(node)).collect();
+        let holds_y = |world: &World| {
+            keepers.iter().any(|&node| {
+                world.replicas()[&GroupId::Home(1)].iter().any(|(at, it)| *at == node && it.pages > 0)
+            })
+        };
+        assert!(holds_y(&world), "{}", world.describe());
+
+        kill(&mut world, (3..6).chain(root.clone()));
+        wipe(&mut world, root.clone());
+        start_all(&mut world, root);
+        if others_restart {
+            kill(&mut world, keepers.clone());
+            start_all(&mut world, keepers.clone());
+        }
+        world.run_for(2 * SECOND);
+        world.force(GroupId::Root);
+        world.run_for(5 * SECOND);
+        assert!(holds_y(&world), "{}", world.describe());
+        if world.leader(GroupId::Home(1)).is_none() {
+            world.force(GroupId::Home(1));
+        }
+        world.run_for(SECOND);
+        assert_eq!(fresh_read(&mut world, Y), Ok(7), "{}", world.describe());
+    }
+}
+
+#[test]
+fn a_process_that_was_seen_further_on_than_it_is_starts_afresh() {
+    let (mut world, ..) = stage();
+    let is_raft_to_1 = |it: &Letter| {
+        it.to == Peer::Node(1)
+            && matches!(&it.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Raft(_)))
+    };
+    let mut letter = world.run_until_sent(SECOND, is_raft_to_1).unwrap();
+    let Message::Replica(message) = &mut letter.message else { unreachable!() };
+    assert!(message.seen_batch > 0);
+    // As its peers would say if its machine had lost its last thousand flushes, and its memory of them.
+    message.seen_batch += 1000;
+    world.expected_ending = Some(Ending::RolledBack);
+    world.deliver(&letter);
+    assert!(world.run_until(10 * MILLI, |world| !world.is_up(Peer::Node(1))));
+}

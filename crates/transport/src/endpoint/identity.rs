@@ -1,0 +1,89 @@
+//! Keeping apart what must not mix: two histories of one cluster, and two processes of one node.
+//!
+//! The greeting is the one place where histories are compared, so no message needs to name its own.
+
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::identity::{History, Kinship};
+use holdfast_protocol::{Message, NodeId, Peer, View};
+
+use super::{Endpoint, Event, Key};
+use crate::connection::{Failure, Stage};
+use crate::greeting::Hello;
+use crate::{ClusterFile, Refusal, resolver};
+
+/// How long a node that is about to start waits for another to answer at its address.
+const LOOK_FOR: Duration = Duration::from_millis(500);
+
+impl Endpoint {
+    /// Whether the node already runs on another machine. A second one there would take its place, and be out of everybody's
+    /// reach. That is what a mistyped `--id` does, so it is looked for before the start.
+    pub fn is_running_elsewhere(cluster: &ClusterFile, node: NodeId) -> bool {
+        if cluster.nodes().get(node as usize).is_none_or(|info| resolver::is_local(&info.address)) {
+            return false;
+        }
+        let Ok(mut endpoint) = Endpoint::dial_only(cluster) else { return false };
+        let (peer, deadline) = (Peer::Node(node), Instant::now() + LOOK_FOR);
+        endpoint.send(peer, &Message::AskStatus { with_view: false });
+        let mut is_absent = false;
+        while !is_absent && !endpoint.is_linked(peer) && Instant::now() < deadline {
+            endpoint.poll(deadline.saturating_duration_since(Instant::now()), |event| {
+                is_absent |= matches!(event, Event::LinkDown(_) | Event::Denied(..));
+            });
+        }
+        endpoint.is_linked(peer)
+    }
+
+    /// Takes the nodes' addresses from the view, and from now on refuses the processes that it knows to be replaced.
+    pub fn follow_view(&mut self, view: &View) {
+        self.set_nodes(&view.nodes);
+        self.registrations = (0..view.nodes.len() as NodeId).map(|node| view.registered_at(node)).collect();
+    }
+
+    pub fn set_registered_at(&mut self, version: Option<u64>) {
+        self.hello.registered_at = version;
+    }
+
+    /// Closes the connections whose other ends were of another history, or of none, when they said hello.
+    pub fn set_history(&mut self, history: &History) {
+        if self.hello.history == *history {
+            return;
+        }
+        self.hello.history.clone_from(history);
+        self.registrations.clear();
+        let foreign = self.connections.iter().filter(|(_, it)| it.history.as_ref() != Some(history));
+        for key in foreign.map(|(key, _)| key).collect::<Vec<Key>>() {
+            match self.connections.get(key).map(|connection| connection.stage) {
+                Some(Stage::Link(peer, _)) => self.end_link(peer),
+                Some(Stage::Stranger | Stage::AwaitingVerdict(_)) => self.fail(key, Failure::Behind),
+                // A dialler speaks second, so these have told nobody the old history. Spares end with their links.
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn is_replaced(&self, other: &Hello) -> bool {
+        let Peer::Node(node) = other.from else { return false };
+        let latest = self.registrations.get(node as usize).copied().flatten();
+        other.registered_at.is_some() && latest > other.registered_at
+    }
+
+    /// Whether the greeting may go on. If the other end is behind, a dialler goes on only so that it hears our history.
+    pub(super) fn compare_histories(&mut self, key: Key, other: &Hello) -> Result<(), Failure> {
+        self.connections[key].history = Some(other.history.clone());
+        let is_dialler = self.connections[key].stage != Stage::Stranger;
+        let is_unbound =
+            |hello: &Hello| matches!(hello.from, Peer::Compute(_)) && !hello.history.is_founded();
+        match (self.hello.history.kinship(&other.history), self.me(), other.from) {
+            (Kinship::Same, ..) => Ok(()),
+            _ if is_unbound(&self.hello) || is_unbound(other) => Ok(()),
+            (Kinship::Later, Peer::Node(_), Peer::Node(_)) => {
+                self.notices.push(Event::LaterHistory(other.history.clone()));
+                Err(Failure::Behind)
+            }
+            (Kinship::Earlier, Peer::Node(_), _) if is_dialler => Ok(()),
+            (Kinship::Earlier, ..) => Err(Failure::Behind),
+            _ => Err(Refusal::OtherHistory.into()),
+        }
+    }
+}
