@@ -39,7 +39,8 @@ prepare was then accepted after the fence; a staged test showed it. Believing it
 
 **What is left.** An id is drawn without asking anybody, so two copies draw the same ones until they hear of the fence, and a third program that asks about one is told of whichever try committed. A copy that
 was in doubt about an id which the other has acknowledged can only be told that nobody knows. And a commit that was sent before the snapshot is rightly reported to every copy.
-A restore that is itself copied could write twice in that moment, and nothing but the speed of the fence keeps one copy from opening the cluster just after the other has zeroed it.
+
+A restore may be copied too, and its right is its epoch. Only the speed of the fence would keep one copy from opening the cluster just after the other had zeroed it. So its sections also validate a note, in the space, of the pass that it has reached.
 
 ## Why it was missed
 "A random number is unique" was an assumption that no page stated, and the simulator built it in: a compute node's name was its index. A thread there is a future, which cannot be cloned, so

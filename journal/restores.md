@@ -16,7 +16,7 @@ These were weighed on paper.
 |---|---|
 | The command checks again before each write | No. It can be paused just after the check. |
 | A ticket in the view, with which its holder may rejoin | It would let a restore outlast a pause. But it still has to close the cluster before it can know that it is empty, so it needs a way to reopen, which was the third bug. And a copy of the process has the ticket too. |
-| Each write validates a guard word in the space | The homes would check it with no new rule. But the guard is data, which the restore itself zeroes and which every section's commit would then need one home for. |
+| Each write validates a guard word in the space | Not by itself: the root cannot see the word, so it would not stop a stale order to open the cluster. One was added later, against [copies](copies.md) of one restore. |
 | **The right is one epoch, held alone and never renewed** | Chosen. Homes already refuse a fenced epoch, so they need no new rule. While it lasts nobody else can write, so the restore can look first and mark afterwards, and giving up is just leaving. |
 
 The price: a restore that is silent for 3 s has to be run again, from the start. So it was before, if it was killed.
@@ -25,6 +25,8 @@ The price: a restore that is silent for 3 s has to be run again, from the start.
 
 **Leftovers.** "A second run writes the very same bytes" was wrong. The file is read twice, and if it is overwritten in between, the restore fails only after it has written
 the other file's pages, under the first one's checksum. Running it again with the right file then opened a mixture. Each restore now begins by zeroing the whole space, in one section.
+
+**A mistake of our own.** A restore whose look at the view missed a program that had just attached was refused its epoch, rightly, but then waited 10 s and blamed the root. A test met that under load. A refused restore now looks again.
 
 ## Siblings
 Asking of every command "what if it sleeps here for a day?" found two more, and a test showed each on the old code.

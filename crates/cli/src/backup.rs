@@ -11,8 +11,8 @@ use bytesize::ByteSize;
 use holdfast::Space;
 use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
 use holdfast_admin::{Operator, Survey};
+use holdfast_protocol::View;
 use holdfast_protocol::orders::Step;
-use holdfast_protocol::{Epoch, View};
 use rustix::fs::{FlockOperation, flock};
 use tempfile::NamedTempFile;
 
@@ -21,6 +21,8 @@ use crate::progress::meter;
 
 const MAX_UNFLUSHED_BYTES: usize = 32 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// A program that has just ended may be in the view for this long.
+const LEAVING_TIME: Duration = Duration::from_secs(2);
 const NOT_EMPTY: &str = "the cluster is not empty. Restore into a new one, from `holdfast init`";
 const UNFINISHED: &str = "this restore did not finish (run it again if `holdfast status` says RESTORING)";
 
@@ -143,13 +145,8 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let file = args.cluster.load()?;
     let restore = backup.fit(&file.layout).with_context(cannot_restore)?;
     let mut operator = Operator::new(&file)?;
-    let last_restorer = await_vacancy(&mut operator, summary.checksum, file.layout.timing.fence() * 3)?;
-    let turn = Turn::take(&args.cluster.path, last_restorer);
-    if matches!(turn, Err(BackupError::Cluster(holdfast::Error::Unavailable(_)))) {
-        // The root also keeps a restore waiting for a program that had only just attached, and was in no view yet.
-        await_vacancy(&mut operator, summary.checksum, Duration::ZERO)?;
-    }
-    let turn = turn.with_context(cannot_restore)?;
+    let turn =
+        take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
     close(&mut operator, &turn, summary.checksum)?;
     restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;
@@ -167,9 +164,14 @@ fn has_begun(view: &View, checksum: u64) -> Result<bool, String> {
     }
 }
 
-/// Waits until an earlier restore has been fenced, and returns its epoch. It also refuses a cluster that is plainly in use
-/// without disturbing it. Nothing rests on that, since it is all checked again once the turn is taken.
-fn await_vacancy(operator: &mut Operator, checksum: u64, patience: Duration) -> anyhow::Result<Epoch> {
+/// Waits until an earlier restore has been fenced. It also refuses a cluster that is plainly in use without disturbing it.
+/// Nothing rests on that, since it is all checked again once the turn is taken.
+fn take_turn(
+    operator: &mut Operator,
+    cluster_file: &Path,
+    checksum: u64,
+    patience: Duration,
+) -> anyhow::Result<Turn> {
     let began = Instant::now();
     loop {
         let (Survey { view, .. }, status) = operator.look()?;
@@ -177,9 +179,23 @@ fn await_vacancy(operator: &mut Operator, checksum: u64, patience: Duration) -> 
             ensure!(status.healthy, "the cluster is not healthy, so it may not be empty:\n{status}");
             ensure!(status.used_bytes == 0, NOT_EMPTY);
         }
-        let Some((&epoch, other)) = view.computes.first_key_value() else { return Ok(view.restorer) };
-        ensure!(view.is_restorer(epoch), "a program is attached: {}. Stop it first", other.name);
-        ensure!(began.elapsed() < patience, "another restore is running: {}", other.name);
+        match view.computes.first_key_value() {
+            Some((&epoch, other)) if view.is_restorer(epoch) => {
+                ensure!(began.elapsed() < patience, "another restore is running: {}", other.name);
+            }
+            Some((_, other)) => {
+                ensure!(
+                    began.elapsed() < LEAVING_TIME,
+                    "a program is attached: {}. Stop it first",
+                    other.name
+                );
+            }
+            None => match Turn::take(cluster_file, view.restorer) {
+                // The view was old. A newer one will tell who was first.
+                Err(BackupError::LostTurn) if began.elapsed() < patience => {}
+                taken => return Ok(taken?),
+            },
+        }
         std::thread::sleep(LOOK_INTERVAL);
     }
 }

@@ -94,7 +94,7 @@ fn assert_words(folder: &Path, first_mib: u64, value: u64) {
 fn a_restore_that_wakes_after_another_has_finished_writes_nothing() {
     let (ones, target) = (Ones::from(0), Cluster::start(3, 3));
     let folder = target.folder();
-    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes > 0);
+    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes >= MIB);
     succeeds(folder, &ones.restore());
     put(folder, 2);
     first.wake();
@@ -105,7 +105,7 @@ fn a_restore_that_wakes_after_another_has_finished_writes_nothing() {
 fn a_restore_that_waited_for_another_does_not_write_into_the_open_cluster() {
     let (ones, target) = (Ones::from(0), Cluster::start_with(3, 3, |layout| layout.timing.fence_ms = 20_000));
     let folder = target.folder();
-    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes > 0);
+    let first = Stepped::until(folder, &ones.restore(), || target.status().used_bytes >= MIB);
     // Long enough to check the file, and to find the first at work.
     let mut steps = 0;
     let second = Stepped::until(folder, &ones.restore(), || {
@@ -124,7 +124,7 @@ fn a_restore_that_gives_up_does_not_open_the_cluster() {
     let folder = target.folder();
     let first = Stepped::until(folder, &ones.restore(), || target.status().restoring);
     let before = target.status().used_bytes;
-    Stepped::until(folder, &ones.restore(), || target.status().used_bytes > before).kill();
+    Stepped::until(folder, &ones.restore(), || target.status().used_bytes >= before + MIB).kill();
     assert!(!first.wake());
     assert!(target.status().restoring);
     assert!(matches!(Space::attach(target.cluster_file()), Err(Error::Unavailable(_))));

@@ -19,9 +19,9 @@ use holdfast_protocol::{Epoch, Layout};
 
 use super::file::{self, Pages};
 use super::{BackupError, Progress, Summary, copy};
-use crate::heap::{Contents, Transcript};
+use crate::heap::{Contents, RESTORE_PAGE, Transcript};
 use crate::lane::lock;
-use crate::{Error, Options, Space};
+use crate::{Error, Options, Section, Space, block_on};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 /// Sections under way at once, each of about a MiB.
@@ -106,6 +106,43 @@ impl Turn {
     }
 }
 
+/// How far a restore has got, as noted in the space itself.
+///
+/// Copies of one restore, resumed from a snapshot, share its epoch until the root notices. Within a pass they write the same
+/// bytes. Every section validates the stage, so that the slower copy cannot lay an earlier pass, or its zeroes, over a later.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Stage {
+    epoch: Epoch,
+    pass: u64,
+}
+
+impl Stage {
+    fn read(section: &mut Section) -> Result<Stage, Error> {
+        let mut words = [[0; 8]; 2];
+        block_on(section.as_async().read_at(RESTORE_PAGE, words.as_flattened_mut()))?;
+        let [epoch, pass] = words.map(u64::from_le_bytes);
+        Ok(Stage { epoch, pass })
+    }
+
+    fn write(self, section: &mut Section) -> Result<(), Error> {
+        section
+            .as_async()
+            .write_at(RESTORE_PAGE, [self.epoch, self.pass].map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// Runs a section that commits only while the restore is at this stage.
+    fn run(
+        self,
+        space: &Space,
+        mut body: impl FnMut(&mut Section) -> Result<(), Error>,
+    ) -> Result<(), BackupError> {
+        space.run(|section| match Stage::read(section)? == self {
+            true => Ok(body(section)?),
+            false => Err(BackupError::LostTurn),
+        })
+    }
+}
+
 fn explain(error: BackupError) -> BackupError {
     match error {
         BackupError::Cluster(Error::Fenced) => BackupError::LostTurn,
@@ -116,17 +153,22 @@ fn explain(error: BackupError) -> BackupError {
 impl Restore {
     /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
     pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<(), BackupError> {
-        // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
-        let zeroed = turn.space.run(|section| section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE));
-        zeroed.map_err(|error| explain(error.into()))?;
-        self.fill(&turn.space, progress).map_err(explain)
+        self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, progress).map_err(explain)
     }
 
-    fn fill(mut self, space: &Space, progress: Progress<'_>) -> Result<(), BackupError> {
+    fn fill(mut self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<(), BackupError> {
+        // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
+        space.run(|section| {
+            if Stage::read(section)?.epoch == stage.epoch {
+                return Err(BackupError::LostTurn);
+            }
+            section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
+            Ok(stage.write(section)?)
+        })?;
         let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
         let (done, all) = (AtomicU64::new(0), data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE);
-        let put = |pages: Vec<(Lines, &[u8])>| {
-            space.run(|section| {
+        let put = |stage: Stage, pages: Vec<(Lines, &[u8])>| {
+            stage.run(space, |section| {
                 pages.iter().try_for_each(|&(lines, mut rest)| {
                     lines.extents().try_for_each(|extent| {
                         let bytes =
@@ -137,29 +179,33 @@ impl Restore {
             })?;
             let bytes = pages.iter().map(|(_, bytes)| bytes.len() as u64).sum();
             progress(done.fetch_add(bytes, Relaxed) + bytes, all);
-            Ok::<_, Error>(())
+            Ok::<_, BackupError>(())
         };
 
         self.backup.file.rewind()?;
-        let ((read, unwritten), (written, results)) = (channel::<Pages>(), channel());
+        let ((read, unwritten), (written, results)) = (channel::<(Stage, Pages)>(), channel());
         let unwritten = Mutex::new(unwritten);
         let (_, summary) = thread::scope(|scope| {
             for _ in 0..WRITERS {
                 scope.spawn(|| {
-                    for pages in std::iter::from_fn(|| lock(&unwritten).recv().ok()) {
-                        written.send(put(pages.iter().collect())).expect("the results are kept");
+                    for (stage, pages) in std::iter::from_fn(|| lock(&unwritten).recv().ok()) {
+                        written.send(put(stage, pages.iter().collect())).expect("the results are kept");
                     }
                 });
             }
-            let (read, mut pass, mut under_way) = (read, 0, 0);
-            let await_writers = |count| results.iter().take(count).collect::<Result<(), Error>>();
+            let (read, mut under_way) = (read, 0);
+            let await_writers = |count| results.iter().take(count).collect::<Result<(), BackupError>>();
             let whole = file::read(BufReader::new(&self.backup.file), |pages| {
                 // A later pass overwrites an earlier one, so it must not overtake it.
-                let allowed =
-                    if std::mem::replace(&mut pass, pages.pass) == pages.pass { WRITERS } else { 0 };
+                let next = Stage { pass: pages.pass.into(), ..stage };
+                let allowed = if next == stage { WRITERS } else { 0 };
                 await_writers(under_way - under_way.min(allowed))?;
                 under_way = under_way.min(allowed) + 1;
-                read.send(pages).expect("the writers stay to the end");
+                if next != stage {
+                    stage.run(space, |section| next.write(section))?;
+                    stage = next;
+                }
+                read.send((stage, pages)).expect("the writers stay to the end");
                 Ok(())
             })?;
             await_writers(under_way)?;
@@ -170,6 +216,39 @@ impl Restore {
         }
         let books: Vec<_> =
             self.books.0.iter().map(|(&page, bytes)| (Extent::whole(page).into(), &bytes[..])).collect();
-        Ok(books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(pages.to_vec()))?)
+        books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(stage, pages.to_vec()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_testbed::Cluster;
+
+    use super::*;
+    use crate::backup::file::Writer;
+
+    /// Two users of one turn stand for two copies of one process.
+    #[test]
+    fn a_slower_copy_of_a_restore_undoes_nothing() {
+        let cluster = Cluster::start(1, 2);
+        let path = cluster.folder().join("backup");
+        let mut writer = Writer::begin(File::create(&path).unwrap()).unwrap();
+        for pass in 0..2 {
+            let page = (Extent::whole(0).into(), &[pass as u8 + 1; PAGE_BYTES][..]);
+            writer.pages(pass, [page].into_iter()).unwrap();
+        }
+        writer.end(&Contents::default()).unwrap();
+        let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
+        let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
+        restore().write(&turn, &|_, _| {}).unwrap();
+
+        let from_the_start = restore().write(&turn, &|_, _| {});
+        assert!(matches!(from_the_start, Err(BackupError::LostTurn)));
+        let first_pass = Stage { epoch: turn.epoch, pass: 0 };
+        let in_mid_pass = first_pass.run(&turn.space, |section| section.as_async().write_at(0, &[1]));
+        assert!(matches!(in_mid_pass, Err(BackupError::LostTurn)));
+        let mut byte = [0];
+        turn.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
+        assert_eq!(byte, [2]);
     }
 }

@@ -27,5 +27,6 @@ mod transcript;
 
 pub use api::{Allocation, Foresight};
 pub(crate) use api::{SpaceState, TryState};
+pub(crate) use books::RESTORE_PAGE;
 pub(crate) use roots::RootValue;
 pub(crate) use transcript::{Contents, Transcript};

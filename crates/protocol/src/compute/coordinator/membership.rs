@@ -213,11 +213,11 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// Whether waiting for an epoch is of no use: for a program until a restore has ended, for a restore ever again.
+    /// Whether waiting for an epoch is of no use: for a program until a restore has ended, for a restore once it is refused.
     fn is_shut_out(&self) -> bool {
         match self.config.purpose {
             Purpose::Program => self.view.restoring.is_some(),
-            Purpose::Restore { after } => self.membership.epoch.is_none() && self.view.restorer != after,
+            restore => self.membership.epoch.is_none() && !self.view.admits(restore),
         }
     }
 
