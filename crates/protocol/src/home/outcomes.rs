@@ -345,7 +345,7 @@ mod tests {
         assert_eq!(ledgers.by_epoch.len() as Epoch, next_epoch - 1, "none has had its day");
         pass_a_day(&mut ledgers, next_epoch);
         assert_eq!(ledgers.outcome(with_gap, 0), None, "a try in doubt can still be told no");
-        assert!(ledgers.by_epoch.contains_key(&long_lived));
+        assert!([long_lived, next_epoch - 1].iter().all(|epoch| ledgers.by_epoch.contains_key(epoch)));
 
         // Older epochs are dropped after newer ones, in one step.
         let mut ledgers = Ledgers::default();
@@ -360,6 +360,8 @@ mod tests {
         ledgers.close(1, 0);
         acknowledge_first(&mut ledgers, 1);
         ledgers.commit(1, 0);
-        assert!(ledgers.by_epoch[&1].closed.is_empty() && ledgers.by_epoch[&1].committed.is_empty());
+        ledgers.keep_tag(TryKey { epoch: 1, order: 1, tag: 1 }, 0);
+        let Ledger { closed, committed, tags, .. } = &ledgers.by_epoch[&1];
+        assert!(closed.is_empty() && committed.is_empty() && tags.is_empty());
     }
 }

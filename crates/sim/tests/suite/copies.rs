@@ -117,6 +117,19 @@ pub fn an_id_that_was_said_to_have_aborted_is_closed_to_a_copy() {
     assert_eq!(read_words(&mut world, copy), [0, 0]);
 }
 
+/// The one that committed may not have learnt so yet.
+#[test]
+fn a_copy_that_lost_does_not_let_the_witness_forget_the_others_commit() {
+    let acknowledges = |letter: &Letter| matches!(&letter.message, Message::ToHome(0, HomeRequest::Acknowledge(acks)) if acks.ended.contains(0));
+    let (mut world, _, snapshot, results) = about_to_commit();
+    world.intercept(acknowledges);
+    world.run_for(30 * MILLI);
+    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    world.run_for(30 * SECOND);
+    assert!(matches!(results.borrow()[&number(copy)], Err(Failure::Conflict(_) | Failure::Fenced)));
+    assert!(world.intercepted().iter().all(|letter| letter.from != copy));
+}
+
 #[test]
 pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
     // Before the witness has logged the original's acknowledgement, and after.

@@ -402,6 +402,46 @@ fn a_witness_answers_the_first_time_that_it_is_asked() {
 }
 
 #[test]
+fn an_abort_that_is_not_logged_yet_is_not_taken_for_a_commit() {
+    let (mut world, a, b) = stage();
+    let mut attempt = blind_write(&mut world, a, X, 1);
+    let id = attempt.id();
+    let attempt = world.perform(a, async move |_| get(&mut attempt, Y).await.map(|_| attempt)).unwrap();
+    write(&mut world, b, Y, 1);
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, a, attempt), Err(Failure::Conflict(Some(Y))));
+    world.run_for(10 * MILLI);
+    let abort = world.stop_intercepting().remove(0);
+    world.intercept(|letter| is_raft(letter, "appended"));
+    world.deliver(&abort);
+    let job = world.spawn(b, async move |program| load::outcome(&program, id).await);
+    world.run_for(20 * MILLI);
+    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    assert_eq!(world.finish(job), Some(Outcome::Aborted));
+}
+
+#[test]
+fn a_witness_keeps_only_so_many_questions() {
+    let (mut world, a, _) = stage();
+    let real = write_both(&mut world, a).id();
+    for (id, kept) in [(real, 16), (TryId { epoch: 99, ..real }, 1024)] {
+        let asker = world.attach();
+        assert_eq!(read(&mut world, asker, [X]), Ok([0]));
+        world.intercept(is_settling);
+        for _ in 0..1100 {
+            world.spawn(asker, async move |mut program| compute::outcome(&mut program, id).await);
+        }
+        world.run_for(10 * MILLI);
+        let questions = world.stop_intercepting();
+        world.intercept(move |letter| letter.to == asker && matches!(letter.message, Message::FromHome(..)));
+        questions.iter().for_each(|question| world.deliver(question));
+        world.run_for(20 * MILLI);
+        assert_eq!(world.stop_intercepting().len(), kept);
+        world.kill(asker, Death::Killed);
+    }
+}
+
+#[test]
 fn only_the_witness_tells_an_outcome() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);

@@ -243,3 +243,16 @@ fn a_try_cannot_wait_unless_it_knows_all_that_it_read() {
         assert!(matches!(waited, Err(Failure::Invalid(_))), "{waited:?}");
     }
 }
+
+#[test]
+fn many_small_writes_to_a_page_leave_the_bytes_between_them() {
+    let (mut world, a, b) = stage();
+    let fill = async |attempt: &mut Try<Program>| attempt.write(X, &[1; 512]);
+    let scatter =
+        async |attempt: &mut Try<Program>| (0..256).try_for_each(|nth| attempt.write(2 * nth, &[2]));
+    world.perform(a, async move |program| {
+        run(&program, Mode::Writing, fill).await.unwrap();
+        run(&program, Mode::Writing, scatter).await.unwrap();
+    });
+    assert_eq!(read(&mut world, b, [0, 504, 512]), Ok([0x0102_0102_0102_0102, 0x0102_0102_0102_0102, 0]));
+}

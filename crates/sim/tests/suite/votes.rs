@@ -189,3 +189,14 @@ fn acknowledgements_for_an_epoch_that_has_not_begun_are_ignored() {
     let attempt = write_both(&mut world, newcomer);
     assert_eq!(commit(&mut world, newcomer, attempt), Ok(()));
 }
+
+#[test]
+fn a_commit_that_the_witness_told_of_is_acknowledged() {
+    let (mut world, a, _) = stage();
+    let mut attempt = write_both(&mut world, a);
+    let serial = attempt.id().serial;
+    world.intercept(is_yes);
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    world.run_for(SECOND);
+    assert!(next_acks(&mut world, a, 30 * SECOND).is_some_and(|acks| acks.ended.contains(serial)));
+}

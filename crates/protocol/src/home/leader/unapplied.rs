@@ -86,8 +86,10 @@ mod tests {
         let mut unapplied = Unapplied::default();
         let mut entries = Vec::new();
         for round in [vec![small(), large(), small()], vec![large()], vec![], vec![small(), small()]] {
-            round.into_iter().for_each(|command| unapplied.push(command));
-            assert!(unapplied.take(&Seat { handing_over: true, ..Seat::default() }).is_empty());
+            for command in round {
+                unapplied.push(command);
+                assert!(unapplied.take(&Seat { handing_over: true, ..Seat::default() }).is_empty());
+            }
             entries.extend(unapplied.take(&Seat::default()));
         }
         let counts: Vec<_> = entries.iter().map(|entry| unapplied.of_entry(entry).count()).collect();
