@@ -31,6 +31,13 @@ pub struct Witnesses {
     marked_at: Now,
 }
 
+#[cfg(test)]
+impl Witnesses {
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty()
+    }
+}
+
 /// One epoch's dealings with one witness.
 #[derive(Default)]
 struct Account {

@@ -388,3 +388,18 @@ fn a_try_that_was_never_let_in_leaves_no_record() {
     assert_eq!(bench.run(bench.begin_writing(&[0]).commit()), Err(Failure::Overloaded));
     assert_eq!(bench.0.borrow().coordinator.tries.len(), 1);
 }
+
+#[test]
+fn nothing_stays_of_an_ended_epoch_once_its_doubts_are_over() {
+    let bench = Bench::new();
+    bench.0.borrow_mut().votes = false;
+    let mut attempt = bench.begin_writing(&[0]);
+    let id = attempt.id();
+    assert_eq!(bench.run(attempt.commit()), Err(Failure::Unknown));
+    bench.0.borrow_mut().coordinator.membership.epoch = Some(id.epoch + 1);
+    bench.0.borrow_mut().coordinator.end_doubt(id);
+    bench.wait(200);
+    let coordinator = &mut bench.0.borrow_mut().coordinator;
+    coordinator.acknowledge(id);
+    assert!(coordinator.witnesses.is_empty() && coordinator.commits.doubted.is_empty());
+}

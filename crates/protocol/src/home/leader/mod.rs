@@ -14,6 +14,8 @@ mod reads;
 mod second_look;
 mod settle;
 mod strangers;
+#[cfg(test)]
+mod tests;
 mod unapplied;
 
 use std::collections::{BTreeMap, BTreeSet};

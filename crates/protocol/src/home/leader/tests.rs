@@ -1,0 +1,136 @@
+//! What no client can see, or only after a `force`: one leader, with its view set by hand.
+
+use std::time::Duration;
+
+use super::*;
+use crate::context::Config;
+use crate::layout::{Layout, NodeInfo};
+use crate::message::Readers;
+use crate::space::{Extent, PAGES_PER_RUN};
+use crate::view::{Move, Moved};
+
+const FORCED_TERM: Term = 1 << 32;
+const START: Time = Time::of_stamp(100);
+const NO_READERS: Readers = Readers { horizon: Time::of_stamp(1 << 20), older: Vec::new() };
+
+/// Home 0 of two, which holds the even slots.
+struct Bench {
+    leader: Leader,
+    state: State,
+    cx: Context,
+}
+
+impl Bench {
+    fn new(term: Term) -> Bench {
+        let nodes = vec![NodeInfo { address: "node:1".into(), domain: String::new() }];
+        let config = Config::new(0, Layout::new(nodes, 2, 1, 1 << 40), 0);
+        let cx = Context::new(Config { chunk_bytes: 1, ..config });
+        let state = State::new(0, 2);
+        Bench { leader: Leader::new(0, term, START, &state, &cx), state, cx }
+    }
+
+    /// Returns the entries that it has logged.
+    fn advance(&mut self, by: Duration) -> Vec<Bytes> {
+        self.cx.now += by;
+        self.leader.advance(&Seat::default(), true, &mut self.state, &mut self.cx)
+    }
+
+    fn advance_and_apply(&mut self, by: Duration) {
+        for entry in self.advance(by) {
+            self.leader.apply_entry(&entry, &mut self.state, &mut self.cx);
+        }
+    }
+
+    fn round(&mut self) {
+        self.advance_and_apply(Duration::from_millis(10));
+    }
+
+    fn order_move(&mut self, slot: SlotId, number: u64) {
+        self.cx.view.moves.insert(slot, Move { number, from: 0, home: 1 });
+    }
+
+    fn map_to(&mut self, home: HomeId, slot: SlotId, number: u64, since: Time) {
+        self.cx.view.slots[slot as usize] = home;
+        self.cx.view.moved.insert(slot, Moved { number, from: 1 - home, since });
+    }
+}
+
+#[test]
+fn a_move_that_the_view_no_longer_lists_is_given_up() {
+    for successor in [None, Some(6)] {
+        let mut bench = Bench::new(1);
+        bench.order_move(0, 5);
+        bench.round();
+        assert!(bench.leader.departure.is_some());
+        bench.cx.view.moves.clear();
+        successor.into_iter().for_each(|number| bench.order_move(0, number));
+        bench.round();
+        assert!(bench.leader.departure.is_none());
+    }
+}
+
+#[test]
+fn a_slot_is_not_read_into_memory_for_a_home_that_takes_nothing() {
+    let mut bench = Bench::new(1);
+    (0..PAGES_PER_RUN).for_each(|page| bench.state.pages.write(page, 0, &[1], START));
+    bench.order_move(0, 5);
+    (0..100).for_each(|_| bench.round());
+    assert!(matches!(bench.state.pages.stream(SLOT_STREAM, 1), Some((_, false))));
+}
+
+#[test]
+fn a_forced_home_cuts_time_and_tells_caches_where_the_map_says() {
+    for since in [Time::of_stamp(50), Time::of_stamp(200)] {
+        let mut bench = Bench::new(FORCED_TERM);
+        // Another slot is on its way out, and stays so.
+        bench.order_move(4, 4);
+        bench.round();
+        let cursor = bench.leader.feed.subscribe([0, 2 * PAGES_PER_RUN].into_iter());
+        bench.map_to(1, 0, 5, since);
+        bench.round();
+        assert_eq!(bench.leader.clock, since.max(START));
+        let notice = bench.leader.feed.notice(cursor, bench.leader.promised(&bench.state));
+        assert_eq!(notice.changed.unwrap().iter().map(|&(page, _)| page).collect::<Vec<_>>(), [0]);
+    }
+}
+
+#[test]
+fn a_slot_that_is_logged_as_gone_is_not_shipped_for_a_root_that_has_forgotten() {
+    let mut bench = Bench::new(FORCED_TERM);
+    bench.map_to(1, 0, 5, START);
+    bench.advance(Duration::ZERO);
+    bench.cx.view.moved.clear();
+    bench.order_move(0, 3);
+    bench.advance(Duration::ZERO);
+    assert!(bench.leader.departure.is_none());
+}
+
+#[test]
+fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
+    for (known_move, is_kept) in [(3, true), (5, false)] {
+        let mut bench = Bench::new(1);
+        bench.state.pages.write(0, 0, &[1], START);
+        bench
+            .state
+            .books
+            .tenures
+            .set(0, Tenure::Given { by_move: 5, from: Time::ZERO, since: START, kept: true });
+        bench.map_to(1, 0, known_move, START);
+        bench.leader.purge_given(&NO_READERS, &bench.state, &bench.cx);
+        bench.round();
+        assert_eq!(bench.state.pages.count(), u64::from(is_kept));
+    }
+}
+
+#[test]
+fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
+    let mut bench = Bench::new(1);
+    bench.leader.orders.insert(1, Default::default());
+    bench.cx.view.next_epoch = 2;
+    bench.state.pages.write(0, 0, &[1], Time(1));
+    bench.leader.versions.write(&mut bench.state.pages, Extent::whole(0), &[], None, Time(START.0 + 1));
+    bench.leader.clock = NO_READERS.horizon;
+    bench.leader.versions.set_readers(&NO_READERS, usize::MAX, &bench.state.pages);
+    (0..2).for_each(|_| bench.advance_and_apply(bench.cx.config.age_step));
+    assert_eq!((bench.leader.orders.len(), bench.state.pages.known().count()), (0, 0));
+}
