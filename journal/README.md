@@ -17,6 +17,8 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and five changes that did not help
 - [checkpoints](checkpoints.md): streams that end in the present
 - [moving-slots](moving-slots.md): a move cuts time in two
+- [fences](fences.md): what a fence can guarantee without a clock, and leases in logical time
+- [deposed-leaders](deposed-leaders.md): every message from somebody who is out of date, and why it can be believed
 - [cells](cells.md): batching and control traffic at a thousand nodes
 
 ## Disk, network and speed
@@ -50,6 +52,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [model-check](model-check.md): checking the commit protocol before there was code
 - [model-reads](model-reads.md): checking reads, caches, fences and moves under deposed leaders
 - [simulator](simulator.md): a simulator that runs the real code
+- [oracle](oracle.md): checking every claim about time, and the wider storms
 - [checker](checker.md): checking millions of sections for one order
 - [bench-verification](bench-verification.md): showing that each update is there exactly once
 - [bench-peers](bench-peers.md): making the peers fast

@@ -8,7 +8,7 @@ use crate::identity::{Incarnation, Note, ProcessId};
 use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::{Layout, NodeInfo};
 use crate::lease::Lease;
-use crate::message::Message;
+use crate::message::{BEAT_INTERVAL, Message};
 use crate::time::Now;
 use crate::view::View;
 
@@ -94,6 +94,7 @@ pub(crate) struct Context {
     pub view: View,
     /// Holds for every epoch that `view` does not fence.
     lease: Lease,
+    lease_renewed_at: Now,
     pub process: ProcessId,
     /// The version of the view that registered this process, once this node has seen that. Its view is then newer than its start.
     pub registered_at: Option<u64>,
@@ -147,6 +148,7 @@ impl Context {
         Context {
             now: Now::ZERO,
             lease: Lease::default(),
+            lease_renewed_at: Now::ZERO,
             view: View::knowing(&config.layout, added),
             process: ProcessId(rng.random()),
             registered_at: None,
@@ -228,7 +230,13 @@ impl Context {
     pub fn renew_lease(&mut self, lease: Lease, view_version: u64) {
         if self.view.version >= view_version && lease.until >= self.lease.until {
             self.lease = lease;
+            self.lease_renewed_at = self.now;
         }
+    }
+
+    /// Whether the root has been answering this node's reports, so that a newer lease is only a round trip away.
+    pub fn expects_lease(&self) -> bool {
+        self.now < self.lease_renewed_at + BEAT_INTERVAL * 2
     }
 
     pub fn failover(&self) -> Now {

@@ -207,6 +207,23 @@ fn a_slow_prepare_of_a_live_program_outlasts_the_fence_of_another() {
     assert!(world.run_until_sent(SECOND, is_yes).is_some());
 }
 
+/// A reader brings the stamps' leap to the home before the root's own word does.
+#[test]
+fn a_program_that_leaves_costs_the_others_no_try() {
+    for phase in (0..100).step_by(20) {
+        let (mut world, a, b) = stage_nine();
+        let third = world.attach();
+        assert_eq!(read(&mut world, third, [X]), Ok([0]));
+        world.run_for(phase * MILLI);
+        let prepare = hold_a_prepare(&mut world, b);
+        world.detach(a);
+        world.run_for(5 * MILLI);
+        assert_eq!(read(&mut world, third, [W]), Ok([5]));
+        world.deliver(&prepare);
+        assert!(world.run_until_sent(50 * MILLI, is_yes).is_some());
+    }
+}
+
 fn kill_root_leader(world: &mut World) -> NodeId {
     let leader = world.leader(GroupId::Root).expect("the root has a leader");
     world.kill(Peer::Node(leader), Death::PowerLoss);

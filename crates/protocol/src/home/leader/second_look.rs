@@ -5,6 +5,9 @@
 //! writes without reading would be refused, although it ran alone. So such a prepare is set aside until the round ends
 //! and the decided tries in its way are enacted. To the protocol that is only a slow message. The epoch's later
 //! prepares must stay behind it, so it is done only for a coordinator that is lightly loaded.
+//!
+//! A prepare also waits here if the stamps have just leapt past its [lease](crate::lease), and the node is about to hear
+//! whose fence that was. Otherwise each program that ends would cost the others their tries.
 
 use super::Leader;
 use crate::context::Context;
@@ -26,7 +29,9 @@ fn is_locked_out(prepare: &Prepare, locks: &Locks) -> bool {
 impl Leader {
     pub(super) fn receive_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Context) {
         if self.set_aside.len() == MAX_SET_ASIDE {
-            self.look_again(&Locks::default(), state, cx);
+            std::mem::take(&mut self.set_aside)
+                .into_iter()
+                .for_each(|(from, earlier)| self.handle_prepare(from, earlier, state, cx));
         }
         let must_wait = prepare.direct && is_locked_out(&prepare, &self.locks);
         self.handle_or_set_aside(from, prepare, must_wait, state, cx);
@@ -40,7 +45,13 @@ impl Leader {
         state: &State,
         cx: &mut Context,
     ) {
-        if must_wait || self.set_aside.iter().any(|(_, earlier)| earlier.key.epoch == prepare.key.epoch) {
+        let awaits_lease =
+            self.clock >= prepare.lease && self.clock >= cx.lease().until.time() && cx.expects_lease();
+        cx.awaiting_view |= awaits_lease;
+        if must_wait
+            || awaits_lease
+            || self.set_aside.iter().any(|(_, earlier)| earlier.key.epoch == prepare.key.epoch)
+        {
             self.set_aside.push((from, prepare));
         } else {
             self.handle_prepare(from, prepare, state, cx);
@@ -62,12 +73,8 @@ impl Leader {
         for open in self.open.values().filter(|open| open.decided) {
             accesses(&open.ops).for_each(|access| leaving.lock(access, open.proposal));
         }
-        self.look_again(&leaving, state, cx);
-    }
-
-    fn look_again(&mut self, leaving: &Locks, state: &State, cx: &mut Context) {
         for (from, prepare) in std::mem::take(&mut self.set_aside) {
-            let must_wait = is_locked_out(&prepare, leaving);
+            let must_wait = is_locked_out(&prepare, &leaving);
             self.handle_or_set_aside(from, prepare, must_wait, state, cx);
         }
     }
