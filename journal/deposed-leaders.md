@@ -42,7 +42,7 @@ Whatever is said must be a **fact** (committed in a log, so true for ever), a **
 | `Loaded` | fact | Sent on applying, and names the whole shipment. |
 | report: `settled_below` | promise | A successor's proposals are above it. |
 | report: `given` | fact | From the applied log. The root now takes it only from the move's source. |
-| report: `term`, `members`, `behind`, `load`, `strays` | hint | Terms are compared within the group. A change of members waits until the view shows the last. Strays count only after `force`. |
+| report: `term`, `members`, `behind`, `load`, `strays` | hint | Terms are compared within the group, and members are taken only from a later term or a later change. Strays count only after `force`. |
 | `Leads`, `NotLeader` | hint | A prepare names the term, so a wrong route can only lose it. |
 
 **From a deposed leader of the root**

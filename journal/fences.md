@@ -47,6 +47,10 @@ A lease is 2^17 stamps: an eighth of a home's ceiling step, so that one leap pas
 - **A failover of the root voided every older lease for good.** That was simple, and `trap_04` failed: it holds a live program's prepare across a failover and expects it to commit.
   Now older leases are extended again as soon as the new leader has heard from every compute node, or fenced it.
 
+- **"Before anybody is told" rested on the leader being the first to apply.** A node with 128 MiB waiting for its disk stopped applying entries, even as the root's leader.
+  Once `status` showed a follower's own view, a fence could be seen there while the leader still issued the stamps from before it. We found this by reading and then staged
+  it. No seed has so large a backlog. The root's entries are now always applied as soon as they are committed.
+
 ## Five seconds (P3)
 The rule above says what a fence means, and nothing about when it comes. We found four ways in which a dead program's prepare could be accepted after 5 s.
 Each has a test in `fences.rs` and a planted bug.

@@ -546,7 +546,9 @@ impl Replica {
     /// already, and a leader's slow disk must not hold up its group.
     fn apply_committed(&mut self, cx: &mut Context) {
         let log = &self.raft.raft.raft_log;
-        let last = if cx.disk_behind { log.committed.min(log.persisted) } else { log.committed };
+        // The root never lags: once a follower shows a fence, the leader's stamps must have leapt past it.
+        let holds_back = cx.disk_behind && self.group != GroupId::Root;
+        let last = if holds_back { log.committed.min(log.persisted) } else { log.committed };
         while self.applied() < last {
             let entry = self.log().after(self.applied()).next().expect("a committed entry is kept").clone();
             self.raft.raft.raft_log.applied = entry.at.index;

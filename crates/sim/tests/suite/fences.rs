@@ -18,6 +18,8 @@ use crate::stage::*;
 const W: u64 = 2 * RUN_BYTES;
 /// The first compute node's.
 const EPOCH: u64 = 1;
+/// Of 16 MiB each: more than a node lets wait for its disk.
+const BACKLOG_SECTIONS: usize = 9;
 const P3_BOUND: Micros = 5 * SECOND;
 
 fn stage_nine() -> (World, Peer, Peer) {
@@ -222,6 +224,36 @@ fn a_program_that_leaves_costs_the_others_no_try() {
         world.deliver(&prepare);
         assert!(world.run_until_sent(50 * MILLI, is_yes).is_some());
     }
+}
+
+/// A node whose disk is far behind stops applying entries. If that held for the root's leader, its followers could show a fence
+/// in their status while it still issued the stamps from before.
+#[test]
+fn no_replica_of_the_root_shows_a_fence_before_the_stamps_have_leapt() {
+    let (mut world, a, b) = stage_nine();
+    let root_leader = world.leader(GroupId::Root).unwrap();
+    assert_eq!(world.leader(GroupId::Home(0)), Some(root_leader));
+    let prepare = hold_a_prepare(&mut world, a);
+    world.intercept(is_news_from_root);
+    // It would keep every section's bytes.
+    world.dismiss_oracle();
+    world.drive(root_leader).stalled_until = world.now() + 10 * SECOND;
+    for _ in 0..BACKLOG_SECTIONS {
+        world.spawn(b, async |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            let runs_of_home_0 = (0..(16 << 20) / RUN_BYTES).map(|nth| 3 * nth * RUN_BYTES);
+            runs_of_home_0.for_each(|at| attempt.write(at, &[1; RUN_BYTES as usize]).unwrap());
+            attempt.commit().await
+        });
+        world.run_for(10 * MILLI);
+    }
+    world.run_for(50 * MILLI);
+    world.detach(a);
+    let shows_fence =
+        |world: &World, node| world.node(node).unwrap().status(true).view.unwrap().is_fenced(EPOCH);
+    assert!(world.run_until(50 * MILLI, |world| world.nodes().any(|node| shows_fence(world, node))));
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    assert_too_late(&mut world, &prepare);
 }
 
 fn kill_root_leader(world: &mut World) -> NodeId {
