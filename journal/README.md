@@ -12,6 +12,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [follower-reports](follower-reports.md): the cost of replication, and half a round trip less
 - [versions](versions.md): versions live only in the leader
 - [restarts](restarts.md): never trust the disk
+- [incarnations](incarnations.md): twins, histories and `force`: admit each start through the log
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap
 - [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and five changes that did not help

@@ -1,5 +1,7 @@
 # Restarts: never trust the disk
 
+*This rule has since been replaced: see [incarnations](incarnations.md).*
+
 **The problem.** P7 says that a node with an old, damaged or empty disk catches up before it votes. An old disk
 has good checksums, so it cannot be recognised, and Raft assumes that this never happens: the library panics, or
 worse, votes for a leader that lacks committed entries.
