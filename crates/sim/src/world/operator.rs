@@ -130,8 +130,17 @@ impl World {
             && self.setup.layout.place_root().contains(&node)
     }
 
+    /// As the node's directory holds it.
+    pub fn note(&self, node: NodeId) -> &Note {
+        &self.machines[node as usize].note
+    }
+
+    pub fn set_note(&mut self, node: NodeId, note: Note) {
+        self.machines[node as usize].note = note;
+    }
+
     pub fn lose_note(&mut self, node: NodeId) {
-        self.machines[node as usize].note = Note::default();
+        self.set_note(node, Note::default());
     }
 
     /// A node cannot dial one whose address it has not learnt.

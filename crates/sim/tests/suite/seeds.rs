@@ -71,3 +71,9 @@ fn copies_of_a_program_are_told_only_their_own_outcomes() {
     let summary = run_all(0..SEEDS / 2, threads(), 3, Options { copies: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--copies`: {:#?}", summary.failures);
 }
+
+#[test]
+fn histories_never_mix_and_force_loses_only_what_it_said() {
+    let summary = run_all(0..SEEDS / 2, threads(), 3, Options { histories: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--histories`: {:#?}", summary.failures);
+}
