@@ -56,6 +56,8 @@ And from the simulator:
 - We allowed a recovery election only when the admitted replicas were too few. An old test has two that are enough, but cannot hear each other, and a third that
   has restarted. The old rule got over that, so a replica that has stood four times in vain now tries a recovery election too.
 - A forced replica began a recovery election against itself, while its own entry was still on its way to the disk.
+- A forced root ignored the nodes that it had forgotten, if they were away at the time, and with them their intact homes. `--histories`, which grows,
+  forces and empties clusters at random, found that once in 8,000 seeds. Such a node now tells the root of itself.
 - A grant that held its voters' admissions inline made every `Message` 248 bytes. They are on the heap now.
 
 ## What it costs, and what is left

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::disk::Position;
 use crate::identity::ProcessId;
 use crate::ids::{GroupId, HomeId, NodeId, Term};
+use crate::layout::NodeInfo;
+use crate::orders::{Order, Step};
 use crate::status::{NodeStatus, ReplicaStatus};
 use crate::view::View;
 
@@ -84,6 +86,14 @@ impl View {
                 group.changed_at = replica.members.changed_at;
             }
         }
+    }
+
+    /// The order that brings back the nodes which were away when the root was forced on, with whatever homes they hold.
+    pub(crate) fn recall(&self, added: &[NodeInfo], first_nodes: usize) -> Option<Order> {
+        let forgotten = added.strip_prefix(&self.nodes[first_nodes..]).filter(|nodes| !nodes.is_empty())?;
+        let steps =
+            (self.nodes.len() as NodeId..).zip(forgotten).map(|(node, it)| Step::Add(node, it.clone()));
+        (self.history.generation() > 0).then(|| self.order(steps.collect()))
     }
 
     /// Becomes the newer of the two views, with all the nodes and the latest members that either has.

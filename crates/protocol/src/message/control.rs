@@ -8,6 +8,7 @@ use crate::copies::Voice;
 use crate::disk::Position;
 use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
+use crate::layout::NodeInfo;
 use crate::lease::Lease;
 use crate::orders::Order;
 use crate::restores::Purpose;
@@ -111,6 +112,8 @@ pub struct Report {
     pub view_version: u64,
     /// The sender's process, until it has seen that registered.
     pub unregistered: Option<ProcessId>,
+    /// All the added nodes, if the sender knows of more than its view does. Only a forced root can have forgotten some.
+    pub added: Vec<NodeInfo>,
     pub led: Vec<Led>,
 }
 

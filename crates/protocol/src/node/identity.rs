@@ -4,8 +4,10 @@
 //! replaced, keeps the [`Note`] on the disk, and stops the node when it has an [`Ending`].
 
 use super::{Ending, Node};
-use crate::identity::{History, Kinship, Note};
+use crate::context::Context;
+use crate::identity::{History, Kinship, Note, ProcessId};
 use crate::ids::GroupId;
+use crate::layout::NodeInfo;
 use crate::replica::Machine;
 
 impl Node {
@@ -49,12 +51,29 @@ impl Node {
         }
     }
 
+    /// A forced root that had forgotten this node may have given its number to another machine, which it must not replace.
+    pub(super) fn process_to_register(&self) -> Option<ProcessId> {
+        let Context { config, view, .. } = &self.cx;
+        let place = (config.id as usize).checked_sub(config.layout.nodes.len());
+        let own = place.and_then(|place| config.added.get(place));
+        let is_anothers =
+            own.zip(view.nodes.get(config.id as usize)).is_some_and(|(own, it)| own.address != it.address);
+        (!self.cx.is_registered() && !is_anothers).then_some(self.cx.process)
+    }
+
+    pub(super) fn forgotten_nodes(&self) -> Vec<NodeInfo> {
+        let Context { config, view, note, .. } = &self.cx;
+        let known = std::cmp::max_by_key(&config.added, &note.added, |added| added.len());
+        let is_forgotten = config.layout.nodes.len() + known.len() > view.nodes.len();
+        if is_forgotten && view.history.generation() > 0 { known.clone() } else { Vec::new() }
+    }
+
     pub(super) fn take_note_of_view(&mut self) {
         let history = self.cx.view.history.clone();
         self.handle_history(&history);
         let cx = &mut self.cx;
         let added = &cx.view.nodes[cx.config.layout.nodes.len()..];
-        if added.len() > cx.note.added.len() {
+        if !cx.note.added.starts_with(added) {
             cx.note.added = added.to_vec();
         }
         if cx.view.root.changed_at > cx.note.root_changed_at {

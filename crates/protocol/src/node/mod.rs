@@ -411,8 +411,9 @@ impl Node {
             }
             Some(led)
         });
-        let unregistered = (!self.cx.is_registered()).then_some(self.cx.process);
-        let report = Report { view_version: self.cx.view.version, unregistered, led: led.collect() };
+        let led = led.collect();
+        let (unregistered, added) = (self.process_to_register(), self.forgotten_nodes());
+        let report = Report { view_version: self.cx.view.version, unregistered, added, led };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
             None => self.tell_root(RootRequest::Report(report)),

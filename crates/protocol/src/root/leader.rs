@@ -258,7 +258,9 @@ impl Leader {
     }
 
     fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) {
-        // A forced root may have forgotten nodes. They are unheard until the operator adds them again.
+        if let Some(order) = state.view.recall(&report.added, cx.config.layout.nodes.len()) {
+            self.propose(Change::Ordered(order));
+        }
         let is_known = |node: &NodeId| (*node as usize) < state.view.nodes.len();
         if !is_known(&node) {
             return;

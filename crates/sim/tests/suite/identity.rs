@@ -2,6 +2,7 @@
 
 use holdfast_protocol::compute::Failure;
 use holdfast_protocol::disk::Position;
+use holdfast_protocol::identity::Note;
 use holdfast_protocol::message::{Grant, Mandate, ReplicaBody};
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::stamps::Tally;
@@ -440,6 +441,30 @@ fn a_forced_root_keeps_the_homes_that_it_had_forgotten() {
         world.run_for(SECOND);
         assert_eq!(fresh_read(&mut world, Y), Ok(7), "{}", world.describe());
     }
+}
+
+#[test]
+fn a_forced_root_takes_back_the_nodes_that_were_away() {
+    // The root is on nodes 0 to 2, and home 1 moves from nodes 3 to 5 to the next three.
+    let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    write(&mut world, a, Y, 7);
+    resize(&mut world, 3, &[3, 4, 5]);
+    await_removal(&mut world, &[3, 4, 5]);
+    assert_eq!(world.view().unwrap().homes[1].members, [6, 7, 8]);
+    kill(&mut world, 1..9);
+    wipe(&mut world, 1..6);
+    kill(&mut world, [0]);
+    let history = world.note(0).history.clone();
+    wipe(&mut world, [0]);
+    world.set_note(0, Note { history, ..Note::default() });
+    start_all(&mut world, 0..6);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    world.run_for(2 * SECOND);
+    assert_eq!(world.view().unwrap().nodes.len(), 6);
+
+    start_all(&mut world, 6..9);
+    assert_eq!(fresh_read(&mut world, Y), Ok(7));
 }
 
 #[test]
