@@ -309,6 +309,12 @@ impl Visit<'_> for Finder<'_> {
         }
     }
 
+    fn visit_item_impl(&mut self, block: &syn::ItemImpl) {
+        if block.attrs.iter().all(|attribute| &self.source[range_of(attribute)] != "#[cfg(test)]") {
+            visit::visit_item_impl(self, block);
+        }
+    }
+
     fn visit_item_const(&mut self, _: &syn::ItemConst) {}
 
     fn visit_item_fn(&mut self, function: &syn::ItemFn) {

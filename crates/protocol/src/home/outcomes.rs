@@ -349,9 +349,15 @@ mod tests {
 
         // Older epochs are dropped after newer ones, in one step.
         let mut ledgers = Ledgers::default();
-        (1..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
-        pass_a_day(&mut ledgers, next_epoch);
-        assert!((1..next_epoch).all(|epoch| ledgers.outcome(epoch, 0) == Some(Outcome::Forgotten)));
+        let (live, ended) = (1, 2..next_epoch);
+        ended.clone().for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
+        (0..=STEPS_TO_FORGET).for_each(|_| ledgers.age(&[live], next_epoch));
+        assert_eq!(ledgers.outcome(live, 0), None);
+        for epoch in ended {
+            // This must not begin a new, empty ledger.
+            ledgers.close(epoch, 1);
+            assert_eq!(ledgers.outcome(epoch, 0), Some(Outcome::Forgotten));
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use holdfast_protocol::compute::{self, Failure, Mode, Try};
 use holdfast_protocol::ids::TryId;
 use holdfast_protocol::message::{
     Decision, HomeReply, HomeRequest, Outcome, Participant, Prepare, Refusal, ReplicaBody, RootReply,
-    RootRequest, Vote,
+    RootRequest, Testimony, Vote,
 };
 use holdfast_protocol::ops::{Op, OpsBuilder};
 use holdfast_protocol::{Message, Peer, Time};
@@ -94,6 +94,90 @@ fn nobody_reports_a_yes_that_follows_a_change_of_members() {
     assert!(world.run_until_sent(50 * MILLI, is_report).is_none());
     world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
     assert_eq!(world.finish(job), Ok(()));
+}
+
+#[test]
+fn a_no_is_not_followed_by_a_yes_when_prepares_come_again_and_out_of_order() {
+    let (mut world, a, b) = stage();
+    let holder = write_both(&mut world, b);
+    world.intercept(|letter| is_decision(letter, 0));
+    assert_eq!(commit(&mut world, b, holder), Ok(()));
+    let decision = world.stop_intercepting().remove(0);
+    world.intercept(|letter| is_prepare(letter, 0));
+    for value in [2, 3] {
+        let mut attempt = blind_write(&mut world, a, X, value);
+        world.spawn(a, async move |_| attempt.commit().await);
+        world.run_for(5 * MILLI);
+    }
+    let [first, second] = world.stop_intercepting().try_into().unwrap();
+    world.intercept(is_settling);
+    for letter in [&second, &first, &decision] {
+        world.deliver(letter);
+        world.run_for(5 * MILLI);
+    }
+    assert_refused(&mut world, &[second, first]);
+}
+
+#[test]
+fn a_yes_is_not_followed_by_a_no_once_its_epoch_is_long_gone() {
+    let (mut world, a, _) =
+        stage_with(Setup { age_step: Some(Duration::from_secs(1)), ..Setup::new(5, 2, 3) });
+    let prepare = half_prepared(&mut world, a);
+    world.deliver(&prepare);
+    world.run_for(10 * MILLI);
+    world.pause(a);
+    world.run_for(10 * SECOND);
+    world.deliver(&prepare);
+    let is_no =
+        |letter: &Letter| matches!(letter.message, Message::FromHome(_, HomeReply::Vote(_, Vote::No(_))));
+    assert!(world.run_until_sent(SECOND, is_no).is_none());
+}
+
+#[test]
+fn a_try_is_settled_at_the_largest_proposal() {
+    for read_later in [Z, Y + Z] {
+        let (mut world, a, b) = stage_apart();
+        let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
+        assert_eq!(attempt.id().witness, 0);
+        [X, Y].into_iter().for_each(|at| put(&mut attempt, at, 1));
+        world.run_for(5 * MILLI);
+        // That puts one home's clock ahead.
+        open_and_get(&mut world, b, Mode::ReadOnly, read_later);
+        world.intercept(move |letter| letter.from == a && (is_decision(letter, 0) || is_decision(letter, 1)));
+        assert_eq!(commit(&mut world, a, attempt), Ok(()));
+        let settled =
+            world.run_until_sent(SECOND, |letter| is_decision(letter, 1)).expect("the witness settles");
+        assert_eq!(settled.message, world.intercepted().last().unwrap().message);
+    }
+}
+
+#[test]
+fn a_try_is_settled_as_committed_only_when_every_participant_has_said_yes() {
+    let (mut world, a, b) = stage_with(Setup::new(5, 3, 3));
+    let mut attempt = write_both(&mut world, a);
+    put(&mut attempt, 2 * Y, 1);
+    world.intercept(|letter| {
+        is_prepare(letter, 2) || matches!(letter.message, Message::ToHome(2, HomeRequest::Inquire { .. }))
+    });
+    let job = world.spawn(a, async move |_| attempt.commit().await);
+    world.run_for(2 * SECOND);
+    assert!(!job.is_done());
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Err(Failure::Conflict(None)));
+    assert_eq!(read(&mut world, b, [X, Y, 2 * Y]), Ok([0; 3]));
+}
+
+#[test]
+fn only_a_node_may_testify() {
+    let (mut world, a, b) = stage();
+    let key = prepare_in(&mut half_prepared(&mut world, a)).key;
+    world.intercept(is_settling);
+    world.run_for(SECOND);
+    let testimony = HomeRequest::Testimony { key, from: 0, testimony: Testimony::Prepared(Time(1)) };
+    world.deliver(&Letter { from: b, to: Peer::Node(2), message: Message::ToHome(1, testimony) });
+    world.run_for(10 * MILLI);
+    world.stop_intercepting();
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
 }
 
 #[test]

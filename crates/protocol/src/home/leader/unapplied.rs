@@ -94,5 +94,18 @@ mod tests {
         }
         let counts: Vec<_> = entries.iter().map(|entry| unapplied.of_entry(entry).count()).collect();
         assert_eq!(counts, [2, 1, 1, 2]);
+        assert_eq!(unapplied.of_entry(&Bytes::new()).count(), 0);
+    }
+
+    /// A change of members could be logged meanwhile, ahead of a report that names the old voters.
+    #[test]
+    fn a_report_does_not_wait_for_more_commands() {
+        let mut unapplied = Unapplied::default();
+        unapplied.push(Command::Ceiling(Time::ZERO));
+        unapplied.take(&Seat::default());
+        unapplied.push(Command::Ceiling(Time::ZERO));
+        assert!(unapplied.may_gather());
+        unapplied.mark_reports();
+        assert!(!unapplied.may_gather());
     }
 }
