@@ -19,9 +19,12 @@ demo: build
 
 # `cargo test` has built the command, so the testbed need not build it again with other features.
 test: export HOLDFAST_BIN := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/holdfast
+test: export HOLDFAST_SKIPPED := $(abspath $(or $(CARGO_TARGET_DIR),target))/skipped-tests
 test: lint
 	@scripts/need c++ csmith go python namespaces
+	@rm -f "$$HOLDFAST_SKIPPED"
 	cargo test --workspace --locked --no-fail-fast
+	@if [ -s "$$HOLDFAST_SKIPPED" ]; then echo "These tests did NOT run (HOLDFAST_NO_SKIPS=1 makes that a failure):"; cat "$$HOLDFAST_SKIPPED"; fi
 
 lint:
 	@scripts/need rust lint

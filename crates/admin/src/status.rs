@@ -231,7 +231,7 @@ impl Group {
         let (caught_up, behind): (Vec<NodeId>, Vec<NodeId>) = replicas.iter().partition(|node| {
             voters.contains(node)
                 && leading.is_some_and(|leading| leading.in_step.contains(node))
-                && answers.get(node).is_some_and(|replica| replica.standing.is_confirmed())
+                && answers.get(node).is_some_and(|it| it.standing.is_confirmed() && it.repair.is_none())
         });
         let state = match leader {
             _ if leading.is_some_and(|leading| leading.comparisons.is_disputed) => GroupState::Disputed,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use holdfast_checker::Anomaly;
-use holdfast_protocol::node::CONTRADICTION;
+use holdfast_protocol::node::{CONTRADICTION, DIFFERENCE};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -84,8 +84,10 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
         // Most have ended already. The rest must not add to the record while it is read.
         let _ = lab.signal(host, Signal::KILL).and_then(|()| lab.await_exit(host));
     }
-    for log in lab.logs_with(CONTRADICTION)? {
-        findings.push((Anomaly::ContradictoryOutcome, format!("{CONTRADICTION}; see {}", log.display())));
+    for words in [CONTRADICTION, DIFFERENCE] {
+        for log in lab.logs_with(words)? {
+            findings.push((Anomaly::ContradictoryOutcome, format!("{words}; see {}", log.display())));
+        }
     }
 
     println!("Checking the record\n");

@@ -50,6 +50,15 @@ fn the_promises_hold_through_a_short_run() {
 }
 
 #[test]
+fn the_promises_hold_through_read_errors_and_damage_on_every_disk() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=3", "--homes=3", "--computes=2", "--threads=4", "--think-ms=2"];
+    let report = succeed(chaos().args(cluster).arg("--faults=read-errors,latent-damage"));
+    println!("{report}");
+    assert!(report.contains("PASSED"));
+}
+
+#[test]
 fn records_made_by_hand_pass_only_when_complete() {
     let cluster = Cluster::start(3, 3);
     let dir = tempfile::tempdir().unwrap();

@@ -31,13 +31,6 @@ type Batch = (u64, Vec<Record>);
 /// A [`DiskOp::Read`].
 type Read = (GroupId, u64, usize);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Mark {
-    Missing,
-    Written,
-    Flushed,
-}
-
 pub(crate) struct DiskThreads {
     log: Sender<Batch>,
     checkpoints: Sender<DiskOp>,
@@ -152,22 +145,22 @@ fn run_log(
     answers: &Answers,
     metrics: &Metrics,
 ) -> Result<()> {
-    let mut mark = Mark::Flushed;
+    let mut is_mark_flushed = true;
     loop {
-        let patience = match mark {
-            _ if !log.is_idle() => RETRY,
-            Mark::Missing => LULL,
-            Mark::Written | Mark::Flushed => QUIET,
+        let patience = match log.is_idle() {
+            false => RETRY,
+            true if log.is_marked() => QUIET,
+            true => LULL,
         };
         match batches.recv_timeout(patience) {
             Ok((batch, records)) => log.append(batch, records),
-            Err(RecvTimeoutError::Timeout) if log.is_idle() && mark == Mark::Missing => {
+            Err(RecvTimeoutError::Timeout) if log.is_idle() && !log.is_marked() => {
                 log.mark_end_lazily()?;
-                mark = Mark::Written;
+                is_mark_flushed = false;
             }
-            Err(RecvTimeoutError::Timeout) if log.is_idle() && mark == Mark::Written => {
+            Err(RecvTimeoutError::Timeout) if log.is_idle() && !is_mark_flushed => {
                 log.mark_end()?;
-                mark = Mark::Flushed;
+                is_mark_flushed = true;
             }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return log.mark_end(),
@@ -184,7 +177,6 @@ fn run_log(
                 break;
             }
             metrics.note_flush(began.elapsed());
-            mark = Mark::Missing;
             std::thread::sleep(log.period().saturating_sub(began.elapsed()));
         }
     }

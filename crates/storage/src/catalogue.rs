@@ -1,6 +1,6 @@
 //! What the log should hold of each group.
 //!
-//! Every frame begins with a copy. So a start need not search for the bases, and where frames are damaged it still
+//! Every frame begins with a copy, unless the node has very many groups. So a start need not search for the bases, and where frames are damaged it still
 //! knows exactly which entries they held, and which votes. That is what lets peers fill the gap.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,7 +41,7 @@ pub(crate) struct Base {
     /// The group's entries since, which bounds how much it can have outgrown its checkpoint.
     #[serde(skip)]
     pub logged_bytes: u64,
-    /// The scrubber has found damage in the checkpoint or in the log after it.
+    /// There is damage in the checkpoint or in the log after it, though the group's state is whole in memory.
     #[serde(skip)]
     pub is_rotten: bool,
 }
@@ -130,6 +130,10 @@ impl Catalogue {
 
     pub fn set_aside(&mut self, group: GroupId) {
         self.aside.extend(self.bases.remove_entry(&group));
+    }
+
+    pub fn has_damage(&self) -> bool {
+        self.doubt.is_some() || !self.aside.is_empty()
     }
 
     pub fn get(&self, group: GroupId) -> Option<&Base> {

@@ -271,6 +271,20 @@ pub(crate) fn read(
     Ok(if is_salvaged { Salvage::AllButLostPages } else { Salvage::Nothing })
 }
 
+/// Unless it plainly ends in the middle of its chunks. Such a file is nobody's best copy, and each restart could leave one more.
+pub(crate) fn may_be_finished(directory: &Directory, file: FileId, file_bytes: u64) -> Result<bool> {
+    let mut reader = Reader::open(directory, Name::Checkpoint(file), file_bytes)?;
+    let start = file_bytes.saturating_sub(WRITE_BLOCKS * directory.block_bytes());
+    let mut from = start;
+    while let Some((offset, header)) = reader.next_header(from) {
+        if header.kind != Kind::Chunk {
+            return Ok(true);
+        }
+        from = offset + header.frame_bytes();
+    }
+    Ok(reader.was_refused(start..file_bytes))
+}
+
 /// Goes on from the damaged frame at `offset`.
 fn salvage(reader: &mut Reader, mut offset: u64, visit: &mut impl FnMut(Part)) -> Option<()> {
     let (chunks_end, aids) = find_aids(reader, offset)?;

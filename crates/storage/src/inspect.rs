@@ -61,7 +61,7 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
     let identity = Identity::found_in(&listing).next().ok_or(Error::NotANode)??;
     let mut tally = Tally::default();
     let replayed = replay(&identity.directory(Arc::new(disk)), &listing, &mut tally)?;
-    let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && replayed.catalogue.doubt.is_none();
+    let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && !replayed.catalogue.has_damage();
     Ok(Report {
         identity,
         segments: listing.segments.len(),

@@ -10,7 +10,7 @@ use holdfast_protocol::disk::FileId;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::catalogue::{Base, Catalogue, Place};
+use crate::catalogue::{Base, Catalogue, Place, Spot};
 use crate::names::{Name, SegmentNumber};
 use crate::neighbours::Note;
 
@@ -38,6 +38,8 @@ pub(crate) struct Ledger {
     pub written: VecDeque<Segment>,
     /// How much of the head segment is used.
     pub head_offset: u64,
+    /// Where the log's end was last marked, unless that mark is known to be damaged.
+    pub mark: Option<Spot>,
     /// Damage was found in the head segment, so the log should leave it.
     pub head_is_damaged: bool,
     /// Files that the log has no more use for, but that may hold the best copy of something, with their lengths.
@@ -94,6 +96,11 @@ impl Ledger {
         self.checkpoint_bytes.values().sum::<u64>().saturating_sub(named)
     }
 
+    /// Where the next frame goes, unless it starts a segment.
+    pub fn head_spot(&self) -> Option<Spot> {
+        Some(Spot { segment: self.written.back()?.number, offset: self.head_offset })
+    }
+
     pub fn segment_bytes(&self, number: SegmentNumber) -> Option<u64> {
         let written = self.written.iter().find(|segment| segment.number == number);
         written.map(|segment| segment.bytes).or(self.kept.get(&Name::Segment(number)).copied())
@@ -105,7 +112,7 @@ impl Ledger {
             Name::Segment(number) => self.catalogue.keeps(number),
             Name::Checkpoint(file) => {
                 self.catalogue.aside.values().any(|base| base.file() == Some(file))
-                    || (self.catalogue.doubt.is_some() && self.kept.contains_key(&name))
+                    || (self.catalogue.has_damage() && self.kept.contains_key(&name))
             }
         }
     }

@@ -26,6 +26,9 @@ const TENDINGS_PER_SEGMENT: u64 = 4;
 /// operations and the node as many wake-ups, whatever its size, so under load fewer of them end sooner.
 const BUSY_FLUSH_BYTES: usize = 32 << 10;
 const BUSY_PERIOD: Duration = Duration::from_millis(1);
+/// A catalogue up to this size is in every frame. That is some 30 groups. A larger one waits until as much has been logged since the
+/// last, or the log falls quiet.
+const SMALL_CATALOGUE_BYTES: usize = 4 << 10;
 /// Short enough that the disk does not pass for a stuck one.
 const LONGEST_BRAKE: Duration = Duration::from_millis(100);
 
@@ -39,6 +42,9 @@ pub struct Log {
     frame: Frame,
     /// The start could not see the log's end, and nothing has been written since.
     begins_anew: bool,
+    /// The size of the last catalogue, and of the frames that have gone without one since.
+    catalogue_bytes: usize,
+    uncatalogued_bytes: usize,
 }
 
 /// A frame in the making: room for its header, then its cells, each with room for its own.
@@ -149,7 +155,16 @@ impl Log {
         head: Option<Head>,
         begins_anew: bool,
     ) -> Log {
-        Log { directory, ledger, head, queue: VecDeque::new(), frame: Frame::default(), begins_anew }
+        Log {
+            directory,
+            ledger,
+            head,
+            queue: VecDeque::new(),
+            frame: Frame::default(),
+            begins_anew,
+            catalogue_bytes: 0,
+            uncatalogued_bytes: 0,
+        }
     }
 
     /// Writes a new log's first frame, if there is room. From then on a directory without any frame is known to be damaged.
@@ -228,20 +243,36 @@ impl Log {
 
     /// The same without a flush, so it is cheap enough for every short lull. The mark survives a killed process.
     pub fn mark_end_lazily(&mut self) -> Result<()> {
-        if self.head.is_none() || self.begins_anew {
+        if self.is_marked() {
             return Ok(());
         }
+        if self.begins_anew {
+            // Nothing else has had to be logged, and the old log is about to go.
+            return self.begin();
+        }
         self.begin_frame();
-        let head = self.head.as_mut().expect("it was just checked");
+        let head = self.head.as_mut().expect("there is an end to mark");
         head.write(&self.directory, Kind::Mark, &mut self.frame)?;
-        *self.ledger.lock().written.back_mut().expect("the head is in the ledger") = head.segment;
+        let mut ledger = self.ledger.lock();
+        *ledger.written.back_mut().expect("the head is in the ledger") = head.segment;
+        ledger.mark = ledger.head_spot();
         Ok(())
+    }
+
+    /// Whether there is nothing for [`Log::mark_end_lazily`] to do.
+    pub fn is_marked(&self) -> bool {
+        let ledger = self.ledger.lock();
+        if self.begins_anew {
+            return ledger.catalogue.doubt.is_some() || ledger.spare.is_empty() || !self.is_idle();
+        }
+        self.head.is_none() || ledger.mark == ledger.head_spot()
     }
 
     fn begin_frame(&mut self) {
         self.frame.truncate(HEADER_BYTES);
         self.frame.begin_cell(Kind::Catalogue);
         self.frame.put(&self.ledger.lock().catalogue);
+        self.catalogue_bytes = self.frame.len();
     }
 
     fn start_segment(&mut self) -> Result<bool> {
@@ -274,7 +305,12 @@ impl Log {
     /// Encodes as many batches as fit in the head segment, and says how many. A segment's first frame takes
     /// one in any case, and stretches the segment if need be.
     fn encode(&mut self) -> usize {
-        self.begin_frame();
+        let begins_segment = self.head.as_ref().is_some_and(|head| head.offset == 0);
+        if begins_segment || self.catalogue_bytes <= SMALL_CATALOGUE_BYTES + self.uncatalogued_bytes {
+            self.begin_frame();
+        } else {
+            self.frame.truncate(HEADER_BYTES);
+        }
         let head = self.head.as_ref().expect("a segment was started");
         let block_bytes = self.directory.block_bytes();
         let mut room_bytes =
@@ -306,6 +342,10 @@ impl Log {
         let frame_bytes = self.frame.len() as u64;
         head.offset += frame_bytes;
         head.flushes += 1;
+        self.uncatalogued_bytes = match self.frame.cells.first() {
+            Some((Kind::Catalogue, _)) => 0,
+            _ => self.uncatalogued_bytes + self.frame.len(),
+        };
 
         let mut ledger = self.ledger.lock();
         for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {

@@ -46,13 +46,18 @@ impl Recall {
         let mut entries = Vec::new();
         let mut bytes = 0;
         let mut bookmark = None;
+        // The base's frame may have an entry both before the base and restated behind it. Later ones are in order.
+        let mut frame = base.place.spot;
         'segments: while spot.segment <= base.last_spot.segment {
             let mut reader = self.open(spot);
             while let Some(reader) = &mut reader
-                && let Some(entry) = next_entry(reader, group, &mut spot)
+                && let Some(entry) = next_entry(reader, group, &mut spot, &mut frame)
             {
                 let wanted = from + entries.len() as u64;
                 if base.outline.position(entry.at.index) != Some(entry.at) {
+                    continue;
+                }
+                if entry.at.index > wanted && frame == base.place.spot {
                     continue;
                 }
                 if entry.at.index > wanted {
@@ -84,11 +89,13 @@ impl Recall {
     }
 }
 
-/// The group's next intact entry in the segment. Moves `spot` past it.
-fn next_entry(reader: &mut Reader, group: GroupId, spot: &mut Spot) -> Option<Entry> {
+/// The group's next intact entry in the segment. Moves `spot` past it, and `frame` to each frame that is entered.
+fn next_entry(reader: &mut Reader, group: GroupId, spot: &mut Spot, frame: &mut Spot) -> Option<Entry> {
     loop {
         let (offset, header) = reader.next_header(spot.offset)?;
-        // A frame of the log is entered. Damaged bytes are searched.
+        if header.kind.is_log_frame() {
+            *frame = Spot { offset, ..*spot };
+        }
         spot.offset = offset + 1;
         if header.kind == Kind::Cell
             && let Some(mut payload) = reader.payload(offset, header)

@@ -59,6 +59,8 @@ pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Re
                 Found::Hole { from, to } => {
                     holes.push((Name::Segment(from.segment).to_string(), from.offset));
                     unbroken.retain(|group| !catalogue.bases[group].reaches_into(from..to));
+                    // The others would have it among their records as soon as they log another.
+                    catalogue.bases.values_mut().for_each(|base| base.is_rotten |= base.place.spot < to);
                 }
                 Found::Record(place, record) if unbroken.contains(&record.group()) => {
                     let group = record.group();

@@ -10,7 +10,6 @@ use holdfast_protocol::disk::{DiskEvent, FileId, Scrub};
 use holdfast_protocol::{GroupId, Now};
 
 use crate::buffer::Buffer;
-use crate::catalogue::Spot;
 use crate::frame::{Kind, Reader};
 use crate::ledger::SharedLedger;
 use crate::names::{Directory, Name, SegmentNumber};
@@ -107,6 +106,7 @@ impl Scrubber {
                 self.begin(task);
             } else {
                 let took = now - self.pass_began.take().expect("a pass is under way");
+                self.check_mark();
                 self.scrub.passes += 1;
                 self.due = now + (took * REST_FACTOR).max(LEAST_REST);
                 return;
@@ -165,6 +165,19 @@ impl Scrubber {
         if matches!(header.kind, Kind::Seal | Kind::Next) { Outcome::Done } else { Outcome::More }
     }
 
+    /// An idle log's mark is all that says where it ends. If a frame is overwriting it just now, a new one does no harm.
+    fn check_mark(&mut self) {
+        let ledger = self.ledger.lock();
+        let Some(mark) = ledger.mark.filter(|_| ledger.mark == ledger.head_spot()) else { return };
+        let bytes = ledger.segment_bytes(mark.segment).unwrap_or(0);
+        drop(ledger);
+        let reader = Reader::open(&self.directory, Name::Segment(mark.segment), bytes);
+        let is_whole = reader.map(Reader::in_small_steps).is_ok_and(|mut reader| {
+            reader.header(mark.offset).is_some_and(|header| reader.cells(mark.offset, header).is_some())
+        });
+        self.ledger.lock().mark.take_if(|now| *now == mark && !is_whole);
+    }
+
     /// A file that was replaced meanwhile looks damaged too, but then no base depends on it.
     fn report(&mut self, task: Task, offset: u64) {
         let ledger = &mut *self.ledger.lock();
@@ -172,10 +185,8 @@ impl Scrubber {
         for (&group, base) in &mut ledger.catalogue.bases {
             let is_hit = match task {
                 Task::Checkpoint(of, file) => of == group && base.file() == Some(file),
-                // The rest of the segment goes unchecked, so it is all taken for damaged.
-                Task::Segment(segment) => {
-                    base.reaches_into(Spot { segment, offset }..Spot { segment: segment + 1, offset: 0 })
-                }
+                // The rest of the segment goes unchecked. A group whose records end before the damage will log behind it.
+                Task::Segment(segment) => base.place.spot.segment <= segment,
             };
             is_news |= is_hit && !base.is_rotten;
             base.is_rotten |= is_hit;

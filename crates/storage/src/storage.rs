@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::budget::Config;
 use crate::catalogue::Spot;
-use crate::checkpoint::Checkpoints;
+use crate::checkpoint::{self, Checkpoints};
 use crate::disk::Disk;
 use crate::error::Result;
 use crate::identity::Identity;
@@ -63,7 +63,8 @@ impl Storage {
         for (&file, &bytes) in &listing.checkpoints {
             if ledger.catalogue.names(file) {
                 ledger.checkpoint_bytes.insert(file, bytes);
-            } else if ledger.catalogue.doubt.is_some() {
+            } else if ledger.catalogue.has_damage() && checkpoint::may_be_finished(&directory, file, bytes)? {
+                // The base that names it may be among what is damaged.
                 ledger.kept.insert(Name::Checkpoint(file), bytes);
             } else {
                 useless.push(Name::Checkpoint(file));

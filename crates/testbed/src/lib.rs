@@ -4,6 +4,7 @@
 //! the test is failing, it first prints the end of each node's log.
 
 mod build;
+mod skip;
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
@@ -16,6 +17,7 @@ pub use holdfast_admin::{GroupState, NodeState, Status};
 use holdfast_admin::{SurveyError, Surveyor};
 use holdfast_protocol::{HomeId, Layout, NodeId};
 use holdfast_transport::ClusterFile;
+pub use skip::skip;
 use tempfile::TempDir;
 
 /// Generous, since it only bounds a test that is failing.

@@ -17,7 +17,7 @@
 
 /* In the order of `Knob` in shim.rs. */
 struct knobs {
-  int64_t flush_delay_ms, failing_flushes, wall_shift_s, monotonic_shift_s, affected_calls;
+  int64_t flush_delay_ms, failing_flushes, wall_shift_s, monotonic_shift_s, failing_reads, good_read_bytes, affected_calls;
 };
 
 static struct knobs no_faults;
@@ -55,6 +55,16 @@ static int flush(int (*real)(int), int file) {
 
 int fsync(int file) { return flush(REAL(fsync), file); }
 int fdatasync(int file) { return flush(REAL(fdatasync), file); }
+
+/* A node reads its log and checkpoints with this, and nothing else. */
+ssize_t pread64(int file, void *buffer, size_t bytes, off64_t offset) {
+  if (knobs->failing_reads && __atomic_sub_fetch(&knobs->good_read_bytes, bytes, __ATOMIC_RELAXED) < 0) {
+    count();
+    errno = EIO;
+    return -1;
+  }
+  return REAL(pread64)(file, buffer, bytes, offset);
+}
 
 static int64_t shift_of(clockid_t clock) {
   switch (clock) {

@@ -16,6 +16,9 @@ pub enum Knob {
     FailingFlushes,
     WallShiftS,
     MonotonicShiftS,
+    FailingReads,
+    /// How much may still be read before those begin.
+    GoodReadBytes,
     AffectedCalls,
 }
 

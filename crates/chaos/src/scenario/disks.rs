@@ -120,6 +120,51 @@ impl Trial<'_, '_> {
         self.come_back(node)
     }
 
+    /// Bits flip on every disk under its running node. Some are scrubbed away, and a restart of all meets the rest.
+    pub(super) fn latent_damage(&mut self) -> Result<()> {
+        let nodes = self.lab.nodes();
+        self.with_outage(None, |trial| {
+            nodes.iter().try_for_each(|&node| trial.lab.signal(node, Signal::STOP))?;
+            // A call that was under way still finishes.
+            trial.hold(Duration::from_millis(50))?;
+            let mut flipped = 0;
+            for (part, &node) in nodes.iter().enumerate() {
+                flipped += disk::rot(&trial.lab.disk(node), part, nodes.len(), &mut trial.rng)?;
+            }
+            trial.require_effect(flipped, "bits flipped");
+            nodes.iter().try_for_each(|&node| trial.lab.signal(node, Signal::CONT))?;
+            let latent = trial.pick(&[Duration::ZERO, A_WHILE]);
+            trial.hold(latent)?;
+            trial.strike(&trial.lab.hosts());
+            trial.lab.kill(&nodes)?;
+            trial.restart(&nodes)
+        })
+    }
+
+    /// All nodes restart, and from some point on their disks refuse every read. When that passes, nobody restarts them again.
+    pub(super) fn read_errors(&mut self) -> Result<()> {
+        let nodes = self.lab.nodes();
+        self.strike(&self.lab.hosts());
+        self.with_outage(None, |trial| {
+            trial.lab.kill(&nodes)?;
+            for &node in &nodes {
+                let good_bytes = trial.rng.random_range(0..1 << 22);
+                let knobs =
+                    [(Knob::AffectedCalls, 0), (Knob::GoodReadBytes, good_bytes), (Knob::FailingReads, 1)];
+                knobs.into_iter().try_for_each(|(knob, value)| trial.lab.shim(node).set(knob, value))?;
+            }
+            trial.restart(&nodes)?;
+            trial.hold(A_WHILE)?;
+            let mut refused = 0;
+            for &node in &nodes {
+                trial.lab.shim(node).set(Knob::FailingReads, 0)?;
+                refused += trial.lab.shim(node).get(Knob::AffectedCalls)?;
+            }
+            trial.require_effect(refused as u64, "reads refused");
+            Ok(())
+        })
+    }
+
     /// Copies a running node's disk, and then lets the same life of the node acknowledge more.
     pub(super) fn copy_disk(&mut self, node: Host) -> Result<()> {
         self.lab.signal(node, Signal::STOP)?;

@@ -119,6 +119,10 @@ pub enum Scenario {
     LossyCompute,
     /// Lose 5% or 10% of all packets, so that no other leader would do better
     LossEverywhere,
+    /// Bits flip on every node's disk, in different places, and later all restart
+    LatentDamage,
+    /// All nodes restart while their disks refuse reads, and must come back by themselves when that passes
+    ReadErrors,
 }
 
 impl Scenario {
@@ -212,6 +216,8 @@ impl Trial<'_, '_> {
             Scenario::EmptyDisk => self.empty_disk(any_leader),
             Scenario::OldDisk => self.old_disk(any_leader),
             Scenario::DamagedDisk => self.damaged_disk(any_leader),
+            Scenario::LatentDamage => self.latent_damage(),
+            Scenario::ReadErrors => self.read_errors(),
             Scenario::LoseMajority => self.lose_majority(),
             Scenario::NewestAway => self.newest_away(),
             Scenario::MoveSlots => self.move_slots(any_leader),

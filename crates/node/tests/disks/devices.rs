@@ -1,11 +1,11 @@
-//! Disks that fill up, hang or fail. These tests mount small file systems, so without root they do nothing.
+//! Disks that fill up, hang or fail. These tests mount small file systems, so without root they say that they were skipped.
 
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use holdfast_testbed::Cluster;
+use holdfast_testbed::{Cluster, skip};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::directories::node_command;
@@ -18,7 +18,7 @@ fn may_mount() -> bool {
     let allowed = unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok();
     match allowed {
         true => drop(shell("mount --make-rprivate /", Path::new("/"))),
-        false => eprintln!("skipped: this test needs root"),
+        false => skip("root, to mount file systems"),
     }
     allowed
 }
@@ -148,7 +148,7 @@ fn a_disk_that_hangs_is_done_without() {
 #[test]
 fn a_mount_that_hangs_beside_the_nodes_directories_is_not_touched() {
     let Ok(fuse) = fs::File::options().read(true).write(true).open("/dev/fuse") else {
-        return eprintln!("skipped: this test needs /dev/fuse");
+        return skip("/dev/fuse");
     };
     if !may_mount() {
         return;

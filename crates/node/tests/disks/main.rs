@@ -2,6 +2,7 @@
 
 mod devices;
 mod directories;
+mod everywhere;
 mod load;
 mod restarts;
 

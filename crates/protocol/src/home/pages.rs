@@ -241,7 +241,12 @@ impl Pages {
             patches: Vec::new(),
             backlog_bytes: 0,
         };
-        stream.ahead = self.map.keys().copied().filter(|&page| stream.carries(page)).map(Reverse).collect();
+        stream.ahead = match &stream.selection {
+            Selection::Named(pages) => {
+                pages.iter().copied().filter(|page| self.map.contains_key(page)).map(Reverse).collect()
+            }
+            _ => self.map.keys().copied().filter(|&page| stream.carries(page)).map(Reverse).collect(),
+        };
         self.streams.push(stream);
     }
 

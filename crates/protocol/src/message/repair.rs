@@ -21,8 +21,10 @@ pub enum RepairMessage {
         part: u64,
         only: Vec<PageNo>,
     },
+    /// A repeated request may open the stream anew. `opening` tells the parts of the two apart.
     Part {
         stream: u64,
+        opening: u64,
         part: u64,
         content: StatePart,
     },

@@ -14,15 +14,11 @@ pub(super) struct Upkeep {
     pub scrub: Scrub,
     /// When the disk gave a block that it had refused at the start.
     readable_at: Option<Now>,
-    /// Once this batch is flushed, no replica needs what was kept in doubt.
-    healed_batch: Option<u64>,
-    flushed_batch: u64,
 }
 
 impl Upkeep {
     pub fn handle_disk(&mut self, event: &DiskEvent, now: Now) {
         match *event {
-            DiskEvent::Flushed { batch } => self.flushed_batch = batch,
             DiskEvent::Scrubbed(scrub) => self.scrub = scrub,
             DiskEvent::Readable => self.readable_at = self.readable_at.or(Some(now)),
             _ => {}
@@ -33,19 +29,21 @@ impl Upkeep {
 impl Node {
     /// Whether read errors have passed that some replica cannot get over, so that the node should read its disk again.
     pub(super) fn should_reread_disk(&self) -> bool {
-        self.upkeep.readable_at.is_some_and(|at| self.cx.now >= at + REREAD_AFTER)
-            && self.replicas.values().any(|replica| replica.is_stranded())
+        // Without a view, it may have started no replica at all for a group that the disk hides.
+        let is_stranded = || {
+            (self.cx.disk_in_doubt && !self.cx.is_registered())
+                || self.replicas.values().any(|replica| replica.is_stranded())
+        };
+        self.upkeep.readable_at.is_some_and(|at| self.cx.now >= at + REREAD_AFTER) && is_stranded()
     }
 
     /// An unreadable part of the log may hide any group. Only a fresh view can tell that all of this node's are accounted for.
     pub(super) fn end_doubt_once_healed(&mut self) {
         let cx = &mut self.cx;
-        if !cx.disk_in_doubt {
-            return;
-        }
-        if !cx.is_registered() || self.replicas.values().any(|replica| replica.is_damaged()) {
-            self.upkeep.healed_batch = None;
-        } else if *self.upkeep.healed_batch.get_or_insert(cx.batch - 1) <= self.upkeep.flushed_batch {
+        if cx.disk_in_doubt
+            && cx.is_registered()
+            && !self.replicas.values().any(|replica| replica.is_damaged())
+        {
             cx.disk_in_doubt = false;
             cx.disk_ops.push(DiskOp::ForgetUnreadable);
         }

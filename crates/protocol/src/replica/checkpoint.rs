@@ -142,7 +142,7 @@ impl Replica {
         if self.needs_base || at.index > self.raft.raft.raft_log.persisted {
             self.base_batch = cx.batch;
         }
-        self.end_damage();
+        self.end_damage(cx);
         cx.records.push(Record::Base { group, file, at, members });
         cx.records
             .extend(self.log().after(at.index).map(|entry| Record::Entry { group, entry: entry.clone() }));

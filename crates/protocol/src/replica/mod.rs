@@ -90,6 +90,8 @@ pub(crate) struct Replica {
     needs_base: bool,
     /// Why it needs one.
     damage: Option<Damage>,
+    /// The batch with the base that ended its last damage.
+    healed_batch: u64,
     lender: Lender,
     comparison: Comparison,
     /// The operator forced a group on without what this replica has, so its state belongs to another history.
@@ -185,6 +187,7 @@ impl Replica {
             blank,
             needs_base,
             damage,
+            healed_batch: 0,
             lender: Lender::default(),
             comparison: Comparison::default(),
             obsolete: false,

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use holdfast_protocol::disk::{DiskEvent, DiskOp, Record};
-use holdfast_protocol::{NodeId, Now, Peer};
-use holdfast_storage::{Keeper, MemoryDisk, Storage};
+use holdfast_protocol::{GroupId, NodeId, Now, Peer};
+use holdfast_storage::{Identity, Keeper, MemoryDisk, Storage};
 use rand::Rng;
 
 use super::trace::Brief;
@@ -27,8 +27,7 @@ pub struct Drive {
     /// Counts the node's starts, so that a chore of an earlier life is known.
     pub(super) life: u64,
     flushing: bool,
-    /// The log's end is marked.
-    is_marked: bool,
+    stalls_checkpoints: bool,
     /// A failure of the disk is expected, and stops the node as it stops the server.
     failing: bool,
     /// The checkpoint files' ops; the first is under way. The node bounds it.
@@ -53,7 +52,7 @@ impl Drive {
             storage: None,
             life: 0,
             flushing: false,
-            is_marked: false,
+            stalls_checkpoints: false,
             failing: false,
             file_ops: VecDeque::new(),
         }
@@ -76,6 +75,7 @@ impl Drive {
     /// Gets `changes` steps further with what is queued, and stops. Returns whether that was in mid-write.
     pub(super) fn stop(&mut self, now: Now, changes: u64) -> bool {
         self.life += 1;
+        self.stalls_checkpoints = false;
         (self.flushing, self.failing) = (false, false);
         self.disk.fail_after(changes);
         let mut file_ops = std::mem::take(&mut self.file_ops).into_iter();
@@ -96,7 +96,7 @@ impl Drive {
             Chore::Tend if self.flushing => storage.keeper.tend(now),
             Chore::Tend => {
                 let mut events = storage.run(now)?;
-                if storage.log.is_idle() && !std::mem::replace(&mut self.is_marked, true) {
+                if storage.log.is_idle() {
                     storage.log.mark_end_lazily()?;
                 }
                 events.extend(storage.scrubber.step(now));
@@ -104,7 +104,6 @@ impl Drive {
             }
             Chore::Flush => {
                 self.flushing = false;
-                self.is_marked = false;
                 storage.run(now)
             }
         }
@@ -116,8 +115,34 @@ impl World {
         &mut self.machines[node as usize].drive
     }
 
+    pub fn disk(&self, node: NodeId) -> &MemoryDisk {
+        &self.machines[node as usize].drive.disk
+    }
+
+    pub fn identity(&self, node: NodeId) -> Identity {
+        Identity { cluster: 1, node }
+    }
+
+    /// As storage does when the log is long.
+    pub fn ask_for_checkpoint(&mut self, node: NodeId, group: GroupId) {
+        self.arrive(Peer::Node(node), Input::Disk(DiskEvent::CheckpointWanted { group, is_urgent: true }));
+    }
+
+    /// Until the node stops, no checkpoint of it gets anywhere.
+    pub fn stall_checkpoints(&mut self, node: NodeId) {
+        self.drive(node).stalls_checkpoints = true;
+    }
+
+    /// For a test that makes replicas differ.
+    pub fn tolerate_differences(&mut self) {
+        self.wiretap.tolerant = true;
+    }
+
     pub(super) fn submit(&mut self, node: NodeId, op: DiskOp) {
         let drive = &mut self.machines[node as usize].drive;
+        if drive.stalls_checkpoints && matches!(op, DiskOp::Chunk { .. } | DiskOp::Seal { .. }) {
+            return;
+        }
         let DiskOp::Append { batch, records } = op else {
             drive.file_ops.push_back(op);
             if drive.file_ops.len() == 1 {
@@ -172,7 +197,10 @@ impl World {
             self.begin_chore(node, chore);
         }
         for event in events {
-            self.say(format_args!("n{node} disk: {event:?}"));
+            if matches!(event, DiskEvent::Scrubbed(scrub) if scrub.unhealed > 0) {
+                self.coverage.note(Seen::DamageScrubbed);
+            }
+            self.say(format_args!("n{node} disk: {}", Brief(&event)));
             self.arrive(Peer::Node(node), Input::Disk(event));
         }
     }

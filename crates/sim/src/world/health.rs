@@ -51,6 +51,7 @@ impl World {
             let caught_up = |node: &NodeId| {
                 let serves = |replica: &ReplicaStatus| {
                     replica.term == leader.term
+                        && replica.repair.is_none()
                         && matches!(replica.standing, Standing::Following | Standing::Leading)
                 };
                 leader.in_step.contains(node)
@@ -61,6 +62,19 @@ impl World {
                 && leader.members.voters.len() == place.wanted.len()
                 && place.wanted.iter().all(caught_up)
         })
+    }
+
+    /// Each group's voters, unless some are about to change.
+    pub fn settled_voters(&self) -> Option<BTreeMap<GroupId, Vec<NodeId>>> {
+        let groups = self.replicas();
+        let voters = self.view()?.groups().map(|(group, place)| {
+            let (_, newest) = groups.get(&group)?.iter().max_by_key(|(_, it)| it.applied)?;
+            let members: BTreeSet<NodeId> = newest.members.all().collect();
+            let is_settled =
+                newest.members.learners.is_empty() && members == place.wanted.iter().copied().collect();
+            is_settled.then(|| (group, newest.members.voters.clone()))
+        });
+        voters.collect()
     }
 
     pub fn has_preferred_leaders(&self) -> bool {
@@ -99,10 +113,12 @@ impl World {
         for (group, replicas) in self.replicas() {
             lines.push(format!("  {group}: {:?}", self.view().and_then(|view| view.group(group))));
             for (node, replica) in replicas {
-                let ReplicaStatus { standing, term, last, applied, members, in_step, prepared, .. } = replica;
+                let ReplicaStatus {
+                    standing, term, last, applied, members, in_step, prepared, repair, ..
+                } = replica;
                 lines.push(format!(
                     "    n{node} {standing:?} term {term} last {}/{} applied {applied} voters {:?} learners {:?} \
-                     in step {in_step:?} prepared {prepared}",
+                     in step {in_step:?} prepared {prepared} repair {repair:?}",
                     last.index, last.term, members.voters, members.learners
                 ));
             }

@@ -3,8 +3,10 @@
 use std::fmt::{self, Write};
 use std::hash::{Hash, Hasher};
 
-use holdfast_protocol::disk::Record;
-use holdfast_protocol::message::{HomeReply, HomeRequest, RaftMessage, ReplicaBody};
+use holdfast_protocol::disk::{DiskEvent, Record};
+use holdfast_protocol::message::{
+    HomeReply, HomeRequest, Inventory, RaftMessage, RepairMessage, ReplicaBody, StatePart,
+};
 use holdfast_protocol::ops::Op;
 use holdfast_protocol::{GroupId, Message, Peer};
 use rustc_hash::FxHasher;
@@ -103,6 +105,17 @@ impl fmt::Display for Brief<&Message> {
                             bytes.len()
                         )
                     }
+                    ReplicaBody::Repair(RepairMessage::Inventory(it)) => {
+                        let Inventory { state, outline, from, entries, .. } = &**it;
+                        write!(f, "Inventory {state:?} {outline:?}, {} entries from {from}", entries.len())
+                    }
+                    ReplicaBody::Repair(RepairMessage::Part {
+                        part,
+                        content: StatePart::Chunk(bytes),
+                        ..
+                    }) => {
+                        write!(f, "Part {part} of {} bytes", bytes.len())
+                    }
                     body => write!(f, "{body:?}"),
                 }
             }
@@ -138,6 +151,17 @@ impl fmt::Display for Brief<&RaftMessage> {
             write!(f, " +{}", entries.len())?;
         }
         reject.iter().try_for_each(|hint| write!(f, " rejected, hint {hint}"))
+    }
+}
+
+impl fmt::Display for Brief<&DiskEvent> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            DiskEvent::Read { group, from, entries, .. } => {
+                write!(f, "read {} entries of {} from {from}", entries.len(), Brief(*group))
+            }
+            other => write!(f, "{other:?}"),
+        }
     }
 }
 

@@ -6,7 +6,8 @@
 use holdfast_protocol::identity::Incarnation;
 use holdfast_protocol::ids::{TryId, TryKey};
 use holdfast_protocol::message::{
-    Decision, HomeReply, HomeRequest, Outcome, Refusal, ReplicaBody, RequestId, Testimony, Vote,
+    Decision, HomeReply, HomeRequest, Outcome, Refusal, RepairMessage, ReplicaBody, RequestId, StatePart,
+    Testimony, Vote,
 };
 use holdfast_protocol::{GroupId, HomeId, Message, Peer, Term, Time, View};
 use rustc_hash::FxHashMap;
@@ -82,6 +83,12 @@ impl Wiretap {
             }
             Message::Replica(message) => {
                 match &message.body {
+                    ReplicaBody::Repair(RepairMessage::Inventory(it)) if !it.entries.is_empty() => {
+                        coverage.note(Seen::EntriesLent)
+                    }
+                    ReplicaBody::Repair(RepairMessage::Part { content: StatePart::End(..), .. }) => {
+                        coverage.note(Seen::StateLent)
+                    }
                     ReplicaBody::Copy { end: Some(_), .. } => coverage.note(Seen::CopyFinished),
                     ReplicaBody::Raft(raft) if matches!(raft_kind(raft), "append" | "ping") => {
                         if raft.entries.iter().any(|entry| entry.reconfigures) {

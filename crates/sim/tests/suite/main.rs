@@ -4,6 +4,7 @@ mod backups;
 mod confused;
 mod copies;
 mod deposed;
+mod disks;
 mod doubts;
 mod fences;
 mod golden;

@@ -1,5 +1,6 @@
 //! Random runs. The `holdfast-sim` program runs many more, and replays one that fails.
 
+use holdfast_sim::Seen;
 use holdfast_sim::seed::{Options, run, run_all};
 
 pub const SEEDS: u64 = 500;
@@ -76,4 +77,11 @@ fn copies_of_a_program_are_told_only_their_own_outcomes() {
 fn histories_never_mix_and_force_loses_only_what_it_said() {
     let summary = run_all(0..SEEDS / 2, threads(), 3, Options { histories: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--histories`: {:#?}", summary.failures);
+}
+
+#[test]
+fn data_survives_while_each_page_and_entry_is_intact_on_some_disk() {
+    let summary = run_all(0..SEEDS, threads(), 3, Options { rot: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--rot`: {:#?}", summary.failures);
+    assert!(summary.coverage[Seen::EveryCopyDamaged] > SEEDS / 4);
 }

@@ -23,8 +23,8 @@ fn somebody_elses_directory_is_refused() {
     let disk = used_disk();
     assert!(matches!(refusal(&disk, Identity { cluster: 8, ..IDENTITY }), Error::OtherCluster { .. }));
     assert!(matches!(refusal(&disk, Identity { node: 2, ..IDENTITY }), Error::OtherNode { .. }));
-    disk.rename(&names(&disk, "holdfast")[0], "holdfast-format-2-anything").unwrap();
-    assert!(matches!(refusal(&disk, IDENTITY), Error::OtherFormat(2)));
+    disk.rename(&names(&disk, "holdfast")[0], "holdfast-format-1-anything").unwrap();
+    assert!(matches!(refusal(&disk, IDENTITY), Error::OtherFormat(1)));
 }
 
 #[test]

@@ -5,3 +5,4 @@ mod damage;
 mod directory;
 mod harness;
 mod room;
+mod salvage;

@@ -1,7 +1,7 @@
 //! Answering a peer that is being repaired. Any replica does, whatever its own condition: entries come from its disk, where each
 //! has a checksum, and pages from its memory, with word of which are wrong.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Damage;
@@ -18,7 +18,7 @@ const IDLE_LOAN_TIMEOUT: Duration = Duration::from_secs(4);
 /// How many pages one message names at most.
 pub(super) const MAX_NAMED_PAGES: usize = 16 << 10;
 
-/// Each peer has one read and one stream at most.
+/// Each peer waits for one read, and has one stream, at most.
 #[derive(Default)]
 pub(crate) struct Lender {
     /// Who waits for the disk, and for the entries from which index.
@@ -27,7 +27,9 @@ pub(crate) struct Lender {
 }
 
 struct Loan {
-    stream: StreamId,
+    /// As the peer calls it, and as the machine does.
+    stream: u64,
+    opening: StreamId,
     only: Vec<PageNo>,
     /// The parts that are made, from the one that was last asked for.
     parts: VecDeque<StatePart>,
@@ -45,8 +47,9 @@ pub(crate) fn offer_nothing(to: NodeId, asked: &ReplicaMessage, cx: &mut Context
 
 impl Replica {
     pub(super) fn lend_entries(&mut self, to: NodeId, from: u64, cx: &mut Context) {
-        if let btree_map::Entry::Vacant(reader) = self.lender.readers.entry(to) {
-            reader.insert(from);
+        // Asking what there is must not hold up a request for entries.
+        if self.lender.readers.get(&to).is_none_or(|&awaited| awaited == 0 && from > 0) {
+            self.lender.readers.insert(to, from);
             cx.disk_ops.push(DiskOp::Read { group: self.group, from, most_bytes: cx.config.chunk_bytes });
         }
     }
@@ -91,27 +94,31 @@ impl Replica {
     pub(super) fn lend_state(
         &mut self,
         to: NodeId,
-        stream: StreamId,
+        stream: u64,
         part: u64,
         only: Vec<PageNo>,
         cx: &mut Context,
     ) {
         if part == 0 && self.lender.loans.get(&to).is_none_or(|loan| loan.stream != stream) {
             self.end_loan(to);
+            let opening = cx.random();
             if let Some(machine) = self.lent_machine() {
-                machine.open_stream_of(stream, &only);
-                let loan = Loan { stream, only, parts: VecDeque::new(), first_part: 0, asked_at: cx.now };
+                machine.open_stream_of(opening, &only);
+                let loan =
+                    Loan { stream, opening, only, parts: VecDeque::new(), first_part: 0, asked_at: cx.now };
                 self.lender.loans.insert(to, loan);
             }
         }
         let mut content = StatePart::Broken;
+        let mut opening = 0;
         if let Some(mut loan) = self.lender.loans.remove(&to) {
             if loan.stream == stream {
+                opening = loan.opening;
                 content = self.part_of(&mut loan, part, cx);
             }
             self.lender.loans.insert(to, loan);
         }
-        self.send_repair(to, RepairMessage::Part { stream, part, content }, cx);
+        self.send_repair(to, RepairMessage::Part { stream, opening, part, content }, cx);
     }
 
     fn part_of(&mut self, loan: &mut Loan, part: u64, cx: &Context) -> StatePart {
@@ -121,7 +128,7 @@ impl Replica {
         }
         while loan.parts.is_empty() {
             let streamed =
-                self.lent_machine().map(|machine| machine.stream(loan.stream, cx.config.chunk_bytes));
+                self.lent_machine().map(|machine| machine.stream(loan.opening, cx.config.chunk_bytes));
             match streamed {
                 Some(Streamed::More(chunks)) => loan.parts.extend(chunks.into_iter().map(StatePart::Chunk)),
                 Some(Streamed::Last(chunks)) => {
@@ -152,7 +159,13 @@ impl Replica {
         if let Some(loan) = self.lender.loans.remove(&peer)
             && let Some(machine) = self.lent_machine()
         {
-            machine.close_stream(loan.stream);
+            machine.close_stream(loan.opening);
+        }
+    }
+
+    pub(super) fn end_all_loans(&mut self) {
+        while let Some(&peer) = self.lender.loans.keys().next() {
+            self.end_loan(peer);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::disk::{Entry, Outline, Position, Record, Remains};
 use crate::identity::generation;
 use crate::ids::{GroupId, NodeId, Term};
 use crate::message::{HeldState, Inventory, RepairMessage, StatePart};
-use crate::replica::{Stored, StreamId};
+use crate::replica::Stored;
 use crate::space::PageNo;
 use crate::status::{RepairStatus, ReplicaStatus};
 use crate::time::Now;
@@ -42,6 +42,8 @@ pub(crate) struct Mending {
     /// When each node was last asked, and for the entries from where.
     asked: BTreeMap<NodeId, (Now, u64)>,
     retry_at: Now,
+    /// The last entry that all were asked for in vain.
+    gone: Option<u64>,
     /// Once set, it stays. Mending goes on, since more may turn up.
     pub(super) has_done_what_it_can: bool,
 }
@@ -59,7 +61,9 @@ struct Source {
 /// A peer's state, on its way here or waiting to be merged.
 struct Fetch {
     source: NodeId,
-    stream: StreamId,
+    stream: u64,
+    /// That of its first part.
+    opening: Option<u64>,
     /// Empty: all of it.
     only: Vec<PageNo>,
     draft: Draft,
@@ -81,6 +85,7 @@ impl Mending {
             sources: BTreeMap::new(),
             asked: BTreeMap::new(),
             retry_at: Now::ZERO,
+            gone: None,
             has_done_what_it_can: false,
         }
     }
@@ -208,12 +213,22 @@ impl Mending {
         }
     }
 
-    pub(super) fn handle_part(&mut self, stream: StreamId, part: u64, content: StatePart, cx: &mut Context) {
+    pub(super) fn handle_part(
+        &mut self,
+        stream: u64,
+        opening: u64,
+        part: u64,
+        content: StatePart,
+        cx: &mut Context,
+    ) {
         let is_next = |fetch: &Fetch| fetch.stream == stream && fetch.next_part == Some(part);
         let Some(mut fetch) = self.fetch.take_if(|fetch| is_next(fetch)) else { return };
         fetch.next_part = Some(part + 1);
         fetch.ask_at = cx.now;
         match content {
+            _ if *fetch.opening.get_or_insert(opening) != opening => {
+                return drop(self.sources.remove(&fetch.source));
+            }
             StatePart::Chunk(bytes) if fetch.draft.machine.load(&bytes).is_ok() => {}
             StatePart::Lost(pages) => fetch.draft.lost.extend(pages),
             // The source may have joined another history since its inventory.
@@ -240,12 +255,13 @@ impl Mending {
         self.catch_up(cx);
 
         let lacked = self.wanted().filter(|&index| self.is_lacked_by_all(index, cx));
+        self.gone = lacked.or(self.gone);
         if lacked.is_some() && self.fetch.take_if(|fetch| fetch.next_part.is_none()).is_some() {
             // Those pages cannot be brought to the draft's entry. Another peer's may.
             return Vec::new();
         }
         if self.fetch.is_none() && (lacked.is_some() || self.wanted().is_none()) {
-            self.fetch = self.begin_fetch(lacked.is_some(), cx);
+            self.fetch = self.begin_fetch(cx);
             if self.fetch.is_none() {
                 self.rest(cx);
             }
@@ -292,24 +308,32 @@ impl Mending {
         voters.iter().chain([&cx.me()]).all(|voter| self.sources.contains_key(voter))
     }
 
-    fn begin_fetch(&mut self, is_entry_gone: bool, cx: &mut Context) -> Option<Fetch> {
+    fn begin_fetch(&mut self, cx: &mut Context) -> Option<Fetch> {
         // A home that is led changes faster than it could be followed here, and its leader sends a copy anyway.
         if self.is_led() && self.group != GroupId::Root {
             return None;
         }
-        let (source, only) = self.source_of_all(is_entry_gone, cx).or_else(|| self.source_of_pages(cx))?;
+        let (source, only) = self.source_of_pages(cx).or_else(|| self.source_of_all(cx))?;
         let draft = Draft::empty(self.group, cx);
-        Some(Fetch { source, stream: cx.random(), only, draft, next_part: Some(0), ask_at: cx.now })
+        Some(Fetch {
+            source,
+            stream: cx.random(),
+            opening: None,
+            only,
+            draft,
+            next_part: Some(0),
+            ask_at: cx.now,
+        })
     }
 
-    fn source_of_all(&self, is_entry_gone: bool, cx: &Context) -> Option<(NodeId, Vec<PageNo>)> {
+    fn source_of_all(&self, cx: &Context) -> Option<(NodeId, Vec<PageNo>)> {
         let is_better = |state: &HeldState| match &self.draft {
             None => true,
             // The draft's pages may be the only good ones, and a silent peer may have the entry that they need.
             Some(draft) => {
-                is_entry_gone
-                    && state.at.index > draft.at.index
-                    && (state.lost_pages == 0 || self.has_heard_all(cx))
+                let is_stuck = !self.lacks_nothing()
+                    && self.gone.is_some_and(|gone| (draft.at.index + 1..=state.at.index).contains(&gone));
+                is_stuck && (state.lost_pages == 0 || self.has_heard_all(cx))
             }
         };
         let better = self.states().filter(|&(node, state)| node != cx.me() && is_better(state));
@@ -317,7 +341,8 @@ impl Mending {
     }
 
     fn source_of_pages(&mut self, cx: &Context) -> Option<(NodeId, Vec<PageNo>)> {
-        let lost = &self.draft.as_ref()?.lost;
+        // Pages are of no use to a draft that cannot get any further.
+        let lost = &self.draft.as_ref().filter(|_| self.next_of_own_log().is_none())?.lost;
         let untried = self.sources.iter_mut().filter(|(node, source)| {
             **node != cx.me()
                 && source.inventory.state.is_some()

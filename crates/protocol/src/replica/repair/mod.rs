@@ -48,8 +48,9 @@ impl Replica {
         }
     }
 
+    /// Until a good copy is durable.
     pub fn is_damaged(&self) -> bool {
-        self.damage.is_some()
+        self.damage.is_some() || self.flushed_batch < self.healed_batch
     }
 
     /// Whether it is damaged, and no repair is in sight.
@@ -70,8 +71,8 @@ impl Replica {
             (RepairMessage::Inventory(inventory), Some(Damage::Mending(mending))) => {
                 mending.handle_inventory(from, *inventory, cx)
             }
-            (RepairMessage::Part { stream, part, content }, Some(Damage::Mending(mending))) => {
-                mending.handle_part(stream, part, content, cx);
+            (RepairMessage::Part { stream, opening, part, content }, Some(Damage::Mending(mending))) => {
+                mending.handle_part(stream, opening, part, content, cx);
             }
             (RepairMessage::Inventory(_) | RepairMessage::Part { .. }, _) => {}
         }
@@ -127,6 +128,7 @@ impl Replica {
     }
 
     fn adopt_draft(&mut self, cx: &mut Context) {
+        self.end_all_loans();
         let Some(Damage::Mending(mending)) = self.damage.take() else {
             unreachable!("only mending has a draft")
         };
@@ -159,7 +161,10 @@ impl Replica {
     }
 
     /// A new base is being logged.
-    pub(super) fn end_damage(&mut self) {
+    pub(super) fn end_damage(&mut self, cx: &Context) {
+        if self.damage.is_some() {
+            self.healed_batch = cx.batch;
+        }
         self.needs_base = false;
         if let Some(Damage::Saving { is_whole: true }) = self.damage.take() {
             self.blank = false;
@@ -167,7 +172,7 @@ impl Replica {
     }
 
     pub(super) fn describe_repair(&self, status: &mut ReplicaStatus) {
-        status.repair = self.damage.as_ref().map(|_| RepairStatus::default());
+        status.repair = self.is_damaged().then(RepairStatus::default);
         if let Some(Damage::Mending(mending)) = &self.damage
             && !self.has_rejoined
         {

@@ -13,7 +13,11 @@ impl Nemesis {
     pub(super) fn twin(&mut self, world: &mut World, node: NodeId) {
         self.look_at_health(world);
         let is_registered = world.node(node).is_some_and(|node| node.registered_at().is_some());
-        if self.was_ever_whole && self.spoiled.is_none() && is_registered && !world.twinned().contains(&node)
+        if self.was_ever_whole
+            && self.spoiled.is_none()
+            && !self.all_are_spoiled
+            && is_registered
+            && !world.twinned().contains(&node)
         {
             self.spoiled = Some(node);
             let disk = if world.rng.random() {

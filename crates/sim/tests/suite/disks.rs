@@ -1,0 +1,498 @@
+//! Damaged disks and read errors: while each page and each entry is intact on some replica, all the data is served again.
+//!
+//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes.
+
+use holdfast_protocol::compute::{Failure, Mode, Try};
+use holdfast_protocol::message::ReplicaBody;
+use holdfast_protocol::space::PAGE_BYTES;
+use holdfast_protocol::status::{ReplicaStatus, Standing};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::{MILLI, SECOND, Seen, Setup, World};
+use holdfast_storage::{Disk, MemoryDisk, inspect};
+
+use crate::stage::*;
+
+const HOME: GroupId = GroupId::Home(0);
+const PAGES: u64 = 8;
+/// Each page has a counter here, behind the places for labels. An add that was lost or repeated shows in it.
+const COUNTER: u64 = 4000;
+
+/// Home 0 is on nodes 0, 1 and 2. No checkpoint is written unless a test asks for it.
+struct Scene {
+    world: World,
+    peer: Peer,
+    /// The page of each commit so far.
+    commits: Vec<u64>,
+}
+
+fn label(commit: usize) -> [u8; 8] {
+    format!("<c{commit:05}>").into_bytes().try_into().unwrap()
+}
+
+fn place(commit: usize, page: u64) -> u64 {
+    page * PAGE_BYTES as u64 + 8 * commit as u64
+}
+
+impl Scene {
+    fn new() -> Scene {
+        Scene::with(Setup::new(3, 1, 3))
+    }
+
+    fn with(mut setup: Setup) -> Scene {
+        setup.storage.log_limit_bytes.get_or_insert(64 << 20);
+        let (world, peer, _) = stage_with(setup);
+        Scene { world, peer, commits: Vec::new() }
+    }
+
+    /// Returns the commit's number.
+    fn commit(&mut self, page: u64) -> usize {
+        let number = self.commits.len();
+        let body = async move |attempt: &mut Try<Program>| {
+            attempt.write(place(number, page), &label(number))?;
+            attempt.add(page * PAGE_BYTES as u64 + COUNTER, 1)
+        };
+        let result =
+            self.world.perform(self.peer, async move |program| run(&program, Mode::Writing, body).await);
+        assert_eq!(result, Ok(()));
+        self.commits.push(page);
+        number
+    }
+
+    /// Commits to each page in order, and lets every live replica log that. Returns the first one's number.
+    fn commit_to_all(&mut self) -> usize {
+        let first = self.commits.len();
+        (0..PAGES).for_each(|page| _ = self.commit(page));
+        self.world.run_for(300 * MILLI);
+        first
+    }
+
+    /// Node 1 logs nothing after it, until the test stops intercepting.
+    fn commit_last(&mut self) -> usize {
+        let mut has_passed = false;
+        self.world.intercept(move |letter| {
+            is_raft(letter, "append")
+                && letter.to == Peer::Node(1)
+                && std::mem::replace(&mut has_passed, true)
+        });
+        self.commit(0)
+    }
+
+    fn checkpoint(&mut self, node: NodeId) {
+        let before = self.world.coverage[Seen::Checkpoint];
+        self.world.ask_for_checkpoint(node, HOME);
+        assert!(self.world.run_until(SECOND, |world| world.coverage[Seen::Checkpoint] > before));
+        self.world.run_for(300 * MILLI);
+    }
+
+    /// Where the commit's label is in the node's files of that kind.
+    fn find(&self, node: NodeId, kind: &str, commit: usize) -> Vec<(String, usize)> {
+        let disk = self.world.disk(node);
+        let names =
+            disk.list().unwrap().into_iter().map(|(name, _)| name).filter(|name| name.starts_with(kind));
+        let places = names.flat_map(|name| {
+            let bytes = disk.peek(&name);
+            let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&label(commit)));
+            starts.map(|at| (name.clone(), at)).collect::<Vec<_>>()
+        });
+        places.collect()
+    }
+
+    fn flip(&self, node: NodeId, kind: &str, commit: usize) {
+        let places = self.find(node, kind, commit);
+        assert!(!places.is_empty(), "commit {commit} is in no {kind} of node {node}");
+        places.iter().for_each(|(name, at)| self.world.disk(node).tamper(name, |bytes| bytes[at + 3] ^= 1));
+    }
+
+    fn kept(&self, node: NodeId) -> usize {
+        (0..self.commits.len()).filter(|&commit| !self.find(node, "", commit).is_empty()).count()
+    }
+
+    fn is_sound(&self, node: NodeId) -> bool {
+        inspect(self.world.disk(node).copy()).unwrap().is_sound()
+    }
+
+    fn replica(&self, node: NodeId) -> ReplicaStatus {
+        replica_of(&self.world, node)
+    }
+
+    /// Reads a page through a new compute node, and says whether it has each of its commits exactly once.
+    fn has_page(&mut self, page: u64) -> Result<bool, Failure> {
+        let mut expected = vec![0; PAGE_BYTES];
+        let commits: Vec<usize> = (0..self.commits.len()).filter(|&it| self.commits[it] == page).collect();
+        commits.iter().for_each(|&commit| expected[8 * commit..][..8].copy_from_slice(&label(commit)));
+        expected[COUNTER as usize..][..8].copy_from_slice(&(commits.len() as u64).to_le_bytes());
+        let body = async move |attempt: &mut Try<Program>| {
+            let mut bytes = vec![0; PAGE_BYTES];
+            attempt.read(page * PAGE_BYTES as u64, &mut bytes).await.map(|()| bytes)
+        };
+        let reader = self.world.attach();
+        let found =
+            self.world.perform(reader, async move |program| run(&program, Mode::ReadOnly, body).await);
+        self.world.kill(reader, Death::Killed);
+        Ok(found? == expected)
+    }
+
+    /// The cluster becomes whole by itself, serves everything, and has healed its disks.
+    fn assert_all_served(&mut self) {
+        await_whole(&mut self.world);
+        for page in 0..PAGES {
+            assert_eq!(self.has_page(page), Ok(true), "page {page}");
+        }
+        self.world.demand_agreement(5 * SECOND);
+        self.world.run_for(SECOND);
+        for node in self.world.nodes() {
+            let report = inspect(self.world.disk(node).copy()).unwrap();
+            assert!(report.is_sound(), "{report}");
+        }
+    }
+
+    fn restart_all(&mut self) {
+        let nodes = self.world.nodes();
+        start_all(&mut self.world, nodes);
+    }
+}
+
+fn replica_of(world: &World, node: NodeId) -> ReplicaStatus {
+    world.node(node).unwrap().status(false).replicas.into_iter().find(|it| it.group == HOME).unwrap()
+}
+
+#[test]
+fn checkpoints_of_different_ages_with_different_bad_pages_mend_each_other() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    for node in 0..3 {
+        scene.checkpoint(node);
+        scene.commit_to_all();
+    }
+    lose_all_power(&mut scene.world);
+    // Each page is good on one disk only.
+    for (node, pages) in [(0, [1, 2]), (1, [2, 3]), (2, [3, 1])] {
+        pages.iter().for_each(|page| scene.flip(node, "checkpoint", first + page));
+    }
+
+    scene.world.start(0);
+    let kept = scene.kept(0);
+    scene.world.run_for(5 * SECOND);
+    assert_eq!(scene.kept(0), kept, "a node that is alone gives nothing up");
+    assert_eq!(scene.replica(0).repair.map(|it| it.lost_pages), Some(2));
+    start_all(&mut scene.world, [1, 2]);
+    scene.assert_all_served();
+}
+
+#[test]
+fn logs_with_different_bad_entries_mend_each_other() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    // Slow disks gather these in one frame.
+    (0..3).for_each(|node| scene.world.drive(node).latency = 100 * MILLI);
+    let first = scene.commits.len();
+    for page in 0..PAGES {
+        let number = scene.commits.len();
+        scene.commits.push(page);
+        scene.world.spawn(scene.peer, async move |program| {
+            program.sleep(3 * MILLI * page).await;
+            let body = async |attempt: &mut Try<Program>| {
+                attempt.write(place(number, page), &label(number))?;
+                attempt.add(page * PAGE_BYTES as u64 + COUNTER, 1)
+            };
+            run(&program, Mode::Writing, body).await.unwrap();
+        });
+    }
+    scene.world.run_for(SECOND);
+    (0..3).for_each(|node| scene.world.drive(node).latency = 200);
+    scene.commit_to_all();
+    lose_all_power(&mut scene.world);
+    for (node, commits) in [(0, [3, 4]), (1, [4, 5]), (2, [5, 3])] {
+        commits.iter().for_each(|commit| scene.flip(node, "log", first + commit));
+    }
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn an_entry_that_peers_have_trimmed_is_made_up_for_by_their_pages() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    (1..3).for_each(|node| scene.checkpoint(node));
+    scene.commit_to_all();
+    lose_all_power(&mut scene.world);
+    scene.flip(0, "log", first + 2);
+    scene.flip(1, "checkpoint", first + 4);
+    scene.flip(2, "checkpoint", first + 5);
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_page_that_only_a_replica_far_behind_has_is_brought_up_to_date() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    scene.checkpoint(1);
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.commit_to_all();
+    scene.checkpoint(0);
+    scene.commit_to_all();
+    lose_all_power(&mut scene.world);
+    (0..2).for_each(|node| scene.flip(node, "checkpoint", first + 3));
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_missing_file_on_every_disk_loses_nothing() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    (0..3).for_each(|node| scene.checkpoint(node));
+    let [early, _, _, late, _, _] = [(); 6].map(|()| scene.commit_to_all());
+    lose_all_power(&mut scene.world);
+    for (node, kind, commit) in [(0, "checkpoint", first), (1, "log", early + 4), (2, "log", late + 4)] {
+        scene.world.disk(node).remove(&scene.find(node, kind, commit)[0].0).unwrap();
+    }
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+/// Node 1's last frame passes for a torn write, and node 2 never had it. The two are a majority of whole disks.
+#[test]
+fn the_others_wait_for_what_only_a_damaged_disk_still_has() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    scene.checkpoint(0);
+    scene.commit_to_all();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.world.run_for(SECOND);
+    let last = scene.commit_last();
+    lose_all_power(&mut scene.world);
+    scene.world.stop_intercepting();
+    scene.flip(1, "log", last);
+    assert!(scene.is_sound(1), "the damage was to look like a torn write");
+    scene.flip(0, "checkpoint", first + 3);
+    scene.world.drive(0).latency = 100 * MILLI;
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_last_frame_that_was_followed_by_a_lull_is_not_taken_for_a_torn_one() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    let last = scene.commit_last();
+    scene.world.run_for(210 * MILLI);
+    (0..2).for_each(|node| scene.world.kill(Peer::Node(node), Death::Killed));
+    scene.world.stop_intercepting();
+    (0..2).for_each(|node| scene.flip(node, "log", last));
+    scene.restart_all();
+    scene.world.run_for(5 * SECOND);
+    assert_eq!(scene.world.leader(HOME), None, "an acknowledged commit is gone, so nothing may be served");
+    scene.world.dismiss_oracle();
+}
+
+#[test]
+fn a_page_that_is_bad_everywhere_blocks_its_home_alone_and_force_saves_the_rest() {
+    let mut setup = Setup::new(3, 2, 3);
+    setup.storage.log_limit_bytes = Some(64 << 10);
+    let mut scene = Scene::with(setup);
+    let first = scene.commit_to_all();
+    (0..3).for_each(|node| scene.checkpoint(node));
+    scene.commit_to_all();
+    lose_all_power(&mut scene.world);
+    (0..3).for_each(|node| scene.flip(node, "checkpoint", first + 3));
+    scene.restart_all();
+    assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 0).standing == Standing::Lost));
+
+    // The other home laps the log several times, and the disks stay bounded.
+    let writer = scene.world.attach();
+    (0..1000).for_each(|value| write(&mut scene.world, writer, Y, value));
+    for node in 0..3 {
+        assert!(scene.world.disk(node).used_bytes() < 256 << 10);
+        assert!(scene.kept(node) >= scene.commits.len() - 1, "node {node} gave something up");
+    }
+    assert!(scene.has_page(0).is_err());
+
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    while !scene.world.run_until(SECOND, World::is_whole) {
+        assert!(scene.world.now() < 120 * SECOND, "{}", scene.world.describe());
+        scene.world.force_a_lost_group();
+    }
+    for page in 0..PAGES {
+        assert_eq!(scene.has_page(page), Ok(page != 3), "page {page}");
+    }
+}
+
+#[test]
+fn read_errors_at_any_point_of_a_start_end_no_log_and_pass_without_an_operator() {
+    for reads in 0.. {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        (0..3).for_each(|node| scene.checkpoint(node));
+        (0..2).for_each(|_| _ = scene.commit_to_all());
+        lose_all_power(&mut scene.world);
+        (0..3).for_each(|node| scene.world.disk(node).fail_reads_after(reads));
+        if (0..3).all(|node| scene.is_sound(node)) {
+            assert!(reads > 10, "the start read too little to show much");
+            break;
+        }
+        scene.restart_all();
+        scene.world.run_for(3 * SECOND);
+        (0..3).for_each(|node| scene.world.disk(node).read_well());
+        scene.assert_all_served();
+    }
+}
+
+/// Nodes 1 and 2 cannot read their logs' ends, and go on logging for the groups that can do without them.
+#[test]
+fn a_log_that_becomes_readable_again_still_counts_after_its_node_has_gone_on() {
+    let mut scene = Scene::with(Setup::new(5, 2, 3));
+    scene.commit_to_all();
+    for node in [1, 2] {
+        scene.world.kill(Peer::Node(node), Death::Killed);
+        scene.world.disk(node).fail_reads_after(0);
+    }
+    start_all(&mut scene.world, [1, 2]);
+    scene.world.run_for(5 * SECOND);
+    assert_eq!(scene.world.leader(HOME), None);
+    assert!(scene.world.replicas()[&GroupId::Home(1)].iter().all(|(_, it)| it.standing.is_confirmed()));
+    [1, 2].into_iter().for_each(|node| scene.world.disk(node).read_well());
+    scene.assert_all_served();
+}
+
+/// Node 1 acknowledges a commit while it logs nothing. Its old files, readable again, would be a majority with nodes 3 and 4.
+#[test]
+fn files_that_a_replica_has_gone_on_without_never_count_as_whole() {
+    // The leader never hears that node 4 has an entry. So it keeps its whole log, and node 1 needs no copy.
+    let mut world = World::new(Setup::new(7, 1, 5), 1);
+    world.intercept(|letter| letter.from == Peer::Node(4) && is_raft(letter, "appended"));
+    world.run_for(3 * SECOND);
+    let mut scene = Scene { peer: world.attach(), world, commits: Vec::new() };
+    scene.commit_to_all();
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    scene.world.disk(1).fail_reads_after(0);
+    scene.world.start(1);
+    scene.world.stall_checkpoints(1);
+    let has_joined = |world: &World| replica_of(world, 1).last == replica_of(world, 0).last;
+    scene.world.run_for(SECOND);
+    assert!(scene.world.run_until(5 * SECOND, has_joined));
+    scene.world.intercept(|letter| matches!(letter.to, Peer::Node(3 | 4)) && is_raft(letter, "append"));
+    scene.commit(0);
+    lose_all_power(&mut scene.world);
+    scene.world.stop_intercepting();
+    scene.world.disk(1).read_well();
+    [0, 2].into_iter().for_each(|node| scene.world.drive(node).disk = MemoryDisk::new(0));
+    scene.restart_all();
+    scene.world.run_for(5 * SECOND);
+    assert_eq!(scene.world.leader(HOME), None, "an acknowledged commit is gone, so nothing may be served");
+    scene.world.dismiss_oracle();
+}
+
+#[test]
+fn the_scrubber_heals_damage_that_no_start_could_repair() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    (0..3).for_each(|node| scene.checkpoint(node));
+    for kind in ["checkpoint", "log"] {
+        let found = |world: &World, node| world.node(node).unwrap().status(false).scrub.damage_found;
+        let before = [0, 1, 2].map(|node| found(&scene.world, node));
+        let commit = if kind == "log" { scene.commit_to_all() + 2 } else { first + 1 };
+        (0..3).for_each(|node| scene.flip(node, kind, commit));
+        assert!((0..3).all(|node| !scene.is_sound(node)));
+        scene.world.run_for(5 * SECOND);
+        assert!((0..3).all(|node| scene.is_sound(node) && found(&scene.world, node) > before[node as usize]));
+    }
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+impl Scene {
+    /// Has a bit of the next commit flip in a follower's memory, before any checksum is made of it.
+    fn commit_wrongly_at(&mut self, followers: &[NodeId]) {
+        let (number, victims) = (self.commits.len(), followers.to_vec());
+        self.world.intercept(move |letter| {
+            victims.iter().any(|&node| letter.to == Peer::Node(node)) && is_raft(letter, "append")
+        });
+        let peer = self.peer;
+        self.commits.push(0);
+        let job = self.world.spawn(peer, async move |program| {
+            let body = async |attempt: &mut Try<Program>| {
+                attempt.write(place(number, 0), &label(number))?;
+                attempt.add(COUNTER, 1)
+            };
+            run(&program, Mode::Writing, body).await
+        });
+        self.world.run_for(5 * MILLI);
+        self.world.tolerate_differences();
+        for mut letter in self.world.stop_intercepting() {
+            spoil(&mut letter, number);
+            self.world.deliver(&letter);
+        }
+        assert_eq!(self.world.finish(job), Ok(()));
+    }
+
+    fn outvoted(&self) -> Vec<u64> {
+        self.world
+            .nodes()
+            .map(|node| self.world.node(node).unwrap().status(false).replicas_outvoted)
+            .collect()
+    }
+}
+
+fn spoil(letter: &mut Letter, commit: usize) {
+    let Message::Replica(message) = &mut letter.message else { unreachable!() };
+    let ReplicaBody::Raft(raft) = &mut message.body else { unreachable!() };
+    for entry in &mut raft.entries {
+        let mut data = entry.data.to_vec();
+        if let Some(at) = data.windows(8).position(|bytes| bytes == label(commit)) {
+            data[at + 3] ^= 1;
+        }
+        entry.data = data.into();
+    }
+}
+
+#[test]
+fn a_follower_that_differs_is_copied_afresh() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.commit_wrongly_at(&[2]);
+    scene.world.run_for(6 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 0, 1]);
+    scene.assert_all_served();
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_leader_that_differs_gives_way_to_the_majority() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.commit_wrongly_at(&[1]);
+    scene.world.dismiss_oracle();
+    // Node 1 is elected before anybody has noticed, since node 2 hears nothing of the last commit.
+    let cut = scene.world.isolate(&[Peer::Node(2)]);
+    scene.commit(1);
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    scene.world.mend(&cut);
+    assert!(scene.world.run_until(5 * SECOND, |world| world.leader(HOME) == Some(1)));
+    // It stays the leader, since the preferred one does not hear that it should take over.
+    scene.world.intercept(|letter| is_raft(letter, "take-over"));
+    scene.world.start(0);
+    scene.world.run_for(10 * SECOND);
+    scene.world.stop_intercepting();
+    assert_eq!(scene.outvoted(), [0, 1, 0]);
+    scene.assert_all_served();
+}
+
+#[test]
+fn without_a_majority_a_difference_is_reported_and_nothing_is_given_up() {
+    let mut scene = Scene::with(Setup::new(3, 1, 2));
+    scene.commit_to_all();
+    scene.world.run_for(3 * SECOND);
+    assert!(scene.replica(0).comparisons.passes > 0 && !scene.replica(0).comparisons.is_disputed);
+    scene.commit_wrongly_at(&[1]);
+    scene.world.run_for(6 * SECOND);
+    assert!(scene.replica(0).comparisons.is_disputed);
+    assert_eq!(scene.outvoted(), [0, 0, 0]);
+}

@@ -1,0 +1,169 @@
+//! What is kept of a damaged directory, and what can still be read of it.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::GroupId;
+use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record};
+use holdfast_storage::{Config, Disk, MemoryDisk, Storage};
+
+use crate::harness::{Collected, Driver, GROUPS, IDENTITY, names};
+
+const GROUP: GroupId = GroupId::Home(0);
+
+fn entry(term: u64, index: u64) -> Entry {
+    Entry {
+        at: Position { term, index },
+        reconfigures: false,
+        data: format!("<{term}/{index}>").repeat(9).into(),
+    }
+}
+
+fn open(disk: &MemoryDisk) -> (Storage, Collected) {
+    let mut collected = Collected::default();
+    (Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut collected).unwrap(), collected)
+}
+
+/// A log of many segments, whose base is in a frame with entries that it restates, and in which a term replaces another's entries.
+fn logged() -> (MemoryDisk, Vec<Entry>) {
+    let record = |term, index| Record::Entry { group: GROUP, entry: entry(term, index) };
+    let base = |at| Record::Base { group: GROUP, file: None, at, members: Members::default() };
+    let mut batches = vec![vec![base(Position::default()), record(1, 1), record(1, 2)]];
+    batches.push(vec![record(1, 3), base(entry(1, 1).at), record(1, 2), record(1, 3)]);
+    for (term, indexes) in [(1, 4..22), (3, 16..40)] {
+        batches
+            .extend(indexes.step_by(3).map(|first| (first..first + 3).map(|it| record(term, it)).collect()));
+    }
+    let disk = MemoryDisk::new(0);
+    let (mut storage, _) = open(&disk);
+    for (batch, records) in (1..).zip(batches) {
+        storage.log.append(batch, records);
+        storage.run(Default::default()).unwrap();
+    }
+    storage.log.mark_end().unwrap();
+    (disk, (2..40).map(|index| entry(if index < 16 { 1 } else { 3 }, index)).collect())
+}
+
+fn recall(storage: &mut Storage, from: u64) -> Vec<Entry> {
+    match storage.submit(DiskOp::Read { group: GROUP, from, most_bytes: 1 }).unwrap() {
+        Some(DiskEvent::Read { entries, .. }) => entries,
+        other => panic!("{other:?} answers no read"),
+    }
+}
+
+fn all_files(disk: &MemoryDisk) -> BTreeMap<String, Vec<u8>> {
+    names(disk, "").into_iter().map(|name| (name.clone(), disk.peek(&name))).collect()
+}
+
+#[test]
+fn a_bad_bit_anywhere_in_the_log_costs_at_most_one_entry_and_it_is_known_which() {
+    let (original, entries) = logged();
+    let mut costly = 0;
+    for (name, bytes) in all_files(&original) {
+        for at in (0..bytes.len()).step_by(7).filter(|&at| bytes[at] != 0) {
+            let disk = original.copy();
+            disk.tamper(&name, |bytes| bytes[at] ^= 4);
+            let (mut storage, collected) = open(&disk);
+            assert!(!collected.end_is_unknown);
+            for remains in collected.remains.values() {
+                assert!(remains.is_final && remains.outline.last.index == 39);
+                assert!(entries.iter().all(|it| remains.outline.position(it.at.index) == Some(it.at)));
+            }
+            let found: Vec<Entry> = (0..50).flat_map(|index| recall(&mut storage, index)).collect();
+            assert!(
+                found.iter().all(|it| entries.contains(it)) && found.len() + 1 >= entries.len(),
+                "{name} at {at}"
+            );
+            assert!(found == entries || collected.damaged.contains(&GROUP));
+            costly += usize::from(found != entries);
+        }
+    }
+    assert!(costly > 200, "only {costly} flips hit an entry");
+}
+
+#[test]
+fn read_errors_are_never_the_end_and_destroy_nothing() {
+    let original = MemoryDisk::new(0);
+    let mut driver = Driver::open(original.clone(), Config::tiny(), 0).unwrap();
+    driver.checkpoint_all().unwrap();
+    driver.load(60).unwrap();
+    driver.storage.log.mark_end().unwrap();
+    let expected = driver.contents().clone();
+    for reads in 0.. {
+        let disk = original.copy();
+        disk.fail_reads_after(reads);
+        let (mut storage, collected) = open(&disk);
+        let is_whole = |group| collected.contents.get(group) == expected.get(group);
+        let is_reported = |group| collected.damaged.contains(group) || collected.end_is_unknown;
+        assert!(GROUPS.iter().all(|group| is_whole(group) || is_reported(group)), "after {reads} reads");
+        storage.run(Default::default()).unwrap();
+
+        disk.read_well();
+        let (_, again) = open(&disk);
+        assert!(again.contents == expected && again.damaged.is_empty() && !again.end_is_unknown);
+        if !GROUPS.iter().any(is_reported) {
+            assert!(reads > 20, "the start read too little to show much");
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_last_segment_that_is_cut_short_or_unreadable_at_its_end_has_no_known_end() {
+    let (original, _) = logged();
+    let last = |disk: &MemoryDisk| {
+        let mut finds = all_files(disk)
+            .into_iter()
+            .filter_map(|(name, bytes)| Some((name, bytes.windows(6).position(|it| it == b"<3/39>")?)));
+        finds.next_back().unwrap()
+    };
+    let (name, at) = last(&original);
+    let cut = original.copy();
+    cut.tamper(&name, |bytes| bytes.truncate(at));
+    assert!(open(&cut).1.end_is_unknown);
+
+    let unreadable = original.copy();
+    (at..unreadable.peek(&name).len()).for_each(|at| unreadable.refuse_block(&name, at));
+    assert!(open(&unreadable).1.end_is_unknown);
+}
+
+#[test]
+fn checkpoints_are_kept_when_the_log_that_names_them_is_gone() {
+    let disk = MemoryDisk::new(0);
+    Driver::open(disk.clone(), Config::tiny(), 0).unwrap().checkpoint_all().unwrap();
+    let before = names(&disk, "checkpoint");
+    names(&disk, "log").iter().for_each(|name| disk.remove(name).unwrap());
+    for _ in 0..2 {
+        let (mut storage, collected) = open(&disk);
+        assert!(collected.end_is_unknown);
+        storage.log.append(1, vec![Record::Drop { group: GROUP }]);
+        storage.run(Default::default()).unwrap();
+        assert_eq!(names(&disk, "checkpoint"), before);
+    }
+    let (mut storage, _) = open(&disk);
+    storage.submit(DiskOp::ForgetUnreadable).unwrap();
+    storage.run(Default::default()).unwrap();
+    assert!(names(&disk, "checkpoint").is_empty());
+}
+
+#[test]
+fn a_large_catalogue_is_not_written_with_every_flush() {
+    let disk = MemoryDisk::new(0);
+    let config = Config { min_segment_bytes: 1 << 20, max_segment_bytes: 1 << 20, ..Config::default() };
+    let mut storage = Storage::open(disk.clone(), IDENTITY, config, &mut Collected::default()).unwrap();
+    let base = |home| Record::Base {
+        group: GroupId::Home(home),
+        file: None,
+        at: Position::default(),
+        members: Members::default(),
+    };
+    let entries = (1..=500).map(|index| vec![Record::Entry { group: GROUP, entry: entry(1, index) }]);
+    for (batch, records) in (1..).zip([(0..1000).map(base).collect()].into_iter().chain(entries)) {
+        storage.log.append(batch, records);
+        storage.run(Default::default()).unwrap();
+    }
+    assert!(storage.meter.usage().log_written_bytes < 500 * 1024);
+    disk.crash();
+    let (_, collected) = open(&disk);
+    assert!(collected.damaged.is_empty() && collected.contents.len() == 1000);
+    assert_eq!(collected.contents[&GROUP].records.len(), 501);
+}
