@@ -12,7 +12,8 @@ VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../Cargo.toml)
 HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) ../include/holdfast.h ../include/holdfast.hpp ../include/holdfast/plain.hpp
 objects_in = $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/$(1)/*.cpp))
 # A plugin fits one build of GCC: this one. It is made again when that changes.
-GCC_PLUGINS := $(shell $(CXX) -print-file-name=plugin)
+GXX ?= g++
+GCC_PLUGINS := $(shell $(GXX) -print-file-name=plugin)
 PASS := $(OUT)/holdfast_plain_gcc.so
 TO := $(abspath $(DESTDIR)$(PREFIX))
 
@@ -34,15 +35,15 @@ install-plain: $(OUT)/libholdfast_plain.a $(PASS)
 
 $(OUT)/compiler: FORCE
 	@test -e "$(GCC_PLUGINS)/include/gcc-plugin.h" || \
-	  { echo "plain pointers need GCC's plugin headers: install gcc-$$($(CXX) -dumpversion)-plugin-dev" >&2; exit 1; }
+	  { echo "plain pointers need GCC's plugin headers: install gcc-$$($(GXX) -dumpversion)-plugin-dev" >&2; exit 1; }
 	@mkdir -p $(OUT)/gcc $(OUT)/runtime
-	@$(CXX) -v 2>&1 | cmp -s - $@ || $(CXX) -v >$@ 2>&1
+	@$(GXX) -v 2>&1 | cmp -s - $@ || $(GXX) -v >$@ 2>&1
 
 $(PASS): $(call objects_in,gcc)
-	$(CXX) -shared $^ -o $@
+	$(GXX) -shared $^ -o $@
 
 $(OUT)/gcc/%.o: plain/gcc/%.cpp plain/gcc/pass.hpp plain/abi.hpp $(OUT)/compiler
-	$(CXX) -std=c++17 -fPIC -fno-rtti -isystem "$(GCC_PLUGINS)/include" $(CXXFLAGS) -g0 -c $< -o $@
+	$(GXX) -std=c++17 -fPIC -fno-rtti -isystem "$(GCC_PLUGINS)/include" $(CXXFLAGS) -g0 -c $< -o $@
 
 $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 	rm -f $@
@@ -50,7 +51,7 @@ $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 
 # Never with LTO, which would let the pass at the runtime itself.
 $(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/compiler
-	$(CXX) -std=c++17 -fPIC -fno-semantic-interposition -I../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -c $< -o $@
+	$(GXX) -std=c++17 -fPIC -fno-semantic-interposition -I../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -c $< -o $@
 
 $(OUT)/runtime/library.o: $(PASS)
 $(OUT)/runtime/library.o: private WITH_PASS = -fplugin=$(PASS) -fno-builtin -fno-tree-loop-distribute-patterns

@@ -92,6 +92,12 @@ inline std::string wrong_type(const char *root) {
   return std::string("the root \"") + root + "\" was stored as another type";
 }
 
+// C would end the name at a zero byte, and take it for another.
+inline const char *root_name(const std::string &name) {
+  if (name.find('\0') != std::string::npos) throw Invalid("a root's name cannot contain a zero byte");
+  return name.c_str();
+}
+
 // Keeps an argument out of deduction, so that `store(pointer_to_long, 1)` compiles.
 template <class T>
 using Same = std::common_type_t<T>;
@@ -206,13 +212,25 @@ class Ptr {
 
 enum class Mode : unsigned { writing = 0, read_only = HF_READ_ONLY };
 
+class Space;
+namespace plain {
+void use(const Space &space);
+}
+
 // This process's membership of a cluster. Share it among threads, and let it outlive its sections.
 class Space {
  public:
   explicit Space(const std::string &cluster_file) { check(hf_attach(cluster_file.c_str(), &handle_)); }
-  Space(Space &&other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
-  Space &operator=(Space other) noexcept { return std::swap(handle_, other.handle_), *this; }
-  ~Space() { hf_detach(handle_); }
+  Space(Space &&other) noexcept : handle_(std::exchange(other.handle_, nullptr)), on_detach_(other.on_detach_) {}
+  Space &operator=(Space other) noexcept {
+    std::swap(handle_, other.handle_);
+    std::swap(on_detach_, other.on_detach_);
+    return *this;
+  }
+  ~Space() {
+    if (handle_ && on_detach_) on_detach_(handle_);
+    hf_detach(handle_);
+  }
 
   hf_space *handle() const noexcept { return handle_; }
   void set_timeout(std::chrono::duration<std::uint32_t, std::milli> timeout) {
@@ -236,7 +254,11 @@ class Space {
   auto run_read_only(Body &&body) const { return run(body, Mode::read_only); }
 
  private:
+  friend void plain::use(const Space &space);
+
   hf_space *handle_ = nullptr;
+  // Plain pointers keep the handle, and must let go of it in time.
+  mutable void (*on_detach_)(hf_space *) = nullptr;
 };
 
 // A failure-atomic section. Leaving its scope drops whatever was not committed.
@@ -291,13 +313,13 @@ class Section {
   Ptr<T> root(const std::string &name) {
     hf_addr addr;
     std::uint64_t stored;
-    check(hf_root_get_tagged(handle_, name.c_str(), &addr, &stored));
+    check(hf_root_get_tagged(handle_, detail::root_name(name), &addr, &stored));
     if (addr && !detail::tags_agree(stored, detail::tag_of<T>)) throw Invalid(detail::wrong_type(name.c_str()));
     return Ptr<T>(addr);
   }
   template <class T>
   void set_root(const std::string &name, Ptr<T> to) {
-    check(hf_root_set_tagged(handle_, name.c_str(), to.addr(), detail::tag_of<T>));
+    check(hf_root_set_tagged(handle_, detail::root_name(name), to.addr(), detail::tag_of<T>));
   }
 
   // Sleeps until something that the try has read changes, and returns false if `timeout` passes first.

@@ -156,7 +156,7 @@ class Map {
     V old = value;
     bool found;
     check(hf_map_exchange(section.handle(), &handle_, &key, sizeof(K), &value, sizeof(V), &old, &found));
-    return found ? std::optional(old) : std::nullopt;
+    return found ? std::make_optional<V>(old) : std::nullopt;
   }
   std::optional<V> remove(Section& section, const K& key) const { return call(hf_map_remove, section, key, {}); }
 
@@ -174,7 +174,7 @@ class Map {
   std::optional<V> call(decltype(hf_map_get)* operation, Section& section, const K& key, V value) const {
     bool found;
     check(operation(section.handle(), &handle_, &key, sizeof(K), &value, sizeof(V), &found));
-    return found ? std::optional(value) : std::nullopt;
+    return found ? std::make_optional<V>(value) : std::nullopt;
   }
 
   hf_collection handle_{};

@@ -33,7 +33,7 @@ void holdfast_plain_set_root(const char *name, const void *to, std::uint64_t tag
 }  // namespace detail
 
 // Names the space that this process's plain sections use. From then on, touching the space outside a section
-// stops the program with a message.
+// stops the program with a message, as does a section that uses it once `space` has been destroyed.
 void use(const Space &space);
 
 // `new (holdfast::plain::shared) T` makes a T in the space, and `new (holdfast::plain::near(p)) T` does so on

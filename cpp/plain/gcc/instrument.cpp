@@ -287,11 +287,18 @@ bool any_argument(const gcall *call, Test test) {
   return false;
 }
 
+// With --coverage or -fprofile-generate, these count every try.
+bool is_coverage_counter(tree pointer) {
+  const tree base = TREE_CODE(pointer) == ADDR_EXPR ? get_base_address(TREE_OPERAND(pointer, 0)) : NULL_TREE;
+  return base && VAR_P(base) && DECL_NAME(base) && startswith(IDENTIFIER_POINTER(DECL_NAME(base)), "__gcov");
+}
+
 // For what writes through its pointers behind the runtime's back.
 void require_private_pointers(gcall *call, const char *what) {
   for (unsigned nth = 0; nth < gimple_call_num_args(call); ++nth) {
     const tree argument = gimple_call_arg(call, nth);
-    if (is_data_pointer(TREE_TYPE(argument))) Builder(call).call("require_private", void_type_node, {argument, text_constant(what)});
+    if (!is_data_pointer(TREE_TYPE(argument)) || is_coverage_counter(argument)) continue;
+    Builder(call).call("require_private", void_type_node, {argument, text_constant(what)});
   }
 }
 
@@ -349,7 +356,7 @@ bool visit_builtin(gcall *call, tree callee) {
       break;
   }
   if (startswith(name, "__atomic_") || startswith(name, "__sync_")) {
-    require_private_pointers(call, "an atomic write");
+    if (!only_reads(call)) require_private_pointers(call, "an atomic write");
     return true;
   }
   // These change nothing but errno, which the runtime puts back.
@@ -405,6 +412,7 @@ void visit_assembly(gasm *assembly) {
   Builder(assembly).refuse("inline assembly");
   // It will never run, and may define labels that the original has already.
   assembly->string = "";
+  update_stmt(assembly);
 }
 
 }  // namespace

@@ -71,7 +71,7 @@ void end_function(void *, void *) { global_dc->dc_inhibit_warnings = were_warnin
 int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
   using namespace holdfast::pass;
   if (!plugin_default_version_check(version, &gcc_version)) {
-    error("holdfast: %s was built for another GCC (%s); install Holdfast again with CXX set to this one",
+    error("holdfast: %s was built for another GCC (%s); install Holdfast again with GXX set to this one",
           plugin->full_name, gcc_version.basever);
     return 1;
   }

@@ -31,6 +31,7 @@ unsigned &uncaught_exceptions() {
 // ---- A block's life ----
 
 void Block::use(hf_space *space) { the_space = space; }
+void Block::forget(hf_space *space) { the_space.compare_exchange_strong(space, nullptr); }
 
 Block::Block(Mode mode) : mode_(mode) {}
 
@@ -142,7 +143,7 @@ void Block::restart_on_change() {
 hf_section *Block::section() {
   if (is_for_good()) stop({"the initialiser of a static variable used the space; it would keep what a failed try saw"});
   if (section_) return section_;
-  if (!the_space) stop({"call holdfast::plain::use(space) before the first section"});
+  if (!the_space) stop({"a section has no space; call holdfast::plain::use(space) first, and let that Space outlive every section"});
   require(hf_begin(the_space, static_cast<unsigned>(mode_), &section_));
   return section_;
 }

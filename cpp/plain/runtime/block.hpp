@@ -26,6 +26,8 @@ using Body = void (*)(void *);
 class Block {
  public:
   static void use(hf_space *space);
+  // Does nothing if another space is in use by now.
+  static void forget(hf_space *space);
   // These two take a body's twin.
   static void run(Body body, void *argument, Mode mode);
   void run_nested(Body body, void *argument);

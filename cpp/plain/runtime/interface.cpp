@@ -20,6 +20,7 @@ Body twin_of(Body body) {
 void use(const Space &space) {
   guard_space();
   Block::use(space.handle());
+  space.on_detach_ = Block::forget;
 }
 
 extern "C" {

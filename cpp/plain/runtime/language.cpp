@@ -268,6 +268,9 @@ StandIns language_stand_ins() {
       "_ZNKSt*4whatEv",
       "_ZNSt9exceptionD[12]Ev",
       "_ZNSt9bad_allocD[12]Ev",
+      // For -fprofile-generate and -fsanitize=undefined, which should see every try.
+      "__gcov_*_profiler*",
+      "__ubsan_handle_*",
       // These end the process.
       "abort",
       "__assert_fail",

@@ -64,6 +64,14 @@ static void writes_for_rust() {
   });
 }
 
+static void a_missing_key_is_not_an_empty_value() {
+  ours().run([](Section &section) {
+    const auto map = holdfast::Map<int, std::optional<int>>::create(section);
+    CHECK(!map.get(section, 1) && !map.insert(section, 1, std::nullopt) && map.get(section, 1));
+    map.destroy(section);
+  });
+}
+
 static void misuse_throws() {
   THROWS(holdfast::Invalid, ours().run([](Section &section) { holdfast::Queue<int>().pop(section); }));
   THROWS(holdfast::Invalid, ours().run([](Section &section) { holdfast::Array<int>::create(section, 3).get(section, 3); }));
@@ -73,4 +81,4 @@ static void misuse_throws() {
   }));
 }
 
-MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(misuse_throws))
+MAIN(CASE(reads_what_rust_wrote), CASE(writes_for_rust), CASE(a_missing_key_is_not_an_empty_value), CASE(misuse_throws))

@@ -163,6 +163,22 @@ static void calls_through_pointers_and_the_standard_algorithms() {
   CHECK(atomically([=] { return rule->apply(heap), function(heap); }) == -38);
 }
 
+// Before C++20, the headers leave most of std::string to the library.
+static void local_strings() {
+  set_bait();
+  std::string log = "a log that is too long to be kept in the string itself";
+  const std::string before = log;
+  const std::string line = atomically([&] {
+    std::string line = "bait " + std::to_string(*bait) + std::string(30, '.');
+    line.replace(line.find('.'), 29, "!").insert(0, line.substr(0, 2));
+    log += line;
+    interfere(*bait);
+    *bait += line.compare(before) > 0;
+    return line;
+  });
+  CHECK(tries == 2 && line == "babait 1!." && log == before + line && peek(at(bait)) == 2);
+}
+
 template <std::uint64_t Tag>
 struct Tagged {
   static constexpr std::uint64_t holdfast_tag = Tag;
@@ -197,5 +213,6 @@ static void threads_wait_for_their_turn() {
 
 MAIN(CASE(every_width_and_copy), CASE(a_restart_undoes_local_changes),
      CASE(an_exception_drops_only_the_inner_block), CASE(exceptions_drop_the_writes_and_are_never_stale),
-     CASE(calls_through_pointers_and_the_standard_algorithms), CASE(failures_come_out_of_atomically),
+     CASE(calls_through_pointers_and_the_standard_algorithms), CASE(local_strings),
+     CASE(failures_come_out_of_atomically),
      CASE(threads_wait_for_their_turn))

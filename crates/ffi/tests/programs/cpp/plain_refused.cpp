@@ -55,6 +55,8 @@ static void volatile_write() { atomically([] { *static_cast<volatile long *>(old
 
 static void assembly_output() { atomically([] { asm("incq %0" : "+m"(older[0])); }); }
 static void assembly_clobber() { atomically([] { asm volatile("incq (%0)" : : "r"(older) : "memory"); }); }
+__attribute__((noipa)) static void define_label() { asm("only_one_of_these: nop"); }
+static void assembly_label() { atomically(define_label); }
 static void masked_store() { atomically([] { _mm_maskmoveu_si128(_mm_set1_epi8(1), _mm_set1_epi8(-1), reinterpret_cast<char *>(older)); }); }
 
 static jmp_buf landing;
@@ -88,10 +90,23 @@ static void static_keeps_a_block() {
   });
 }
 
+// As when a static object's destructor runs a section after `main`, where the Space was.
+static void space_is_gone() {
+  long *const word = shared_word();
+  {
+    holdfast::Space first(cluster_file);
+    plain::use(first);
+    const holdfast::Space moved = std::move(first);
+    atomically([=] { ++*word; });
+  }
+  atomically([=] { ++*word; });
+}
+
 static void rethrow_older() try { throw 1; } catch (int) { atomically([] { throw; }); }
 
 MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_when_pure), CASE(section_when_pure), CASE(print),
      CASE(print_through_pointer), CASE(lock), CASE(second_interface), CASE(atomic_add), CASE(atomic_store), CASE(atomic_exchange),
      CASE(atomic_test_bit), CASE(atomic_count_down), CASE(atomic_in_the_space), CASE(volatile_write), CASE(assembly_output),
-     CASE(assembly_clobber), CASE(masked_store), CASE(sets_a_jump), CASE(jumps_out), CASE(table_of_labels),
-     CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(rethrow_older))
+     CASE(assembly_clobber), CASE(assembly_label),
+     CASE(masked_store), CASE(sets_a_jump), CASE(jumps_out), CASE(table_of_labels),
+     CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(space_is_gone), CASE(rethrow_older))

@@ -81,6 +81,7 @@ static void an_exception_drops_the_writes_and_is_never_stale() {
 static void each_failure_has_its_exception() {
   THROWS(holdfast::Invalid, holdfast::Space("/no/such/file"));
   THROWS(holdfast::NoSpace, ours().run([](Section &section) { section.alloc<Job>(SIZE_MAX / 8); }));
+  THROWS(holdfast::Invalid, ours().run([](Section &section) { section.root<Job>(std::string("jobs\0old", 8)); }));
   THROWS(holdfast::Cancelled, ours().run([](Section &) { throw holdfast::Cancelled(); }));
   THROWS(holdfast::Invalid, ours().run([](Section &section) { section.commit(); }));
 }

@@ -58,6 +58,7 @@ fn with_other_options() {
         // With or without the pass, GCC 12 then finds fault with std::string.
         "-O2 -g -flto -Wno-stringop-overread",
         "-O2 -fPIC -fnon-call-exceptions -ftrivial-auto-var-init=pattern -ffunction-sections -Wl,--gc-sections",
+        "-O1 -fprofile-generate -fsanitize=undefined -fno-sanitize=vptr",
         "-O2 -no-pie -fno-pie -D_FORTIFY_SOURCE=2 -D_GLIBCXX_ASSERTIONS -fstack-protector-all -fcf-protection",
     ];
     for_each(&options, check_ordinary_code);
@@ -83,12 +84,14 @@ fn what_cannot_be_undone_stops_the_program() {
         ("volatile_write", "cannot undo a volatile write"),
         ("assembly_output", "cannot undo inline assembly"),
         ("assembly_clobber", "cannot undo inline assembly"),
+        ("assembly_label", "cannot undo inline assembly"),
         ("masked_store", "cannot undo __builtin_ia32_maskmovdqu"),
         ("sets_a_jump", "setjmp"),
         ("jumps_out", "called longjmp"),
         ("table_of_labels", "table of labels"),
         ("static_from_the_space", "static variable used the space"),
         ("static_keeps_a_block", "static variable changed or kept memory"),
+        ("space_is_gone", "let that Space outlive every section"),
         ("rethrow_older", "cannot rethrow"),
     ];
     for_each(&["-O0", "-O2"], |cluster, level| {
