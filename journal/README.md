@@ -38,7 +38,8 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [copies](copies.md): two processes with one memory, and what cannot be copied
 - [cache](cache.md): a cache of spans
 - [heap](heap.md): allocating inside sections
-- [plain-pointers](plain-pointers.md): ordinary C++ in a section
+- [plain-pointers](plain-pointers.md): ordinary C++ in a section (the first attempt, on `-fgnu-tm`)
+- [compiler-pass](compiler-pass.md): a pass of our own in its place, and why the tests had missed its wrong answers
 - [priority-queues](priority-queues.md): queues whose every pointer costs a round trip, and the map
 - [dispatch](dispatch.md): the solver's sections
 

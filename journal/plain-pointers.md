@@ -1,5 +1,7 @@
 # Plain C++ pointers
 
+This is the first attempt. It gave wrong answers, and [a pass of our own](compiler-pass.md) has replaced it.
+
 **The problem.** A solver's authors have structs, raw pointers and ordinary functions. A section must see every load and
 store, per thread, and must be able to start again.
 

@@ -17,6 +17,21 @@
 #include <holdfast/plain.hpp>
 #endif
 
+// Visible to other files, or the compiler would make the calls direct.
+struct First {
+  virtual std::uint64_t first(std::uint64_t) = 0;
+};
+struct Second {
+  virtual std::uint64_t second(std::uint64_t) = 0;
+};
+struct Both : First, Second {
+  __attribute__((noinline)) std::uint64_t first(std::uint64_t number) override { return number + step; }
+  __attribute__((noinline)) std::uint64_t second(std::uint64_t number) override { return number ^ step; }
+  std::uint64_t step = 3;
+};
+
+thread_local std::vector<std::uint64_t> scratch(64, 1);
+
 namespace {
 
 struct Dice {
@@ -77,19 +92,7 @@ std::uint64_t vectors() {
   return std::accumulate(to.begin(), to.end(), std::uint64_t{0});
 }
 
-// Nothing but calls, of which half go through a thunk: the one thing in ordinary code that the pass changes.
-struct First {
-  virtual std::uint64_t first(std::uint64_t) = 0;
-};
-struct Second {
-  virtual std::uint64_t second(std::uint64_t) = 0;
-};
-struct Both : First, Second {
-  std::uint64_t first(std::uint64_t number) override { return number + step; }
-  std::uint64_t second(std::uint64_t number) override { return number ^ step; }
-  std::uint64_t step = 3;
-};
-
+// Nothing but calls, of which half go through a thunk, which the pass makes an ordinary function.
 std::uint64_t calls() {
   Both both;
   First *volatile first = &both;
@@ -99,11 +102,19 @@ std::uint64_t calls() {
   return number;
 }
 
+// The pass moves a thread-local variable's initialiser out of line.
+std::uint64_t per_thread() {
+  Dice dice;
+  for (int step = 0; step < 30'000'000; ++step) ++scratch[dice() % 64];
+  return scratch[7];
+}
+
 }  // namespace
 
 int main(int argc, char **argv) {
   const std::map<std::string, std::uint64_t (*)()> kernels = {{"sorting", sorting}, {"hashing", hashing}, {"strings", strings},
-                                                              {"chasing", chasing}, {"vectors", vectors}, {"calls", calls}};
+                                                              {"chasing", chasing}, {"vectors", vectors}, {"calls", calls},
+                                                              {"per-thread", per_thread}};
   std::function<std::uint64_t()> kernel = kernels.at(argv[1]);
 #if __has_attribute(holdfast_pure)
   if (argc > 2) kernel = [body = kernels.at(argv[1])] { return holdfast::plain::atomically(body); };

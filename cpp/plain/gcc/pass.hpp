@@ -31,10 +31,14 @@ inline const char *link_name(tree decl) {
   return name + (*name == '*');
 }
 
+// ---- exempt.cpp ----
+
+// A program's own `operator new`, `malloc` or the like. It gets no twin, since the runtime stands in for it.
+bool is_allocator(tree function);
+void exempt_functions();
+
 // ---- twins.cpp ----
 
-// Keeps a program's own `operator new` or `malloc` out of its callers, since the runtime stands in for those.
-void protect_allocators();
 // Queues a twin of the function that is being compiled, if it can have one.
 void make_twin(tree original);
 bool is_twin(tree function);

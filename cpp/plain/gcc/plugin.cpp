@@ -84,7 +84,7 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
   register_callback(name, PLUGIN_ATTRIBUTES, register_attributes, nullptr);
   register_callback(name, PLUGIN_START_UNIT, start_unit, nullptr);
   register_callback(name, PLUGIN_OVERRIDE_GATE, override_gate, nullptr);
-  register_callback(name, PLUGIN_ALL_IPA_PASSES_START, [](void *, void *) { protect_allocators(); }, nullptr);
+  register_callback(name, PLUGIN_ALL_IPA_PASSES_START, [](void *, void *) { exempt_functions(); }, nullptr);
   register_callback(name, PLUGIN_ALL_PASSES_START, start_function, nullptr);
   register_callback(name, PLUGIN_ALL_PASSES_END, end_function, nullptr);
   register_callback(name, PLUGIN_FINISH_UNIT, [](void *, void *) { write_twin_table(); }, nullptr);

@@ -18,15 +18,6 @@ std::set<unsigned> twin_uids;
 // The table's entries, in assembly.
 std::string table;
 
-bool is_allocator(tree function) {
-  if (!TREE_PUBLIC(function)) return false;
-  if (DECL_IS_REPLACEABLE_OPERATOR(function)) return true;
-  for (const char *name : {"malloc", "calloc", "realloc", "aligned_alloc", "posix_memalign", "free"}) {
-    if (strcmp(link_name(function), name) == 0) return true;
-  }
-  return false;
-}
-
 bool needs_twin(tree function) {
   const bool is_main = TREE_PUBLIC(function) && strcmp(link_name(function), "main") == 0;
   const bool only_starts_up = DECL_ARTIFICIAL(function) && (DECL_STATIC_CONSTRUCTOR(function) || DECL_STATIC_DESTRUCTOR(function));
@@ -142,17 +133,6 @@ void list_in_table(cgraph_node *original, tree twin) {
 }
 
 }  // namespace
-
-void protect_allocators() {
-  cgraph_node *node;
-  FOR_EACH_DEFINED_FUNCTION(node) {
-    if (!is_allocator(node->decl)) continue;
-    DECL_UNINLINABLE(node->decl) = true;
-    for (const char *attribute : {"noipa", "noinline", "noclone", "no_icf"}) {
-      DECL_ATTRIBUTES(node->decl) = tree_cons(get_identifier(attribute), NULL_TREE, DECL_ATTRIBUTES(node->decl));
-    }
-  }
-}
 
 void make_twin(tree original) {
   cgraph_node *const node = cgraph_node::get(original);

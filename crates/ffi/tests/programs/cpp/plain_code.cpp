@@ -379,6 +379,25 @@ TEST(statics_are_made_once) {
   CHECK(sum == 4 && made == 1);
 }
 
+// Once the process is ending, only a destructor can still fail the test.
+struct Farewell {
+  ~Farewell() { CHECK(!is_awaited); }
+  bool is_awaited = false;
+} farewell;
+
+TEST(statics_are_destroyed) {
+  struct Leaver {
+    ~Leaver() { farewell.is_awaited = false; }
+  };
+  long *const one = make_shared_copy(1L);
+  farewell.is_awaited = true;
+  restarts.force();
+  atomically([=] {
+    static Leaver leaver;
+    ++*one;
+  });
+}
+
 TEST(thread_locals_are_destroyed_once) {
   long *const one = make_shared_copy(1L);
   std::thread([=] {
@@ -390,6 +409,23 @@ TEST(thread_locals_are_destroyed_once) {
     CHECK(first == 2 && restarts.count > 0);
   }).join();
   CHECK(destroyed == 1);
+}
+
+thread_local std::vector<long> thread_scratch(3, 1);
+static thread_local std::vector<long> thread_log(1);
+HOLDFAST_PURE static void log_try() { thread_log.push_back(1); }
+
+TEST(a_restart_keeps_the_thread_locals_of_others) {
+  long *const one = make_shared_copy(1L);
+  std::thread([=] {
+    restarts.force();
+    const long first = atomically([=] {
+      ++thread_scratch[0];
+      log_try();
+      return thread_scratch[0] + *one;
+    });
+    CHECK(first == 3 && long(thread_log.size()) == restarts.count + 2);
+  }).join();
 }
 
 static std::atomic<int> signals;

@@ -1,8 +1,12 @@
 // Plain pointers when the cluster or the process is in trouble. The test runs one case at a time.
 #include <sys/resource.h>
 
+#include <atomic>
 #include <holdfast/plain.hpp>
+#include <map>
+#include <random>
 #include <thread>
+#include <vector>
 
 #include "check.hpp"
 
@@ -47,6 +51,70 @@ static void fenced_with_no_root() {
   request("resume the root");
   ours().set_timeout(std::chrono::milliseconds(60000));
   CHECK(local == 0 && plain::atomically([=] { return ++*counter; }) == 1);
+}
+
+struct Account {
+  long balance, transfers;
+};
+
+static void transfer(Account *from, Account *to, long amount) {
+  plain::atomically([=] {
+    to->balance += amount;
+    from->balance -= amount;
+    if (from->balance < 0) throw std::range_error("overdrawn");
+    ++from->transfers;
+  });
+}
+
+// Each teller keeps books in its own memory, inside its sections. They must agree with the space in the end.
+static void transfers_through_failovers() {
+  plain::use(ours());
+  ours().set_timeout(std::chrono::milliseconds(120000));
+  constexpr long first_balance = 100;
+  std::vector<Account *> accounts;
+  // Far enough apart to lie on every home.
+  for (hf_addr start = fresh(MIB), nth = 0; nth < 12; ++nth) accounts.push_back(reinterpret_cast<Account *>(start + nth * 64 * KIB));
+  plain::atomically([&] {
+    for (Account *account : accounts) account->balance = first_balance;
+  });
+
+  std::atomic<bool> is_closing{false};
+  std::atomic<long> sections{0};
+  std::vector<std::map<Account *, Account>> books(8);
+  std::vector<std::thread> tellers;
+  for (auto &book : books) {
+    tellers.emplace_back([&, dice = std::minstd_rand(tellers.size() + 1)]() mutable {
+      for (; !is_closing; ++sections) {
+        plain::atomically([&] {
+          for (int turn = 0; turn < 2; ++turn) try {
+            Account *const from = accounts[dice() % accounts.size()], *const to = accounts[dice() % accounts.size()];
+            const long amount = dice() % first_balance;
+            transfer(from, to, amount);
+            book[from].balance -= amount;
+            book[to].balance += amount;
+            ++book[from].transfers;
+          } catch (const std::range_error &) {
+          }
+        });
+      }
+    });
+  }
+  for (const char *fault : {"kill a leader", "start it again", "kill a leader", "start it again"}) {
+    for (const long goal = sections + 100; sections < goal;) usleep(1000);
+    request(fault);
+  }
+  is_closing = true;
+  for (std::thread &teller : tellers) teller.join();
+
+  for (Account *account : accounts) {
+    Account wanted{first_balance, 0};
+    for (auto &book : books) {
+      wanted.balance += book[account].balance;
+      wanted.transfers += book[account].transfers;
+    }
+    const Account saved = plain::atomically([=] { return *account; });
+    CHECK(saved.balance == wanted.balance && saved.balance >= 0 && saved.transfers == wanted.transfers && saved.transfers > 0);
+  }
 }
 
 // What the process has of the memory that RLIMIT_DATA counts.
@@ -117,4 +185,5 @@ static void sections_at_exit() {
   of_process.saver.emplace();
 }
 
-MAIN(CASE(a_home_is_away), CASE(fenced_with_no_root), CASE(out_of_memory), CASE(sections_at_exit))
+MAIN(CASE(a_home_is_away), CASE(fenced_with_no_root), CASE(transfers_through_failovers), CASE(out_of_memory),
+     CASE(sections_at_exit))

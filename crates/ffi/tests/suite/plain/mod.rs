@@ -156,6 +156,22 @@ fn in_trouble() {
 }
 
 #[test]
+fn local_books_agree_with_the_space_through_failovers() {
+    let mut cluster = Cluster::start(3, 3);
+    let binary = build(&cluster, "-O2", &program("cpp/plain_trouble.cpp"));
+    let mut running = Running::start(&cluster, &binary, "transfers_through_failovers");
+    for home in 0..2 {
+        let leader = cluster.leader_of(home);
+        running.on("kill a leader", |_| cluster.kill(leader));
+        running.on("start it again", |_| {
+            cluster.start_node(leader);
+            cluster.wait_healthy();
+        });
+    }
+    running.finish();
+}
+
+#[test]
 fn fenced_while_the_root_is_away() {
     let mut cluster = Cluster::start(3, 3);
     let binary = build(&cluster, "-O2", &program("cpp/plain_trouble.cpp"));

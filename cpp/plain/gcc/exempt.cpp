@@ -1,0 +1,88 @@
+// Functions that a section must not run as twins. They are kept out of their callers, before any inlining.
+#include "pass.hpp"
+
+#include <cfghooks.h>
+#include <gimple-iterator.h>
+#include <tree-cfg.h>
+#include <varasm.h>
+
+namespace holdfast::pass {
+namespace {
+
+void add_attribute(tree function, const char *name) {
+  DECL_ATTRIBUTES(function) = tree_cons(get_identifier(name), NULL_TREE, DECL_ATTRIBUTES(function));
+}
+
+// As `__attribute__((noipa))` does.
+void hide_from_callers(tree function) {
+  DECL_UNINLINABLE(function) = true;
+  for (const char *name : {"noipa", "noinline", "noclone", "no_icf"}) add_attribute(function, name);
+}
+
+bool is_named(tree decl, const char *name) { return DECL_ARTIFICIAL(decl) && DECL_NAME(decl) && id_equal(DECL_NAME(decl), name); }
+
+// Turns `call` into `if (!guard) call`.
+void skip_once_guard_is_set(gcall *call, tree guard) {
+  gimple_stmt_iterator at = gsi_for_stmt(call);
+  const tree is_set = create_tmp_var(TREE_TYPE(guard));
+  gcond *const test = gimple_build_cond(EQ_EXPR, is_set, build_zero_cst(TREE_TYPE(guard)), NULL_TREE, NULL_TREE);
+  gsi_insert_before(&at, gimple_build_assign(is_set, guard), GSI_SAME_STMT);
+  gsi_insert_before(&at, test, GSI_SAME_STMT);
+  const edge to_call = split_block(gimple_bb(test), test);
+  const edge from_call = split_block(to_call->dest, call);
+  to_call->flags = EDGE_TRUE_VALUE;
+  make_edge(to_call->src, from_call->dest, EDGE_FALSE_VALUE);
+}
+
+// The inliner would have brought the initialiser's first test to its callers, so we do.
+void test_guard_in_callers(cgraph_node *initialiser, tree guard) {
+  std::vector<std::pair<tree, gcall *>> calls;
+  const auto collect = [](cgraph_node *name, void *list) {
+    if (!decl_binds_to_current_def_p(name->decl)) return false;
+    for (cgraph_edge *edge = name->callers; edge; edge = edge->next_caller) {
+      static_cast<decltype(calls) *>(list)->emplace_back(edge->caller->decl, edge->call_stmt);
+    }
+    return false;
+  };
+  initialiser->call_for_symbol_and_aliases(collect, &calls, true);
+  for (const auto &[caller, call] : calls) {
+    push_cfun(DECL_STRUCT_FUNCTION(caller));
+    if (!gimple_in_ssa_p(cfun) && !stmt_ends_bb_p(call)) {
+      skip_once_guard_is_set(call, guard);
+      cgraph_edge::rebuild_edges();
+    }
+    pop_cfun();
+  }
+}
+
+// One function initialises all the thread-local variables of a file, at the first use of any. Undoing it would also
+// wipe those that the section knows nothing of, such as the log of a HOLDFAST_PURE function. So it runs for good.
+void exempt_thread_local_initialiser(cgraph_node *initialiser) {
+  add_attribute(initialiser->decl, pure_attribute);
+  hide_from_callers(initialiser->decl);
+  ipa_ref *reference;
+  for (unsigned nth = 0; initialiser->iterate_reference(nth, reference); ++nth) {
+    if (is_named(reference->referred->decl, "__tls_guard")) return test_guard_in_callers(initialiser, reference->referred->decl);
+  }
+}
+
+}  // namespace
+
+bool is_allocator(tree function) {
+  if (!TREE_PUBLIC(function)) return false;
+  if (DECL_IS_REPLACEABLE_OPERATOR(function)) return true;
+  for (const char *name : {"malloc", "calloc", "realloc", "aligned_alloc", "posix_memalign", "free"}) {
+    if (strcmp(link_name(function), name) == 0) return true;
+  }
+  return false;
+}
+
+void exempt_functions() {
+  cgraph_node *node;
+  FOR_EACH_DEFINED_FUNCTION(node) {
+    if (is_allocator(node->decl)) hide_from_callers(node->decl);
+    if (is_named(node->decl, "__tls_init")) exempt_thread_local_initialiser(node);
+  }
+}
+
+}  // namespace holdfast::pass
