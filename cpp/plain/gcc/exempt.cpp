@@ -78,6 +78,8 @@ bool is_allocator(tree function) {
 }
 
 void exempt_functions() {
+  // That was done when each file was compiled, and the bodies are not loaded now.
+  if (in_lto_p) return;
   cgraph_node *node;
   FOR_EACH_DEFINED_FUNCTION(node) {
     if (is_allocator(node->decl)) hide_from_callers(node->decl);
