@@ -38,7 +38,7 @@ Valgrind's counts. All are ratios to the same program without the pass, at `-O2`
 
 The object file has 2.2 to 2.4 times the code, and takes 1.3 to 1.5 times as long to compile. The last two kernels measure two things that the
 pass changes in ordinary code; see the decisions below. Of 30 functions in an earlier version of the benchmark, only the thunk and its class's
-two methods had other bytes than without the pass.
+two methods differed from what GCC makes without the pass.
 
 **A false alarm.** The vectorised loop once took 1.12 times as long, and its median stayed 1.15 over 120 more runs, with the same
 instructions. The linker had put it at another offset in a cache line. With functions aligned to 64 bytes it was 0.98 to 1.01, so the

@@ -42,7 +42,7 @@ void exempt_functions();
 // Queues a twin of the function that is being compiled, if it can have one.
 void make_twin(tree original);
 bool is_twin(tree function);
-// Null unless a call to `callee` is sure to reach a function that has a twin in this object file.
+// Null unless a call to `callee` is sure to reach a function that has a twin in this object file, or is its own.
 tree local_twin(tree callee);
 void write_twin_table();
 

@@ -159,7 +159,9 @@ tree local_twin(tree callee) {
   cgraph_node *const node = cgraph_node::get(callee);
   if (!node || node->ifunc_resolver || node->weakref) return NULL_TREE;
   if (TREE_PUBLIC(callee) && !DECL_COMDAT(callee) && !decl_binds_to_current_def_p(callee)) return NULL_TREE;
-  const auto found = twin_by_original.find(DECL_UID(node->ultimate_alias_target()->decl));
+  const tree target = node->ultimate_alias_target()->decl;
+  if (is_marked_pure(target)) return callee;
+  const auto found = twin_by_original.find(DECL_UID(target));
   return found == twin_by_original.end() ? NULL_TREE : found->second;
 }
 

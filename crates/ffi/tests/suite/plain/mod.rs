@@ -55,7 +55,7 @@ fn at_every_level_of_optimization() {
 #[test]
 fn with_other_options() {
     let options = [
-        // With or without the pass, GCC 12 then finds fault with std::string.
+        // GCC 12 then finds fault with std::string, in code that is no twin.
         "-O2 -g -flto -Wno-stringop-overread",
         "-O2 -fPIC -fnon-call-exceptions -ftrivial-auto-var-init=pattern -ffunction-sections -Wl,--gc-sections",
         "-O1 -fprofile-generate -fsanitize=undefined -fno-sanitize=vptr",
