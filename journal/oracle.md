@@ -1,0 +1,47 @@
+# An oracle for every claim about time
+
+**The problem.** 180,000 seeds passed while one network fault could poison a cache for good. The simulator's judges saw what reached a
+program, and what contradicted itself on the wire. A span that is too long does neither, until a reader with a stamp inside the gap happens by.
+
+## The oracle
+It rebuilds what the memory truly held at each logical time, from the prepares that were sent and the commits that were decided (`sim/src/world/oracle`). Against that it checks
+
+- the span and bytes of every read, and every confirmation;
+- every notice, for each page that it lists or leaves out, whether or not a cache still has the page;
+- all that each cache believes, after each round;
+- the listings and scans of backups;
+- every commit of a fenced epoch, against the stamps that followed the [fence](fences.md).
+
+A sole participant tells nobody its decision, so the replicas report commits to the oracle from within, in builds with debug assertions only.
+
+It began as an option, and judged only runs that had healed. It need not wait: a commit that nobody has decided still holds its locks, and no claim
+reaches past those. So it is now part of every world, the staged tests' too, and judges when the world is dropped or the operator forces a group on.
+The staged tests then took 26 s instead of 22, in one run each on a busy machine.
+
+## Wide storms
+`--wide` draws what ordinary seeds seldom do: up to four homes, slots that move again and again, warm caches, and readers that outlast a failover. Its plots
+are about a process that acts on some things that are new and some that are old. A leader sleeps, and wakes to hear everybody but its own
+group. Links are reset, or late. Leaders are struck one after another. A slot moves away from a sleeping leader, who wakes as it moves on. A program is fenced with its prepares on
+their way, while no node hears the root. The ordinary zombie, too, now hears the root half of the time.
+
+| planted bug | wide seeds that catch it, of 500 | by |
+|---|---|---|
+| a notice lists a time past the ceiling | 3 | the oracle twice, the checker once |
+| any home may ship a slot | 8 | a move that never ends |
+| a home ignores the lease | 18 | the oracle |
+| the stamps do not leap at a fence | 17 | the oracle |
+
+`make test` runs 500 wide seeds, and demands that wide seeds catch each of these four.
+
+    cargo run --profile sim -p holdfast-sim -- --wide --seeds 10000
+
+Before the fixes, the first form of these storms failed 24 seeds in 3,000. After them, 16,500 wide seeds passed, in five batches on the code as it then was, 1,500 of them
+with cells. A thousand take about 165 s of one core on a busy machine. They found nothing that the staged tests had not, and none of [the holes](fences.md#what-we-got-wrong-on-the-way) that reading found
+in the first leases: they have no program that leaves behind a copy, no root with a huge backlog, and no bound on time.
+
+## Where the simulator itself was wrong
+- **Large clusters had too little time to recover.** With 24 nodes, 6 storms in 100 were "not whole" after 30 s. In the four that we read, the operator had replaced most nodes, and the root was
+  still moving homes, two at a time and without a stall. Once there has been an order, each eight homes now get 30 s. Up to eight homes, or with no order, the limit is as it was.
+- **`--upheavals --nodes N` spoiled the only copy of a disk.** It skipped the step that gives every group a second replica. 3 seeds in 60 failed by it, one with a fractured read.
+- **The plot that lets minutes pass did not.** A compute node counts a jump of its clock as a pause of one second at most, so its witnesses never forgot. Once outcomes were [kept until
+  acknowledged](outcomes-in-doubt.md), "forgotten" was answered 7 times in 2,000 seeds, and the test of coverage failed. The clock now jumps a second at a time: 3,744 times in 1,000 seeds.
