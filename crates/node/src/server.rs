@@ -76,6 +76,7 @@ impl Server {
 
         let mut endpoint = Endpoint::listen(&cluster, id)?;
         endpoint.set_history(&node.note().history);
+        endpoint.set_process(node.process());
         let metrics = Metrics::new(storage.meter.clone());
         let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
         let start_ms = origin.elapsed().as_millis();

@@ -7,7 +7,7 @@
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::identity::History;
+use holdfast_protocol::identity::{History, ProcessId};
 use holdfast_protocol::{NodeId, Peer};
 use mio::net::TcpStream;
 use serde::Serialize;
@@ -109,6 +109,8 @@ pub struct Connection {
     pub name: Mark,
     /// The other end's, once it has said hello.
     pub history: Option<History>,
+    /// Likewise, if it is a node.
+    pub process: Option<ProcessId>,
     pub offsets: Offsets,
     pub splitter: Splitter,
     tls: Tls,
@@ -136,6 +138,7 @@ impl Connection {
             stage,
             name: Mark::default(),
             history: None,
+            process: None,
             offsets: Offsets::default(),
             splitter: Splitter::default(),
             tls: Tls::Silent,

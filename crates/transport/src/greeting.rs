@@ -1,6 +1,6 @@
 //! The first frames of a connection: the listener's [`Hello`], the dialler's, and the listener's [`Verdict`].
 
-use holdfast_protocol::identity::History;
+use holdfast_protocol::identity::{History, ProcessId};
 use holdfast_protocol::message::{self, WIRE_VERSION};
 use holdfast_protocol::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub struct Hello {
     pub history: History,
     /// From a node that the root has registered: its place among that node's processes.
     pub registered_at: Option<u64>,
+    /// From a node: what the root will register it as.
+    pub process: Option<ProcessId>,
 }
 
 /// A moment in a process's life, by which to tell a new dial from one that its maker has given up.

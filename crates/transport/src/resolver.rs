@@ -78,8 +78,16 @@ impl Resolver {
         entry.known
     }
 
-    /// Takes in the lookups that have ended, and returns whether there were any.
-    pub fn collect(&mut self) -> bool {
+    /// Looks the node up now, however lately it was.
+    pub fn refresh(&mut self, node: NodeId, now: Instant) {
+        if let Some(entry) = self.entries.get_mut(node as usize).filter(|entry| entry.known.is_some()) {
+            entry.asked_at = None;
+            self.address(node, now);
+        }
+    }
+
+    /// Takes in the lookups that have ended, and returns whether there were any. Lists the nodes whose names have moved.
+    pub fn collect(&mut self, moved: &mut Vec<NodeId>) -> bool {
         let before = self.lookups;
         while self.lookups > 0
             && let Ok(Answer { node, address, found }) = self.answers.1.try_recv()
@@ -87,7 +95,11 @@ impl Resolver {
             self.lookups -= 1;
             let entry = &mut self.entries[node as usize];
             match found {
-                Ok(found) if entry.address == address => entry.known = Some(found),
+                Ok(found) if entry.address == address => {
+                    if entry.known.replace(found).is_some_and(|former| former != found) {
+                        moved.push(node);
+                    }
+                }
                 Ok(_) => {}
                 Err(error) => tracing::debug!(node, address, %error, "cannot look up a node"),
             }

@@ -16,6 +16,10 @@ impl Node {
         &self.cx.note
     }
 
+    pub fn process(&self) -> ProcessId {
+        self.cx.process
+    }
+
     pub fn registered_at(&self) -> Option<u64> {
         self.cx.registered_at
     }

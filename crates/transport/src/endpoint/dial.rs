@@ -47,6 +47,14 @@ impl Endpoint {
         }
     }
 
+    /// The node's name now leads to another machine. The last may have hung, and would keep a greeting waiting.
+    pub(super) fn dial_afresh(&mut self, node: NodeId) {
+        if self.dials.contains_key(&node) {
+            self.end_dial(node);
+            self.dial(node);
+        }
+    }
+
     pub(super) fn advance_dials(&mut self, now: Instant) {
         for node in self.dials.keys().copied().collect::<Vec<_>>() {
             let dial = self.dials.get_mut(&node).expect("just listed");

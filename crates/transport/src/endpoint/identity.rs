@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::identity::{History, Kinship};
+use holdfast_protocol::identity::{History, Kinship, ProcessId};
 use holdfast_protocol::{Message, NodeId, Peer, View};
 
 use super::{Endpoint, Event, Key};
@@ -37,7 +37,33 @@ impl Endpoint {
     /// Takes the nodes' addresses from the view, and from now on refuses the processes that it knows to be replaced.
     pub fn follow_view(&mut self, view: &View) {
         self.set_nodes(&view.nodes);
-        self.registrations = (0..view.nodes.len() as NodeId).map(|node| view.registered_at(node)).collect();
+        self.registrations.resize(view.nodes.len(), None);
+        for node in 0..view.nodes.len() as NodeId {
+            let registration = view.processes.get(&node);
+            let version = registration.map(|it| it.version);
+            if std::mem::replace(&mut self.registrations[node as usize], version) != version
+                && let Some(registration) = registration
+            {
+                self.turn_to(node, registration.process);
+            }
+        }
+    }
+
+    /// The node's former process may have hung. Its kernel would keep a link open for good, and the new one out of reach.
+    fn turn_to(&mut self, node: NodeId, process: ProcessId) {
+        let peer = Peer::Node(node);
+        let link = self.routes.get(&peer).and_then(|route| route.link);
+        match link.and_then(|key| self.connections[key].process) {
+            Some(linked) if linked == process => return,
+            Some(_) => self.end_link(peer),
+            None => {}
+        }
+        self.resolver.refresh(node, Instant::now());
+    }
+
+    /// For a node, before its first poll.
+    pub fn set_process(&mut self, process: ProcessId) {
+        self.hello.process = Some(process);
     }
 
     pub fn set_registered_at(&mut self, version: Option<u64>) {
@@ -71,6 +97,7 @@ impl Endpoint {
     /// Whether the greeting may go on. If the other end is behind, a dialler goes on only so that it hears our history.
     pub(super) fn compare_histories(&mut self, key: Key, other: &Hello) -> Result<(), Failure> {
         self.connections[key].history = Some(other.history.clone());
+        self.connections[key].process = other.process;
         let is_dialler = self.connections[key].stage != Stage::Stranger;
         let is_unbound =
             |hello: &Hello| matches!(hello.from, Peer::Compute(_)) && !hello.history.is_founded();

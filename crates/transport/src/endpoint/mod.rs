@@ -215,6 +215,7 @@ impl Endpoint {
                 spare_for: None,
                 history: History::default(),
                 registered_at: None,
+                process: None,
             },
             registrations: Vec::new(),
             credentials: Credentials::new(&cluster.secret),
@@ -478,7 +479,9 @@ impl Endpoint {
     }
 
     fn run_timers(&mut self) {
-        let resolved = self.resolver.collect();
+        let mut moved = Vec::new();
+        let resolved = self.resolver.collect(&mut moved);
+        moved.into_iter().for_each(|node| self.dial_afresh(node));
         let now = Instant::now();
         if self.check_due.take_if(|due| *due <= now).is_some() {
             self.check_links(now);

@@ -31,7 +31,7 @@ fn a_broken_file_says_what_to_do_and_keeps_the_secret() {
         (text.replace(secret, &secret[..62]), "line 6"),
         (text.replace("homes = 1", "homes = 0"), "homes must be"),
         (text.replace("127.0.0.1:", "127.0.0.1/"), "HOST:PORT"),
-        (text.replace("version = 1", "version = 2\nnovelty = true"), "version 2"),
+        (text.replace("version = 2", "version = 3\nnovelty = true"), "version 3"),
     ] {
         fs::write(&path, broken).unwrap();
         let error = ClusterFile::load(&path).unwrap_err().to_string();

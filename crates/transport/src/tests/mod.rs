@@ -2,6 +2,7 @@
 
 mod cluster_file;
 mod faults;
+mod identity;
 mod links;
 mod strangers;
 mod wire;

@@ -63,6 +63,7 @@ fn say_hello(
             spare_for,
             history: Default::default(),
             registered_at: None,
+            process: None,
         },
     );
     Ok(stream)
