@@ -74,6 +74,8 @@ pub struct Surveyor {
     first_view: View,
     /// What most of the nodes that answered last had.
     history: History,
+    /// The histories whose views have accounted for every node of the cluster file. They go before any majority.
+    complete: Vec<History>,
     /// Asks every node for its view, and not only a few.
     pub asks_all_for_views: bool,
 }
@@ -87,6 +89,7 @@ impl Surveyor {
             first_view: view.clone(),
             view,
             history: History::default(),
+            complete: Vec::new(),
             asks_all_for_views: false,
         })
     }
@@ -98,13 +101,21 @@ impl Surveyor {
     /// The nodes that are not `wanted` count as silent.
     pub fn survey_some(&mut self, wanted: impl Fn(NodeId) -> bool) -> Survey {
         let mut survey = self.ask_all(&wanted);
-        let histories = || survey.statuses().map(|status| &status.history);
+        let histories = || {
+            survey.answers.iter().filter_map(|answer| match answer {
+                Answer::Status(status) => Some(&status.history),
+                _ => None,
+            })
+        };
+        let is_complete =
+            |history: &History| self.complete.iter().any(|it| it.kinship(history) != Kinship::Unrelated);
         let kin =
             |history: &History| histories().filter(|it| it.kinship(history) != Kinship::Unrelated).count();
         // Asked of every node, this would take the square of their number.
         let mut distinct: Vec<&History> = histories().filter(|it| it.is_founded()).collect();
         distinct.dedup();
-        if let Some(most) = distinct.into_iter().max_by_key(|it| (kin(it), it.generation())) {
+        if let Some(most) = distinct.into_iter().max_by_key(|it| (is_complete(it), kin(it), it.generation()))
+        {
             self.history = most.clone();
         }
         if self.history.kinship(&self.view.history) == Kinship::Unrelated {
@@ -143,7 +154,7 @@ impl Surveyor {
         let mut deadline =
             ask_at + TIMEOUT + TIMEOUT_PER_NODE * self.view.nodes.len().saturating_sub(QUICK_NODES) as u32;
         loop {
-            answers.resize(self.view.nodes.len(), Answer::Silent);
+            answers.resize(self.view.nodes.len().max(self.first_view.nodes.len()), Answer::Silent);
             let silent = (0..).zip(&answers).filter(|(_, answer)| matches!(answer, Answer::Silent));
             let silent: Vec<NodeId> = silent
                 .map(|(node, _)| node)
@@ -161,6 +172,12 @@ impl Surveyor {
                 let (node, answer) = match event {
                     Event::Message(Peer::Node(node), Message::Status(mut status)) => {
                         has_view |= status.view.is_some();
+                        if let Some(view) = &status.view
+                            && view.accounts_for(self.first_view.nodes.len())
+                            && !self.complete.contains(&view.history)
+                        {
+                            self.complete.push(view.history.clone());
+                        }
                         let is_kin = |view: &View| {
                             [&self.history, &self.view.history]
                                 .map(|it| it.kinship(&view.history))

@@ -24,7 +24,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterOption,
     /// The node's number: its place in the cluster file, from 0. Without it, every node that has this machine's
-    /// address runs, each as a process of its own, in DIR/nodeN
+    /// address and was not removed runs, each as a process of its own, in DIR/nodeN
     #[arg(long)]
     id: Option<NodeId>,
     /// Where the node keeps all its state. Made if it is missing
@@ -68,11 +68,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// The nodes end with this process. One that fails leaves the others running.
 fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
-    let nodes = args.cluster.load()?.nodes();
+    let file = args.cluster.load()?;
+    let nodes = file.nodes();
     let first = holdfast_transport::local_node(&nodes).context(
         "cannot tell which host of the cluster file this machine is. Give --id, or name the host in HOLDFAST_MACHINE",
     )?;
     let ours = (0..).zip(&nodes).filter(|(_, node)| node.machine() == nodes[first as usize].machine());
+    let ours: Vec<_> = ours.filter(|(id, _)| !file.removed.contains(id)).collect();
+    ensure!(
+        !ours.is_empty(),
+        "every node of this machine was removed. After `holdfast add`, copy the file again"
+    );
     let start = |(id, _): (NodeId, _)| {
         let mut command = Command::new(program);
         command.args(std::env::args_os().skip(1)).args(["--id", &id.to_string(), "--dir"]);
@@ -80,7 +86,7 @@ fn run_all(program: &Path, args: &Args) -> anyhow::Result<()> {
         child.with_context(|| format!("cannot start node {id}"))
     };
     let mut failed = 0;
-    for mut child in ours.map(start).collect::<anyhow::Result<Vec<_>>>()? {
+    for mut child in ours.into_iter().map(start).collect::<anyhow::Result<Vec<_>>>()? {
         failed += usize::from(!child.wait()?.success());
     }
     ensure!(failed == 0, "{failed} of this machine's nodes failed");

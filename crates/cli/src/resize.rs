@@ -2,9 +2,9 @@
 
 use anyhow::ensure;
 use holdfast_admin::{Operator, Status, Survey};
-use holdfast_protocol::NodeId;
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::orders::Duty;
+use holdfast_protocol::{NodeId, View};
 
 use crate::options::{ClusterOption, describe_nodes};
 use crate::progress::{Watching, hindrance};
@@ -90,12 +90,7 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
         |&node: &NodeId| joining.iter().any(|it| it.address == view.nodes[node as usize].address);
     let newcomers: Vec<NodeId> = view.node_ids().filter(is_joining).collect();
     if !newcomers.is_empty() {
-        // A later command may have written more nodes into the file since this one read it.
-        let mut file = common.cluster.load()?;
-        if file.nodes().len() <= view.nodes.len() {
-            file.added = view.nodes[file.layout.nodes.len()..].to_vec();
-            file.save(path)?;
-        }
+        update_file(&common.cluster, &view)?;
     }
     for &node in &newcomers {
         let (address, path) = (&view.nodes[node as usize].address, path.display());
@@ -108,8 +103,28 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
         _ => format!("Done: {leaving:?} removed. Stop what still runs there, and delete its directory."),
     };
     common.watching.watch(&mut operator, &done, |operator, survey, status| {
-        left_to_do(operator, survey, status, &newcomers, leaving)
+        let left = left_to_do(operator, survey, status, &newcomers, leaving)?;
+        if left.is_none()
+            && let Err(error) = update_file(&common.cluster, &survey.view)
+        {
+            tracing::warn!("the removal is not noted in the cluster file: {error}");
+        }
+        Ok(left)
     })
+}
+
+fn update_file(cluster: &ClusterOption, view: &View) -> anyhow::Result<()> {
+    // A later command may have written more nodes into the file since this one read it.
+    let mut file = cluster.load()?;
+    let added = &view.nodes[file.layout.nodes.len()..];
+    let removed =
+        Vec::from_iter((0..view.nodes.len() as NodeId).filter(|&it| view.duty(it) == Duty::Removed));
+    if file.added.len() <= added.len() && (file.added != added || file.removed != removed) {
+        file.added = added.to_vec();
+        file.removed = removed;
+        file.save(&cluster.path)?;
+    }
+    Ok(())
 }
 
 fn left_to_do(

@@ -181,11 +181,14 @@ impl View {
         self.last_ticket = order.ticket.unwrap_or(self.last_ticket);
         for step in &order.steps {
             match *step {
-                // A copy may know of the node already, from its cluster file.
-                Step::Add(node, ref info) => match self.nodes.get_mut(node as usize) {
-                    Some(known) => known.clone_from(info),
-                    None => self.nodes.push(info.clone()),
-                },
+                Step::Add(node, ref info) => {
+                    self.logged_nodes = node + 1;
+                    // A copy may know of the node already, from its cluster file.
+                    match self.nodes.get_mut(node as usize) {
+                        Some(known) => known.clone_from(info),
+                        None => self.nodes.push(info.clone()),
+                    }
+                }
                 Step::Assign(node, Duty::Serving) => drop(self.duties.remove(&node)),
                 Step::Assign(node, duty) => drop(self.duties.insert(node, duty)),
                 Step::Force(home, survivor) => self.order_force(home, survivor),

@@ -85,6 +85,8 @@ pub struct View {
     /// How many changes have been applied.
     pub version: u64,
     pub history: History,
+    /// How many of the nodes the root's log has named. A copy may know of more, from its cluster file.
+    pub logged_nodes: u32,
     /// Indexed by [`NodeId`].
     pub nodes: Vec<NodeInfo>,
     /// Each node's latest process.
@@ -116,8 +118,11 @@ pub struct View {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Names the history. The root's first change.
-    Founded(u64),
+    /// Names the history, and the nodes that have voted for it. The root's first change.
+    Founded {
+        name: u64,
+        nodes: Vec<NodeInfo>,
+    },
     /// Registers a node's process, unless another has been since the one of version `after`. So a late request from a
     /// process that has died does not replace its successor.
     Started {
@@ -216,6 +221,7 @@ impl View {
         View {
             version: 0,
             history: History::default(),
+            logged_nodes: 0,
             processes: BTreeMap::new(),
             forcing: Forcing::default(),
             nodes: layout.nodes.clone(),
@@ -238,6 +244,14 @@ impl View {
     /// A first copy for a process that knows of nodes that were added since, and may need them to find the root.
     pub fn knowing(layout: &Layout, added: &[NodeInfo]) -> View {
         View { nodes: [&layout.nodes, added].concat(), ..View::initial(layout) }
+    }
+
+    /// Whether this may be the cluster that a file with so many nodes was written for.
+    ///
+    /// Nodes that start with empty directories and an older file, such as removed ones, know nobody who remembers the cluster,
+    /// and found a second one. But theirs has never heard of the later nodes. A root that was forced on may have forgotten some.
+    pub fn accounts_for(&self, nodes: usize) -> bool {
+        self.logged_nodes as usize >= nodes || self.history.generation() > 0
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {
@@ -303,8 +317,12 @@ impl View {
             Change::Fenced(epoch) => {
                 self.computes.remove(epoch);
             }
-            &Change::Founded(name) if !self.history.is_founded() => self.history = self.history.branch(name),
-            Change::Founded(_) => {}
+            Change::Founded { name, nodes } if !self.history.is_founded() => {
+                self.history = self.history.branch(*name);
+                self.nodes.extend(nodes.iter().skip(self.nodes.len()).cloned());
+                self.logged_nodes = nodes.len() as u32;
+            }
+            Change::Founded { .. } => {}
             &Change::Started { node, process, after } => {
                 if self.registered_at(node) == after {
                     self.processes.insert(node, Registration { process, version: self.version });

@@ -10,7 +10,7 @@ use std::{fmt, process};
 
 use holdfast_protocol::layout::NodeInfo;
 use holdfast_protocol::space::{MAX_SPACE_BYTES, PAGE_BYTES};
-use holdfast_protocol::{Layout, message};
+use holdfast_protocol::{Layout, NodeId, message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -73,6 +73,9 @@ pub struct ClusterFile {
     /// The nodes that `holdfast add` has numbered on from the layout's. A copy of the file may lack the latest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub added: Vec<NodeInfo>,
+    /// The nodes that `holdfast remove` has seen go. It only tells `holdfast node` without `--id` what not to start.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed: Vec<NodeId>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -109,7 +112,7 @@ impl ClusterFile {
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
         let (id, secret) = (ClusterId::seal(rand::random(), &layout), Secret(rand::random()));
-        Ok(ClusterFile { version: FILE_VERSION, id, secret, layout, added: Vec::new() })
+        Ok(ClusterFile { version: FILE_VERSION, id, secret, layout, added: Vec::new(), removed: Vec::new() })
     }
 
     /// Indexed by node number.

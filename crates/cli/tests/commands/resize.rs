@@ -115,13 +115,21 @@ fn a_node_keeps_trying_to_write_its_note_and_restarts_only_then() {
     let obstacles = [0, 1, 2].map(|node| cluster.dir(node).join("note.new"));
     let count = |words| (0..3).map(|node| cluster.log(node).matches(words).count()).sum::<usize>();
     obstacles.iter().for_each(|path| fs::create_dir(path).unwrap());
-    succeeds(cluster.folder(), "restart --cluster cluster.toml --no-wait");
+    // A new node is something to note.
+    let newcomer = addresses(1);
+    succeeds(cluster.folder(), &format!("add --cluster cluster.toml --nodes {newcomer} --no-wait"));
     eventually("every node has failed", || count("will keep trying") >= 3);
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --no-wait");
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(count("listening"), 3);
 
     obstacles.iter().for_each(|path| fs::remove_dir(path).unwrap());
-    succeeds(cluster.folder(), "restart --cluster cluster.toml --timeout 120");
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --timeout 120");
     assert_eq!((count("written at last"), count("listening")), (3, 6));
-    assert!(obstacles.iter().all(|path| path.is_file()));
+    for node in 0..3 {
+        assert_contains(
+            &String::from_utf8_lossy(&fs::read(cluster.dir(node).join("note")).unwrap()),
+            &newcomer,
+        );
+    }
 }

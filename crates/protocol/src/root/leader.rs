@@ -92,7 +92,7 @@ impl Leader {
             strays: Strays::default(),
         };
         if !state.view.history.is_founded() {
-            leader.propose(Change::Founded(cx.random()));
+            leader.propose(Change::Founded { name: cx.random(), nodes: cx.view.nodes.clone() });
         }
         leader
     }

@@ -201,6 +201,8 @@ impl<T> Coordinator<T> {
                 self.update_view(&view);
                 self.shared.set_shut_out(self.is_shut_out());
             }
+            RootReply::Hearsay(view)
+                if !self.view.history.is_founded() && !view.accounts_for(self.view.nodes.len()) => {}
             RootReply::Hearsay(view) if self.shared.cache.allegiance.accepts(&view) => {
                 if !self.view.history.is_founded() {
                     self.follow_root(None);
