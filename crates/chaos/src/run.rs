@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use crate::history_file::{self, Writer};
 use crate::lab::{Host, Lab, RECORDS};
 use crate::record::Load;
-use crate::scenario::{Scenario, Trial};
+use crate::scenario::{Scenario, Trial, live_another_history};
 use crate::verdict;
 
 /// So that the first fault too finds the load in full swing.
@@ -99,6 +99,9 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
 }
 
 fn start(lab: &mut Lab) -> Result<()> {
+    if lab.args.faults.is_empty() || lab.args.faults.contains(&Scenario::OtherHistory) {
+        live_another_history(lab)?;
+    }
     lab.nodes().into_iter().try_for_each(|node| lab.start(node))?;
     lab.await_whole(|_| true)?;
     // One by one, so that the first loads the data.

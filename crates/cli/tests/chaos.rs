@@ -59,6 +59,17 @@ fn the_promises_hold_through_read_errors_and_damage_on_every_disk() {
 }
 
 #[test]
+fn the_promises_hold_through_the_operators_mistakes() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=6", "--homes=6", "--computes=2", "--threads=4", "--think-ms=2"];
+    let faults =
+        "--faults=twin,wrong-start,other-history,unmounted-root,late-order,late-restore,removed-node";
+    let report = succeed(chaos().args(cluster).arg(faults));
+    println!("{report}");
+    assert!(report.contains("PASSED"));
+}
+
+#[test]
 fn records_made_by_hand_pass_only_when_complete() {
     let cluster = Cluster::start(3, 3);
     let dir = tempfile::tempdir().unwrap();

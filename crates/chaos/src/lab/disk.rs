@@ -27,7 +27,22 @@ pub fn save_copy(dir: &Path) -> Result<()> {
     if dir.with_extension("old").exists() {
         fs::remove_dir_all(dir.with_extension("old"))?;
     }
-    run(tool("cp").args(["-a", "--sparse=always"]).arg(dir).arg(dir.with_extension("old"))).map(drop)
+    copy(dir, &dir.with_extension("old"))
+}
+
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    run(tool("cp").args(["-a", "--sparse=always"]).arg(from).arg(to)).map(drop)
+}
+
+/// Leaves no directory in its place.
+pub fn unmount(dir: &Path) -> Result<()> {
+    Ok(fs::rename(dir, dir.with_extension("unmounted"))?)
+}
+
+/// Discards what took its place meanwhile.
+pub fn mount_again(dir: &Path) -> Result<()> {
+    fs::remove_dir_all(dir)?;
+    Ok(fs::rename(dir.with_extension("unmounted"), dir)?)
 }
 
 pub fn go_back_to_copy(dir: &Path) -> Result<()> {

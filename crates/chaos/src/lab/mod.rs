@@ -33,6 +33,8 @@ use status::Status;
 pub const DISKS: &str = "disks";
 pub const RECORDS: &str = "records";
 const LOGS: &str = "logs";
+/// Under `DISKS`: the cluster file as it was before any node was added.
+pub const FIRST_CLUSTER_FILE: &str = "first.toml";
 /// How long anything may take that no promise puts a figure on.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const PORT: u16 = 7000;
@@ -43,6 +45,8 @@ const MOST_RETIRED: usize = 2;
 pub enum Host {
     Node(usize),
     Compute(usize),
+    /// A second machine for the node with this number.
+    Twin(usize),
 }
 
 impl Host {
@@ -56,6 +60,7 @@ impl fmt::Display for Host {
         match self {
             Host::Node(index) => write!(f, "node{index}"),
             Host::Compute(index) => write!(f, "compute{index}"),
+            Host::Twin(index) => write!(f, "twin{index}"),
         }
     }
 }
@@ -81,6 +86,8 @@ pub struct Lab<'a> {
     machines: BTreeMap<Host, Machine>,
     /// Nodes that were removed, longest ago first.
     retired: VecDeque<(Host, Machine)>,
+    /// Second machines that are not in use just now.
+    twins: BTreeMap<Host, Machine>,
     pub layout: Layout,
     recorders_started: u16,
     pub probe: Probe,
@@ -94,7 +101,7 @@ impl<'a> Lab<'a> {
         }
         let nodes = (0..args.nodes.into()).map(Host::Node);
         let hosts: Vec<_> = nodes.clone().chain((0..args.computes.into()).map(Host::Compute)).collect();
-        network::create(&hosts).context("cannot set up the network")?;
+        network::create(&hosts, &dir.join(DISKS)).context("cannot set up the network")?;
         let mut machines = BTreeMap::new();
         for host in hosts {
             machines.insert(host, Machine::new(dir, host)?);
@@ -115,13 +122,24 @@ impl<'a> Lab<'a> {
         let mut cluster = ClusterFile::load(&cluster_file)?;
         cluster.layout.timing.repair_ms = args.repair_after().as_millis() as u64;
         cluster.save(&cluster_file)?;
+        cluster.save(dir.join(DISKS).join(FIRST_CLUSTER_FILE))?;
         let probe = Probe::start(&dir.join(DISKS))?;
-        let (retired, layout) = (VecDeque::new(), cluster.layout);
-        Ok(Lab { probe, args, dir, program, cluster_file, machines, retired, layout, recorders_started: 0 })
+        Ok(Lab {
+            probe,
+            args,
+            dir,
+            program,
+            cluster_file,
+            machines,
+            retired: VecDeque::new(),
+            twins: BTreeMap::new(),
+            layout: cluster.layout,
+            recorders_started: 0,
+        })
     }
 
     pub fn address(node: Host) -> String {
-        format!("{}:{PORT}", network::address(node))
+        format!("{node}:{PORT}")
     }
 
     /// A machine for a node that is about to be added, with an empty disk.
@@ -142,9 +160,50 @@ impl<'a> Lab<'a> {
         Ok(fs::remove_dir_all(self.disk(node))?)
     }
 
+    /// A second machine for the node, with an empty disk.
+    pub fn add_twin(&mut self, node: usize) -> Result<Host> {
+        let twin = Host::Twin(node);
+        let machine = match self.twins.remove(&twin) {
+            Some(machine) => machine,
+            None => network::add(twin).and_then(|()| Machine::new(self.dir, twin))?,
+        };
+        self.machines.insert(twin, machine);
+        Ok(twin)
+    }
+
+    /// It has stopped.
+    pub fn remove_twin(&mut self, twin: Host) -> Result<()> {
+        self.twins.extend(self.machines.remove_entry(&twin));
+        Ok(fs::remove_dir_all(self.disk(twin))?)
+    }
+
+    /// One of the operator's commands.
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(arguments).arg("--cluster").arg(&self.cluster_file);
+        command
+    }
+
     /// Runs one of the operator's commands to its end.
     pub fn operate(&self, arguments: &[&str]) -> Result<()> {
-        run(Command::new(&self.program).args(arguments).arg("--cluster").arg(&self.cluster_file)).map(drop)
+        run(&mut self.command(arguments)).map(drop)
+    }
+
+    /// `holdfast node` on the host, with whatever arguments.
+    pub fn node_command(&self, host: Host, id: usize, dir: &Path, cluster_file: &Path) -> Command {
+        let mut command = network::command_on(host);
+        command.arg(&self.program).args(["node", "--id", &id.to_string()]);
+        command.arg("--dir").arg(dir).arg("--cluster").arg(cluster_file);
+        command
+    }
+
+    pub fn cluster_file(&self) -> &Path {
+        &self.cluster_file
+    }
+
+    /// A place for a file or a directory that is no host's.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.join(DISKS).join(name)
     }
 
     /// How often the node has started, by its log.
@@ -209,27 +268,32 @@ impl<'a> Lab<'a> {
     }
 
     pub fn start_with(&mut self, host: Host, more_arguments: &[&str]) -> Result<()> {
-        let mut command = network::command_on(host);
-        command.arg(&self.program);
-        let process = match host {
-            Host::Node(index) => {
-                command.args(["node", "--id", &index.to_string(), "--dir"]).arg(self.disk(host));
-                None
+        let mut command = match host {
+            Host::Node(id) | Host::Twin(id) => {
+                self.node_command(host, id, &self.disk(host), &self.cluster_file)
             }
             Host::Compute(_) => {
                 self.recorders_started += 1;
+                self.machine(host).process = Some(self.recorders_started);
+                let mut command = network::command_on(host);
+                command.arg(&self.program);
                 command.args(["chaos", "record", "--machine-clock", "--dir"]).arg(self.dir.join(RECORDS));
                 command.args(self.args.load.to_arguments()).arg(format!("--seed={}", self.args.seed));
                 command.arg(format!("--process={}", self.recorders_started));
-                command.envs(self.node_beside(host).map(|node| ("HOLDFAST_MACHINE", network::address(node))));
-                Some(self.recorders_started)
+                command.envs(self.node_beside(host).map(|node| ("HOLDFAST_MACHINE", node.to_string())));
+                command.arg("--cluster").arg(&self.cluster_file);
+                command
             }
         };
+        self.spawn(host, command.args(more_arguments))
+    }
+
+    /// Makes the command the host's process.
+    pub fn spawn(&mut self, host: Host, command: &mut Command) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log(host))?;
-        command.arg("--cluster").arg(&self.cluster_file).args(more_arguments).env("RUST_BACKTRACE", "1");
+        command.env("RUST_BACKTRACE", "1");
         self.shim(host).preload(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log));
-        let machine = self.machine(host);
-        (machine.child, machine.process) = (Some(command.spawn()?), process);
+        self.machine(host).child = Some(command.spawn()?);
         Ok(())
     }
 
@@ -271,18 +335,22 @@ impl<'a> Lab<'a> {
 
     /// Waits until every group has a leader and all its replicas, and `also` holds.
     pub fn await_whole(&mut self, also: impl Fn(&Status) -> bool) -> Result<Status> {
-        let whole = poll(PATIENCE, || {
+        self.await_status("whole", |status| status.healthy && also(status))
+    }
+
+    pub fn await_status(&mut self, what: &str, holds: impl Fn(&Status) -> bool) -> Result<Status> {
+        let found = poll(PATIENCE, || {
             self.check_alive()?;
             let output = self.status_command().arg("--json").output()?;
             if !output.status.success() {
                 return Ok(None);
             }
             let status: Status = serde_json::from_slice(&output.stdout).context("cannot parse the status")?;
-            Ok((status.healthy && also(&status)).then_some(status))
+            Ok(holds(&status).then_some(status))
         })?;
-        whole.with_context(|| {
+        found.with_context(|| {
             let last = run(&mut self.status_command()).unwrap_or_else(|error| error.to_string());
-            format!("the cluster was not whole after {PATIENCE:?}:\n{last}")
+            format!("the cluster was not {what} after {PATIENCE:?}:\n{last}")
         })
     }
 
@@ -295,9 +363,7 @@ impl<'a> Lab<'a> {
     }
 
     fn status_command(&self) -> Command {
-        let mut command = Command::new(&self.program);
-        command.args(["status", "--cluster"]).arg(&self.cluster_file);
-        command
+        self.command(&["status"])
     }
 
     fn machine(&mut self, host: Host) -> &mut Machine {

@@ -8,7 +8,7 @@ use holdfast::{PAGE_BYTES, SPACE_BASE, Space};
 use holdfast_admin::Surveyor;
 use holdfast_protocol::message::RootRequest;
 use holdfast_protocol::space::slot_of;
-use holdfast_protocol::{Message, Peer, View};
+use holdfast_protocol::{Message, NodeId, Peer, View};
 use holdfast_transport::{ClusterFile, Endpoint};
 use rand::Rng;
 
@@ -52,6 +52,12 @@ impl Mover {
         self.view
             .groups()
             .all(|(_, group)| group.leader.map(|(node, _)| node) == group.wanted.first().copied())
+    }
+
+    /// Whether the node is neither draining nor removed.
+    pub fn stays(&mut self, node: usize) -> bool {
+        self.view = self.surveyor.survey().view;
+        self.view.duty(node as NodeId).stays()
     }
 
     /// How many moves have ever ended, and how many are under way.

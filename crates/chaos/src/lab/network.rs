@@ -2,14 +2,24 @@
 //!
 //! All traffic between hosts passes the router's forward hook, so one nftables transaction makes or heals any cut at
 //! once, and a sender gets no error. The router's own traffic is never cut, so `holdfast status` sees every node.
+//!
+//! The cluster file knows the nodes by name, so that another machine can take a node's place.
 
 use std::fmt::Write;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use super::{Host, run, run_with_input, tool};
+
+/// The sandbox has its own. Its lines are all as long, so that one can be replaced while the others are being read.
+const HOSTS_FILE: &str = "/etc/hosts";
+const HOSTS_LINE_BYTES: usize = 32;
+const MOST_NODES: usize = 256;
 
 /// Packets from any of the first to any of the second.
 pub type Direction<'a> = (&'a [Host], &'a [Host]);
@@ -18,6 +28,7 @@ fn subnet(host: Host) -> String {
     match host {
         Host::Node(index) => format!("10.1.{index}"),
         Host::Compute(index) => format!("10.2.{index}"),
+        Host::Twin(index) => format!("10.3.{index}"),
     }
 }
 
@@ -25,12 +36,26 @@ pub fn address(host: Host) -> String {
     format!("{}.2", subnet(host))
 }
 
-pub fn create(hosts: &[Host]) -> Result<()> {
+pub fn create(hosts: &[Host], dir: &Path) -> Result<()> {
     // `ip netns` keeps its names under /run, and these must not be the machine's.
     run(tool("mount").args(["-t", "tmpfs", "tmpfs", "/run"]))?;
-    std::fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+    fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+    let names: String = (0..MOST_NODES).map(|index| hosts_line(index, Host::Node(index))).collect();
+    fs::write(dir.join("hosts"), names)?;
+    run(tool("mount").arg("--bind").arg(dir.join("hosts")).arg(HOSTS_FILE))?;
     hosts.iter().try_for_each(|&host| add(host))?;
     heal()
+}
+
+fn hosts_line(node: usize, machine: Host) -> String {
+    let line = format!("{} {}", address(machine), Host::Node(node));
+    format!("{line:<width$}\n", width = HOSTS_LINE_BYTES - 1)
+}
+
+/// Has the node's name lead to this machine.
+pub fn give_name(node: usize, machine: Host) -> Result<()> {
+    let file = File::options().write(true).open(HOSTS_FILE)?;
+    Ok(file.write_all_at(hosts_line(node, machine).as_bytes(), (node * HOSTS_LINE_BYTES) as u64)?)
 }
 
 pub fn add(host: Host) -> Result<()> {

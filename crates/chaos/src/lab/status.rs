@@ -5,9 +5,18 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
     pub healthy: bool,
+    /// Those that were removed are left out.
+    pub nodes: Vec<Node>,
     pub root: Group,
     /// In order of their numbers.
     pub homes: Vec<Group>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub id: usize,
+    pub problem: Option<String>,
+    pub duty: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -26,6 +35,10 @@ impl Group {
 impl Status {
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.homes.iter().chain([&self.root])
+    }
+
+    pub fn node(&self, id: usize) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.id == id)
     }
 
     pub fn terms(&self) -> Vec<u64> {

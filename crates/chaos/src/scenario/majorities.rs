@@ -14,7 +14,7 @@ use crate::lab::{Host, disk, network};
 /// Long enough for several elections that must not succeed.
 const BLOCKED: Duration = Duration::from_secs(7);
 
-fn hosts(nodes: &[usize]) -> Vec<Host> {
+pub(super) fn hosts(nodes: &[usize]) -> Vec<Host> {
     nodes.iter().copied().map(Host::Node).collect()
 }
 
@@ -107,7 +107,7 @@ impl Trial<'_, '_> {
         replicas
     }
 
-    fn hold_blocked(&mut self, homes: Vec<u32>) -> Result<()> {
+    pub(super) fn hold_blocked(&mut self, homes: Vec<u32>) -> Result<()> {
         let from = now();
         self.hold(BLOCKED)?;
         self.events.push(Event::Blocked { homes, from, to: now() });

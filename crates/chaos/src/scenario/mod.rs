@@ -4,6 +4,7 @@ mod cells;
 mod disks;
 mod majorities;
 mod mayhem;
+mod mistakes;
 mod moves;
 mod networks;
 mod orders;
@@ -19,6 +20,7 @@ use clap::ValueEnum;
 
 use crate::lab::{Host, tunnel};
 use crate::run::Args;
+pub use mistakes::live_another_history;
 pub use trial::Trial;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -123,6 +125,20 @@ pub enum Scenario {
     LatentDamage,
     /// All nodes restart while their disks refuse reads, and must come back by themselves when that passes
     ReadErrors,
+    /// A leader hangs, another machine takes its name, and it wakes up. Then the other way round, during a partition
+    Twin,
+    /// A node is started with a wrong --id, another node's directory or an edited cluster file: it must refuse
+    WrongStart,
+    /// A leader restarts with its directory from before all nodes were emptied: it must stay out
+    OtherHistory,
+    /// A removed node is started again, with its directory and without, and with the first cluster file
+    RemovedNode,
+    /// The root's nodes restart with empty directories, and must found nothing. Later they get the real ones
+    UnmountedRoot,
+    /// A `remove` is paused, undone by an `add`, and woken: the node must stay
+    LateOrder,
+    /// A backup is taken, and restored into the same cluster, at once and after a pause: it must be refused
+    LateRestore,
 }
 
 impl Scenario {
@@ -148,6 +164,9 @@ impl Scenario {
         let least_nodes = match self {
             // The root's five replicas need somewhere to go, and must outlast the home.
             Scenario::MachineAway | Scenario::NewestAway => 6,
+            // Some node must hold no replica of the root.
+            Scenario::UnmountedRoot => 6,
+            Scenario::LateOrder => 4,
             Scenario::LoseMajority => 5,
             _ => 3,
         };
@@ -226,6 +245,13 @@ impl Trial<'_, '_> {
             Scenario::AddRemove => self.add_and_remove(any_leader),
             Scenario::ReplaceNode => self.replace_dead(any_leader),
             Scenario::RollingRestart => self.rolling_restart(),
+            Scenario::Twin => self.twin(any_leader),
+            Scenario::WrongStart => self.wrong_start(any_leader),
+            Scenario::OtherHistory => self.other_history(any_leader),
+            Scenario::RemovedNode => self.removed_node(any_leader),
+            Scenario::UnmountedRoot => self.unmounted_root(),
+            Scenario::LateOrder => self.late_order(any_leader),
+            Scenario::LateRestore => self.late_restore(),
             Scenario::KillGateway => self.on(Self::gateway, Self::kill_one),
             Scenario::PauseGateway => self.on(Self::gateway, Self::pause),
             Scenario::CutGateway => self.on(Self::gateway, Self::cut_any_way),

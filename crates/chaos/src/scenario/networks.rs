@@ -119,12 +119,12 @@ impl Trial<'_, '_> {
         self.require_terms(&terms)
     }
 
-    fn heal_network(&mut self) -> Result<()> {
+    pub(super) fn heal_network(&mut self) -> Result<()> {
         self.require_effect(network::dropped()?, "packets dropped");
         network::heal()
     }
 
-    fn all_but(&self, side: &[Host]) -> Vec<Host> {
+    pub(super) fn all_but(&self, side: &[Host]) -> Vec<Host> {
         self.lab.hosts().into_iter().filter(|host| !side.contains(host)).collect()
     }
 }

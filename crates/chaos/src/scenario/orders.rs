@@ -45,7 +45,12 @@ impl Trial<'_, '_> {
     }
 
     /// Gives the order and watches it to its end. Half of the time, `victim` fails just after it was given.
-    fn carry_out(&mut self, order: &[&str], newcomer: Option<Host>, victim: Option<Host>) -> Result<()> {
+    pub(super) fn carry_out(
+        &mut self,
+        order: &[&str],
+        newcomer: Option<Host>,
+        victim: Option<Host>,
+    ) -> Result<()> {
         // Asking again would order a second round of restarts, if the first were over by then.
         if newcomer.is_some() || victim.is_some() {
             self.lab.operate(&[order, &["--no-wait"]].concat())?;
@@ -64,11 +69,11 @@ impl Trial<'_, '_> {
         self.lab.check_alive()
     }
 
-    fn all_nodes_but(&self, node: Host) -> Vec<Host> {
+    pub(super) fn all_nodes_but(&self, node: Host) -> Vec<Host> {
         self.lab.nodes().into_iter().filter(|&other| other != node).collect()
     }
 }
 
-fn number(node: Host) -> String {
+pub(super) fn number(node: Host) -> String {
     node.node().expect("orders are about nodes").to_string()
 }

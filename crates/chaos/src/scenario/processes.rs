@@ -53,7 +53,7 @@ impl Trial<'_, '_> {
     pub(super) fn kill_one(&mut self, host: Host) -> Result<()> {
         // A node may be back before anybody has missed it.
         let away = match host {
-            Host::Node(_) => self.pick(&[Duration::ZERO, A_WHILE, A_WHILE]),
+            Host::Node(_) | Host::Twin(_) => self.pick(&[Duration::ZERO, A_WHILE, A_WHILE]),
             Host::Compute(_) => DEAD_COMPUTE,
         };
         self.say(format_args!("{host} for {away:?}"));
