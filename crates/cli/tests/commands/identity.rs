@@ -192,6 +192,9 @@ fn await_refusal_of(cluster: &mut Cluster, node: NodeId) {
         problem.is_some_and(|words| words.contains("another history"))
     };
     cluster.wait_for("the refusal", is_refused);
+    eventually("the nodes refuse each other", || {
+        (0..3).any(|it| cluster.log(it).contains("another history"))
+    });
     assert_throughout(cluster, "it stays out", |status| {
         status.nodes[node as usize].state == NodeState::Down
             && status.groups().all(|(_, group)| !group.caught_up.contains(&node))

@@ -14,6 +14,8 @@ use crate::{ClusterFile, Refusal, resolver};
 
 /// How long a node that is about to start waits for another to answer at its address.
 const LOOK_FOR: Duration = Duration::from_millis(500);
+/// If something there has taken the connection. It is likely to be the node, and busy.
+const LOOK_FOR_HELLO: Duration = Duration::from_secs(5);
 
 impl Endpoint {
     /// Whether the node already runs on another machine. A second one there would take its place, and be out of everybody's
@@ -23,11 +25,14 @@ impl Endpoint {
             return false;
         }
         let Ok(mut endpoint) = Endpoint::dial_only(cluster) else { return false };
-        let (peer, deadline) = (Peer::Node(node), Instant::now() + LOOK_FOR);
+        let (peer, began) = (Peer::Node(node), Instant::now());
         endpoint.send(peer, &Message::AskStatus { with_view: false });
         let mut is_absent = false;
-        while !is_absent && !endpoint.is_linked(peer) && Instant::now() < deadline {
-            endpoint.poll(deadline.saturating_duration_since(Instant::now()), |event| {
+        while !is_absent && !endpoint.is_linked(peer) {
+            let is_greeting = endpoint.dials.get(&node).is_some_and(|dial| dial.greeting.is_some());
+            let limit = if is_greeting { LOOK_FOR_HELLO } else { LOOK_FOR };
+            let Some(left) = limit.checked_sub(began.elapsed()) else { break };
+            endpoint.poll(left, |event| {
                 is_absent |= matches!(event, Event::LinkDown(_) | Event::Denied(..));
             });
         }
