@@ -190,7 +190,9 @@ impl World {
         let has_replaced_voter = scope.group == Group::Home
             && scope.obeys(Rule::ViewRefusesReplacedVoters)
             && recovery.first_replacement.is_some_and(|start| start <= recovery.newest_view);
-        has_the_votes && (has_the_disks || !recovery.has_served) && !has_replaced_voter
+        let is_outdated = self.knows_of_later_members(scope, candidate, candidate)
+            && scope.obeys(Rule::WinnerComparesTheLastChange);
+        has_the_votes && (has_the_disks || !recovery.has_served) && !has_replaced_voter && !is_outdated
     }
 
     fn win(&mut self, scope: &Scope, id: Id, campaign: Campaign) {

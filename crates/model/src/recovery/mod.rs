@@ -60,6 +60,8 @@ pub enum Rule {
     ElectionNamesItsVoters,
     VoterComparesLogs,
     VoterComparesTheLastChange,
+    /// The candidate may have heard of a change since it voted for itself.
+    WinnerComparesTheLastChange,
     VoteNeedsAHigherTerm,
     VoteIsFlushed,
     VoterBecomesANewIncarnation,

@@ -138,7 +138,9 @@ impl World {
         let Some(at) = self.admitted_by(id) else { return };
         self[id].blank = false;
         let node = usize::from(self[id].node);
-        if at > self.caught_up[node] {
+        // A former leader's late message does not bring a twin up to date once the group has recovered without it.
+        let is_overtaken = |entry: &Entry| entry.kind == Kind::AdmitsVoters && entry.at > at;
+        if at > self.caught_up[node] && !self.tree.entries().iter().any(is_overtaken) {
             self.caught_up[node] = at;
             self.end_fault(id);
         }

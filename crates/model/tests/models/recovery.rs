@@ -212,6 +212,22 @@ fn the_root_grows_from_one_voter() {
     needs(scope, &[Rule::LoneVoterAsksEveryNode, Rule::LoneVoterWaitsForNotes, Rule::NoteIsDurable]);
 }
 
+/// Node 0 stands just as it is removed. The only vote that it lacks is that of node 1, whose replaced twin is asleep.
+#[test]
+fn a_candidate_that_hears_of_its_removal_does_not_win() {
+    let opening = const {
+        &[
+            FOUNDED,
+            Scene::Step(Step::Twin { id: 1, disk: Disk::Intact }),
+            calm(&[3, 0], 1),
+            Scene::Step(Step::StandForRecovery { id: 0, term: 3 }),
+        ]
+    };
+    let moves = const { &[Set::of(&[1]), Set::of(&[1, 2])] };
+    let scope = Scope { nodes: 3, moves, opening, ..root(2, Budget { admissions: 1, changes: 3, ..NONE }) };
+    needs(scope, &[Rule::WinnerComparesTheLastChange]);
+}
+
 #[test]
 fn too_many_empty_disks_stop_the_group() {
     let budget = Budget { recoveries: 1, writes: 1, restarts: 1, spoilings: 2, ..NONE };
@@ -364,4 +380,22 @@ fn long_walks_find_nothing_without_the_spare_rules() {
 #[ignore = "takes minutes; run with --release"]
 fn long_walks_find_nothing() {
     storms().into_iter().for_each(|scope| survives(scope, 10_000_000, 4));
+}
+
+#[test]
+#[ignore = "takes minutes; run with --release"]
+fn larger_scopes_hold() {
+    let both = Budget { elections: 1, recoveries: 1, ..NONE };
+    let late = |scope| Scope { late_messages: true, ..scope };
+    let live = |scope| Scope { liveness: true, ..scope };
+    holds(live(late(home(3, Budget { writes: 1, admissions: 1, spoilings: 1, ..both }))), 4);
+    holds(late(home(3, Budget { writes: 1, admissions: 1, twins: 1, ..both })), 4);
+    holds(home(3, Budget { admissions: 2, spoilings: 1, twins: 1, ..both }), 4);
+    holds(home(4, Budget { writes: 1, admissions: 1, spoilings: 1, ..both }), 4);
+    holds(home(5, Budget { elections: 1, admissions: 1, twins: 2, ..NONE }), 4);
+    holds(home(5, Budget { recoveries: 1, writes: 1, spoilings: 2, ..NONE }), 4);
+    let moving = |scope, nodes, moves| live(Scope { nodes, moves, ..scope });
+    let budget = Budget { admissions: 1, changes: 2, spoilings: 1, ..both };
+    holds(moving(home(3, Budget { admissions: 0, ..budget }), 3, const { &[Set::first(2)] }), 4);
+    holds(moving(root(2, budget), 3, const { &[Set::first(3)] }), 4);
 }
