@@ -52,7 +52,8 @@ impl World {
         }
         let mut next = self.clone();
         next.take(scope, stand);
-        next.try_each(scope, among, |id| Step::Vote { id, candidate });
+        // A voter may tell of further nodes to ask.
+        while next.try_each(scope, among, |id| Step::Vote { id, candidate }) {}
         let has_won = next.reign(candidate).is_some();
         if has_won {
             *self = next;
@@ -72,6 +73,7 @@ impl World {
             let has_progressed = self.send_log(scope, leader, among)
                 || self.try_step(scope, Step::Commit { leader })
                 || self.try_step(scope, Step::Publish)
+                || (changes > 0 && self.try_step(scope, Step::Join))
                 || self.try_each(scope, among, |id| Step::Hear { id })
                 || self.try_each(scope, among, probe)
                 || self.try_each(scope, among, |id| Step::Admit { leader, id });

@@ -19,6 +19,7 @@ pub struct Recovery {
     /// The voters whose disks are not known to be empty.
     whole: Set,
     has_served: bool,
+    knows_newcomers: bool,
     to_admit: [Option<(Incarnation, Start)>; MAX_NODES],
     /// A voter's view shows at least every start up to its own.
     newest_view: Start,
@@ -55,7 +56,11 @@ impl World {
 
     pub fn stand_for_recovery(&mut self, scope: &Scope, id: Id, term: Term) {
         self.follow(scope, id, term);
-        let recovery = Recovery { asked: self.ids().collect(), ..Recovery::default() };
+        // To be named, a twin must be awake now, and a group that has one voter bears no such fault.
+        let is_lone =
+            self.members(id).voters.len() == 1 && self.tree[self.committed].members.voters.len() == 1;
+        let asked = self.ids().filter(|&it| !is_lone || self.may_wake(scope, it, Set::default())).collect();
+        let recovery = Recovery { asked, ..Recovery::default() };
         self[id].campaign = Some(Campaign { recovery: Some(recovery), ..Campaign::default() });
         self.vote(scope, id, id);
     }
@@ -79,7 +84,7 @@ impl World {
             self[candidate].term >= self[id].term
         };
         let is_up_to_date = self[candidate].last >= self[id].last || !scope.obeys(Rule::VoterComparesLogs);
-        self.electorate(scope, candidate).has(self[id].node)
+        self.electorate(scope, candidate, recovery).has(self[id].node)
             && (recovery.asked.has(id) || !scope.obeys(Rule::ElectionNamesItsVoters))
             && (self.votes_as_outsider(scope, id) || (is_new_term && is_up_to_date))
             && !self.knows_of_later_members(scope, id, candidate)
@@ -113,7 +118,7 @@ impl World {
     }
 
     /// Who must vote in a recovery election.
-    fn electorate(&self, scope: &Scope, candidate: Id) -> Set {
+    fn electorate(&self, scope: &Scope, candidate: Id, recovery: Recovery) -> Set {
         let applied = self.members(candidate);
         let pending = self.tree[self[candidate].last].members;
         let mut electorate = Set::default();
@@ -126,7 +131,11 @@ impl World {
         let is_lone = applied.voters.len() == 1 && scope.obeys(Rule::LoneVoterAsksEveryNode);
         let is_founding = self[candidate].applied == ORIGIN && scope.obeys(Rule::FoundersAskEveryNode);
         if scope.group == Group::Root && (is_lone || is_founding) {
-            electorate = electorate.union(scope.founders);
+            electorate = electorate.union(if recovery.knows_newcomers {
+                Set::first(scope.nodes)
+            } else {
+                scope.founders
+            });
         }
         electorate
     }
@@ -151,6 +160,7 @@ impl World {
         let voter = self[id];
         let is_outsider = self.votes_as_outsider(scope, id);
         self.wake(scope, id);
+        recovery.knows_newcomers |= voter.knows_newcomers;
         recovery.machines = recovery.machines.with(id);
         if voter.condition != Condition::Sound && self.has_twins(scope) {
             recovery.unsound = recovery.unsound.with(voter.node);
@@ -177,7 +187,7 @@ impl World {
     fn has_won(&self, scope: &Scope, candidate: Id, campaign: Campaign) -> bool {
         let voters = self.members(candidate).voters;
         let Some(recovery) = campaign.recovery else { return campaign.votes.is_quorum_of(voters) };
-        let electorate = self.electorate(scope, candidate);
+        let electorate = self.electorate(scope, candidate, recovery);
         let has_the_votes = if scope.obeys(Rule::EveryVoterVotes) {
             campaign.votes.covers(electorate)
         } else {

@@ -206,7 +206,10 @@ impl World {
         let mut process = self[id];
         match scope.without {
             Some(Rule::BlankIsDurable) => process.blank = false,
-            Some(Rule::NoteIsDurable) => process.heard = None,
+            Some(Rule::NoteIsDurable) => {
+                process.heard = None;
+                process.knows_newcomers = false;
+            }
             Some(Rule::VoteIsFlushed) => process.term = process.last.term,
             _ => {}
         }
@@ -225,11 +228,15 @@ impl World {
         }
     }
 
+    pub fn has_newcomers(&self, scope: &Scope) -> bool {
+        scope.group == Group::Root && self.have_joined && scope.founders != Set::first(scope.nodes)
+    }
+
     fn is_outside(&self, id: Id) -> bool {
         self.latest_entries().all(|entry| !entry.members.all().has(self[id].node))
     }
 
-    /// A member that hears more only refuses more, so members are left in the dark.
+    /// A member that hears more only refuses more, so members hear nothing but that nodes have joined.
     pub fn may_hear(&self, scope: &Scope, id: Id) -> bool {
         let news = self.news(scope);
         let members = self.tree[news].members;
@@ -237,7 +244,10 @@ impl World {
             Group::Home => members.removed.has(self[id].node),
             Group::Root => scope.founders.union(members.removed).minus(members.all()).has(self[id].node),
         };
-        let is_news = is_concerned && self[id].heard < Some(news);
+        let may_learn_of_newcomers =
+            self.has_newcomers(scope) && (is_concerned || scope.founders.has(self[id].node));
+        let is_news = (is_concerned && self[id].heard < Some(news))
+            || (may_learn_of_newcomers && !self[id].knows_newcomers);
         self.committed != ORIGIN
             && (is_news || (self[id].condition == Condition::Spoiled && self.is_outside(id)))
     }
@@ -258,6 +268,7 @@ impl World {
             };
             self.draw_incarnation(id);
         }
+        self[id].knows_newcomers = self.has_newcomers(scope);
         self[id].heard = (scope.group == Group::Root || news != ORIGIN).then_some(news);
         if self[id].condition == Condition::Spoiled && self.is_outside(id) {
             self.end_fault(id);

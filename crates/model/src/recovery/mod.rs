@@ -80,8 +80,10 @@ pub enum Rule {
     StartWaitsForTheView,
     NoteIsDurable,
     LoneVoterAsksEveryNode,
-    /// The root's only voter promotes another only when the other nodes have noted the newcomer.
+    /// A root with one voter grows only when the nodes have noted those that joined after them.
     LoneVoterWaitsForNotes,
+    /// Those notes must also show that the root has shrunk to one voter.
+    NotesShowTheLoneVoter,
     FoundersAskEveryNode,
     /// No voter leaves until all who stay have the last change.
     LeaverWaitsForThoseWhoStay,

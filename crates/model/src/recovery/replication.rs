@@ -255,12 +255,12 @@ impl World {
             members.learners = members.learners.without(unwanted);
             members.removed = members.removed.with(unwanted);
         } else if let Some(new) = wanted.minus(members.all()).iter().next() {
+            if !self.have_joined || self.waits_for_notes(scope, members) {
+                return None;
+            }
             members.learners = members.learners.with(new);
         } else if members.learners != Set::default() {
             let ready = members.learners.iter().find(is_ready)?;
-            if self.waits_for_notes(scope, members) {
-                return None;
-            }
             members.learners = members.learners.without(ready);
             members.voters = members.voters.with(ready);
         } else {
@@ -277,13 +277,16 @@ impl World {
     }
 
     fn waits_for_notes(&self, scope: &Scope, members: Members) -> bool {
-        let has_noted =
-            |node| self.processes.iter().any(|it| it.node == node && it.heard >= Some(members.at));
+        let is_current = |it: &Process| {
+            (it.knows_newcomers || !self.has_newcomers(scope))
+                && (it.heard >= Some(members.at) || !scope.obeys(Rule::NotesShowTheLoneVoter))
+        };
+        let has_noted = |node| self.processes.iter().any(|it| it.node == node && is_current(it));
         scope.design == Design::Admissions
             && scope.group == Group::Root
             && scope.obeys(Rule::LoneVoterWaitsForNotes)
-            && members.voters.len() == 1
-            && !scope.founders.minus(members.all()).iter().all(has_noted)
+            && members.all().len() == 1
+            && !scope.founders.union(members.removed).minus(members.voters).iter().all(has_noted)
     }
 
     pub fn reconfigure(&mut self, scope: &Scope, leader: Id) {

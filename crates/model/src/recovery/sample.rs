@@ -53,7 +53,7 @@ impl Spell {
                     world.reigns.iter().find(|reign| reign.last == upto).and_then(|reign| reign.leader);
                 reach(id) * leader.map_or(late * 0.1, reach)
             }
-            Step::Commit { .. } | Step::Confirm { .. } | Step::Publish => 1.0,
+            Step::Commit { .. } | Step::Confirm { .. } | Step::Publish | Step::Join => 1.0,
             Step::Write { .. } => writes * 0.1,
             Step::Admit { id, .. } => reach(id) * admissions.sqrt(),
             Step::Reconfigure { .. } => changes.sqrt(),

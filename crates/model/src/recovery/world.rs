@@ -7,7 +7,7 @@ use super::election::Campaign;
 use super::faults::{Condition, Disk};
 use super::log::{Incarnation, Kind, MAX_NODES, Members, Node, ORIGIN, Position, Set, Start, Term, Tree};
 use super::replication::Reign;
-use super::{Budget, Design, NOTHING_LOST, ONE_LEADER, RECOVERS, STAMPS_ARE_FRESH, Scope};
+use super::{Budget, Design, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, STAMPS_ARE_FRESH, Scope};
 
 /// A machine. Node `n` begins on machine `n`, and each twin gets the next number.
 pub type Id = u8;
@@ -51,6 +51,8 @@ pub enum Step {
     },
     /// The view catches up with a home's members.
     Publish,
+    /// The nodes that are no founders join the cluster.
+    Join,
     /// A node hears from the root.
     Hear {
         id: Id,
@@ -89,6 +91,8 @@ pub struct Process {
     pub dropped: bool,
     /// The last change of members by its view, or by its note of the root.
     pub heard: Option<Position>,
+    /// Whether its note names the nodes that joined after the founding.
+    pub knows_newcomers: bool,
     pub campaign: Option<Campaign>,
     pub floor: Floor,
     /// Known only to the model.
@@ -103,6 +107,7 @@ pub struct World {
     pub reigns: Vec<Reign>,
     /// The last change of a home's members that the view shows.
     pub view: Position,
+    pub have_joined: bool,
     pub left: Budget,
 
     // The rest is known only to the model.
@@ -145,6 +150,8 @@ impl World {
             processes: (0..scope.nodes).map(process).collect(),
             reigns: Vec::new(),
             view: ORIGIN,
+            // Only the root's rules ask which nodes there are.
+            have_joined: scope.group == Group::Home || scope.founders == Set::first(scope.nodes),
             left: scope.budget,
             incarnations: [0; MAX_NODES],
             caught_up: [ORIGIN; MAX_NODES],
@@ -221,6 +228,7 @@ impl World {
             Step::Admit { leader, id } => self.may_admit(scope, leader, id),
             Step::Reconfigure { leader } => self.next_members(scope, leader).is_some(),
             Step::Publish => self.may_publish(scope),
+            Step::Join => !self.have_joined && self.committed != ORIGIN,
             Step::Hear { id } => self.may_hear(scope, id),
             Step::Restart { id, disk } => self.may_restart(scope, id, disk),
             Step::Twin { id, disk } => self.may_twin(scope, id, disk),
@@ -240,6 +248,7 @@ impl World {
             Step::Admit { leader, id } => self.admit(scope, leader, id),
             Step::Reconfigure { leader } => self.reconfigure(scope, leader),
             Step::Publish => self.view = self.tree[self.committed].members.at,
+            Step::Join => self.have_joined = true,
             Step::Hear { id } => self.hear(scope, id),
             Step::Restart { id, disk } => self.restart(scope, id, disk),
             Step::Twin { id, disk } => self.twin(scope, id, disk),
@@ -258,6 +267,7 @@ impl World {
     /// Offers every step that might be allowed.
     fn offer_steps(&self, scope: &Scope, mut offer: impl FnMut(Step)) {
         offer(Step::Publish);
+        offer(Step::Join);
         for entry in self.tree.entries().iter().filter(|entry| entry.kind == Kind::Write) {
             offer(Step::Confirm { at: entry.at });
         }

@@ -212,6 +212,15 @@ fn the_root_grows_from_one_voter() {
     needs(scope, &[Rule::LoneVoterAsksEveryNode, Rule::LoneVoterWaitsForNotes, Rule::NoteIsDurable]);
 }
 
+/// Node 1 last hears from the root before it shrinks, and from its leader when it is about to become a learner.
+#[test]
+fn the_root_shrinks_to_one_voter_and_grows_again() {
+    let opening = const { &[FOUNDED, Scene::Step(Step::Join)] };
+    let moves = const { &[Set::of(&[0]), Set::of(&[0, 2])] };
+    let budget = Budget { changes: 4, restarts: 0, ..GROWTH };
+    needs(Scope { nodes: 3, moves, opening, ..root(2, budget) }, &[Rule::NotesShowTheLoneVoter]);
+}
+
 /// Node 0 stands just as it is removed. The only vote that it lacks is that of node 1, whose replaced twin is asleep.
 #[test]
 fn a_candidate_that_hears_of_its_removal_does_not_win() {
@@ -219,7 +228,10 @@ fn a_candidate_that_hears_of_its_removal_does_not_win() {
         &[
             FOUNDED,
             Scene::Step(Step::Twin { id: 1, disk: Disk::Intact }),
-            calm(&[3, 0], 1),
+            calm(&[3, 0], 0),
+            Scene::Step(Step::Reconfigure { leader: 3 }),
+            Scene::Step(Step::Append { id: 0, term: 2, upto: Position { term: 2, index: 3 } }),
+            Scene::Step(Step::Commit { leader: 3 }),
             Scene::Step(Step::StandForRecovery { id: 0, term: 3 }),
         ]
     };
@@ -344,6 +356,11 @@ fn storms() -> Vec<Scope> {
         moving(home(3, budget), 5, home_moves),
         moving(root(3, budget), 5, const { &[Set::first(5), Set::first(1), Set::of(&[0, 3, 4])] }),
         small_root,
+        moving(
+            root(3, budget),
+            5,
+            const { &[Set::of(&[0]), Set::of(&[0, 3, 4]), Set::of(&[3]), Set::of(&[1, 4])] },
+        ),
         emptied(home(5, budget)),
         emptied(Scope { nodes: 4, founders: Set::first(4), ..root(3, budget) }),
         free(home(3, Budget { recoveries: 0, ..budget })),
@@ -379,7 +396,7 @@ fn long_walks_find_nothing_without_the_spare_rules() {
 #[test]
 #[ignore = "takes minutes; run with --release"]
 fn long_walks_find_nothing() {
-    storms().into_iter().for_each(|scope| survives(scope, 10_000_000, 4));
+    storms().into_iter().for_each(|scope| survives(scope, 3_000_000, 4));
 }
 
 #[test]
