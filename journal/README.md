@@ -53,6 +53,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## Knowing that it is right
 - [model-check](model-check.md): checking the commit protocol before there was code
 - [model-reads](model-reads.md): checking reads, caches, fences and moves under deposed leaders
+- [model-recovery](model-recovery.md): checking recovery and changes of members, with old, empty and twin disks
 - [simulator](simulator.md): a simulator that runs the real code
 - [oracle](oracle.md): checking every claim about time, and the wider storms
 - [checker](checker.md): checking millions of sections for one order

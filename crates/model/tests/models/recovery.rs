@@ -396,7 +396,7 @@ fn long_walks_find_nothing_without_the_spare_rules() {
 #[test]
 #[ignore = "takes minutes; run with --release"]
 fn long_walks_find_nothing() {
-    storms().into_iter().for_each(|scope| survives(scope, 3_000_000, 4));
+    storms().into_iter().for_each(|scope| survives(scope, 10_000_000, 4));
 }
 
 #[test]
