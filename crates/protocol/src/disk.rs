@@ -32,6 +32,8 @@ pub struct Members {
     pub admitted: Vec<Admission>,
     /// Kept here so that no data can be on a disk without the name of its history.
     pub history: History,
+    /// The view of the leader that logged them. It had registered every process that they admit.
+    pub view_version: u64,
 }
 
 impl Members {

@@ -3,13 +3,16 @@
 //! A home is forced through the root, which gives each such order a [generation](crate::identity::generation) of its own. So
 //! of two orders the later wins, whatever the replicas knew of each other. The root has nobody above it, so forcing it begins a
 //! branch of the [history](crate::identity::History), and two branches never meet.
+//!
+//! A home's order takes effect when the root hears from the forced replica. If the home first shows that it has a majority after
+//! all, the order is withdrawn. Otherwise a survivor that fell silent could come back days later, and undo all that was done since.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Position;
-use crate::identity::ProcessId;
+use crate::identity::{ProcessId, generation};
 use crate::ids::{GroupId, HomeId, NodeId, Term};
 use crate::layout::NodeInfo;
 use crate::orders::{Order, Step};
@@ -40,7 +43,9 @@ pub struct Forcing {
     orders: u64,
     /// The orders that have not been seen to take effect, each with its generation.
     pub pending: BTreeMap<HomeId, (Survivor, u64)>,
-    /// How many have. A program that attached before one of them may hold what was given up, and is refused for good.
+    /// For each home, the generation of the last order that was withdrawn.
+    withdrawn: BTreeMap<HomeId, u64>,
+    /// How many orders have taken effect. A program that attached before one of them may hold what was given up, and is refused for good.
     pub losses: u64,
 }
 
@@ -49,6 +54,43 @@ impl View {
         self.forcing.orders += 1;
         let generation = (self.history.generation() << ORDER_BITS) + self.forcing.orders;
         self.forcing.pending.insert(home, (survivor, generation));
+    }
+
+    /// The generation of the order that would depose the group's leader of `term`.
+    pub(crate) fn order_against(&self, group: GroupId, term: Term) -> Option<u64> {
+        let GroupId::Home(home) = group else { return None };
+        let &(_, ordered) = self.forcing.pending.get(&home)?;
+        (ordered > generation(term) && !self.is_withdrawn(group, ordered)).then_some(ordered)
+    }
+
+    /// Whether the generation is that of an order which has not taken effect, and perhaps never will.
+    pub(crate) fn is_unconfirmed(&self, group: GroupId, ordered: u64) -> bool {
+        let GroupId::Home(home) = group else { return false };
+        self.forcing
+            .pending
+            .get(&home)
+            .is_some_and(|&(_, last)| self.generation_of(group) < ordered && ordered <= last)
+    }
+
+    /// Whether the generation is that of an order which never will.
+    pub(crate) fn is_withdrawn(&self, group: GroupId, ordered: u64) -> bool {
+        let GroupId::Home(home) = group else { return false };
+        self.forcing
+            .withdrawn
+            .get(&home)
+            .is_some_and(|&last| self.generation_of(group) < ordered && ordered <= last)
+    }
+
+    fn generation_of(&self, group: GroupId) -> u64 {
+        self.group(group).and_then(|group| group.leader).map_or(0, |(_, term)| generation(term))
+    }
+
+    /// The leader of `term` has committed an entry since the order of this generation.
+    pub(crate) fn withdraw_force(&mut self, home: HomeId, term: Term, ordered: u64) {
+        let group = GroupId::Home(home);
+        if self.generation_of(group) == generation(term) && self.order_against(group, term) == Some(ordered) {
+            self.forcing.withdrawn.insert(home, ordered);
+        }
     }
 
     /// The home has a leader of a new generation, which serves only once the view shows this.
@@ -68,7 +110,7 @@ impl View {
         let all = statuses.flat_map(|status| status.replicas.iter().map(move |replica| (status, replica)));
         let replicas =
             all.filter(|(node, it)| it.group == group && (it.last.index > 0 || hosts.contains(&node.node)));
-        replicas.max_by_key(|(_, replica)| (replica.last, replica.applied))
+        replicas.max_by_key(|(_, it)| (!self.is_withdrawn(group, generation(it.term)), it.last, it.applied))
     }
 
     /// For a root that is about to be forced on: puts each home where its replicas say that it is.
@@ -80,8 +122,9 @@ impl View {
                 && replica.members.changed_at > group.changed_at
                 && members.iter().all(|&node| (node as usize) < self.nodes.len())
             {
-                // It may have been in mid-move, with a member more than it should keep.
-                group.wanted = members.iter().copied().take(group.wanted.len()).collect();
+                // It may have a member too many, in mid-move, or too few, after it was forced on.
+                let spares = group.wanted.iter().filter(|node| !members.contains(node));
+                group.wanted = members.iter().chain(spares).copied().take(group.wanted.len()).collect();
                 group.members = members;
                 group.changed_at = replica.members.changed_at;
             }

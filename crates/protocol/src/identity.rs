@@ -116,6 +116,15 @@ pub struct Note {
     /// The root's last change of members that this node has heard of, and the members then.
     pub root_changed_at: Position,
     pub root_members: Vec<NodeId>,
+    pub leavers: Leavers,
+}
+
+/// The nodes that are removed or on their way out. Only a root with a single voter asks, so it is kept up only under one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leavers {
+    /// [`View::ordered_at`](crate::View::ordered_at).
+    pub as_of: u64,
+    pub nodes: Vec<NodeId>,
 }
 
 #[cfg(test)]

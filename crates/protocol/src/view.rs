@@ -146,6 +146,12 @@ pub enum Change {
         replicas: Vec<NodeId>,
     },
     Ordered(Order),
+    /// The home's leader of `term` has a majority, so the order of this generation to force it on is void.
+    ForceWithdrawn {
+        home: HomeId,
+        term: Term,
+        generation: u64,
+    },
     MoveBegan {
         slot: SlotId,
         to: HomeId,
@@ -329,8 +335,9 @@ impl View {
                 }
             }
             &Change::Led { group: id, leader, term, ref members, changed_at } => {
+                let is_withdrawn = self.is_withdrawn(id, generation(term));
                 let Some(group) = self.group_mut(id) else { return };
-                if group.leader.is_some_and(|(_, known)| known > term) {
+                if is_withdrawn || group.leader.is_some_and(|(_, known)| known > term) {
                     return;
                 }
                 let former = group.leader.replace((leader, term));
@@ -351,6 +358,7 @@ impl View {
                 }
             }
             Change::Ordered(order) => self.obey(order),
+            &Change::ForceWithdrawn { home, term, generation } => self.withdraw_force(home, term, generation),
             &Change::MoveBegan { slot, to } => {
                 if let Some(&from) = self.slots.get(slot as usize).filter(|&&home| home != to)
                     && (to as usize) < self.homes.len()

@@ -116,6 +116,7 @@ pub struct Account {
     pub has_served: bool,
     /// How many nodes its node knows of.
     pub nodes: u32,
+    pub leavers: crate::identity::Leavers,
     pub view_version: u64,
     /// See [`Registration::version`](crate::identity::Registration::version).
     pub registered_at: Option<u64>,

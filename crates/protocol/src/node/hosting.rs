@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::Node;
 use crate::disk::Record;
 use crate::forcing::Survivor;
-use crate::identity::first_term_of;
+use crate::identity::{first_term_of, generation};
 use crate::ids::{GroupId, NodeId};
 use crate::message::{ReplicaBody, ReplicaMessage};
 use crate::replica::{Replica, Stored, answer_as_absent, offer_nothing};
@@ -53,6 +53,7 @@ impl Node {
             if let Some(term) = term {
                 replica.shares_history(term);
             }
+            replica.obsolete |= cx.view.is_withdrawn(id, generation(replica.term()));
             // The root's is small, and kept for good: its log outlives a note that is lost.
             let moved_away = id != GroupId::Root
                 && cx.is_registered()
@@ -91,7 +92,9 @@ impl Node {
         }
         for (home, (survivor, generation)) in self.cx.view.forcing.pending.clone() {
             // An order that came too late must not take effect at some later failover.
-            if self.void_forces.get(&home) == Some(&generation) {
+            if self.void_forces.get(&home) == Some(&generation)
+                || self.cx.view.is_withdrawn(GroupId::Home(home), generation)
+            {
                 continue;
             }
             match self.replicas.get_mut(&GroupId::Home(home)) {

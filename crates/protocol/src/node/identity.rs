@@ -5,7 +5,7 @@
 
 use super::{Ending, Node};
 use crate::context::Context;
-use crate::identity::{History, Kinship, Note, ProcessId};
+use crate::identity::{History, Kinship, Leavers, Note, ProcessId};
 use crate::ids::GroupId;
 use crate::layout::NodeInfo;
 use crate::replica::Machine;
@@ -83,6 +83,10 @@ impl Node {
         if cx.view.root.changed_at > cx.note.root_changed_at {
             cx.note.root_changed_at = cx.view.root.changed_at;
             cx.note.root_members.clone_from(&cx.view.root.members);
+        }
+        if cx.view.root.wanted.len() == 1 && cx.view.ordered_at > cx.note.leavers.as_of {
+            let leavers = cx.view.duties.iter().filter(|(_, duty)| !duty.stays()).map(|(&node, _)| node);
+            cx.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
         }
         if cx.view.history != cx.note.history {
             return;

@@ -400,6 +400,7 @@ impl Node {
                 term,
                 members,
                 changed_at: replica.members().changed_at,
+                committed_under: replica.members().view_version,
                 behind: replica.behind(&self.cx),
                 settled_below: Promised::NOTHING,
                 load: Vec::new(),

@@ -9,11 +9,13 @@ use crate::view::Change;
 
 impl Plan<'_> {
     /// A lone voter that comes back with an old disk asks the nodes that it knew then whether the root has grown. So before it
-    /// grows, the nodes that were there before a newcomer must have noted that one.
+    /// grows, the nodes that were there before a newcomer must have noted that one. A newcomer may be a node that was once
+    /// removed, so any node that has ever run may have been there before it.
     pub(super) fn root_may_move_to(&self, replicas: &[NodeId]) -> bool {
         let newest = replicas.iter().copied().max().unwrap_or(0);
+        let is_later = |node| node >= newest && self.view.registered_at(node).is_none();
         self.view.root.wanted.len() > 1
-            || self.view.staying().all(|node| node >= newest || self.presence(node) == Presence::Steady)
+            || self.view.staying().all(|node| is_later(node) || self.presence(node) == Presence::Steady)
     }
 
     pub(super) fn tend_root(&self) -> Option<Change> {

@@ -7,7 +7,8 @@ use crate::context::Context;
 use crate::disk::{Entry, Members, Position, Record};
 use crate::forcing::Survivor;
 use crate::identity::{Admission, first_term_of, generation};
-use crate::ids::Term;
+use crate::ids::{GroupId, Term};
+use crate::message::Account;
 
 impl Replica {
     /// Whether a peer in `term` has this replica's log, and not one that was given up. A later generation voids this replica.
@@ -15,6 +16,37 @@ impl Replica {
         let (ours, theirs) = (generation(self.term()), generation(term));
         self.obsolete |= theirs > ours && self.last().index > 0;
         theirs >= ours && !self.obsolete
+    }
+
+    /// The same for a peer that need not lead. It may have been forced on by an order that the root has not seen take effect,
+    /// and may yet withdraw. So it voids this replica only if a view as new as its own shows no such order.
+    pub(super) fn shares_history_with(&mut self, account: &Account, cx: &Context) -> bool {
+        let theirs = generation(account.term);
+        let is_in_doubt =
+            account.view_version > cx.view.version || cx.view.is_unconfirmed(self.group, theirs);
+        if theirs > generation(self.term())
+            && self.last().index > 0
+            && self.group != GroupId::Root
+            && is_in_doubt
+        {
+            return false;
+        }
+        self.shares_history(account.term)
+    }
+
+    /// Whether this replica could take a log of this term without giving up its own.
+    pub(super) fn may_follow(&self, term: Term) -> bool {
+        !self.obsolete && (generation(term) == generation(self.term()) || self.last().index == 0)
+    }
+
+    /// From a leader: commits an entry in spite of an order to force its home on, which shows the root that the order is needless.
+    pub(super) fn refute_force(&mut self, cx: &Context) {
+        if cx.view.order_against(self.group, self.term()).is_some()
+            && self.members.view_version < cx.view.ordered_at
+            && self.may_change_members()
+        {
+            self.append_members(self.members.clone(), cx);
+        }
     }
 
     /// Whether this is still the replica that the operator was shown, and as leaderless as it was then.
@@ -51,6 +83,7 @@ impl Replica {
             changed_at: at,
             admitted: vec![Admission { node: cx.me(), incarnation: self.incarnation, at }],
             history: cx.note.history.clone(),
+            view_version: cx.view.version,
         };
         let last = Position { term, index: at.index + 1 };
         let mut log = self.log().clone();

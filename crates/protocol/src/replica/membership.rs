@@ -51,6 +51,7 @@ impl Replica {
 
     pub(super) fn append_members(&mut self, mut members: Members, cx: &Context) {
         members.history.clone_from(&cx.note.history);
+        members.view_version = members.view_version.max(cx.view.version);
         let entry = entry(self.next_position(), &members);
         self.raft.raft.pending_conf_index = entry.at.index;
         self.pending_members = Some((entry.at.index, members));
@@ -69,7 +70,8 @@ impl Replica {
 
     fn next_members(&self, cx: &Context) -> Option<Members> {
         let wanted = cx.wanted(self.group);
-        let Members { mut voters, mut learners, mut admitted, history, .. } = self.members.clone();
+        let Members { mut voters, mut learners, mut admitted, history, view_version, .. } =
+            self.members.clone();
         if let Some(unwanted) = learners.iter().position(|node| !wanted.contains(node)) {
             learners.remove(unwanted);
         } else if let Some(&new) =
@@ -86,7 +88,7 @@ impl Replica {
             return None;
         }
         admitted.retain(|admission| voters.contains(&admission.node) || learners.contains(&admission.node));
-        Some(Members { voters, learners, changed_at: self.next_position(), admitted, history })
+        Some(Members { voters, learners, changed_at: self.next_position(), admitted, history, view_version })
     }
 
     /// Steps down, having told the followers what is committed.

@@ -467,6 +467,7 @@ impl Replica {
         self.advance_election(tick, cx);
         if tick && self.leading.is_some() {
             self.advance_membership(cx);
+            self.refute_force(cx);
         }
         self.admit_a_newcomer(cx);
         self.install_copy(cx);

@@ -77,6 +77,7 @@ fn absent_account(group: GroupId, candidacy: Option<Candidacy>, cx: &Context) ->
         changed_at,
         has_served: cx.has_served(group),
         nodes: cx.view.nodes.len() as u32,
+        leavers: cx.note.leavers.clone(),
         view_version: cx.view.version,
         registered_at: cx.registered_at,
         voted_in: candidacy.filter(agrees).map(|candidacy| candidacy.term),
@@ -168,7 +169,7 @@ impl Replica {
         let ReplicaBody::Probe { round, candidacy, .. } = probe.body else { return };
         let asker = (from, probe.from);
         if let Some(Candidacy { term, last }) = candidacy
-            && self.shares_history(term)
+            && self.may_follow(term)
             && term > self.term()
             && last >= self.offered_log(cx).max(self.last_change(cx))
             && (!self.has_live_leader(cx) || self.leader_hint() == Some(from))
@@ -210,7 +211,7 @@ impl Replica {
 
     pub(super) fn handle_account(&mut self, node: NodeId, round: u64, account: Account, cx: &mut Context) {
         // A replica from before the group was forced on is about to be dropped, and has nothing to offer.
-        if account.last.index > 0 && !self.shares_history(account.term) {
+        if account.last.index > 0 && !self.shares_history_with(&account, cx) {
             return;
         }
         self.recovery.told_of_change = self.recovery.told_of_change.max(account.changed_at);
@@ -287,7 +288,12 @@ impl Replica {
         }
         let told = self.recovery.answers.values().map(|answer| answer.account.nodes);
         let nodes = told.fold(cx.view.nodes.len() as NodeId, NodeId::max);
-        (0..nodes).filter(|&node| node != cx.me() && root.view().duty(node).stays()).collect()
+        // A node that this log has removed may have been added again since.
+        let noted =
+            self.recovery.answers.values().map(|answer| &answer.account.leavers).chain([&cx.note.leavers]);
+        let later: Vec<_> = noted.filter(|leavers| leavers.as_of > root.view().ordered_at).collect();
+        let stays = |node| root.view().duty(node).stays() || later.iter().any(|it| !it.nodes.contains(&node));
+        (0..nodes).filter(|&node| node != cx.me() && stays(node)).collect()
     }
 
     fn has_vote_of(&self, node: NodeId) -> bool {
@@ -324,14 +330,19 @@ impl Replica {
         best.is_some_and(|(&node, _)| node == cx.me())
     }
 
-    /// Whether some member will never vote in this campaign: it has restarted, or is in the term without having voted.
-    fn is_spoilt(&self, campaign: &Campaign, accounts: &Accounts) -> bool {
-        let will_not_vote = |(&node, &process): (&NodeId, &ProcessId)| {
-            self.recovery.answers.get(&node).is_some_and(|answer| answer.from.process != process)
-                || accounts.get(&node).is_some_and(|it| it.term >= campaign.term && !self.has_vote_of(node))
+    /// The terms that these nodes last told of. One that is no member has a term too, if it was once.
+    fn terms_of<'a>(&'a self, nodes: &'a [NodeId]) -> impl Iterator<Item = (NodeId, Term)> + 'a {
+        nodes.iter().filter_map(|node| Some((*node, self.recovery.answers.get(node)?.account.term)))
+    }
+
+    /// Whether some node will never vote in this campaign: it is a member that has restarted, or is in the term without having voted.
+    fn is_spoilt(&self, campaign: &Campaign, accounts: &Accounts, electors: &[NodeId]) -> bool {
+        let has_restarted = |(node, &process): (&NodeId, &ProcessId)| {
+            self.recovery.answers.get(node).is_some_and(|answer| answer.from.process != process)
         };
         self.term() != campaign.term
-            || campaign.processes.iter().any(will_not_vote)
+            || campaign.processes.iter().any(has_restarted)
+            || self.terms_of(electors).any(|(node, term)| term >= campaign.term && !self.has_vote_of(node))
             || accounts.len() != campaign.processes.len() + 1
     }
 
@@ -356,7 +367,9 @@ impl Replica {
         let has_disks = !has_served || configurations.iter().all(|it| has_enough_disks(it, &accounts));
         let is_current = self.last() >= self.last_change(cx);
         let is_needed = !can_elect(&accounts);
-        let highest_term = accounts.values().map(|account| account.term).max().unwrap_or(0);
+        let voters: Vec<NodeId> = accounts.keys().copied().filter(|&node| node != cx.me()).collect();
+        let electors = [voters.clone(), self.outsiders(cx)].concat();
+        let highest_term = self.terms_of(&electors).fold(self.term(), |highest, (_, term)| highest.max(term));
         let is_listed = cx.hosts(self.group).iter().all(|host| members.contains(host));
         self.recovery.is_lost = is_needed && !has_disks && (is_current || is_listed && cx.is_registered());
 
@@ -365,17 +378,20 @@ impl Replica {
             && is_current
             && self.is_best(&accounts, cx)
             && generation(highest_term) == generation(self.term());
-        if !may_lead || self.recovery.campaign.as_ref().is_some_and(|it| self.is_spoilt(it, &accounts)) {
+        if !may_lead
+            || self.recovery.campaign.as_ref().is_some_and(|it| self.is_spoilt(it, &accounts, &electors))
+        {
             self.recovery.campaign = None;
             return;
         }
-        let voters: Vec<NodeId> = accounts.keys().copied().filter(|&node| node != cx.me()).collect();
         if self.recovery.campaign.is_none() {
             self.stand(highest_term + 1, &voters, cx);
         }
-        if voters.iter().chain(&self.outsiders(cx)).all(|&node| self.has_vote_of(node)) {
-            // A home's candidate knows of every twin that a voter knows of. The root's has them in its log.
-            if self.group == GroupId::Root || accounts.values().all(|it| it.view_version <= cx.view.version) {
+        if electors.iter().all(|&node| self.has_vote_of(node)) {
+            // A home's candidate knows of every twin that a voter or its log knows of. The root's has them in its log.
+            let told = accounts.values().map(|account| account.view_version);
+            let newest_view = told.fold(self.latest_members().view_version, u64::max);
+            if self.group == GroupId::Root || newest_view <= cx.view.version {
                 self.win(&voters, cx);
             } else {
                 cx.awaiting_view = true;

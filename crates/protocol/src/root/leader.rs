@@ -16,6 +16,7 @@ use crate::activity::Activity;
 use crate::ceiling::Promised;
 use crate::context::Context;
 use crate::copies::{Voice, process_of};
+use crate::identity::generation;
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
 use crate::message::{
     Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
@@ -273,8 +274,22 @@ impl Leader {
         {
             self.propose(Change::Started { node, process, after });
         }
-        for Led { group, term, members, changed_at, behind, settled_below, load, given, strays } in report.led
-        {
+        for led in report.led {
+            let Led {
+                group,
+                term,
+                members,
+                changed_at,
+                committed_under,
+                behind,
+                settled_below,
+                load,
+                given,
+                strays,
+            } = led;
+            if state.view.is_withdrawn(group, generation(term)) {
+                continue;
+            }
             let settled_below = settled_below.time();
             load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
             for (slot, number, since) in given {
@@ -299,6 +314,11 @@ impl Leader {
                 self.propose(Change::Led { group, leader: node, term, members, changed_at });
             }
             if let GroupId::Home(home) = group {
+                if let Some(generation) = state.view.order_against(group, term)
+                    && committed_under >= state.view.ordered_at
+                {
+                    self.propose(Change::ForceWithdrawn { home, term, generation });
+                }
                 if state.view.history.generation() > 0 && settled_below > Time::ZERO {
                     self.strays.hear(home, strays);
                 }

@@ -2,11 +2,14 @@
 
 use holdfast_protocol::compute::Failure;
 use holdfast_protocol::disk::Position;
-use holdfast_protocol::identity::Note;
-use holdfast_protocol::message::{Grant, Mandate, ReplicaBody};
+use holdfast_protocol::forcing::Survivor;
+use holdfast_protocol::identity::{Note, generation};
+use holdfast_protocol::message::{Grant, Led, Mandate, ReplicaBody, RootReply, RootRequest};
 use holdfast_protocol::node::Ending;
+use holdfast_protocol::orders::Step;
 use holdfast_protocol::stamps::Tally;
 use holdfast_protocol::status::Standing;
+use holdfast_protocol::view::{Change, ViewUpdate};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
@@ -482,4 +485,162 @@ fn a_process_that_was_seen_further_on_than_it_is_starts_afresh() {
     world.expected_ending = Some(Ending::RolledBack);
     world.deliver(&letter);
     assert!(world.run_until(10 * MILLI, |world| !world.is_up(Peer::Node(1))));
+}
+
+/// Home 1 is on nodes 5 to 7. Node 5 is forced on while the others are cut off, and the root does not hear that it was.
+fn stage_an_unheard_force() -> World {
+    let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
+    write(&mut world, a, Y, 1);
+    let links = world.isolate(&[Peer::Node(6), Peer::Node(7)]);
+    let Some(5) = world.leader(GroupId::Home(1)) else { panic!("{}", world.describe()) };
+    world.run_for(2 * SECOND);
+    world.intercept(|letter| {
+        let is_forced = |led: &Led| generation(led.term) > 0;
+        matches!(&letter.message, Message::ToRoot(RootRequest::Report(it)) if it.led.iter().any(is_forced))
+    });
+    // The operator cannot reach the others either.
+    let status = world.node(5).unwrap().status(false);
+    let survivor = Survivor::new(&status, &status.replicas[0]);
+    let view = world.view().unwrap().clone();
+    world.order(&view, vec![Step::Force(1, survivor)]);
+    world.run_for(SECOND);
+    assert_eq!(standing(&world, GroupId::Home(1), 5), Some(Standing::Elected));
+    world.pause(Peer::Node(5));
+    world.mend(&links);
+    world.stop_intercepting();
+    world
+}
+
+#[test]
+fn a_force_that_failed_does_not_undo_what_the_home_has_done_since() {
+    for survivor_restarts in [false, true] {
+        let mut world = stage_an_unheard_force();
+        fresh_write(&mut world, Y, 2);
+        world.run_for(5 * SECOND);
+        if survivor_restarts {
+            kill(&mut world, [5]);
+            world.start(5);
+        } else {
+            // A replica that restarts probes the survivor before the root has told that of anything.
+            world.intercept(|letter| is_from_root_to(letter, 5));
+            world.resume(Peer::Node(5));
+            kill(&mut world, [6]);
+            world.start(6);
+            world.run_for(2 * SECOND);
+            world.stop_intercepting();
+        }
+        world.run_for(2 * SECOND);
+        await_whole(&mut world);
+        assert_eq!(fresh_read(&mut world, Y), Ok(2));
+    }
+}
+
+#[test]
+fn a_forced_root_wants_as_many_replicas_of_a_home_as_ever() {
+    let world = stage_an_unheard_force();
+    let mut view = world.view().unwrap().clone();
+    view.salvage([world.node(5).unwrap().status(false)].iter());
+    assert_eq!(view.homes[1].members, [5]);
+    assert_eq!(view.homes[1].wanted, [5, 6, 7]);
+}
+
+/// Node 7 has heard of neither replacement from the root, but its log admits both successors.
+#[test]
+fn two_twins_do_not_recover_with_a_log_that_admits_their_successors() {
+    let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
+    let is_of_home =
+        |letter: &Letter| matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(1));
+    write(&mut world, a, Y, 1);
+    world.intercept(|letter| is_from_root_to(letter, 7));
+    // Node 6 would learn of the first replacement, if it did not hang at the same time.
+    let disks = [5, 6].map(|node| (node, world.drive(node).disk.copy()));
+    disks.into_iter().for_each(|(node, disk)| world.replace_hung(node, disk));
+    start_all(&mut world, [5, 6]);
+    write(&mut world, a, Y, 1);
+    world.run_for(SECOND);
+    world.intercept(move |letter| {
+        is_from_root_to(letter, 7) || is_of_home(letter) && letter.to == Peer::Node(7)
+    });
+    write(&mut world, a, Y, 2);
+
+    // The twins cannot reach each other, or one would go on leading the other.
+    world.intercept(|letter| {
+        let are_twins = [letter.from, letter.to].iter().all(|end| [5, 6].map(Peer::Node).contains(end));
+        are_twins || (5..8).any(|node| is_from_root_to(letter, node))
+    });
+    [5, 6].into_iter().for_each(|node| world.swap_twins(node));
+    world.run_for(5 * SECOND);
+    [5, 6].into_iter().for_each(|node| world.swap_twins(node));
+    world.stop_intercepting();
+    world.run_for(2 * SECOND);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), Ok(2));
+}
+
+/// Two of four nodes are removed, which leaves the root on node 0 alone.
+fn stage_a_shrunk_root(leaving: [NodeId; 2]) -> (World, Peer) {
+    let (mut world, a, _) = stage_with(Setup::new(4, 2, 2));
+    resize(&mut world, 0, &leaving);
+    await_removal(&mut world, &leaving);
+    world.run_for(3 * SECOND);
+    await_whole(&mut world);
+    assert_eq!(world.view().unwrap().root.members, [0]);
+    (world, a)
+}
+
+#[test]
+fn a_root_that_has_grown_back_onto_removed_nodes_is_not_revived_by_its_lone_disk() {
+    for hears_the_order in [false, true] {
+        let (mut world, _) = stage_a_shrunk_root([1, 2]);
+        // The removals reach the disk as committed with a later entry.
+        world.attach();
+        world.run_for(SECOND);
+        let old = world.drive(0).disk.copy();
+        let view = world.view().unwrap().clone();
+        world.intercept(move |letter| {
+            let Message::FromRoot(RootReply::Pulse(pulse)) = &letter.message else { return false };
+            letter.to == Peer::Node(3)
+                && match &pulse.view {
+                    ViewUpdate::Changes { changes, .. } if hears_the_order => {
+                        changes.iter().any(|it| matches!(it, Change::Wanted { group: GroupId::Root, .. }))
+                    }
+                    _ => true,
+                }
+        });
+        world.order(&view, view.resize(2, &view.nodes[1..3], &[]).unwrap());
+        world.run_for(8 * SECOND);
+        if world.view().unwrap().root.members == [0] {
+            assert!(!hears_the_order, "the root has not grown\n{}", world.describe());
+            continue;
+        }
+
+        kill(&mut world, [0]);
+        give_disk(&mut world, 0, old);
+        let links = world.isolate(&[Peer::Node(1), Peer::Node(2)]);
+        world.start(0);
+        let leads = |world: &World| standing(world, GroupId::Root, 0).is_some_and(Standing::is_confirmed);
+        assert!(!world.run_until(3 * SECOND, leads), "there are two roots");
+        world.mend(&links);
+        world.stop_intercepting();
+        await_whole(&mut world);
+    }
+}
+
+#[test]
+fn a_lone_root_stands_again_if_a_former_member_has_forgotten_its_vote() {
+    let (mut world, a) = stage_a_shrunk_root([2, 3]);
+    let is_vote = |letter: &Letter| {
+        let Message::Replica(it) = &letter.message else { return false };
+        it.group == GroupId::Root
+            && matches!(&it.body, ReplicaBody::Account { account, .. } if account.voted_in.is_some())
+    };
+    world.intercept(is_vote);
+    kill(&mut world, [0]);
+    world.start(0);
+    assert!(world.run_until_sent(SECOND, is_vote).is_some());
+    kill(&mut world, [1]);
+    world.stop_intercepting();
+    world.start(1);
+    await_whole(&mut world);
+    write(&mut world, a, X, 1);
 }
