@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::cells::Grid;
 use crate::context::Context;
+use crate::disk::Position;
 use crate::ids::{GroupId, NodeId};
 use crate::message::BEAT_INTERVAL;
 use crate::orders::{Duty, Step};
@@ -40,6 +41,8 @@ pub(super) struct Steward {
     health: BTreeMap<GroupId, Health>,
     /// The last order, and when this leader first saw it.
     ordered: (u64, Now),
+    /// The root's last change of members, and the version at which this leader first saw it.
+    root_changed: (Position, u64),
 }
 
 impl Steward {
@@ -54,6 +57,7 @@ impl Steward {
             view_versions: BTreeMap::new(),
             health: BTreeMap::new(),
             ordered: (0, cx.now),
+            root_changed: (Position::default(), 0),
         }
     }
 
@@ -97,8 +101,14 @@ impl Steward {
         if self.ordered.0 != view.ordered_at {
             self.ordered = (view.ordered_at, cx.now);
         }
+        if self.root_changed.0 != view.root.changed_at {
+            self.root_changed = (view.root.changed_at, view.version);
+        }
+        // A former voter that has not noted that the root is down to one could stand with that one's old disk, and ask nobody else.
+        let is_lone = view.root.wanted.len() == 1;
+        let must_note = view.ordered_at.max(if is_lone { self.root_changed.1 } else { 0 });
         let presence = |node| match self.view_versions.get(&node) {
-            Some(&version) if version >= view.ordered_at => self.presence(node, cx),
+            Some(&version) if version >= must_note => self.presence(node, cx),
             _ => self.presence(node, cx).min(Presence::Up),
         };
         let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(presence).collect();

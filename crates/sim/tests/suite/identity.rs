@@ -1,5 +1,7 @@
 //! Twins, histories and `force`: each clause of `docs/recovery.md`, staged.
 
+use std::collections::BTreeSet;
+
 use holdfast_protocol::compute::Failure;
 use holdfast_protocol::disk::Position;
 use holdfast_protocol::forcing::Survivor;
@@ -643,4 +645,36 @@ fn a_lone_root_stands_again_if_a_former_member_has_forgotten_its_vote() {
     world.start(1);
     await_whole(&mut world);
     write(&mut world, a, X, 1);
+}
+
+/// The root goes from nodes 0 to 2 to node 0 alone. Node 2 notes the order that lets it grow again, but not its own demotion.
+#[test]
+fn a_root_that_shrank_and_grew_is_not_revived_by_the_last_voter_to_leave() {
+    let (mut world, ..) = stage_with(Setup::new(3, 2, 2));
+    let old = world.drive(0).disk.copy();
+    let mut changes = BTreeSet::new();
+    world.intercept(move |letter| {
+        let is_cut_off = changes.len() == 3;
+        if let (Peer::Node(2), Message::Replica(it)) = (letter.to, &letter.message)
+            && let (GroupId::Root, ReplicaBody::Raft(raft), false) = (it.group, &it.body, is_cut_off)
+        {
+            changes.extend(raft.entries.iter().filter(|entry| entry.reconfigures).map(|entry| entry.at));
+        }
+        is_cut_off && letter.to == Peer::Node(2)
+    });
+    resize(&mut world, 0, &[1]);
+    assert!(world.run_until(SECOND, |world| world.view().unwrap().root.wanted == [0]));
+    resize(&mut world, 2, &[]);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.view().unwrap().root.members, [0], "nodes 0 and 2 could elect a second root");
+    world.stop_intercepting();
+    let has_grown = |world: &World| world.view().unwrap().root.members.len() == 3 && world.is_whole();
+    assert!(world.run_until(20 * SECOND, has_grown), "{}", world.describe());
+
+    kill(&mut world, [0]);
+    give_disk(&mut world, 0, old);
+    world.isolate(&[Peer::Node(0), Peer::Node(2)]);
+    world.start(0);
+    let leads = |world: &World| standing(world, GroupId::Root, 0).is_some_and(Standing::is_confirmed);
+    assert!(!world.run_until(5 * SECOND, leads), "there are two roots\n{}", world.describe());
 }
