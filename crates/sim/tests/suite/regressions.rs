@@ -215,6 +215,25 @@ fn a_new_group_elects_its_first_choice_though_the_first_election_fails() {
     assert!(world.has_preferred_leaders());
 }
 
+/// A vote that is merely lost is asked for again in the same election. A voter's restart spoils the election.
+#[test]
+fn a_new_group_elects_its_first_choice_though_a_voter_restarts_in_the_first_election() {
+    let mut world = World::new(Setup::new(3, 1, 3), 1);
+    let is_vote = |letter: &Letter| {
+        let Message::Replica(it) = &letter.message else { return false };
+        (it.group, letter.from) == (GroupId::Home(0), Peer::Node(1))
+            && matches!(&it.body, ReplicaBody::Account { account, .. } if account.voted_in.is_some())
+    };
+    world.intercept(is_vote);
+    assert!(world.run_until_sent(SECOND, is_vote).is_some());
+    world.kill(Peer::Node(1), Death::Killed);
+    world.stop_intercepting();
+    world.start(1);
+    await_whole(&mut world);
+    assert!(world.has_preferred_leaders());
+    assert!(status_of(&world, 0).term > 1);
+}
+
 #[test]
 fn a_replica_with_a_damaged_log_has_not_caught_up_until_its_disk_can_be_read_again() {
     // Its repair takes a while, or first fails for lack of room.
