@@ -67,6 +67,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [operators-mistakes](operators-mistakes.md): twins, wrong starts and removed nodes, on real processes
 - [after-effects](after-effects.md): those that needed a removed node, or moved slots, to come first
 - [bugs-review](bugs-review.md): a review of the server side
+- [bugs-review-2](bugs-review-2.md): a second round of reviews, by area
 - [bugs-real-machines](bugs-real-machines.md): runs on many machines
 - [bugs-storage](bugs-storage.md), [bugs-compute](bugs-compute.md), [bugs-interface](bugs-interface.md): the tests of storage, of sections, and of C and C++
 - [bugs-guests-and-limits](bugs-guests-and-limits.md): a reading of the C and Rust interfaces, and of every fixed limit
