@@ -2,7 +2,7 @@
 
 use holdfast_protocol::disk::Members;
 use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::status::{NodeStatus, ReplicaStatus, Standing};
+use holdfast_protocol::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
 use holdfast_protocol::view::{Change, ComputeView};
 use holdfast_protocol::{GroupId, Layout, NodeId, View};
 
@@ -143,4 +143,25 @@ fn a_thousand_nodes_without_a_root_fit_on_a_screen() {
         "{text}"
     );
     assert!(text.lines().count() <= 40, "{text}");
+}
+
+#[test]
+fn damage_and_differences_are_never_called_healthy() {
+    let mut scene = Scene::new(3, 3, 1);
+    scene.of_home_0(0).comparisons.is_disputed = true;
+    assert!(scene.status().verdict().starts_with("DISPUTED") && !scene.status().healthy);
+
+    let mut scene = Scene::new(3, 3, 1);
+    scene.of_home_0(2).repair = Some(RepairStatus { lost_pages: 3, missing_entries: 4 });
+    let status = scene.status();
+    assert!(
+        status.to_string().contains("node 2 is damaged, and seeks 3 pages and 4 log entries")
+            && !status.healthy
+    );
+
+    let mut scene = Scene::new(3, 3, 1);
+    let Answer::Status(node) = &mut scene.survey.answers[1] else { unreachable!() };
+    node.scrub.unhealed = 1;
+    let status = scene.status();
+    assert!(status.to_string().contains("its disk has damage") && !status.healthy);
 }

@@ -143,26 +143,33 @@ impl Trial<'_, '_> {
 
     /// All nodes restart, and from some point on their disks refuse every read. When that passes, nobody restarts them again.
     pub(super) fn read_errors(&mut self) -> Result<()> {
-        let nodes = self.lab.nodes();
         self.strike(&self.lab.hosts());
         self.with_outage(None, |trial| {
-            trial.lab.kill(&nodes)?;
-            for &node in &nodes {
-                let good_bytes = trial.rng.random_range(0..1 << 22);
-                let knobs =
-                    [(Knob::AffectedCalls, 0), (Knob::GoodReadBytes, good_bytes), (Knob::FailingReads, 1)];
-                knobs.into_iter().try_for_each(|(knob, value)| trial.lab.shim(node).set(knob, value))?;
+            // Once while the start looks for the log's end, and once later.
+            for good_bytes in [trial.rng.random_range(0..1 << 19), trial.rng.random_range(1 << 19..1 << 22)] {
+                trial.restart_with_read_errors(good_bytes)?;
+                trial.lab.await_whole(|_| true)?;
             }
-            trial.restart(&nodes)?;
-            trial.hold(A_WHILE)?;
-            let mut refused = 0;
-            for &node in &nodes {
-                trial.lab.shim(node).set(Knob::FailingReads, 0)?;
-                refused += trial.lab.shim(node).get(Knob::AffectedCalls)?;
-            }
-            trial.require_effect(refused as u64, "reads refused");
             Ok(())
         })
+    }
+
+    fn restart_with_read_errors(&mut self, good_bytes: i64) -> Result<()> {
+        let nodes = self.lab.nodes();
+        self.lab.kill(&nodes)?;
+        let knobs = [(Knob::AffectedCalls, 0), (Knob::GoodReadBytes, good_bytes), (Knob::FailingReads, 1)];
+        for &node in &nodes {
+            knobs.into_iter().try_for_each(|(knob, value)| self.lab.shim(node).set(knob, value))?;
+        }
+        self.restart(&nodes)?;
+        self.hold(A_WHILE)?;
+        let mut refused = 0;
+        for &node in &nodes {
+            self.lab.shim(node).set(Knob::FailingReads, 0)?;
+            refused += self.lab.shim(node).get(Knob::AffectedCalls)?;
+        }
+        self.require_effect(refused as u64, "reads refused");
+        Ok(())
     }
 
     /// Copies a running node's disk, and then lets the same life of the node acknowledge more.

@@ -138,3 +138,42 @@ fn hash_of(value: &impl serde::Serialize) -> u64 {
     encode(value, &mut bytes);
     xxh3_64(&bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::home::state::{Command, Yes};
+    use crate::ids::TryKey;
+    use crate::message::Participants;
+    use crate::ops::OpsBuilder;
+    use crate::time::Time;
+
+    const KEY: TryKey = TryKey { epoch: 1, order: 1, tag: 0 };
+    const DECISION: Decision = Decision::Commit(Time(5));
+
+    /// A try is prepared that adds 1 to pages 0 and 1.
+    fn state(is_enacted: bool) -> State {
+        let mut ops = OpsBuilder::default();
+        (0..2).for_each(|page| ops.push(Op::Add { page, start: 0, delta: 1 }));
+        let ops = ops.finish();
+        let mut state = State::new(0, 1);
+        if is_enacted {
+            state.enact(ops.borrowed(), Time(5));
+        }
+        let participants = Participants::from_iter([]);
+        state.keep(Yes { key: KEY, proposal: Time(5), participants, witness: None, report: None, ops });
+        state.prepared.get_mut(&KEY).unwrap().enacted = is_enacted.then_some(DECISION);
+        state
+    }
+
+    #[test]
+    fn a_decision_that_one_side_has_enacted_early_counts_once_in_every_page() {
+        for (here, there) in [(false, true), (true, false), (true, true)] {
+            let mut ours = state(here);
+            assert_eq!(ours.digest(0), state(there).digest(0));
+            ours.take_pages(&mut state(there), &[1]);
+            ours.apply(<Command>::Decide(KEY, DECISION));
+            assert_eq!([0, 1].map(|page| ours.pages.read(Extent::whole(page))[0]), [1, 1]);
+        }
+    }
+}

@@ -3,7 +3,7 @@
 //! The tests know nothing of the disk's format. They find what to damage by the data's own bytes.
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::message::ReplicaBody;
+use holdfast_protocol::message::{RepairMessage, ReplicaBody};
 use holdfast_protocol::space::PAGE_BYTES;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
@@ -177,6 +177,35 @@ fn checkpoints_of_different_ages_with_different_bad_pages_mend_each_other() {
     assert_eq!(scene.kept(0), kept, "a node that is alone gives nothing up");
     assert_eq!(scene.replica(0).repair.map(|it| it.lost_pages), Some(2));
     start_all(&mut scene.world, [1, 2]);
+    scene.assert_all_served();
+}
+
+/// A page that a stream lacks is a page of zeros, so a stream must never go on from where another left off.
+#[test]
+fn a_fetch_that_is_repeated_after_its_source_was_mended_gets_every_page() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    (0..2).for_each(|node| scene.checkpoint(node));
+    lose_all_power(&mut scene.world);
+    (0..4).for_each(|page| scene.flip(0, "checkpoint", first + page));
+    scene.flip(1, "checkpoint", first + 6);
+    // Node 2 is silent, node 0 gets no part, and node 1 gets none before it has sent one.
+    let mut has_lent = false;
+    scene.world.intercept(move |letter| {
+        let Message::Replica(message) = &letter.message else { return false };
+        let is_part = matches!(message.body, ReplicaBody::Repair(RepairMessage::Part { .. }));
+        has_lent |= is_part && letter.from == Peer::Node(1);
+        (message.group == HOME && letter.from == Peer::Node(2))
+            || (is_part && (letter.to == Peer::Node(0) || !has_lent))
+    });
+    scene.restart_all();
+    assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 1).repair.is_none()));
+    assert!(scene.world.stop_intercepting().iter().any(|letter| letter.from == Peer::Node(1)));
+    scene.world.intercept(|letter| {
+        letter.from == Peer::Node(2) && matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+    });
+    assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 0).repair.is_none()));
+    scene.world.stop_intercepting();
     scene.assert_all_served();
 }
 

@@ -1,0 +1,72 @@
+# Repair by block
+
+**The problem.** A start that met one bad bit threw the whole checkpoint away, or the log from there on, before any peer had answered. With one bit on each
+of three disks, every page was whole on two of them and the home was gone. A read error passed for the log's end: all three nodes came up `HEALTHY` with under 60
+of 300 commits. [docs/repair.md](../docs/repair.md) says what happens now.
+
+**Why it was missed.** Every test took "damaged" for a kind of "empty": the simulator and the chaos lab spoiled one disk at a time, and then a copy from the leader
+cures anything. The storage tests demanded only that damage be *reported*. The disk in memory could not fail a read at all, so the code for that had
+never run under a test. And nothing read a file between two starts, so damage could pile up for as long as a node stayed up.
+
+## Knowing what is lost
+"Protocol-aware recovery" (Alagappan and others, 2018) stores each entry's name away from the entry, and has all replicas take identical snapshots, so that
+chunks can be swapped. The first idea carries over. The second does not: our nodes checkpoint when their own log is long, and a checkpoint is a stream with patches.
+The options below were weighed on paper.
+
+| for the log | trouble |
+|---|---|
+| Each frame names the records of the one before | Two bad frames in a row, or a missing segment, and nothing is known. |
+| Peers say what was committed | It does not tell what this replica had *acknowledged*, so it could never count as whole. |
+| **Each frame begins with the catalogue**: for each group the base, the hard state, and the first index of each term | Some tens of bytes a group in each flush, often within the padding. |
+
+Any one later frame now describes every hole before it, and a damaged catalogue or base stopped being a case of its own. A frame holds several groups' entries, and
+replicas' frames overlap in part, so each entry got a checksum too. The frame's checksum covers only its cells' headers, so no byte is hashed twice.
+
+| for checkpoints | trouble |
+|---|---|
+| Identical checkpoints on all replicas | All would write at the same moment, and need a copy of the state that stands still. |
+| Parity within the file | It mends small damage alone, and nothing larger, whatever the peers have. |
+| Give up a whole chunk | A chunk of patches touches thousands of pages, so three such losses would overlap. |
+| A hash of each page as of the end | It needs a step that grows with the data, or work on every write. |
+| **A table for each chunk, at the file's end:** a checksum for each run of about 1 KiB, and the pages that it is about | A second hash of each byte, on the checkpoint's thread. |
+
+The books (prepared tries, outcomes) exist as of that entry on no other disk, and without them the log cannot be applied. So they are simply written twice.
+
+## Pages from another point in the log
+No command lets one page decide anything about another. So a state with wrong pages can apply the log, and a state with *only* the wanted pages can too. A peer sends
+those with its books, and whichever side is behind applies entries until they are level. The peer need not cooperate beyond that, which matters when it is whole, far behind, and
+waiting in Raft. One trap: a leader enacts decisions ahead of the log, so two states at the same entry can differ. Each side first enacts what the other has.
+
+## Read errors
+Refusing to start was the simplest answer, but a group that has restarted needs all its members, so one bad sector would call for an operator. Writing nothing until
+the errors pass fails too, as soon as one group on the node can go on and another cannot. Hence a new log behind the old one, which each start reads again.
+
+## The last frame
+A rotten last frame and a torn one look alike, and the paper blocks when a majority is in that doubt. Here that would be after many an ordinary power loss. So the mark that
+proves the frame now follows after 5 ms of quiet, unflushed, where it used to take a second. And a damaged replica holds back its vote until it has mended what it can.
+Otherwise a disk that has lost its last frame and one that lagged would outvote it, and drop an entry that it still has.
+
+## Comparing replicas
+A hash that every write keeps up would tax the main job, and differs anyway while a leader is ahead of its log. A command in the log would make an idle cluster flush for ever.
+So the leader names an entry in a message, and each voter hashes 256 pages when it gets there, leaving out those that prepared tries write.
+At first those were messages of their own. The test of hand-overs under packet loss then counted 37 elections where it allows 36, and it passed again once they rode on Raft's messages.
+
+## What the simulator found
+`--rot` stops all nodes, and damages their disks for as long as each page and entry stays intact on some voter. The cluster must then become whole with no help. It failed 5 of its first 1,000 seeds,
+and with those causes mended, 20 of the next 7,800:
+
+- **A wrong page,** in one seed. A peer was mended while it lent pages, the request was repeated, and the new stream had the name of a half-read old one. A page that a stream lacks is
+  a page of zeros. Now the lender names each opening, and the borrower takes parts of one opening only.
+- The reader of entries gave up on meeting a later entry than it sought. But a base's frame can hold an entry before the base, and earlier ones restated after it.
+- A replica whose peer's pages were ahead of it, across entries that had been trimmed, never thought of taking the whole state.
+- A node that could read nothing started no replica of the root, so none was stranded, and it never read its disk again.
+- Nothing checked the mark of an idle log. If its block went bad, the next start would have found the log's end unknown.
+- One was the simulator's own: a disk that loses its last frame may go back to an earlier base, and then needs entries that it did not need before.
+
+A staged test found one more: the scrubber spared a group whose records ended before the damage, though its next record would lie behind it.
+
+## Cost
+`bench rewrite` on three local nodes, with 128 MiB and 128 threads, three runs of 10 s each in turn, on a machine that was busy with other work. The nodes' CPU for each section was 97, 90 and 88 us
+before, and 90, 94 and 87 us after. So no cost shows, but a few percent could hide in that noise.
+
+To see that the tests can fail, twelve rules were removed one at a time. The staged tests noticed all but one, the early enactment above, and 500 seeds missed that too. It has a unit test now.
