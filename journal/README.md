@@ -57,6 +57,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [model-recovery](model-recovery.md): checking recovery and changes of members, with old, empty and twin disks
 - [simulator](simulator.md): a simulator that runs the real code
 - [oracle](oracle.md): checking every claim about time, and the wider storms
+- [mutants](mutants.md): taking each check out, to see whether a test notices
 - [checker](checker.md): checking millions of sections for one order
 - [bench-verification](bench-verification.md): showing that each update is there exactly once
 - [bench-peers](bench-peers.md): making the peers fast

@@ -1,0 +1,79 @@
+# Would a test notice if this check were gone?
+
+**The problem.** A review took single safety checks out of the code by hand, and three were missed by every test of the simulator:
+
+| the check | what it prevents | why no test saw it |
+|---|---|---|
+| A follower reports only a yes of its own term | Figure 8 of the Raft paper: a commit returns, and is then overwritten | It needs three elections in order, and an append cut off before the leader's own entry. |
+| A leader does not say "aborted" of a try that names a later term | A deposed leader denies its successor's yes, and half a commit is undone | It needs a sleeper that wakes into an inquiry, and answers first. |
+| A new home refuses a read from before the move | A stale read is validated | Pages carry their times when they move, so the ordinary check nearly always refuses too. |
+
+Each now has a staged test (`tests/suite/rules.rs`) and a planted bug. Our first test of the third "caught" its bug for the wrong reason: the try was still refused, by
+the ordinary check, and only the error differed. Asked for any refusal, it passed with the bug in. It bites only once the page has been emptied, its record swept away, and the slot moved by a
+try's newest map. So look at how a test fails, and not only that it does.
+
+**Seeds stood in for traps.** The test of the planted bugs tried a bug's trap and then 500 seeds, so a trap that no longer staged anything would have gone unnoticed. None had
+yet. But five bugs had no trap at all. Each has one now, the fallback is gone, and a new planted bug does not compile without its test.
+
+Twenty planted bugs are twenty mistakes that we had thought of. The rest needs a machine.
+
+## The tool
+
+1. *`cargo-mutants`.* We listed its mutants, 687 for the commit code, and did not run them. It builds once for each, which takes about half a minute here, or six hours before
+   any test has run. And its mutants are not the mistakes in question. It turns `a || b` into `a && b`, which breaks both checks and is noticed at once, where the dangerous
+   change drops `b` alone. It leaves out no single statement and takes no `max` away. None of its mutants in `check_lines` or `testify` is the check above, simply gone.
+2. *Its list, compiled into one build.* It gives the place of an operator and not of the operands, so we would have had to parse the code anyway.
+3. **Chosen: a small tool of our own** (`crates/mutants`, run by `scripts/mutants FILE...`). It forces each condition, drops each operand of `&&` and `||`, leaves out each statement, moves each
+   bound by one, and takes either side of each `min` and `max`. All mutants are in one build, chosen by a variable ("mutant schemata": Untch, Offutt and Harrold, 1993). Every test and
+   seed first runs once and notes which mutants would have changed a value. The simulator is deterministic, so no other mutant need meet that test. Of the first 414 survivors, 75 had to meet none.
+
+The golden trace does not count, since it fails on any change. Nor do the tests on real processes, which are slow and do not repeat. A mutant meets at most 40 seeds
+unless asked otherwise, so "survived" says less than "passes `make test`". We took that as the better demand: a rule that only one seed in a thousand guards is lost when the seeds shift.
+
+A survivor costs about 8 s of a core, and most others a fraction of one. The first run took 12 minutes on six cores. With the harmless ones listed, all of the commit and move code
+takes 4 to 7 minutes on six cores of a crowded machine, and 17 to 25 minutes of CPU.
+
+## What it found
+
+| | mutants | caught | of those, by seeds alone | harmless | left |
+|---|---|---|---|---|---|
+| commit code, at first | 916 | 502 | 78 | | 414 |
+| `moves.rs`, at first | 217 | 114 | | | 103 |
+| both, at the end | 1,264 | 993 | 33 | 271 | 0 |
+
+The code grew in between. It is `home/leader/{mod,commits,settle,second_look,strangers,unapplied,acks,moves}.rs`, `home/{locks,outcomes,state,follower,custody,tenure}.rs`,
+`compute/coordinator/{commits,acks}.rs` and `compute/attempt/{committing,confirming}.rs`. Four more mutants did not compile.
+
+**Survivors that give wrong answers.** Each has a test now, in `tests/suite/{tries,votes,leaders,shipments}.rs` or beside its code.
+
+- One follower's report, repeated, counted as a quorum. A report named the old voters behind a change of members.
+- A late pulse, or an arriving slot, set a home's clock back. A new home proposed a time before the cut, or the cut lay before the last commit.
+- A try that had failed committed all the same, or one committed twice.
+- A home that was not the witness told an outcome. An abort that was not logged yet was told as a commit. A dropped ledger was begun anew, and denied its commits.
+- A yes was followed by a no, once the epoch had been pruned.
+- A slot that was logged as given took writes again when another arrived. A shipment that started over skipped its first parts. A slot that came back kept its old pages. A
+  zero wiped a slot that had arrived after its prepare.
+- A leader lost count of which commands an entry held, when one was full. No seed had ever filled an entry.
+
+**Survivors that stop progress, or leak.** A forced home never settled a try that the others had forgotten. A commit with no stamp never timed out. A blind write could lose for ever. Claims refused nobody.
+Commits were never forgotten, epochs never aged, and a slot's pages were never freed.
+
+**Why so many were missed.**
+
+- *Fallbacks hide missing steps.* A leader that never voted passed: followers reported, or the witness was asked. So did one that never woke a waiting read. The tests in `leaders.rs` take the fallback away.
+- *Seeds run well-behaved programs with small tries for a few seconds.* They never commit a failed try, fill an entry, or look at what is left behind.
+- *Two tests could not fail.* The one of a decision at an impossible time did not notice that check's removal, probably because its reader had the page cached. The one of a
+  program that sends what only nodes may send stopped noticing when a second check was put behind the first.
+
+**Faults in the code itself,** found while writing the tests. A leader worked out lines from a prepare's ops before it had checked them, which overflows on a malformed one, and stops a build that has overflow checks. A large try
+that ran out of time waiting for room blamed the root, if its stamp had just grown old. A waiting try updated a time with itself, which was dead code.
+
+**The harmless ones** are in `crates/mutants/harmless.txt`, each under its reason: 90 are equivalent, 13 are checked twice, and 168 cost only time. Those are judgements from reading. We sorted
+them by pattern and then read the result, which was needed: the patterns had taken in five mutants that matter. Trying 100 of the listed ones again
+(`--harmless`; we stopped before the end) showed four more that a test catches, and those are off the list. So it deserves a second reader. None has met all the seeds of `make test`.
+
+## Our wrong guesses
+
+- We expected a few dozen survivors. It was 45%.
+- We resumed from run to run, skipping what had been caught. A fresh run then had 18 new survivors, mostly because other changes had led their seed or test past them. Seven of them could give wrong answers.
+  The mutants that only seeds catch today can come back in the same way; `--seeds 0` lists them.
