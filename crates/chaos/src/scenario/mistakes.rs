@@ -160,8 +160,13 @@ impl Trial<'_, '_> {
         self.lab.kill(&[node])?;
         disk::unmount(&dir)?;
         disk::copy(&former_disk(self.lab, node), &dir)?;
+        let log = self.lab.log(node);
+        let refusals = || anyhow::Ok(fs::read_to_string(&log)?.matches("another history").count());
+        let before = refusals()?;
         self.restart(&[node])?;
         self.hold(A_WHILE)?;
+        poll(PATIENCE, || Ok((refusals()? > before).then_some(())))?
+            .with_context(|| format!("{node} talks to nodes of another history"))?;
         self.lab.await_status(&format!("refusing {node}"), |status| {
             let problem = status.node(id(node)).and_then(|node| node.problem.as_ref());
             problem.is_some_and(|words| words.contains("another history"))
