@@ -43,3 +43,12 @@ could tie; it now prefers one that accounts for the file.
 A program that has only the first file still cannot tell. Nothing that it or those nodes can reach knows better.
 
 *Why it was missed.* The documents said "do not do that", and the tests obeyed.
+
+## Can they fail?
+Each test was run with its check taken out. Two passed all the same: the second `force`, and `other-history`. Both asked only `status`, which sets
+a foreign node aside by itself, and a live leader kept the intruder from winning. They now also require that the nodes refuse each other.
+
+Without the look at the node's address, a mistyped `--id` took a running node's place from the wrong machine, and sections failed for as long as it ran.
+That look gave up after half a second, which a busy node can take. It now waits up to five, once something there has taken the connection.
+
+One run of all 49 faults then passed: 1,947,393 sections, the slowest 1.11 s, in a debug build on a busy machine.
