@@ -18,3 +18,18 @@ For the first we tried nothing simpler, since each simpler rule loses data on pa
 one that may have lost its majority. Voiding the old replicas at the order drops them for a survivor that may never obey.
 
 Left as it is: a forced *root* that falls silent before anybody hears of it takes over whenever it returns. Nobody stands above the root to withdraw that order.
+
+## Outcomes, copies and restores
+The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A witness that was forced on said "it did not commit" of a try that had returned `HF_OK`,** and whose writes stood at another home. | No test asked about a try from before a `force`. | The view keeps the next epoch at each home's last force. For earlier epochs that witness says "forgotten" in place of "no". |
+| **A forced root called a restore unfinished that had ended long ago.** Running it again, as `status` advises, zeroed everything that was committed since. And the other way round, it opened a half-restored cluster. | `salvage` took the newest view in any node's memory, and no test restarted the nodes first. Only the second direction was known. | Every node notes the mark on its disk, with its version, and `force` takes the latest. A restore also notes in the space that it has written everything, so a later run only opens the cluster, whatever the root says. |
+| A try that never reached its witness became "forgotten" for a live owner, after a day and 16,384 epochs. | It was known, and taken for the price of bounded memory. | [Every bound is kept](outcomes-in-doubt.md#what-cannot-be-had), packed. |
+| The commit model no longer forgot an undecided try, which a copy's acknowledgement can bring about. | Acknowledgements and copies were built at the same time. | A scope with `copies` forgets at any time, as the model did before. It holds. |
+
+Letting the owner read "forgotten" as "no" would have needed no memory. But a snapshot that is resumed with a prepare under way looks just like an owner that was paused, and its try may have committed.
+
+Left as they are: a forced root still opens a half-restored cluster if no node that answers has heard of the restore. And 16 MiB in single bytes, each on a page of its own, pack into
+160 MiB, so such a try would have to reach a home in several messages.

@@ -31,5 +31,6 @@ the same set as it was 150 s ago. The witness forgets the older set at once, and
 
 ## What cannot be had
 A program sends a prepare, which is lost, and is cut off. To the witness that is a program that died idle. To answer "no" a year later, and "forgotten" to the same program's
-earlier commits, it must keep one number for the epoch. So either memory grows with every program that ever ran, or some such try is forgotten, or the witness guesses. We keep the number for the last 16,384 epochs whose day is
-over. A ledger with a gap or an unacknowledged commit is never dropped, so a try that *committed* is always found.
+earlier commits, it must keep one number for the epoch. So either memory grows with every program that ever ran, or some such try is forgotten, or the witness guesses. At first we kept the number for the last 16,384 epochs whose day was
+over. But that breaks the interface's promise, "however long the outage", so now memory grows. The numbers are packed in blocks of 256 epochs: 20,000 epochs of one try each take under 3 bytes apiece.
+A million runs of programs thus cost each witness that they used about 3 MB, for good. The runs that detach cleanly would need nothing, if the witness could learn which those are; that is not built.

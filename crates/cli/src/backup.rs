@@ -148,8 +148,14 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
     close(&mut operator, &turn, summary.checksum)?;
-    restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
+    let has_written = restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;
+    if !has_written {
+        return crate::print(&format!(
+            "Restored {from} already: an earlier run wrote it all, so this one only opened the cluster. Whatever was \
+             committed since stays, and whatever `holdfast force` gave up since stays lost.\n"
+        ));
+    }
     crate::print(&format!("Restored {from} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
 }
 

@@ -145,7 +145,7 @@ impl fmt::Display for Remains {
             (GroupId::Root, _) => write!(
                 f,
                 "{group}: goes on from node {node}, at log entry {entry}. It learns where the homes are from the \
-                 nodes that answer, and no home's data is touched. It may forget orders, and that a restore was cut short."
+                 nodes that answer, and no home's data is touched. It may forget orders, and a restore that none of them heard of."
             )?,
             (_, 0) => write!(
                 f,

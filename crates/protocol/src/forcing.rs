@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::Position;
 use crate::identity::{ProcessId, generation};
-use crate::ids::{GroupId, HomeId, NodeId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Term};
 use crate::layout::NodeInfo;
+use crate::message::Outcome;
 use crate::orders::{Order, Step};
 use crate::status::{NodeStatus, ReplicaStatus};
 use crate::view::View;
@@ -47,6 +48,8 @@ pub struct Forcing {
     withdrawn: BTreeMap<HomeId, u64>,
     /// How many orders have taken effect. A program that attached before one of them may hold what was given up, and is refused for good.
     pub losses: u64,
+    /// For each home that was forced on, the next epoch at the time. It may have lost the commits of any earlier one.
+    lost_below: BTreeMap<HomeId, Epoch>,
 }
 
 impl View {
@@ -97,7 +100,14 @@ impl View {
     pub(crate) fn note_forced(&mut self, home: HomeId, generation: u64) {
         self.forcing.pending.retain(|&other, (_, ordered)| other != home || *ordered > generation);
         self.forcing.losses += 1;
+        self.forcing.lost_below.insert(home, self.next_epoch);
         self.computes.clear();
+    }
+
+    /// What a witness may say of a try, given what its ledger says. One that was forced on cannot tell "no" from "lost".
+    pub(crate) fn vouched_outcome(&self, witness: HomeId, epoch: Epoch, outcome: Outcome) -> Outcome {
+        let may_be_lost = self.forcing.lost_below.get(&witness).is_some_and(|&below| epoch < below);
+        if may_be_lost && outcome == Outcome::Aborted { Outcome::Forgotten } else { outcome }
     }
 
     /// The replica that a group would go on from. An empty one on a former member does not stand in for data that is only away.
@@ -113,9 +123,12 @@ impl View {
         replicas.max_by_key(|(_, it)| (!self.is_withdrawn(group, generation(it.term)), it.last, it.applied))
     }
 
-    /// For a root that is about to be forced on: puts each home where its replicas say that it is.
+    /// For a root that is about to be forced on: puts each home where its replicas say that it is, and takes
+    /// the latest mark of a restore.
     pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
-        for replica in statuses.flat_map(|status| &status.replicas) {
+        let statuses: Vec<_> = statuses.collect();
+        statuses.iter().for_each(|status| self.take_in_mark(status.restore_mark));
+        for replica in statuses.iter().flat_map(|status| &status.replicas) {
             let members: Vec<NodeId> = replica.members.all().collect();
             if let GroupId::Home(home) = replica.group
                 && let Some(group) = self.homes.get_mut(home as usize)
@@ -145,6 +158,7 @@ impl View {
         if older.version >= self.version {
             std::mem::swap(self, &mut older);
         }
+        self.take_in_mark(older.restore_mark());
         self.nodes.extend(older.nodes.into_iter().skip(self.nodes.len()));
         for (group, other) in self.homes.iter_mut().zip(older.homes) {
             if other.changed_at > group.changed_at {

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use crate::disk::Position;
 use crate::ids::{NodeId, Term};
 use crate::layout::NodeInfo;
+use crate::restores::RestoreMark;
 
 /// One run of a node's process. It is drawn at random at the start, so that no disk can repeat it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,6 +117,7 @@ pub struct Note {
     /// The root's last change of members that this node has heard of, and the members then.
     pub root_changed_at: Position,
     pub root_members: Vec<NodeId>,
+    pub restore_mark: RestoreMark,
     pub leavers: Leavers,
 }
 

@@ -192,9 +192,9 @@ impl View {
                 Step::Assign(node, Duty::Serving) => drop(self.duties.remove(&node)),
                 Step::Assign(node, duty) => drop(self.duties.insert(node, duty)),
                 Step::Force(home, survivor) => self.order_force(home, survivor),
-                Step::BeginRestore { backup, .. } => self.restoring = Some(backup),
+                Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
-                    self.restoring = None;
+                    self.set_restoring(None);
                     self.computes.remove(&restorer);
                 }
             }

@@ -28,7 +28,31 @@ pub enum Purpose {
     Restore { after: Epoch },
 }
 
+/// [`View::restoring`], and when it was set or cleared. Every node notes it on its disk, since a root that is forced on may have
+/// lost either step: it would open a half-restored cluster, or call for the restore of one that is in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreMark {
+    pub restoring: Option<u64>,
+    pub as_of: u64,
+}
+
 impl View {
+    pub(crate) fn restore_mark(&self) -> RestoreMark {
+        RestoreMark { restoring: self.restoring, as_of: self.restoring_as_of }
+    }
+
+    pub(crate) fn set_restoring(&mut self, restoring: Option<u64>) {
+        self.restoring = restoring;
+        self.restoring_as_of = self.version;
+    }
+
+    pub(crate) fn take_in_mark(&mut self, mark: RestoreMark) {
+        if mark.as_of > self.restoring_as_of {
+            self.restoring = mark.restoring;
+            self.restoring_as_of = mark.as_of;
+        }
+    }
+
     /// Whether an epoch may begin now.
     pub fn admits(&self, purpose: Purpose) -> bool {
         match purpose {

@@ -12,6 +12,10 @@ pub struct Serials {
 }
 
 impl Serials {
+    pub fn below(bound: u64) -> Serials {
+        Serials { below: bound, except: Vec::new() }
+    }
+
     #[inline]
     pub fn contains(&self, serial: u64) -> bool {
         serial < self.below && self.except.binary_search(&serial).is_err()

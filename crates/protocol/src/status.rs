@@ -6,6 +6,7 @@ use crate::activity::Activity;
 use crate::disk::{Members, Position, Scrub};
 use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, NodeId, Term};
+use crate::restores::RestoreMark;
 use crate::view::View;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +14,7 @@ pub struct NodeStatus {
     pub node: NodeId,
     pub process: ProcessId,
     pub history: History,
+    pub restore_mark: RestoreMark,
     pub replicas: Vec<ReplicaStatus>,
     pub disk_low: bool,
     pub scrub: Scrub,

@@ -100,6 +100,8 @@ pub struct View {
     pub last_ticket: u64,
     /// The checksum of a backup whose restore has begun and not ended. Programs may not attach meanwhile.
     pub restoring: Option<u64>,
+    /// The version that last set or cleared it, or that a forced root began with.
+    pub restoring_as_of: u64,
     /// The last epoch that was given to a [restore](crate::restores), or 0. While it is live, no other is.
     pub restorer: Epoch,
     pub root: GroupView,
@@ -235,6 +237,7 @@ impl View {
             ordered_at: 0,
             last_ticket: 0,
             restoring: None,
+            restoring_as_of: 0,
             restorer: 0,
             root: GroupView::new(layout.place_root()),
             homes: layout.place_homes().into_iter().map(GroupView::new).collect(),

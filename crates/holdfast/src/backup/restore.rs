@@ -116,6 +116,9 @@ struct Stage {
     pass: u64,
 }
 
+/// The [`Stage::pass`] of a restore that has written everything.
+const WRITTEN: u64 = u64::MAX;
+
 impl Stage {
     fn read(section: &mut Section) -> Result<Stage, Error> {
         let mut words = [[0; 8]; 2];
@@ -151,20 +154,30 @@ fn explain(error: BackupError) -> BackupError {
 }
 
 impl Restore {
-    /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
-    pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<(), BackupError> {
+    /// Replaces all that the space holds, unless an earlier restore got to its end: then it returns false.
+    /// The caller first marks the cluster as being restored, as `holdfast restore` does.
+    pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<bool, BackupError> {
         self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, progress).map_err(explain)
     }
 
-    fn fill(mut self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<(), BackupError> {
+    fn fill(mut self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<bool, BackupError> {
         // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
-        space.run(|section| {
-            if Stage::read(section)?.epoch == stage.epoch {
+        let is_written = space.run(|section| {
+            let found = Stage::read(section)?;
+            if found.epoch == stage.epoch {
                 return Err(BackupError::LostTurn);
             }
+            // Only the cluster's opening is left. If a forced root has merely forgotten that, programs have written since.
+            if found.pass == WRITTEN {
+                return Ok(true);
+            }
             section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
-            Ok(stage.write(section)?)
+            stage.write(section)?;
+            Ok(false)
         })?;
+        if is_written {
+            return Ok(false);
+        }
         let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
         let (done, all) = (AtomicU64::new(0), data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE);
         let put = |stage: Stage, pages: Vec<(Lines, &[u8])>| {
@@ -216,7 +229,9 @@ impl Restore {
         }
         let books: Vec<_> =
             self.books.0.iter().map(|(&page, bytes)| (Extent::whole(page).into(), &bytes[..])).collect();
-        books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(stage, pages.to_vec()))
+        books.chunks(BOOK_PAGES_PER_SECTION).try_for_each(|pages| put(stage, pages.to_vec()))?;
+        stage.run(space, |section| Stage { pass: WRITTEN, ..stage }.write(section))?;
+        Ok(true)
     }
 }
 
@@ -250,5 +265,27 @@ mod tests {
         let mut byte = [0];
         turn.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
         assert_eq!(byte, [2]);
+    }
+
+    /// A root that was forced on may say that the restore is unfinished, long after programs have begun to write.
+    #[test]
+    fn a_restore_that_wrote_everything_is_not_written_again() {
+        let mut cluster = Cluster::start(1, 2);
+        let layout = cluster.layout().clone();
+        let path = cluster.folder().join("backup");
+        Writer::begin(File::create(&path).unwrap()).unwrap().end(&Contents::default()).unwrap();
+        let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(&layout).unwrap();
+        let first = Turn::take(cluster.cluster_file(), 0).unwrap();
+        restore().write(&first, &|_, _| {}).unwrap();
+        first.space.run(|section| section.as_async().write_at(0, &[7])).unwrap();
+        let after = first.epoch;
+        drop(first);
+        cluster.wait_for("the first to leave", |status| status.computes.is_empty());
+
+        let second = Turn::take(cluster.cluster_file(), after).unwrap();
+        assert!(!restore().write(&second, &|_, _| {}).unwrap());
+        let mut byte = [0];
+        second.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
+        assert_eq!(byte, [7]);
     }
 }

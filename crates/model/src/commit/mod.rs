@@ -51,6 +51,8 @@ pub struct Scope {
     pub fencing: bool,
     /// Whether anybody asks the witness, and whether it forgets.
     pub outcomes: bool,
+    /// Whether a copy of the program may acknowledge a try's id at any time, so that an undecided try may be forgotten.
+    pub copies: bool,
     /// Whether participants forget commits.
     pub forgetting: bool,
     pub without: Option<Rule>,

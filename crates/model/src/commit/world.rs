@@ -335,7 +335,7 @@ impl Model for Scope {
             Step::Acknowledge(attempt) => {
                 let attempt = &mut world.tries[attempt];
                 let is_decided = attempt.sent.iter().any(|message| matches!(message, Message::Decide(_)));
-                attempt.acknowledged |= is_decided || attempt.told_committed;
+                attempt.acknowledged |= is_decided || attempt.told_committed || self.copies;
             }
             Step::Fence => {
                 world.fenced = true;

@@ -10,6 +10,7 @@ const PLAIN: Scope = Scope {
     elections: 1,
     fencing: false,
     outcomes: false,
+    copies: false,
     forgetting: false,
     without: None,
 };
@@ -25,6 +26,7 @@ fn commit_and_fencing_hold() {
 #[test]
 fn outcomes_hold() {
     holds(OUTCOMES, 2);
+    holds(Scope { copies: true, ..OUTCOMES }, 2);
 }
 
 #[test]

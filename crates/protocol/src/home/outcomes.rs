@@ -3,7 +3,6 @@
 //! As a witness it keeps one bit for each try, for programs that ask, until some time after the try's coordinator has
 //! acknowledged it. As a participant it keeps each commit's time, for the other participants, until none of them can need it.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, HomeId, TryKey};
-use crate::message::{Acks, Outcome, Participant, Participants, Settled};
+use crate::message::{Acks, Outcome, Participant, Participants, Settled, decode, encode};
 use crate::planted::{Bug, planted};
 use crate::serials::Serials;
 use crate::time::Time;
@@ -22,9 +21,6 @@ pub const AGE_STEP: Duration = Duration::from_secs(600);
 const STEPS_TO_FORGET: u32 = 150;
 /// An acknowledgement that comes later than that is acted on after so many more steps.
 const STEPS_OF_GRACE: u32 = 2;
-/// After its day, a ledger that knows of no try in doubt shrinks to one number, by which the witness can still say "no"
-/// to a try that never reached it. So many of those are kept, in about 3 MiB.
-const MAX_SPENT_LEDGERS: usize = 1 << 14;
 const BLOCK_BITS: u64 = 512;
 
 /// One epoch's tries at one witness.
@@ -74,22 +70,55 @@ impl Ledger {
     fn is_spent(&self) -> bool {
         self.steps_since_end > STEPS_TO_FORGET
             && self.committed.is_empty()
+            && self.closed.is_empty()
             && self.forgotten.gaps().is_empty()
+    }
+}
+
+/// All that is left of the ledgers that are spent: each one's bound, below which everything is forgotten.
+///
+/// None may ever be dropped. A program that is cut off may still ask about a try that never got here, and only the bound tells
+/// that one from its forgotten commits. So they are packed, in two or three bytes each.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Bounds(BTreeMap<u64, Vec<u8>>);
+
+impl Bounds {
+    /// Its block, and its place there.
+    fn locate(epoch: Epoch) -> (u64, u8) {
+        (epoch >> u8::BITS, epoch as u8)
+    }
+
+    fn unpack(&self, block: u64) -> BTreeMap<u8, u64> {
+        self.0.get(&block).map(|packed| decode(packed).expect("it was encoded here").0).unwrap_or_default()
+    }
+
+    fn get(&self, epoch: Epoch) -> u64 {
+        let (block, place) = Bounds::locate(epoch);
+        self.unpack(block).get(&place).copied().unwrap_or(0)
+    }
+
+    fn set(&mut self, epoch: Epoch, bound: u64) {
+        let (block, place) = Bounds::locate(epoch);
+        let mut bounds = self.unpack(block);
+        bounds.insert(place, bound);
+        let mut packed = Vec::new();
+        encode(&bounds, &mut packed);
+        packed.shrink_to_fit();
+        self.0.insert(block, packed);
     }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
-    /// An epoch up to this one may have had a ledger that was dropped.
-    forgotten_up_to: Epoch,
+    spent: Bounds,
 }
 
 impl Ledgers {
     /// None: the try has neither committed nor been closed.
     pub fn outcome(&self, epoch: Epoch, serial: u64) -> Option<Outcome> {
         let Some(ledger) = self.by_epoch.get(&epoch) else {
-            return (epoch <= self.forgotten_up_to).then_some(Outcome::Forgotten);
+            return (serial < self.spent.get(epoch)).then_some(Outcome::Forgotten);
         };
         if ledger.forgotten.contains(serial) {
             Some(Outcome::Forgotten)
@@ -100,22 +129,21 @@ impl Ledgers {
         }
     }
 
-    /// None once forgotten: a new, empty ledger would deny the epoch's other commits.
-    fn ledger(&mut self, epoch: Epoch) -> Option<&mut Ledger> {
-        if epoch <= self.forgotten_up_to {
-            return self.by_epoch.get_mut(&epoch);
-        }
-        Some(self.by_epoch.entry(epoch).or_default())
+    /// A spent one is opened again as it was, or it would deny the epoch's forgotten commits.
+    fn ledger(&mut self, epoch: Epoch) -> &mut Ledger {
+        self.by_epoch.entry(epoch).or_insert_with(|| {
+            let forgotten = Serials::below(self.spent.get(epoch));
+            Ledger { acknowledged: forgotten.clone(), forgotten, ..Ledger::default() }
+        })
     }
 
     pub fn commit(&mut self, epoch: Epoch, serial: u64) {
-        if let Some(ledger) = self.ledger(epoch) {
-            ledger.commit(serial);
-        }
+        self.ledger(epoch).commit(serial);
     }
 
     pub fn keep_tag(&mut self, key: TryKey, serial: u64) {
-        if let Some(ledger) = self.ledger(key.epoch).filter(|ledger| !ledger.acknowledged.contains(serial)) {
+        let ledger = self.ledger(key.epoch);
+        if !ledger.acknowledged.contains(serial) {
             ledger.tags.insert(serial, key.tag);
         }
     }
@@ -125,13 +153,11 @@ impl Ledgers {
     }
 
     pub fn close(&mut self, epoch: Epoch, serial: u64) {
-        if let Some(ledger) = self.ledger(epoch) {
-            ledger.closed.insert(serial);
-        }
+        self.ledger(epoch).closed.insert(serial);
     }
 
     pub fn acknowledge(&mut self, acks: &Acks) {
-        let Some(ledger) = self.ledger(acks.epoch) else { return };
+        let ledger = self.ledger(acks.epoch);
         let before = ledger.acknowledged.clone();
         ledger.acknowledged.insert_all(&acks.ended);
         if ledger.acknowledged != before {
@@ -145,26 +171,19 @@ impl Ledgers {
 
     /// Every epoch below `next_epoch` that is not `live` has ended.
     pub fn age(&mut self, live: &[Epoch], next_epoch: Epoch) {
-        // A live epoch needs a ledger even if it is empty, or dropping a later epoch's would forget it too.
-        for &epoch in live {
-            self.ledger(epoch);
-        }
-        let mut spent = Vec::new();
-        for (&epoch, ledger) in
-            self.by_epoch.range_mut(..next_epoch).filter(|(epoch, _)| !live.contains(epoch))
-        {
+        self.by_epoch.retain(|&epoch, ledger| {
+            if epoch >= next_epoch || live.contains(&epoch) {
+                return true;
+            }
             ledger.steps_since_end = ledger.steps_since_end.saturating_add(1);
             if ledger.steps_since_end == STEPS_TO_FORGET + 1 {
                 ledger.forget(&ledger.acknowledged.clone());
             }
-            spent.extend(ledger.is_spent().then_some((ledger.steps_since_end, epoch)));
-        }
-        // Those that ended last come first.
-        spent.sort_unstable_by_key(|&(steps, epoch)| (steps, Reverse(epoch)));
-        for &(_, epoch) in spent.iter().skip(MAX_SPENT_LEDGERS) {
-            self.by_epoch.remove(&epoch);
-            self.forgotten_up_to = self.forgotten_up_to.max(epoch);
-        }
+            if ledger.is_spent() {
+                self.spent.set(epoch, ledger.forgotten.bound());
+            }
+            !ledger.is_spent()
+        });
     }
 }
 
@@ -272,19 +291,23 @@ mod tests {
         ledgers.age(&[], 2);
         assert_eq!(ledgers.outcome(1, committed), yes);
         (0..STEPS_OF_GRACE).for_each(|_| ledgers.age(&[], 2));
-        assert!(ledgers.by_epoch[&1].is_spent());
+        assert!(ledgers.by_epoch.is_empty());
+        assert_eq!(ledgers.outcome(1, committed), forgotten);
     }
 
     #[test]
-    fn of_the_ended_epochs_only_those_with_a_try_in_doubt_are_kept_without_limit() {
+    fn of_the_ended_epochs_only_those_with_a_try_in_doubt_take_more_than_a_few_bytes() {
         let mut ledgers = Ledgers::default();
-        let next_epoch = MAX_SPENT_LEDGERS as Epoch + 100;
+        let next_epoch = 20_000;
         (1..next_epoch).for_each(|epoch| ledgers.commit(epoch, 0));
         for epoch in 2..next_epoch {
             ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: Serials::default() });
         }
         pass_a_day(&mut ledgers, next_epoch);
-        assert_eq!(ledgers.by_epoch.len(), MAX_SPENT_LEDGERS + 1);
+        assert_eq!(ledgers.by_epoch.len(), 1);
+        let mut bytes = Vec::new();
+        encode(&ledgers, &mut bytes);
+        assert!(bytes.len() < 3 * next_epoch as usize);
         assert_eq!(ledgers.outcome(1, 0), Some(Outcome::Committed));
         assert_eq!(ledgers.outcome(2, 0), Some(Outcome::Forgotten));
     }
@@ -335,19 +358,18 @@ mod tests {
     }
 
     #[test]
-    fn the_ledgers_that_are_dropped_are_the_longest_spent_and_stay_forgotten() {
+    fn ledgers_shrink_only_after_their_day_and_stay_forgotten() {
         let mut ledgers = Ledgers::default();
         let (with_gap, long_lived) = (1, 2);
-        let next_epoch = MAX_SPENT_LEDGERS as Epoch + 100;
+        let next_epoch = 20_000;
         (long_lived..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
         ledgers.acknowledge(&Acks { epoch: with_gap, ended: (1..2).collect(), expired: (1..2).collect() });
         ledgers.age(&[long_lived], next_epoch);
         assert_eq!(ledgers.by_epoch.len() as Epoch, next_epoch - 1, "none has had its day");
         pass_a_day(&mut ledgers, next_epoch);
         assert_eq!(ledgers.outcome(with_gap, 0), None, "a try in doubt can still be told no");
-        assert!([long_lived, next_epoch - 1].iter().all(|epoch| ledgers.by_epoch.contains_key(epoch)));
+        assert!((long_lived..next_epoch).all(|epoch| ledgers.outcome(epoch, 1).is_none()));
 
-        // Older epochs are dropped after newer ones, in one step.
         let mut ledgers = Ledgers::default();
         let (live, ended) = (1, 2..next_epoch);
         ended.clone().for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
@@ -358,6 +380,21 @@ mod tests {
             ledgers.close(epoch, 1);
             assert_eq!(ledgers.outcome(epoch, 0), Some(Outcome::Forgotten));
         }
+    }
+
+    #[test]
+    fn a_try_that_never_arrived_is_denied_however_many_epochs_have_ended_since() {
+        let mut ledgers = Ledgers::default();
+        let (never_seen, next_epoch) = (1, 20_000);
+        (2..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
+        pass_a_day(&mut ledgers, next_epoch);
+        for (epoch, serial) in [(never_seen, 0), (2, 1)] {
+            assert_eq!(ledgers.outcome(epoch, serial), None);
+            ledgers.close(epoch, serial);
+            pass_a_day(&mut ledgers, next_epoch);
+            assert_eq!(ledgers.outcome(epoch, serial), Some(Outcome::Aborted));
+        }
+        assert_eq!(ledgers.outcome(2, 0), Some(Outcome::Forgotten));
     }
 
     #[test]

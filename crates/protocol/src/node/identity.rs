@@ -88,6 +88,9 @@ impl Node {
             let leavers = cx.view.duties.iter().filter(|(_, duty)| !duty.stays()).map(|(&node, _)| node);
             cx.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
         }
+        if cx.view.restoring_as_of > cx.note.restore_mark.as_of {
+            cx.note.restore_mark = cx.view.restore_mark();
+        }
         if cx.view.history != cx.note.history {
             return;
         }

@@ -477,6 +477,7 @@ impl Node {
             node: self.cx.me(),
             process: self.cx.process,
             history: self.cx.note.history.clone(),
+            restore_mark: self.cx.note.restore_mark,
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
             disk_low: self.cx.disk_low,
             scrub: self.upkeep.scrub,

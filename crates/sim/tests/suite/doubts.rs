@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::Peer;
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::ids::TryId;
 use holdfast_protocol::message::Outcome::{self, Aborted, Committed, Forgotten};
+use holdfast_protocol::{GroupId, Peer};
 use holdfast_sim::world::Death;
 use holdfast_sim::{Micros, SECOND, Setup, World, load};
 
@@ -147,4 +147,37 @@ fn a_fenced_compute_node_that_has_not_heard_of_it_lets_nothing_be_forgotten() {
     });
     world.run_for(200 * SECOND);
     assert_eq!(ask(&mut world, b, id), Committed);
+}
+
+#[test]
+fn a_forced_witness_does_not_deny_a_commit_that_it_may_have_lost() {
+    // Home 1 is on nodes 5 to 7, which hold nothing else.
+    let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
+    let name_and_commit = async |program| {
+        let body = async |attempt: &mut holdfast_protocol::compute::Try<_>| {
+            put(attempt, Y, 1);
+            let id = attempt.id();
+            put(attempt, X, 1);
+            Ok(id)
+        };
+        run(&program, Mode::Writing, body).await.expect("both homes serve")
+    };
+    world.kill(Peer::Node(7), Death::PowerLoss);
+    let id = world.perform(a, name_and_commit);
+    assert_eq!(id.witness, 1);
+    world.run_for(SECOND);
+    for node in [5, 6] {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+    }
+    world.start(7);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Home(1));
+    world.run_for(2 * SECOND);
+
+    let asker = world.attach();
+    assert_eq!(read(&mut world, asker, [X, Y]), Ok([1, 0]));
+    assert_eq!([ask(&mut world, asker, id), ask(&mut world, asker, id)], [Forgotten; 2]);
+    let later = world.perform(asker, name_and_commit);
+    let unused = TryId { serial: later.serial + 1, ..later };
+    assert_eq!([ask(&mut world, asker, later), ask(&mut world, asker, unused)], [Committed, Aborted]);
 }

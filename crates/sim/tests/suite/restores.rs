@@ -4,7 +4,8 @@ use holdfast_protocol::compute::{self, Failure, Mode};
 use holdfast_protocol::message::RootRequest;
 use holdfast_protocol::orders::Step;
 use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::{Epoch, Message, Peer};
+use holdfast_protocol::{Epoch, GroupId, Message, Peer};
+use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Setup, World};
 
 use crate::stage::*;
@@ -113,4 +114,49 @@ fn a_prepare_of_an_earlier_restore_does_not_land_on_a_later_one() {
     world.run_for(SECOND);
     assert_refused(&mut world, &prepares);
     assert_eq!(read(&mut world, second, [X, Y]), Ok([2, 0]));
+}
+
+fn cluster_with_a_root_of_three() -> World {
+    let mut world = World::new(Setup::new(6, 2, 3).on_machines(3), 1);
+    await_whole(&mut world);
+    assert_eq!(world.view().unwrap().root.members, [0, 1, 2]);
+    world
+}
+
+/// Node 0 went down earlier, and is all that is left of the root. The others restart, so nobody has a later view in memory.
+fn force_the_root_from_node_0(world: &mut World) {
+    for node in 1..6 {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+    }
+    start_all(world, [0, 3, 4, 5]);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    assert!(world.run_until(10 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+}
+
+#[test]
+fn a_forced_root_keeps_a_half_restored_cluster_closed() {
+    let mut world = cluster_with_a_root_of_three();
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    world.run_for(2 * SECOND);
+    let (restore, _) = begin_restore(&mut world);
+    write(&mut world, restore, Y, 1);
+    force_the_root_from_node_0(&mut world);
+    assert_eq!(world.view().unwrap().restoring, Some(BACKUP));
+    let program = world.attach();
+    assert!(join(&mut world, program).is_err());
+}
+
+/// The operator would be told to run it again, which zeroes all that was committed since.
+#[test]
+fn a_forced_root_does_not_reopen_a_restore_that_has_ended() {
+    let mut world = cluster_with_a_root_of_three();
+    let (_, restorer) = begin_restore(&mut world);
+    world.kill(Peer::Node(0), Death::PowerLoss);
+    world.run_for(SECOND);
+    order(&mut world, Step::EndRestore { restorer });
+    let program = world.attach();
+    write(&mut world, program, Y, 2);
+    force_the_root_from_node_0(&mut world);
+    assert_eq!(world.view().unwrap().restoring, None);
 }

@@ -171,6 +171,7 @@ impl Leader {
         let open = key
             .and_then(|&key| self.open.get(&key).map(|open| (key, open.settling.is_none() && !open.decided)));
         if let (None, Some((outcome, tag))) = (open, answer) {
+            let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
             return self.reply(asker.0, HomeReply::Outcome(asker.1, outcome, tag), cx);
         }
         if open.is_none() && epoch >= cx.view.next_epoch {
@@ -197,6 +198,7 @@ impl Leader {
         cx: &mut Context,
     ) {
         let Some(outcome) = outcome else { return };
+        let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
         for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
             self.reply(peer, HomeReply::Outcome(request, outcome, tag), cx);
         }
