@@ -26,6 +26,7 @@ The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.r
 |---|---|---|
 | **A witness that was forced on said "it did not commit" of a try that had returned `HF_OK`,** and whose writes stood at another home. | No test asked about a try from before a `force`. | The view keeps the next epoch at each home's last force. For earlier epochs that witness says "forgotten" in place of "no". |
 | **A forced root called a restore unfinished that had ended long ago.** Running it again, as `status` advises, zeroed everything that was committed since. And the other way round, it opened a half-restored cluster. | `salvage` took the newest view in any node's memory, and no test restarted the nodes first. Only the second direction was known. | Every node notes the mark on its disk, with its version, and `force` takes the latest. A restore also notes in the space that it has written everything, so a later run only opens the cluster, whatever the root says. |
+| **A fenced program's last tries were forgotten after 150 s, not a day,** if it was cut off from the root together with their witness. | The test cut off the program alone, and the witness knew of the fence. Before acknowledgements had a message of their own they went with prepares, which need the root. | The coordinator counts the 150 s only up to the root's last answer. |
 | A try that never reached its witness became "forgotten" for a live owner, after a day and 16,384 epochs. | It was known, and taken for the price of bounded memory. | [Every bound is kept](outcomes-in-doubt.md#what-cannot-be-had), packed. |
 | The commit model no longer forgot an undecided try, which a copy's acknowledgement can bring about. | Acknowledgements and copies were built at the same time. | A scope with `copies` forgets at any time, as the model did before. It holds. |
 

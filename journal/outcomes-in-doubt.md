@@ -27,7 +27,7 @@ the same set as it was 150 s ago. The witness forgets the older set at once, and
   decision, so a program that exits without detaching leaves nothing unacknowledged. The leader logs what has come once a second.
 - A crash leaves its tries in flight, and the last few dozen at each witness, as bits that are never forgotten. The cluster cannot tell those from tries in doubt.
 - Prepares lost a field. And a try may now be open for over an hour with its id taken: it used to fall behind the mark, and could never commit.
-- A fenced compute node that has not heard of its fence goes on counting 150 s. So it is the witness that ignores a fenced epoch's older set.
+- A compute node may not hear of its fence. So it counts the 150 s only up to the root's last answer, and the witness also ignores a fenced epoch's older set.
 
 ## What cannot be had
 A program sends a prepare, which is lost, and is cut off. To the witness that is a program that died idle. To answer "no" a year later, and "forgotten" to the same program's

@@ -181,3 +181,23 @@ fn a_forced_witness_does_not_deny_a_commit_that_it_may_have_lost() {
     let unused = TryId { serial: later.serial + 1, ..later };
     assert_eq!([ask(&mut world, asker, later), ask(&mut world, asker, unused)], [Committed, Aborted]);
 }
+
+#[test]
+fn a_fence_that_neither_owner_nor_witness_has_heard_of_lets_nothing_be_forgotten() {
+    // The root is on nodes 0 to 2, and home 1 on the other three.
+    let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    let id = world.perform(a, async |program| {
+        let body = async |attempt: &mut holdfast_protocol::compute::Try<_>| {
+            put(attempt, Y, 1);
+            Ok(attempt.id())
+        };
+        run(&program, Mode::Writing, body).await.expect("home 1 serves")
+    });
+    world.run_for(SECOND);
+    let links = world.isolate(&[a, Peer::Node(3), Peer::Node(4), Peer::Node(5)]);
+    world.run_for(200 * SECOND);
+    assert!(world.view().unwrap().is_fenced(id.epoch));
+    world.mend(&links);
+    await_whole(&mut world);
+    assert_eq!(ask(&mut world, b, id), Committed);
+}

@@ -29,6 +29,9 @@ pub struct Witnesses {
     with_news: Vec<(Epoch, HomeId)>,
     /// By the time spent awake, as are all times here.
     marked_at: Now,
+    /// When the root last answered a beat. The epoch may have been fenced since, unknown to the witnesses too, and the tries of
+    /// its last two minutes must then be kept for a day. So those minutes count only up to here.
+    pub root_heard_at: Now,
 }
 
 #[cfg(test)]
@@ -53,13 +56,13 @@ struct Account {
 
 impl Account {
     /// Returns whether the witness has anything to learn from this mark, or may have missed something lately.
-    fn mark(&mut self, now: Now) -> bool {
+    fn mark(&mut self, now: Now, counted_until: Now) -> bool {
         if std::mem::take(&mut self.has_changed_since_mark) {
             self.marks.push_back((now, self.ended.clone()));
         }
         let is_recent = !self.marks.is_empty();
         while let Some((at, ended)) = self.marks.front()
-            && *at + KEEP_OUTCOMES_FOR <= now
+            && *at + KEEP_OUTCOMES_FOR <= counted_until
         {
             self.expired.clone_from(ended);
             self.marks.pop_front();
@@ -125,10 +128,12 @@ impl<T> Coordinator<T> {
         }
         self.witnesses.marked_at = self.awake;
         let mut due = Vec::new();
+        let root_heard_at = self.witnesses.root_heard_at;
         self.witnesses.accounts.retain(|&(epoch, witness), account| {
-            let is_recent = account.mark(self.awake);
+            let is_live = self.membership.epoch == Some(epoch);
+            let is_recent = account.mark(self.awake, if is_live { root_heard_at } else { self.awake });
             due.extend(is_recent.then_some((epoch, witness)));
-            is_recent || self.membership.epoch == Some(epoch) || !account.ended.gaps().is_empty()
+            is_recent || is_live || !account.ended.gaps().is_empty()
         });
         for (epoch, witness) in due {
             self.send_acks(epoch, witness);

@@ -200,6 +200,7 @@ impl<T> Coordinator<T> {
                 }
                 self.update_view(&view);
                 self.shared.set_shut_out(self.is_shut_out());
+                self.witnesses.root_heard_at = self.awake;
             }
             RootReply::Hearsay(view)
                 if !self.view.history.is_founded() && !view.accounts_for(self.view.nodes.len()) => {}
