@@ -34,3 +34,20 @@ Letting the owner read "forgotten" as "no" would have needed no memory. But a sn
 
 Left as they are: a forced root still opens a half-restored cluster if no node that answers has heard of the restore. And 16 MiB in single bytes, each on a page of its own, pack into
 160 MiB, so such a try would have to reach a home in several messages.
+
+## Time, fences and moves
+The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A leader whose log had been given up ended a move.** It woke and reported the slot as given, while the forced survivor was shipping it again. The new home took half a shipment, and lost a write from after the force. | We had listed `given` as a fact, since it comes from an applied log. After `force` it is none. | Forcing a home calls off the moves to and from it, in the same change of the view. The slot stays where its pages are. |
+| **An intact home gave a slot to a forced one that had lost its pages.** They had all been acknowledged, and only a try in doubt held the slot back, which the force then settled. | A shipment started over only if a part went unanswered. | The same. |
+| **A forced root gave a slot back to the home that had dropped its pages,** though the home that it was given to had them all. | The test lost power before the old home could purge. | A home also reports a slot that is arriving, which counts if the other home has given and purged it. |
+| **A forced root took a slot from the home that held it.** That home had slept, and by its old view it had no strays to report. | In every test all nodes restarted, and so had no view. | Strays count only from a leader that has a view of this history and has committed a ceiling in it. |
+| **A forced root issued stamps from before an intact home's last write,** and a reader got the old value. It leapt 2^32 stamps, which is now only 32,768 fences. | The leap was sized before fences skipped stamps. | Each node notes the time, to within 2^31 stamps, and the root leaps from the latest that the operator can reach. |
+| **A program that waited for a change saw a dead program's write arrive,** any time after its fence, at a home that could not hear the root. | We argued that whoever looks raises the home's clock. A watch did not. | It carries the watcher's latest time. |
+| Programs that die, or exit without leaving, could use up the stamps in under two years: 40 leaps a second. | Only leavers were batched. | Silent programs are fenced in four batches a second at most. |
+
+For the first two we weighed checking the reporter's generation at the root. That leaves the second, where the reporter is intact and its view may be a pulse behind.
+
+Left as it is: a forced root knows no later time than the nodes that the operator reached, and it finds lost slots only once every home serves.

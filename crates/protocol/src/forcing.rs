@@ -18,7 +18,16 @@ use crate::layout::NodeInfo;
 use crate::message::Outcome;
 use crate::orders::{Order, Step};
 use crate::status::{NodeStatus, ReplicaStatus};
-use crate::view::View;
+use crate::time::Time;
+use crate::view::{Moved, View};
+
+/// Far more versions, epochs and stamps than a forced root can have lost, once it has taken in what the nodes knew.
+pub(crate) const FORCED_LEAP: u64 = 1 << 32;
+
+/// A time less than half a leap before `time`. It seldom changes, so a node can keep it on its disk.
+pub(crate) fn milestone_before(time: Time) -> Time {
+    Time::of_stamp(time.stamp_count() - time.stamp_count() % (FORCED_LEAP / 2))
+}
 
 /// The low bits of a home's generation count the orders. The high ones put it above any that a forced root has forgotten.
 const ORDER_BITS: u32 = 20;
@@ -50,6 +59,8 @@ pub struct Forcing {
     pub losses: u64,
     /// For each home that was forced on, the next epoch at the time. It may have lost the commits of any earlier one.
     lost_below: BTreeMap<HomeId, Epoch>,
+    /// How far the stamps had got when the root was last forced on, by the nodes' notes.
+    pub(crate) salvaged_time: Time,
 }
 
 impl View {
@@ -102,6 +113,27 @@ impl View {
         self.forcing.losses += 1;
         self.forcing.lost_below.insert(home, self.next_epoch);
         self.computes.clear();
+        self.call_off_moves_of(home);
+    }
+
+    /// The forced home may have lost the pages that it had acknowledged, or its record of having given them. Neither its word from
+    /// before nor the other home's can end such a move, so the slot stays with the old home, which has kept its pages.
+    fn call_off_moves_of(&mut self, home: HomeId) {
+        let (called_off, others) = self.moves.iter().partition(|(_, to)| to.from == home || to.home == home);
+        self.moves = others;
+        for (slot, to) in called_off {
+            // A root that was forced on may have missed the move's end. It finds such a slot as it does any stray.
+            if self.is_of_this_history(to.number) {
+                let first = Moved { number: 0, from: to.from, since: Time::ZERO };
+                self.moved.entry(slot).or_insert(first).number = self.version;
+                self.map_version += 1;
+            }
+        }
+    }
+
+    /// Whether the root made that version of the view since it was last forced on.
+    pub(crate) fn is_of_this_history(&self, version: u64) -> bool {
+        version >= FORCED_LEAP * self.history.generation()
     }
 
     /// What a witness may say of a try, given what its ledger says. One that was forced on cannot tell "no" from "lost".
@@ -124,10 +156,11 @@ impl View {
     }
 
     /// For a root that is about to be forced on: puts each home where its replicas say that it is, and takes
-    /// the latest mark of a restore.
+    /// the latest mark of a restore and the latest time.
     pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
         let statuses: Vec<_> = statuses.collect();
         statuses.iter().for_each(|status| self.take_in_mark(status.restore_mark));
+        self.forcing.salvaged_time = statuses.iter().map(|status| status.milestone).max().unwrap_or_default();
         for replica in statuses.iter().flat_map(|status| &status.replicas) {
             let members: Vec<NodeId> = replica.members.all().collect();
             if let GroupId::Home(home) = replica.group

@@ -9,6 +9,7 @@ use crate::disk::Position;
 use crate::ids::{NodeId, Term};
 use crate::layout::NodeInfo;
 use crate::restores::RestoreMark;
+use crate::time::Time;
 
 /// One run of a node's process. It is drawn at random at the start, so that no disk can repeat it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,6 +120,8 @@ pub struct Note {
     pub root_members: Vec<NodeId>,
     pub restore_mark: RestoreMark,
     pub leavers: Leavers,
+    /// A time that the stamps have passed, for a root that is forced on from an old copy.
+    pub milestone: Time,
 }
 
 /// The nodes that are removed or on their way out. Only a root with a single voter asks, so it is kept up only under one.

@@ -7,6 +7,7 @@ use crate::disk::{Members, Position, Scrub};
 use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, NodeId, Term};
 use crate::restores::RestoreMark;
+use crate::time::Time;
 use crate::view::View;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,8 @@ pub struct NodeStatus {
     pub process: ProcessId,
     pub history: History,
     pub restore_mark: RestoreMark,
+    /// From its [note](crate::identity::Note::milestone).
+    pub milestone: Time,
     pub replicas: Vec<ReplicaStatus>,
     pub disk_low: bool,
     pub scrub: Scrub,

@@ -12,7 +12,7 @@ use crate::forcing::Forcing;
 use crate::identity::{History, ProcessId, Registration, generation};
 use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
-use crate::message::Stray;
+use crate::message::{Stray, StrayClaim};
 use crate::orders::{Duty, Order};
 use crate::restores::Purpose;
 use crate::space::{PageNo, slot_of};
@@ -71,7 +71,7 @@ pub struct Move {
     pub home: HomeId,
 }
 
-/// A slot's last move.
+/// A slot's last move. One that was called off changes only the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moved {
     pub number: u64,
@@ -281,9 +281,9 @@ impl View {
 
     /// Whether a home has got further with a move than this view, and no later move has overtaken it. A slot is given
     /// while its move is under way, but held only once that is done.
-    pub fn lacks_move(&self, &Stray { slot, by_move, is_held }: &Stray) -> bool {
+    pub fn lacks_move(&self, &Stray { slot, by_move, claim }: &Stray) -> bool {
         by_move > self.moved.get(&slot).map_or(0, |moved| moved.number)
-            && (is_held || self.moves.get(&slot).is_none_or(|to| to.number != by_move))
+            && (claim == StrayClaim::Held || self.moves.get(&slot).is_none_or(|to| to.number != by_move))
             && (slot as usize) < self.slots.len()
     }
 

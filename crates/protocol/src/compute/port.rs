@@ -176,7 +176,7 @@ impl Question {
 pub(super) enum Query {
     Read(Read),
     Confirm { read_at: Time, at: Time, lines: Vec<Lines> },
-    Watch { read_at: Time, lines: Vec<Lines> },
+    Watch { read_at: Time, at: Time, lines: Vec<Lines> },
     Outcome(TryId),
     List(Period),
     Scan { period: Period, pages: Vec<PageNo>, max_bytes: u32 },
@@ -191,7 +191,7 @@ impl Query {
         match self.clone() {
             Query::Read(read) => HomeRequest::Read(request, read),
             Query::Confirm { read_at, at, lines } => HomeRequest::Confirm { request, read_at, at, lines },
-            Query::Watch { read_at, lines } => HomeRequest::Watch { request, read_at, lines },
+            Query::Watch { read_at, at, lines } => HomeRequest::Watch { request, read_at, at, lines },
             Query::List(period) => HomeRequest::List(request, period),
             Query::Scan { period, pages, max_bytes } => {
                 HomeRequest::Scan { request, period, pages, max_bytes }

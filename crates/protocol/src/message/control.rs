@@ -153,7 +153,19 @@ pub struct Led {
 pub struct Stray {
     pub slot: SlotId,
     pub by_move: u64,
-    pub is_held: bool,
+    pub claim: StrayClaim,
+}
+
+/// What a home has of a slot by one move. The better claim is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StrayClaim {
+    /// It gave the slot, and has dropped its pages.
+    Purged,
+    /// It was sent pages. They are all there only if the other home gave the slot.
+    Arriving,
+    /// It gave the slot, and still has its pages.
+    Kept,
+    Held,
 }
 
 /// The root's answer to a node's report.

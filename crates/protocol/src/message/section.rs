@@ -29,10 +29,12 @@ pub enum HomeRequest {
         lines: Vec<Lines>,
     },
     /// Waits for one of these lines to change after `read_at`. Answered by `Failed(Conflict)` when one
-    /// has, or by `Confirmed` after about a second.
+    /// has, or by `Confirmed` after about a second. Like a read it raises the clock, to `at`, so that a watcher too
+    /// closes the home to programs that were fenced by then.
     Watch {
         request: RequestId,
         read_at: Time,
+        at: Time,
         lines: Vec<Lines>,
     },
     /// Which cached pages have changed since `cursor`? Answered by `Notice` at once, with `until >= at`.

@@ -25,6 +25,7 @@ use crate::ceiling::Promised;
 use crate::context::Context;
 pub use crate::context::{Config, Ending};
 use crate::disk::{DiskEvent, DiskOp, Record};
+use crate::forcing::milestone_before;
 pub use crate::home::Chore;
 use crate::ids::{GroupId, HomeId, NodeId, Peer};
 use crate::message::{
@@ -248,6 +249,7 @@ impl Node {
         (self.root_leader, self.root_heard_at) = (Some(from), self.cx.now);
         self.update_view(&pulse.view);
         self.cx.renew_lease(pulse.lease, pulse.view_version);
+        self.cx.note.milestone = self.cx.note.milestone.max(milestone_before(pulse.latest.time()));
         for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
             home.handle_pulse(pulse, &self.cx);
         }
@@ -478,6 +480,7 @@ impl Node {
             process: self.cx.process,
             history: self.cx.note.history.clone(),
             restore_mark: self.cx.note.restore_mark,
+            milestone: self.cx.note.milestone,
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
             disk_low: self.cx.disk_low,
             scrub: self.upkeep.scrub,

@@ -2,6 +2,7 @@
 //! may forget.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -29,6 +30,8 @@ use crate::view::{Change, ComputeView};
 
 /// The root's ceiling rises in steps this many times a home's, so that passing a home's seldom needs one.
 const CEILING_STEPS: u64 = 16;
+/// Each batch of fences uses up a lease's worth of stamps. At this pace they last for 17 years, however many programs die.
+const BETWEEN_FENCES: Duration = Duration::from_millis(250);
 const MAX_NAME_BYTES: usize = 128;
 
 #[derive(Debug, Default)]
@@ -55,6 +58,7 @@ pub(super) struct Leader {
     leavers: Leavers,
     members: BTreeMap<Epoch, Member>,
     silences: Silences,
+    next_fences_at: Now,
     /// The view version of each compute node that waits for an epoch.
     joining: BTreeMap<u64, u64>,
     elected_at: Now,
@@ -82,6 +86,7 @@ impl Leader {
             leavers: Leavers::default(),
             members: BTreeMap::new(),
             silences: Silences::new(&state.silences, cx.config.layout.timing.fence(), cx.now),
+            next_fences_at: cx.now,
             joining: BTreeMap::new(),
             elected_at: cx.now,
             steward: Steward::new(cx),
@@ -319,7 +324,11 @@ impl Leader {
                 {
                     self.propose(Change::ForceWithdrawn { home, term, generation });
                 }
-                if state.view.history.generation() > 0 && settled_below > Time::ZERO {
+                // Strays are told by the leader's own view and state. One that has committed a ceiling since was not deposed then.
+                if state.view.history.generation() > 0
+                    && state.view.is_of_this_history(report.view_version)
+                    && settled_below >= state.forced_at
+                {
                     self.strays.hear(home, strays);
                 }
                 // Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.
@@ -397,6 +406,7 @@ impl Leader {
 
     fn fence_the_silent(&mut self, state: &State, cx: &Context) {
         self.members.retain(|epoch, _| state.view.computes.contains_key(epoch));
+        let may_fence = cx.now >= self.next_fences_at;
         for (&epoch, compute) in &state.view.computes {
             // One that has not yet been heard may have readers of any age.
             self.members.entry(epoch).or_default();
@@ -406,8 +416,9 @@ impl Leader {
             if self.pending.contains(&Change::Fenced(epoch)) {
                 self.leases.doubt(epoch);
                 self.leap_past_leases();
-            } else {
+            } else if may_fence {
                 tracing::warn!(epoch, name = compute.name, "fencing a silent compute node");
+                self.next_fences_at = cx.now + BETWEEN_FENCES;
                 self.propose(Change::Fenced(epoch));
             }
         }

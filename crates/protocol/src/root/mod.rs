@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use self::leader::Leader;
 use crate::ceiling::Ceiling;
 use crate::context::Context;
+use crate::forcing::FORCED_LEAP;
 use crate::identity::History;
 use crate::ids::{Epoch, NodeId, Peer};
 use crate::layout::Layout;
@@ -25,9 +26,6 @@ use crate::replica::Seat;
 use crate::status::NodeStatus;
 use crate::time::Time;
 use crate::view::{Change, RecentChanges, View, ViewUpdate};
-
-/// Far more versions, epochs and stamps than a forced root can have lost.
-const FORCED_LEAP: u64 = 1 << 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Command {
@@ -46,6 +44,8 @@ struct State {
     view: View,
     /// No leader has issued a later stamp, or given a longer lease.
     ceiling: Ceiling,
+    /// Where the stamps began when the root was last forced on.
+    forced_at: Time,
     silences: silences::Steps,
     #[serde(skip)]
     recent: RecentChanges,
@@ -65,7 +65,10 @@ impl State {
                 self.view.history.clone_from(history);
                 // Past the earlier branches too, which this log may know nothing of.
                 let leap = |count: u64| count.max(FORCED_LEAP * (history.generation() - 1)) + FORCED_LEAP;
+                // Each fence skips stamps, so the leap alone covers only some hours.
+                self.ceiling.raise(salvaged.forcing.salvaged_time);
                 self.ceiling.raise(Time::of_stamp(leap(self.ceiling_count())));
+                self.forced_at = self.ceiling.time();
                 self.view.version = leap(self.view.version);
                 self.view.next_epoch = leap(self.view.next_epoch);
                 self.view.computes.clear();
@@ -102,6 +105,7 @@ impl Root {
         let state = State {
             view: View::initial(layout),
             ceiling: Ceiling::default(),
+            forced_at: Time::ZERO,
             silences: silences::Steps::new(),
             recent: RecentChanges::default(),
         };

@@ -3,7 +3,9 @@
 //! Nine nodes, of which the root's five have no replica of home 2.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::message::{ReplicaBody, RootReply, RootRequest};
@@ -128,6 +130,38 @@ fn a_try_that_saw_the_aftermath_of_a_fence_at_one_home_closes_the_others() {
     write(&mut world, heir, taken_over, 7);
     assert_eq!(world.perform(b, async move |_| get(&mut attempt, taken_over).await), Ok(7));
     assert_too_late(&mut world, &prepare);
+}
+
+/// Nobody looks at the home but a program that has been waiting for the word to change since before the fence.
+#[test]
+fn a_program_that_waits_for_a_change_is_not_woken_by_a_write_long_after_its_fence() {
+    let (mut world, a, b) = stage_nine();
+    let (mut attempt, _) = open_and_get(&mut world, b, Mode::Writing, W);
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    world.kill(a, Death::PowerLoss);
+    let waiter = world.spawn(b, async move |_| attempt.wait_for_change(Duration::from_secs(8)).await);
+    world.run_for(P3_BOUND);
+    assert!(is_fenced(&world));
+    assert_too_late(&mut world, &prepare);
+    assert_eq!(world.finish(waiter), Ok(false));
+}
+
+/// Each fence uses up a lease's worth of stamps, and there are only 2^31 times as many.
+#[test]
+fn programs_that_die_all_the_time_are_fenced_in_batches() {
+    let (mut world, ..) = stage();
+    let mut first_seen_at = BTreeMap::new();
+    for _ in 0..200 {
+        let peer = world.attach();
+        world.perform(peer, async |program| load::join(&program).await);
+        world.kill(peer, Death::Killed);
+        world.run_for(25 * MILLI);
+        first_seen_at.entry(world.view().unwrap().ended_epochs()).or_insert(world.now());
+    }
+    let batches: Vec<Micros> = first_seen_at.into_values().skip(1).collect();
+    assert!(batches.len() > 2 && batches.windows(2).all(|it| it[1] - it[0] > 200 * MILLI), "{batches:?}");
+    assert!(world.run_until(P3_BOUND, |world| world.view().unwrap().computes.len() == 2));
 }
 
 #[test]

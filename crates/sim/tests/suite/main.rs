@@ -7,6 +7,7 @@ mod deposed;
 mod disks;
 mod doubts;
 mod fences;
+mod forced;
 mod golden;
 mod grey;
 mod identity;

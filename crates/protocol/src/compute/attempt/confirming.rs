@@ -98,8 +98,12 @@ impl<P: Port> Try<P> {
         let pinned = self.this.pinned.keys().map(|&page| Extent::whole(page).into());
         let read_at =
             if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
-        let mut watches =
-            self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch { read_at, lines });
+        let at = self.shared.latest();
+        let mut watches = self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch {
+            read_at,
+            at,
+            lines,
+        });
         if watches.is_empty() || self.this.forgot_reads {
             return Err(self.fail(Failure::Invalid(
                 "to wait for a change, a section must have read something, and under 256 MiB",
@@ -118,7 +122,12 @@ impl<P: Port> Try<P> {
                 Err(failure) => return Err(self.fail(failure)),
             };
             // A home keeps a watch only for a while, and then has to be asked again.
-            watches.iter_mut().for_each(|watch| watch.answer = None);
+            for watch in &mut watches {
+                watch.answer = None;
+                if let Query::Watch { at, .. } = &mut watch.query {
+                    *at = self.shared.latest();
+                }
+            }
         }
     }
 }

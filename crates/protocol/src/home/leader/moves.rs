@@ -22,7 +22,7 @@ use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
 use crate::identity::generation;
 use crate::ids::{GroupId, HomeId, Peer, SlotId};
-use crate::message::{HomeRequest, Message, Readers, RootReply, Shipment, SlotPart, Stray};
+use crate::message::{HomeRequest, Message, Readers, RootReply, Shipment, SlotPart, Stray, StrayClaim};
 use crate::planted::{Bug, planted};
 use crate::replica::{Pace, StreamId};
 use crate::space::PageNo;
@@ -103,7 +103,7 @@ impl Leader {
                 self.waiting.stir_all();
             }
             self.take_arrivals(state, cx);
-            if generation(self.term) > 0 || root_was_forced(cx) {
+            if generation(self.term) > 0 || anything_was_forced(cx) {
                 self.catch_up_with_map(state, cx);
             }
             self.begin_departure(state, cx);
@@ -310,7 +310,8 @@ impl Leader {
     }
 
     /// A home that the operator forced on may have lost the record of a move that the root has completed. Whatever it
-    /// still has of the slot is then the best there is. The same goes for a slot that a forced root has found here.
+    /// still has of the slot is then the best there is. The same goes for a slot that a forced root has found here, and
+    /// for one whose move was called off.
     fn catch_up_with_map(&mut self, state: &State, cx: &Context) {
         for (&slot, moved) in &cx.view.moved {
             let known = match state.books.tenures.of_slot(slot) {
@@ -364,15 +365,22 @@ impl Leader {
     }
 }
 
-fn root_was_forced(cx: &Context) -> bool {
-    cx.view.history.generation() > 0
+fn anything_was_forced(cx: &Context) -> bool {
+    cx.view.history.generation() > 0 || cx.view.forcing.losses > 0
 }
 
 pub(super) fn strays(state: &State, cx: &Context) -> Vec<Stray> {
     let strays = state.books.tenures.changed().filter_map(|(slot, tenure)| match tenure {
-        Tenure::Held { by_move, .. } => Some(Stray { slot, by_move, is_held: true }),
-        Tenure::Given { by_move, .. } => Some(Stray { slot, by_move, is_held: false }),
-        Tenure::Never | Tenure::Arriving { .. } => None,
+        Tenure::Held { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Held }),
+        // One that only caught up with the map held the slot at no time, and has kept nothing of worth.
+        Tenure::Given { by_move, from, since, kept: true } if from < since => {
+            Some(Stray { slot, by_move, claim: StrayClaim::Kept })
+        }
+        Tenure::Given { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Purged }),
+        Tenure::Arriving { shipment, .. } => {
+            Some(Stray { slot, by_move: shipment.by_move, claim: StrayClaim::Arriving })
+        }
+        Tenure::Never => None,
     });
     strays.filter(|stray| cx.view.lacks_move(stray)).collect()
 }

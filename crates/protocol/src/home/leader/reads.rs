@@ -131,8 +131,8 @@ impl Leader {
             HomeRequest::Confirm { read_at, at, lines, .. } => {
                 self.confirm(id, *read_at, *at, lines, state, cx)
             }
-            HomeRequest::Watch { read_at, lines, .. } => {
-                match self.check_unchanged(*read_at, lines, state, cx) {
+            HomeRequest::Watch { read_at, at, lines, .. } => {
+                match self.reach(*at, state).and_then(|_| self.check_unchanged(*read_at, lines, state, cx)) {
                     Ok(()) if cx.now >= parked.since + MAX_WATCH => Ok(HomeReply::Confirmed {
                         request: id,
                         until: self.promised(state).at_most(*read_at),

@@ -1,0 +1,214 @@
+//! `force` together with moves and stamps: a group that is forced on must cost the intact ones nothing.
+//!
+//! The root and home 0 are on nodes 0 to 2, home 1 on nodes 3 to 5, and home 2 on nodes 6 to 8.
+
+use holdfast_protocol::compute::Mode;
+use holdfast_protocol::forcing::Survivor;
+use holdfast_protocol::message::{HomeRequest, RootRequest};
+use holdfast_protocol::orders::Step;
+use holdfast_protocol::time::Time;
+use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
+use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_storage::MemoryDisk;
+
+use crate::stage::*;
+
+/// A word on home 2.
+const W: u64 = 2 * Y;
+
+/// [`Y`] is 1.
+fn stage_three_homes() -> (World, Peer) {
+    let (mut world, a, _) = stage_with(Setup::new(9, 3, 3).on_machines(3));
+    write(&mut world, a, Y, 1);
+    (world, a)
+}
+
+fn tell_root(world: &mut World, from: Peer, request: RootRequest) {
+    let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
+    world.deliver(&Letter { from, to: root, message: Message::ToRoot(request) });
+}
+
+/// From home 1 to home 2.
+fn order_y_moved(world: &mut World, from: Peer) {
+    tell_root(world, from, RootRequest::MoveSlot { slot: 1, to: 2 });
+}
+
+fn has_y_moved(world: &World) -> bool {
+    world.view().is_some_and(|view| view.slots[1] == 2)
+}
+
+fn fresh_read(world: &mut World, at: u64) -> u64 {
+    let newcomer = world.attach();
+    read(world, newcomer, [at]).expect("the home serves")[0]
+}
+
+fn is_between(letter: &Letter, one: &[NodeId], other: &[NodeId]) -> bool {
+    let (Peer::Node(from), Peer::Node(to)) = (letter.from, letter.to) else { return false };
+    (one.contains(&from) && other.contains(&to)) || (one.contains(&to) && other.contains(&from))
+}
+
+/// Nodes 0 and 1 come back empty, and the operator forces the root on from node 2, knowing only what nodes below `reached` say.
+fn force_root_from_node_2(world: &mut World, reached: NodeId) {
+    (0..reached).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    start_all(world, 0..reached);
+    world.run_for(2 * SECOND);
+    let statuses: Vec<_> = (0..reached).map(|node| world.node(node).unwrap().status(true)).collect();
+    let mut view = statuses[2].view.clone().unwrap();
+    let (node, replica) = view.best_replica(GroupId::Root, statuses.iter()).unwrap();
+    let survivor = Survivor::new(node, replica);
+    view.salvage(statuses.iter());
+    world.forget_the_past();
+    world.deliver(&Letter {
+        from: Peer::Node(3),
+        to: Peer::Node(2),
+        message: Message::ForceRoot(survivor, view),
+    });
+}
+
+fn force_home_from(world: &mut World, home: HomeId, node: NodeId) {
+    let status = world.node(node).unwrap().status(false);
+    let replica = status.replicas.iter().find(|it| it.group == GroupId::Home(home)).unwrap();
+    let view = world.view().unwrap().clone();
+    world.forget_the_past();
+    world.order(&view, vec![Step::Force(home, Survivor::new(&status, replica))]);
+}
+
+/// Whatever became of the move, the slot is served, and can still be moved.
+fn assert_y_settles_and_moves(world: &mut World, value: u64) {
+    assert!(world.run_until(10 * SECOND, |world| world.view().is_some_and(|view| view.moves.is_empty())));
+    assert_eq!(fresh_read(world, Y), value);
+    let operator = world.attach();
+    order_y_moved(world, operator);
+    assert!(world.run_until(10 * SECOND, has_y_moved));
+    assert_eq!(fresh_read(world, Y), value);
+}
+
+fn force_home_0(world: &mut World) {
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Home(0));
+    world.run_for(3 * SECOND);
+}
+
+/// Nodes 3 and 4 had logged that the slot is given, and fell silent before the root heard of it.
+#[test]
+fn a_slot_is_not_given_by_a_leader_whose_log_was_given_up() {
+    let (mut world, a) = stage_three_homes();
+    let says_given = |letter: &Letter| match &letter.message {
+        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.given.is_empty()),
+        _ => false,
+    };
+    world.intercept(move |letter| says_given(letter) || is_between(letter, &[3, 4], &[5]));
+    order_y_moved(&mut world, a);
+    assert!(world.run_until_sent(SECOND, says_given).is_some());
+    [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
+    world.run_for(2 * SECOND);
+
+    // The survivor ships the slot again, which takes a while.
+    world.intercept(|letter| match &letter.message {
+        Message::ToHome(_, HomeRequest::Load(part)) => part.part > 0,
+        _ => is_between(letter, &[3, 4], &[5]),
+    });
+    force_home_from(&mut world, 1, 5);
+    world.run_for(SECOND);
+    let newcomer = world.attach();
+    write(&mut world, newcomer, Y, 2);
+
+    [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    assert_y_settles_and_moves(&mut world, 2);
+}
+
+/// Nodes 6 and 7 had acknowledged the whole slot. A try in doubt kept it at home 1, until home 2 was forced on without them.
+#[test]
+fn a_slot_is_not_given_to_a_home_that_was_forced_on_without_its_pages() {
+    let (mut world, a) = stage_three_homes();
+    world.intercept(|letter| {
+        is_prepare(letter, 2) || is_settling(letter) || is_between(letter, &[6, 7], &[8])
+    });
+    world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [Y + Z, W].into_iter().for_each(|at| put(&mut attempt, at, 7));
+        attempt.commit().await
+    });
+    world.run_for(20 * MILLI);
+    order_y_moved(&mut world, a);
+    world.run_for(200 * MILLI);
+    [6, 7].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.stop_intercepting();
+    world.run_for(2 * SECOND);
+    assert!(!has_y_moved(&world));
+    force_home_from(&mut world, 2, 8);
+    world.run_for(SECOND);
+    start_all(&mut world, [6, 7]);
+    assert_y_settles_and_moves(&mut world, 1);
+}
+
+/// The old home has dropped its pages. The new one has them all, but never heard that they are its own.
+#[test]
+fn a_forced_root_finds_a_slot_where_its_pages_are() {
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    let mut has_shipped = false;
+    world.intercept(move |letter| {
+        has_shipped |= matches!(letter.message, Message::ToHome(_, HomeRequest::Load(_)));
+        has_shipped && matches!((letter.to, &letter.message), (Peer::Node(6..), Message::FromRoot(_)))
+    });
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(SECOND, has_y_moved));
+    assert!(world.run_until(SECOND, |world| status_of(world, 1).pages == 0));
+    world.run_for(100 * MILLI);
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 1);
+}
+
+/// Home 2 sleeps through it all. By the view that it wakes up with, there is nothing to put right.
+#[test]
+fn a_forced_root_does_not_look_for_slots_by_the_views_of_the_former_history() {
+    for phase in (0..25).step_by(5) {
+        let (mut world, a) = stage_three_homes();
+        world.kill(Peer::Node(2), Death::Killed);
+        order_y_moved(&mut world, a);
+        assert!(world.run_until(SECOND, has_y_moved));
+        write(&mut world, a, Y, 2);
+        world.run_for(SECOND);
+        (6..9).for_each(|node| world.pause(Peer::Node(node)));
+        force_root_from_node_2(&mut world, 6);
+        force_home_0(&mut world);
+        world.run_for(phase * MILLI);
+        (6..9).for_each(|node| world.resume(Peer::Node(node)));
+        world.run_for(3 * SECOND);
+        assert_eq!(fresh_read(&mut world, Y), 2, "woken {phase} ms into a tick");
+    }
+}
+
+/// Node 2 misses the stamps of 65,536 fences. Home 2 sleeps through the forcing, and still has what its word held before.
+#[test]
+fn a_forced_root_issues_no_stamp_from_before_an_intact_homes_writes() {
+    let (mut world, a) = stage_three_homes();
+    write(&mut world, a, W, 1);
+    world.kill(Peer::Node(2), Death::Killed);
+    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: Time::of_stamp(1 << 33) });
+    world.run_for(SECOND);
+    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: Time::of_stamp(1 << 33) });
+    world.run_for(SECOND);
+    write(&mut world, a, W, 2);
+    world.run_for(5 * MILLI);
+    (6..9).for_each(|node| world.pause(Peer::Node(node)));
+    force_root_from_node_2(&mut world, 6);
+    world.intercept(|letter| matches!((letter.from, letter.to), (Peer::Node(3..6), _)));
+    world.run_for(SECOND);
+    let newcomer = world.attach();
+    let reader = world.spawn(newcomer, async |program| {
+        holdfast_sim::load::join(&program).await;
+        run(&program, Mode::ReadOnly, async |attempt| get(attempt, W).await).await
+    });
+    world.run_for(500 * MILLI);
+    (6..9).for_each(|node| world.resume(Peer::Node(node)));
+    assert_eq!(world.finish(reader), Ok(2));
+}
