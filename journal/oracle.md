@@ -41,7 +41,7 @@ in the first leases: they have no program that leaves behind a copy, no root wit
 
 ## Where the simulator itself was wrong
 - **Large clusters had too little time to recover.** With 24 nodes, 6 storms in 100 were "not whole" after 30 s. In the four that we read, the operator had replaced most nodes, and the root was
-  still moving homes, two at a time and without a stall. Once there has been an order, each eight homes now get 30 s. Up to eight homes, or with no order, the limit is as it was.
+  still moving homes, two at a time and without a stall. Once there has been an order, each eight homes now get 30 s. Up to eight homes, or with no order, the limit is as it was. That also let a stall pass, so 30 s in which no group's members change now fail the run.
 - **`--upheavals --nodes N` spoiled the only copy of a disk.** It skipped the step that gives every group a second replica. 3 seeds in 60 failed by it, one with a fractured read.
 - **The plot that lets minutes pass did not.** A compute node counts a jump of its clock as a pause of one second at most, so its witnesses never forgot. Once outcomes were [kept until
   acknowledged](outcomes-in-doubt.md), "forgotten" was answered 7 times in 2,000 seeds, and the test of coverage failed. The clock now jumps a second at a time: 3,744 times in 1,000 seeds.

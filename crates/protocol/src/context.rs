@@ -25,6 +25,8 @@ pub struct Config {
     pub seed: u64,
     /// For old versions and for the log that lagging followers need, beyond the data itself.
     pub memory_budget_bytes: usize,
+    /// With more than this waiting for the disk, a home applies only what this node has flushed.
+    pub max_unflushed_bytes: usize,
     /// The size of one piece of a checkpoint or copy.
     pub chunk_bytes: usize,
     /// Throttles, so that checkpoints, copies and moving slots do not crowd out commits.
@@ -59,6 +61,7 @@ impl Config {
             copy_bytes_per_s,
             move_bytes_per_s: 64 << 20,
             busy_tries: 48,
+            max_unflushed_bytes: 128 << 20,
             ceiling_step: 1 << 20,
             lease_stamps: 1 << 17,
             feed_changes: 1 << 16,

@@ -20,7 +20,6 @@ use crate::time::Now;
 const PENALTY: Duration = Duration::from_secs(5);
 /// Bridges the gaps between slow flushes, and between the copies and backlogs that a returning node works through.
 const BREATHER: Duration = Duration::from_secs(1);
-const MAX_UNFLUSHED_BYTES: usize = 128 << 20;
 
 /// A link's bad samples are counted among this many.
 const SAMPLES: u32 = 10;
@@ -199,14 +198,14 @@ impl Health {
         if misses_root || cx.receiving.is_some() {
             self.note_strain(cx);
         }
-        cx.disk_behind = self.unflushed_bytes > MAX_UNFLUSHED_BYTES;
+        cx.disk_behind = self.unflushed_bytes > cx.config.max_unflushed_bytes;
         cx.fit = !is_resting && !cx.disk_low && !misses_root && cx.now >= self.disk_slow_until;
         cx.lossy = is_within(self.suspect_at, SHUNNED_FOR, cx.now)
             || (self.wavers && is_within(self.lossy_at, WAVERING, cx.now));
         cx.strained = cx.lossy || is_within(self.suspect_at, PENALTY, cx.now) || cx.now < self.strained_until;
 
         // Commits need not wait for a leader's own disk, until what it has yet to write is too much to hold.
-        let is_backed_up = flush_wait > failover && self.unflushed_bytes > MAX_UNFLUSHED_BYTES / 4;
+        let is_backed_up = flush_wait > failover && self.unflushed_bytes > cx.config.max_unflushed_bytes / 4;
         // On links that work, the pulses are only queued behind a bulk of data.
         let root_patience = (failover + cx.slack) * if is_linked { 8 } else { 2 };
         let ailments = [

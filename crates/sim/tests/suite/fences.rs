@@ -20,8 +20,9 @@ use crate::stage::*;
 const W: u64 = 2 * RUN_BYTES;
 /// The first compute node's.
 const EPOCH: u64 = 1;
-/// Of 16 MiB each: more than a node lets wait for its disk.
-const BACKLOG_SECTIONS: usize = 9;
+/// Together, more than a node lets wait for its disk.
+const BACKLOG_SECTIONS: u64 = 9;
+const BACKLOG_SECTION_BYTES: u64 = 256 << 10;
 const P3_BOUND: Micros = 5 * SECOND;
 
 fn stage_nine() -> (World, Peer, Peer) {
@@ -264,18 +265,18 @@ fn a_program_that_leaves_costs_the_others_no_try() {
 /// in their status while it still issued the stamps from before.
 #[test]
 fn no_replica_of_the_root_shows_a_fence_before_the_stamps_have_leapt() {
-    let (mut world, a, b) = stage_nine();
+    let max_unflushed_bytes = Some(((BACKLOG_SECTIONS - 1) * BACKLOG_SECTION_BYTES) as usize);
+    let (mut world, a, b) = stage_with(Setup { max_unflushed_bytes, ..Setup::new(9, 3, 3) });
+    write(&mut world, a, W, 5);
     let root_leader = world.leader(GroupId::Root).unwrap();
     assert_eq!(world.leader(GroupId::Home(0)), Some(root_leader));
     let prepare = hold_a_prepare(&mut world, a);
     world.intercept(is_news_from_root);
-    // It would keep every section's bytes.
-    world.dismiss_oracle();
     world.drive(root_leader).stalled_until = world.now() + 10 * SECOND;
     for _ in 0..BACKLOG_SECTIONS {
         world.spawn(b, async |program| {
             let mut attempt = program.begin(Mode::Writing);
-            let runs_of_home_0 = (0..(16 << 20) / RUN_BYTES).map(|nth| 3 * nth * RUN_BYTES);
+            let runs_of_home_0 = (0..BACKLOG_SECTION_BYTES / RUN_BYTES).map(|nth| 3 * nth * RUN_BYTES);
             runs_of_home_0.for_each(|at| attempt.write(at, &[1; RUN_BYTES as usize]).unwrap());
             attempt.commit().await
         });
