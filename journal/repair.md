@@ -63,7 +63,12 @@ and with those causes mended, 20 of the next 7,800:
 - Nothing checked the mark of an idle log. If its block went bad, the next start would have found the log's end unknown.
 - One was the simulator's own: a disk that loses its last frame may go back to an earlier base, and then needs entries that it did not need before.
 
-A staged test found one more: the scrubber spared a group whose records ended before the damage, though its next record would lie behind it.
+After the rule for voting again had changed, 3 of 9,000 failed:
+
+- A damaged replica gave its files up for good as soon as it voted, even in an election that came to nothing. Two such votes, after read errors that had passed, lost the root. Now only taking entries counts.
+- One read from the disk answered every peer that waited for the same, but each had queued a read of its own, and asked again. On a slow disk the queue grew faster than it drained.
+
+The test of nodes that share a small disk found that the scrubber kept a deleted checkpoint open, and with it its room. A staged test found one more: the scrubber spared a group whose records ended before the damage, though its next record would lie behind it.
 
 ## Cost
 `bench rewrite` on three local nodes, with 128 MiB and 128 threads, three runs of 10 s each in turn, on a machine that was busy with other work. The nodes' CPU for each section was 97, 90 and 88 us

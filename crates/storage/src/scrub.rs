@@ -26,9 +26,20 @@ enum Task {
     Segment(SegmentNumber),
 }
 
+impl Task {
+    fn name(self) -> Name {
+        match self {
+            Task::Checkpoint(_, file) => Name::Checkpoint(file),
+            Task::Segment(number) => Name::Segment(number),
+        }
+    }
+}
+
+/// No file stays open between steps: it may be deleted, and would then keep its room.
+#[derive(Clone, Copy)]
 struct Progress {
     task: Task,
-    reader: Reader,
+    file_bytes: u64,
     offset: u64,
 }
 
@@ -97,7 +108,7 @@ impl Scrubber {
         let began_at_bytes = self.scrub.checked_bytes;
         while self.scrub.checked_bytes < began_at_bytes + STEP_BYTES {
             if let Some(mut progress) = self.progress.take() {
-                match self.check_frame(&mut progress) {
+                match self.check_some(&mut progress, began_at_bytes + STEP_BYTES) {
                     Outcome::More => self.progress = Some(progress),
                     Outcome::Done => {}
                     Outcome::Damaged => self.report(progress.task, progress.offset),
@@ -137,15 +148,26 @@ impl Scrubber {
         let is_head = ledger.written.back().is_some_and(|head| name == Name::Segment(head.number));
         let bytes = if is_head { Some(ledger.head_offset) } else { bytes };
         drop(ledger);
-        match bytes.and_then(|bytes| Reader::open(&self.directory, name, bytes).ok()) {
-            Some(reader) => {
-                self.progress = Some(Progress { task, reader: reader.in_small_steps(), offset: 0 })
-            }
+        match bytes {
+            Some(file_bytes) => self.progress = Some(Progress { task, file_bytes, offset: 0 }),
             None => self.report(task, 0),
         }
     }
 
-    fn check_frame(&mut self, Progress { task, reader, offset }: &mut Progress) -> Outcome {
+    fn check_some(&mut self, progress: &mut Progress, until_bytes: u64) -> Outcome {
+        let Ok(reader) = Reader::open(&self.directory, progress.task.name(), progress.file_bytes) else {
+            return Outcome::Damaged;
+        };
+        let mut reader = reader.in_small_steps();
+        loop {
+            let outcome = self.check_frame(&mut reader, progress);
+            if !matches!(outcome, Outcome::More) || self.scrub.checked_bytes >= until_bytes {
+                return outcome;
+            }
+        }
+    }
+
+    fn check_frame(&mut self, reader: &mut Reader, Progress { task, offset, .. }: &mut Progress) -> Outcome {
         if matches!(task, Task::Segment(_)) && *offset >= reader.file_bytes() {
             return Outcome::Done;
         }
@@ -194,10 +216,7 @@ impl Scrubber {
         if !is_news {
             return;
         }
-        let name = match task {
-            Task::Checkpoint(_, file) => Name::Checkpoint(file),
-            Task::Segment(number) => Name::Segment(number),
-        };
+        let name = task.name();
         tracing::warn!(file = %name, offset, "damage found on the disk; it is being written again from memory");
         self.scrub.damage_found += 1;
         ledger.head_is_damaged |=

@@ -35,11 +35,22 @@ impl Fault {
                 return fs::rename(dir.with_extension("old"), &dir).unwrap();
             }
             Fault::DamagedLog => files(&dir, "log").iter().for_each(|path| scribble(path)),
-            // The first may have been about to be recycled.
-            Fault::MissingSegment => fs::remove_file(&files(&dir, "log")[2]).unwrap(),
+            Fault::MissingSegment => remove_a_needed_segment(&dir),
             Fault::DamagedCheckpoints => files(&dir, "checkpoint").iter().for_each(|path| scribble(path)),
         }
         assert!(!is_sound(&dir), "the fault hit nothing");
+    }
+}
+
+/// The first few may hold nothing that any group still needs.
+fn remove_a_needed_segment(dir: &Path) {
+    for path in files(dir, "log").into_iter().skip(2) {
+        let bytes = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        if !is_sound(dir) {
+            return;
+        }
+        fs::write(path, bytes).unwrap();
     }
 }
 

@@ -49,8 +49,11 @@ impl Replica {
     pub(super) fn lend_entries(&mut self, to: NodeId, from: u64, cx: &mut Context) {
         // Asking what there is must not hold up a request for entries.
         if self.lender.readers.get(&to).is_none_or(|&awaited| awaited == 0 && from > 0) {
+            // One read answers all who wait for the same. Each of them may then ask again, so more would pile up on a slow disk.
+            if !self.lender.readers.values().any(|&awaited| awaited == from) {
+                cx.disk_ops.push(DiskOp::Read { group: self.group, from, most_bytes: cx.config.chunk_bytes });
+            }
             self.lender.readers.insert(to, from);
-            cx.disk_ops.push(DiskOp::Read { group: self.group, from, most_bytes: cx.config.chunk_bytes });
         }
     }
 

@@ -48,6 +48,12 @@ impl Replica {
         }
     }
 
+    /// Whether it is catching up without its files. A vote alone does not count: it promises no more than that of a node without a
+    /// replica, and the election may come to nothing.
+    fn has_gone_on(&self) -> bool {
+        self.has_rejoined && (self.last().index > 0 || self.inbound.is_some())
+    }
+
     /// Until a good copy is durable.
     pub fn is_damaged(&self) -> bool {
         self.damage.is_some() || self.flushed_batch < self.healed_batch
@@ -55,7 +61,7 @@ impl Replica {
 
     /// Whether it is damaged, and no repair is in sight.
     pub fn is_stranded(&self) -> bool {
-        matches!(self.damage, Some(Damage::Mending(_) | Damage::Unknown)) && !self.has_rejoined
+        matches!(self.damage, Some(Damage::Mending(_) | Damage::Unknown)) && !self.has_gone_on()
     }
 
     /// The members as far as the damaged disk tells. Raft is shown none of it.
@@ -94,7 +100,7 @@ impl Replica {
         if self.damage.is_none() {
             return;
         }
-        if !self.has_rejoined
+        if !self.has_gone_on()
             && let Some(Damage::Mending(mending)) = &mut self.damage
         {
             let messages = mending.advance(cx);
@@ -132,7 +138,7 @@ impl Replica {
         let Some(Damage::Mending(mending)) = self.damage.take() else {
             unreachable!("only mending has a draft")
         };
-        let stored = mending.into_stored(self.term(), !self.has_rejoined, cx);
+        let stored = mending.into_stored(self.term(), !self.has_gone_on(), cx);
         self.start_over(stored, cx);
     }
 
@@ -149,10 +155,10 @@ impl Replica {
         *self = Replica::start(stored, cx);
     }
 
-    /// Stands in for the records of a damaged replica. Once it takes part in its group again, it makes promises that its old
+    /// Stands in for the records of a damaged replica. Once it takes entries again, it makes promises that its old
     /// files know nothing of. So those must never count as whole, even if they can be read in full some day.
     pub(super) fn log_while_damaged(&mut self, cx: &mut Context) {
-        if self.has_rejoined {
+        if self.has_rejoined && self.last().index > 0 {
             cx.records.push(Record::Forfeit { group: self.group, is_wrong: false });
             if let Some(Damage::Saving { is_whole }) = &mut self.damage {
                 *is_whole = false;
@@ -174,7 +180,7 @@ impl Replica {
     pub(super) fn describe_repair(&self, status: &mut ReplicaStatus) {
         status.repair = self.is_damaged().then(RepairStatus::default);
         if let Some(Damage::Mending(mending)) = &self.damage
-            && !self.has_rejoined
+            && !self.has_gone_on()
         {
             mending.describe(status);
         }
