@@ -51,3 +51,21 @@ The models leave out forced groups, and the seeds that force one either move no 
 For the first two we weighed checking the reporter's generation at the root. That leaves the second, where the reporter is intact and its view may be a pulse behind.
 
 Left as it is: a forced root knows no later time than the nodes that the operator reached, and it finds lost slots only once every home serves.
+
+## Plain pointers
+The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A static's initialiser kept what a failed try had seen,** even the address of a block in the space that was never allocated. One that set a variable of its function did so only in the failed try. | The first half was known, and written into the guide. | The program stops if the initialiser uses its function's variables, or reads memory that the try wrote, or calls unseen code that could. So twins now read globals through the runtime. |
+| **Its temporaries were made for good, but their destruction was undone.** | GCC releases the guard before it destroys them. The tests' initialisers had no temporary with an effect. | The pass brackets those destructors, and they run for good too. |
+| **With `-no-pie`, a call to a function with `target_clones` ran the twin of its resolver,** and returned an address. | To GCC such a function is an alias, and the table lists aliases. No test had one. | The table leaves it out, so the program stops. |
+| **With `--icf=all`, a `HOLDFAST_PURE` function and an ordinary one with the same code were taken for each other.** | Every test linked with GNU ld, which folds nothing. | A pure function gets a no-op that no other has. One set of options links with gold. |
+| **An object that a `HOLDFAST_PURE` function returned straight into older memory was not undone.** | The pass left such stores to the callee's twin. | The caller logs the place first. |
+| A load or store in the space could change `errno`. We saw it only with a wrapper that sets it, though the library's system calls are free to. | The test looked at `errno` only before the first access. | The runtime puts it back after each call. |
+
+For the statics we weighed two other ways on paper. Undoing the initialiser holds its guard until the commit, and a `HOLDFAST_PURE` function that needs the same static would
+wait for ever. Stopping only if the try then fails would stop a program under load, and never in its tests. The variables are judged before the optimiser runs, since
+it turns `x ? f(1) : f(2)` into two initialisers that use only constants.
+
+Left as it is: a `HOLDFAST_PURE` function, and so also the initialiser of a global `thread_local`, can still read a variable that the try wrote. The guide forbids it, and nothing checks.

@@ -63,7 +63,7 @@ costs a read for each write, and nesting is common while throwing is rare. So th
 
 **A function's static variable is initialised for good.** Undoing it would be exact, but its guard would then be held until the commit. On paper that
 deadlocks with a thread that is initialising a second static that needs the first. Instead the runtime stops an initialiser that touches the space, or is entangled
-with memory that the try may undo. A plain value that it was given in a failed try does stay, and the guide says so.
+with memory that the try may undo. At first a plain value that it was given in a failed try did stay; [a review](bugs-review-2.md#plain-pointers) closed that.
 
 **Global thread-local variables too.** At first they were made by ordinary stores and undone, which seemed exact. But one function initialises all those of a file.
 A section that used one of them also made, and then freed, a vector that belonged to a `HOLDFAST_PURE` function: a double free. That function now stays out of

@@ -13,7 +13,17 @@
 #define HOLDFAST_TWINS_SECTION "holdfast_twins"
 #define HOLDFAST_MODULE_SYMBOL "holdfast_plain_module"
 
+// The pass puts calls to these around the destructors of the temporaries in a static variable's initialiser, in the
+// original too. There they do nothing.
+#define HOLDFAST_BEGIN_CLEANUP "holdfast_plain_begin_cleanup"
+#define HOLDFAST_END_CLEANUP "holdfast_plain_end_cleanup"
+
 extern "C" {
+
+void holdfast_plain_begin_cleanup() noexcept;
+void holdfast_plain_end_cleanup() noexcept;
+// Comes before a static variable's initialiser that may use the variables of its function.
+void holdfast_plain_before_dependent_initialiser() noexcept;
 
 // An entry of that section. A HOLDFAST_PURE function is its own twin.
 struct holdfast_plain_pair {
@@ -40,6 +50,8 @@ void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits
 // The ranges may overlap.
 void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept;
 void holdfast_plain_clear(void *to, std::size_t len) noexcept;
+// Comes before a call that makes its result in place.
+void holdfast_plain_before_result(void *at, std::size_t len) noexcept;
 
 // These come before what cannot be undone, and stop the program with `what` in the message. The second lets a
 // write pass if the try itself made that memory, so that it vanishes with the try. The third lets the space pass too.

@@ -9,14 +9,20 @@
 namespace holdfast::pass {
 namespace {
 
-void add_attribute(tree function, const char *name) {
-  DECL_ATTRIBUTES(function) = tree_cons(get_identifier(name), NULL_TREE, DECL_ATTRIBUTES(function));
-}
-
 // As `__attribute__((noipa))` does.
 void hide_from_callers(tree function) {
   DECL_UNINLINABLE(function) = true;
   for (const char *name : {"noipa", "noinline", "noclone", "no_icf"}) add_attribute(function, name);
+}
+
+// A linker may give one address to functions with the same code, and the runtime goes by addresses. So a
+// HOLDFAST_PURE function gets an instruction that does nothing, and that no other has.
+void keep_from_folding(tree function) {
+  gasm *const mark = gimple_build_asm_vec(".byte 0x0f, 0x1f, 0x80, 0x50, 0x55, 0x52, 0x45", nullptr, nullptr, nullptr, nullptr);
+  gimple_asm_set_volatile(mark, true);
+  push_cfun(DECL_STRUCT_FUNCTION(function));
+  gsi_insert_on_edge_immediate(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(cfun)), mark);
+  pop_cfun();
 }
 
 bool is_named(tree decl, const char *name) { return DECL_ARTIFICIAL(decl) && DECL_NAME(decl) && id_equal(DECL_NAME(decl), name); }
@@ -84,6 +90,9 @@ void exempt_functions() {
   FOR_EACH_DEFINED_FUNCTION(node) {
     if (is_allocator(node->decl)) hide_from_callers(node->decl);
     if (is_named(node->decl, "__tls_init")) exempt_thread_local_initialiser(node);
+    if (!node->has_gimple_body_p()) continue;
+    if (is_marked_pure(node->decl)) keep_from_folding(node->decl);
+    examine_static_initialisers(node);
   }
 }
 

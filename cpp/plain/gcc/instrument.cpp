@@ -102,6 +102,12 @@ bool may_be_older(tree operand) {
   return is_indirect(operand) || (base && VAR_P(base) && is_global_var(base));
 }
 
+// Whether the try may have changed it. Only the initialiser of a static variable minds that.
+bool is_changeable_global(tree operand) {
+  const tree base = get_base_address(operand);
+  return base && VAR_P(base) && is_global_var(base) && !TREE_READONLY(base) && !DECL_HARD_REGISTER(base);
+}
+
 // The bits that a reference names.
 class Place {
  public:
@@ -212,7 +218,7 @@ bool copy_in_place(Builder &builder, tree to, tree from) {
 void visit_assignment(gassign *assignment) {
   if (!gimple_assign_single_p(assignment) || gimple_clobber_p(assignment)) return;
   const tree to = gimple_assign_lhs(assignment), from = gimple_assign_rhs1(assignment);
-  const bool writes = may_be_older(to), reads = is_indirect(from);
+  const bool writes = may_be_older(to), reads = is_indirect(from) || is_changeable_global(from);
   if (!writes && !reads) return;
 
   Builder builder(assignment);
@@ -243,7 +249,7 @@ void localise_arguments(gcall *call) {
   for (unsigned nth = 0; nth < gimple_call_num_args(call); ++nth) {
     const tree argument = gimple_call_arg(call, nth);
     if (!has_constant_size(argument)) return Builder(call).refuse("passing a struct of variable size");
-    if (!is_indirect(argument) || !is_passed_by_value(argument)) continue;
+    if (!(is_indirect(argument) || is_changeable_global(argument)) || !is_passed_by_value(argument)) continue;
     const tree temporary = new_temporary(TREE_TYPE(argument));
     gimple_call_set_arg(call, nth, temporary);
     gimple_call_set_tail(call, false);
@@ -257,8 +263,15 @@ void localise_arguments(gcall *call) {
 // The callee takes a returned struct for its own variable, so it is given one.
 void localise_result(gcall *call) {
   const tree result = gimple_call_lhs(call);
-  if (!may_be_older(result) || !is_passed_by_value(result)) return;
+  if (!may_be_older(result)) return;
   if (!has_constant_size(result)) return Builder(call).refuse("returning a struct of variable size");
+  if (!is_passed_by_value(result)) {
+    // It is made in place, and the callee may be a HOLDFAST_PURE function, which logs nothing.
+    const Place place(result);
+    Builder builder(call);
+    builder.call("before_result", void_type_node, {place.address(builder), size_constant(place.bytes())});
+    return;
+  }
   const tree temporary = new_temporary(TREE_TYPE(result));
   gimple_call_set_lhs(call, temporary);
   gimple_call_set_tail(call, false);
@@ -382,6 +395,7 @@ void redirect(gcall *call) {
   const tree callee = gimple_call_fndecl(call);
   if (!callee) return look_up_callee(call, NULL_TREE);
   if (is_marked_pure(callee)) return;
+  if (begins_dependent_initialiser(call)) Builder(call).call("before_dependent_initialiser", void_type_node, {});
   if (const tree twin = local_twin(callee)) return gimple_call_set_fndecl(call, twin);
   if (fndecl_built_in_p(callee) && visit_builtin(call, callee)) return;
   look_up_callee(call, callee);

@@ -25,6 +25,10 @@ namespace holdfast::pass {
 inline constexpr char pure_attribute[] = "holdfast_pure";
 inline bool is_marked_pure(tree function) { return lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function)); }
 
+inline void add_attribute(tree decl, const char *name) {
+  DECL_ATTRIBUTES(decl) = tree_cons(get_identifier(name), NULL_TREE, DECL_ATTRIBUTES(decl));
+}
+
 // A leading star only tells GCC that the name is final.
 inline const char *link_name(tree decl) {
   const char *const name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(decl));
@@ -36,6 +40,12 @@ inline const char *link_name(tree decl) {
 // A program's own `operator new`, `malloc` or the like. It gets no twin, since the runtime stands in for it.
 bool is_allocator(tree function);
 void exempt_functions();
+
+// ---- statics.cpp ----
+
+void examine_static_initialisers(cgraph_node *function);
+// Whether `call` begins an initialiser that may use the variables of its function.
+bool begins_dependent_initialiser(const gcall *call);
 
 // ---- twins.cpp ----
 

@@ -110,6 +110,11 @@ void share_between_files(cgraph_node *twin) {
 
 bool is_shared_between_files(tree function) { return TREE_PUBLIC(function) && DECL_COMDAT(function); }
 
+// To GCC an indirect function is an alias of its resolver, but a call to it reaches whatever the resolver picks.
+bool leads_to_indirect_function(cgraph_node *name) {
+  return name->ifunc_resolver || (name->alias && name->analyzed && leads_to_indirect_function(name->get_alias_target()));
+}
+
 void add_entry(const std::string &original, const std::string &twin) { table += "\t.quad\t" + original + ", " + twin + "\n"; }
 
 // `twin` is null for a function that is its own.
@@ -120,6 +125,7 @@ void list_in_table(cgraph_node *original, tree twin) {
   if (original->get_comdat_group()) {
     // All copies are alike, so our twin serves whichever one the linker keeps.
     const auto add = [](cgraph_node *name, void *twin) {
+      if (leads_to_indirect_function(name)) return false;
       if (TREE_PUBLIC(name->decl)) add_entry(link_name(name->decl), link_name(twin ? static_cast<tree>(twin) : name->decl));
       return false;
     };
@@ -157,7 +163,7 @@ bool is_twin(tree function) { return twin_uids.count(DECL_UID(function)); }
 
 tree local_twin(tree callee) {
   cgraph_node *const node = cgraph_node::get(callee);
-  if (!node || node->ifunc_resolver || node->weakref) return NULL_TREE;
+  if (!node || leads_to_indirect_function(node) || node->weakref) return NULL_TREE;
   if (TREE_PUBLIC(callee) && !DECL_COMDAT(callee) && !decl_binds_to_current_def_p(callee)) return NULL_TREE;
   const tree target = node->ultimate_alias_target()->decl;
   if (is_marked_pure(target)) return callee;

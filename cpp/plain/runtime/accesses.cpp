@@ -14,6 +14,7 @@ Word load(const void *from) {
   if (is_shared(from)) {
     Block::current().read(&value, from, sizeof value);
   } else {
+    Block::current().before_local_read(from, sizeof value);
     std::memcpy(&value, from, sizeof value);
   }
   return value;
@@ -79,6 +80,17 @@ void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits
 
 void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept { Block::current().copy(to, from, len); }
 void holdfast_plain_clear(void *to, std::size_t len) noexcept { Block::current().fill(to, 0, len); }
+
+void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
+  if (!is_shared(at)) Block::current().before_local_write(at, nullptr, len);
+}
+
+void holdfast_plain_before_dependent_initialiser() noexcept {
+  // Within another initialiser, every variable is that one's own.
+  if (Block::current().is_for_good()) return;
+  stop({"the initialiser of a static variable uses its function's variables, or has a destructor that may throw; it would keep "
+        "what a failed try saw, so run it before the section"});
+}
 
 void holdfast_plain_refuse(const char *what) noexcept { stop({"a section cannot undo ", what, advice}); }
 

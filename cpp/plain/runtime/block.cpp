@@ -81,6 +81,7 @@ __attribute__((noinline)) void Block::run_try(Body body, void *argument) {
   status_ = HF_OK;
   thrown_ = nullptr;
   error_ = nullptr;
+  has_used_space_ = false;
   depth_ = 0;
   inverses_.clear();
   frees_.clear();
@@ -123,18 +124,18 @@ void Block::run_nested(Body body, void *argument) {
     --depth_;
     begin_handler();
     if (changes_ != changes_before && !std::exchange(keeps_inverses_, true)) leave(HF_CONFLICT);
-    for (; inverses_.size() > inverses_before; inverses_.pop_back()) require(inverses_.back()());
+    for (; inverses_.size() > inverses_before; inverses_.pop_back()) call([&](hf_section *) { return inverses_.back()(); });
     frees_.resize(frees_before);
     end_handler();
     throw;
   }
   if (--depth_ > 0) return;
   inverses_.clear();
-  for (; !frees_.empty(); frees_.pop_back()) require(hf_free(section_, frees_.back()));
+  for (; !frees_.empty(); frees_.pop_back()) call(hf_free, frees_.back());
 }
 
 void Block::restart_on_change() {
-  for (int changed = false; !changed;) require(hf_wait_for_change(section(), longest_watch_ms, &changed));
+  for (int changed = false; !changed;) call(hf_wait_for_change, longest_watch_ms, &changed);
   leave(HF_CONFLICT);
 }
 
@@ -142,10 +143,19 @@ void Block::restart_on_change() {
 
 hf_section *Block::section() {
   if (is_for_good()) stop({"the initialiser of a static variable used the space; it would keep what a failed try saw"});
+  has_used_space_ = true;
   if (section_) return section_;
   if (!the_space) stop({"a section has no space; call holdfast::plain::use(space) first, and let that Space outlive every section"});
   require(hf_begin(the_space, static_cast<unsigned>(mode_), &section_));
   return section_;
+}
+
+// The library makes system calls, and the program's loads and stores must not change errno.
+template <class Function, class... Arguments>
+void Block::call(Function function, Arguments... arguments) {
+  const int programs_errno = errno;
+  require(function(section(), arguments...));
+  errno = programs_errno;
 }
 
 void Block::require(hf_status status) {
@@ -177,6 +187,7 @@ void Block::copy(void *to, const void *from, std::size_t len) {
   if (!is_shared(to)) {
     before_local_write(to, is_shared(from) ? nullptr : from, len);
     if (is_shared(from)) return read(to, from, len);
+    before_local_read(from, len);
     std::memmove(to, from, len);
     return;
   }
@@ -217,7 +228,7 @@ void Block::add(std::int64_t *counter, std::int64_t delta) {
     __builtin_add_overflow(*counter, delta, counter);
     return;
   }
-  require(hf_add(section(), address(counter), delta));
+  call(hf_add, address(counter), delta);
   if (!begin_change()) return;
   const auto opposite = static_cast<std::int64_t>(-static_cast<std::uint64_t>(delta));
   with_memory([&] { inverses_.push_back([=] { return hf_add(section_, address(counter), opposite); }); });
@@ -230,67 +241,83 @@ bool Block::begin_change() {
   return keeps_inverses_ && depth_ > 0;
 }
 
-void Block::read(void *into, const void *shared, std::size_t len) { require(hf_read(section(), address(shared), into, len)); }
+void Block::read(void *into, const void *shared, std::size_t len) { call(hf_read, address(shared), into, len); }
 
 void Block::write(void *shared, const void *from, std::size_t len) {
-  hf_section *const section = this->section();
   if (begin_change()) {
-    hf_status status = HF_OK;
-    with_memory([&] {
-      std::vector<char> old(len);
-      status = hf_read(section, address(shared), old.data(), len);
-      inverses_.push_back([=, old = std::move(old)] { return hf_write(section, address(shared), old.data(), len); });
+    call([&](hf_section *section) {
+      hf_status status = HF_OK;
+      with_memory([&] {
+        std::vector<char> old(len);
+        status = hf_read(section, address(shared), old.data(), len);
+        inverses_.push_back([=, old = std::move(old)] { return hf_write(section, address(shared), old.data(), len); });
+      });
+      return status;
     });
-    require(status);
   }
-  require(hf_write(section, address(shared), from, len));
+  call(hf_write, address(shared), from, len);
 }
 
 void Block::prefetch(const void *shared, std::size_t len) {
   const hf_range range{address(shared), len};
-  require(hf_prefetch(section(), &range, 1));
+  call(hf_prefetch, &range, 1);
 }
 
 void *Block::allocate(std::size_t len, const void *near) {
   hf_addr block;
-  require(hf_alloc(section(), len, is_shared(near) ? address(near) : 0, &block));
+  call(hf_alloc, len, is_shared(near) ? address(near) : 0, &block);
   if (begin_change()) with_memory([&] { inverses_.push_back([=] { return hf_free(section_, block); }); });
   return reinterpret_cast<void *>(block);
 }
 
 void Block::deallocate(void *shared) {
-  hf_section *const section = this->section();
-  if (begin_change()) return with_memory([&] { frees_.push_back(address(shared)); });
-  require(hf_free(section, address(shared)));
+  if (!begin_change()) return call(hf_free, address(shared));
+  call([&](hf_section *) {
+    with_memory([&] { frees_.push_back(address(shared)); });
+    return HF_OK;
+  });
 }
 
 void *Block::root(const char *name, std::uint64_t tag) {
   name = local_text(name);
   hf_addr addr;
   std::uint64_t stored;
-  require(hf_root_get_tagged(section(), name, &addr, &stored));
+  call(hf_root_get_tagged, name, &addr, &stored);
   if (addr && !holdfast::detail::tags_agree(stored, tag)) with_memory([&] { throw Invalid(holdfast::detail::wrong_type(name)); });
   return reinterpret_cast<void *>(addr);
 }
 
 void Block::set_root(const char *name, const void *to, std::uint64_t tag) {
   name = local_text(name);
-  hf_section *const section = this->section();
   if (begin_change()) {
     hf_addr old_addr;
     std::uint64_t old_tag;
-    require(hf_root_get_tagged(section, name, &old_addr, &old_tag));
+    call(hf_root_get_tagged, name, &old_addr, &old_tag);
     with_memory([&] {
-      inverses_.push_back([=, name = std::string(name)] { return hf_root_set_tagged(section, name.c_str(), old_addr, old_tag); });
+      inverses_.push_back([=, name = std::string(name)] { return hf_root_set_tagged(section_, name.c_str(), old_addr, old_tag); });
     });
   }
-  require(hf_root_set_tagged(section, name, address(to), tag));
+  call(hf_root_set_tagged, name, address(to), tag);
 }
 
 // ---- The process's own memory ----
 
 void Block::log_local_write(void *to, const void *from, std::size_t len) {
   with_memory([&] { is_for_good() ? check_write_for_good(to, from, len) : log_.remember(to, len); });
+}
+
+void Block::check_read_for_good(const void *from, std::size_t len) {
+  with_memory([&] {
+    if (log_.was_changed(from, len)) stop({"the initialiser of a static variable read memory that its section may undo"});
+  });
+}
+
+void Block::before_unseen_reads(const char *function) {
+  with_memory([&] {
+    if (!has_used_space_ || !log_.changed_older_memory()) return;
+    stop({"the initialiser of a static variable called ", function, ", which is not instrumented and may read what its section ",
+          "has written; it would keep what a failed try saw, so run it before the section"});
+  });
 }
 
 // Undoing the try must not undo the initialiser's work, nor leave it with a pointer to freed memory.

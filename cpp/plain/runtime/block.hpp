@@ -60,6 +60,9 @@ class Block {
   void before_local_write(void *to, const void *from, std::size_t len) {
     if (!is_in_own_frames(to)) log_local_write(to, from, len);
   }
+  void before_local_read(const void *from, std::size_t len) {
+    if (is_for_good()) check_read_for_good(from, len);
+  }
   // Whether it vanishes with a failed try, and so needs no undoing.
   bool is_private(const void *at);
   // Call before making something that must be given to `later`.
@@ -75,6 +78,8 @@ class Block {
   void begin_initialiser() { ++initialisers_; }
   void end_initialiser() { --initialisers_; }
   bool is_for_good() const { return initialisers_ > 0; }
+  // Call before an initialiser runs code that is not instrumented, and may read anything.
+  void before_unseen_reads(const char *function);
 
   // ---- Exceptions ----
 
@@ -94,6 +99,8 @@ class Block {
 
   hf_section *section();
   // Each returns only if all is well.
+  template <class Function, class... Arguments>
+  void call(Function function, Arguments... arguments);
   void require(hf_status status);
   template <class Work>
   void with_memory(Work work);
@@ -102,6 +109,7 @@ class Block {
 
   bool is_in_own_frames(const void *at) const { return address(__builtin_frame_address(0)) <= address(at) && address(at) < first_frame_; }
   void log_local_write(void *to, const void *from, std::size_t len);
+  void check_read_for_good(const void *from, std::size_t len);
   void check_write_for_good(const void *to, const void *from, std::size_t len);
   void copy_within_space(void *to, const void *from, std::size_t len);
   void write(void *shared, const void *from, std::size_t len);
@@ -128,6 +136,7 @@ class Block {
   const std::exception_ptr *thrown_ = nullptr;
   // Why the runtime itself gave up the try.
   std::exception_ptr error_;
+  bool has_used_space_ = false;
   unsigned handlers_ = 0, initialisers_ = 0;
 
   // ---- Nested blocks ----

@@ -148,8 +148,9 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
   if (!instead) instead = find_stand_in(function, name);
   if (!instead && only_reads) instead = function;
   if (!instead) {
-    if (Block::current().is_for_good()) return function;
-    refuse_call(name);
+    if (!Block::current().is_for_good()) refuse_call(name);
+    Block::current().before_unseen_reads(name ? name : "a function through a pointer");
+    return function;
   }
   twins.insert(function, instead);
   return instead;
@@ -170,6 +171,10 @@ void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_pl
 }
 
 void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noexcept {
-  void *const twin = twins.find(function);
-  return twin ? twin : resolve(function, name, only_reads);
+  void *twin = twins.find(function);
+  if (!twin) twin = resolve(function, name, only_reads);
+  if (only_reads && twin == function && Block::current().is_for_good()) {
+    Block::current().before_unseen_reads(name ? name : "a function through a pointer");
+  }
+  return twin;
 }

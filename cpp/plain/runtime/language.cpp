@@ -8,6 +8,7 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "../abi.hpp"
 #include "block.hpp"
 #include "calls.hpp"
 
@@ -123,6 +124,9 @@ void end_guard(abi::__guard *guard) {
   end(guard);
   block().end_initialiser();
 }
+
+void begin_cleanup() { block().begin_initialiser(); }
+void end_cleanup() { block().end_initialiser(); }
 
 // A thread-local variable is made by ordinary stores, which a failed try undoes. So its destructor is registered
 // only once the try is kept.
@@ -248,6 +252,8 @@ StandIns language_stand_ins() {
       {"__cxa_guard_acquire", acquire_guard},
       {"__cxa_guard_release", end_guard<abi::__cxa_guard_release>},
       {"__cxa_guard_abort", end_guard<abi::__cxa_guard_abort>},
+      {HOLDFAST_BEGIN_CLEANUP, begin_cleanup},
+      {HOLDFAST_END_CLEANUP, end_cleanup},
       {"__cxa_atexit", destroy_at_exit<abi::__cxa_atexit>},
       {"__cxa_thread_atexit", destroy_at_exit<abi::__cxa_thread_atexit>},
 
@@ -296,3 +302,7 @@ StandIns language_stand_ins() {
 }
 
 }  // namespace holdfast::plain
+
+// Stand-ins go by address, so these have code that no linker could share with another function.
+void holdfast_plain_begin_cleanup() noexcept { asm volatile("nopl 0x48460001(%rax)"); }
+void holdfast_plain_end_cleanup() noexcept { asm volatile("nopl 0x48460002(%rax)"); }

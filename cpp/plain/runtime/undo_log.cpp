@@ -53,6 +53,10 @@ bool UndoLog::was_changed(const void *at, std::size_t len) {
   return changed_.overlaps(at, len);
 }
 
+bool UndoLog::changed_older_memory() {
+  return std::any_of(changes_.begin(), changes_.end(), [&](const Change &change) { return !was_allocated(change.at, change.len); });
+}
+
 void UndoLog::keep() {
   for (const Action &action : actions_) {
     if (action.on_keep) action.on_keep(action.argument);

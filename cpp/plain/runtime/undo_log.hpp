@@ -41,6 +41,8 @@ class UndoLog {
 
   bool was_allocated(const void *at, std::size_t len);
   bool was_changed(const void *at, std::size_t len);
+  // Whether any change was to memory that the try did not allocate.
+  bool changed_older_memory();
 
   // Each leaves the log empty.
   void keep();

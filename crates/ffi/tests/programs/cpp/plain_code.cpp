@@ -379,6 +379,25 @@ TEST(statics_are_made_once) {
   CHECK(sum == 4 && made == 1);
 }
 
+static long open_scopes;
+struct Scope {
+  Scope() { ++open_scopes; }
+  ~Scope() { --open_scopes; }
+};
+__attribute__((noipa)) static long count_scopes(std::initializer_list<Scope>) { return open_scopes; }
+
+TEST(a_statics_temporaries_are_destroyed_for_good) {
+  long *const one = make_shared_copy(1L);
+  restarts.force();
+  const long sum = atomically([=] {
+    const std::string around(*one + 40, '.');
+    static const long scopes = count_scopes({Scope(), Scope()});
+    static const std::map<std::string, long> numbers = {{"a name that is too long to be kept inside", 5}, {"six", 6}};
+    return scopes + numbers.at("six") + around.size() + one[0]++;
+  });
+  CHECK(sum == 50 && open_scopes == 0);
+}
+
 // Once the process is ending, only a destructor can still fail the test.
 struct Farewell {
   ~Farewell() { CHECK(!is_awaited); }
@@ -452,6 +471,51 @@ TEST(errno_is_put_back) {
     return before;
   });
   CHECK(before == 0);
+}
+
+TEST(the_space_leaves_errno_alone) {
+  long *const words = make_shared_copy(std::array<long, 2>{})->data();
+  restarts.sets_errno = true;
+  const int after = atomically([=] {
+    errno = 0;
+    asm volatile("" ::: "memory");
+    words[0] = words[1] + 1;
+    return *static_cast<volatile int *>(&errno);
+  });
+  restarts.sets_errno = false;
+  CHECK(after == 0);
+}
+
+// Their code is the same, so a linker that folds functions would give them one address.
+HOLDFAST_PURE void count_for_good(long *count) { ++*count; }
+__attribute__((noipa)) void count_in_the_section(long *count) { ++*count; }
+
+TEST(a_pure_function_is_not_taken_for_its_double) {
+  static void (*volatile const counters[])(long *) = {count_for_good, count_in_the_section};
+  long *const one = make_shared_copy(1L);
+  long tries = 0, runs = 0;
+  restarts.force();
+  atomically([&] {
+    counters[0](&tries);
+    counters[1](&runs);
+    ++*one;
+  });
+  CHECK(tries == restarts.count + 1 && runs == 1);
+}
+
+HOLDFAST_PURE static std::string pure_name() { return "new"; }
+
+TEST(a_pure_functions_result_is_undone) {
+  long *const one = make_shared_copy(1L);
+  std::optional<std::string> name = "the old one";
+  restarts.force();
+  const size_t old_len = atomically([&] {
+    const size_t old_len = name->size();
+    std::destroy_at(&*name);
+    new (&*name) std::string(pure_name());
+    return old_len + one[0]++;
+  });
+  CHECK(old_len == 12 && name == "new");
 }
 
 // The program's own allocator, which a section could not run.

@@ -2,6 +2,7 @@
 #include <immintrin.h>
 #include <setjmp.h>
 
+#include <array>
 #include <atomic>
 #include <holdfast/plain.hpp>
 #include <memory>
@@ -75,6 +76,9 @@ done:
 }
 static void table_of_labels() { atomically(interpret); }
 
+__attribute__((target_clones("avx2", "default"))) long increment_cloned(long *word) { return ++*word; }
+static void indirect_function() { atomically([] { return increment_cloned(older); }); }
+
 static void static_from_the_space() {
   atomically([word = shared_word()] {
     static const long first = *word;
@@ -87,6 +91,71 @@ static void static_keeps_a_block() {
     std::vector<long> numbers(5);
     static const std::vector<long> kept = std::move(numbers);
     return kept.size();
+  });
+}
+
+static void static_from_a_global_pointer() {
+  static long *word;
+  word = shared_word();
+  atomically([] {
+    static const long first = *word;
+    return first;
+  });
+}
+
+static void static_writes_where_the_section_did() {
+  atomically([] {
+    older[0] = 1;
+    static const long second = older[0] = 2;
+    return second;
+  });
+}
+
+static long first_of(long value) {
+  static const long first = value;
+  return first;
+}
+static void static_from_a_variable() { atomically([word = shared_word()] { return first_of(*word); }); }
+// Once inlined, each copy of the initialiser has a constant.
+static void static_from_a_branch() { atomically([word = shared_word()] { return *word ? first_of(1) : first_of(2); }); }
+
+static void static_from_a_global() {
+  atomically([word = shared_word()] {
+    older[0] = *word;
+    static const long first = older[0];
+    return first;
+  });
+}
+
+static void static_from_a_copy() {
+  atomically([word = shared_word()] {
+    static std::array<long, 40> seen;
+    seen[*word] = 1;
+    static const std::array<long, 40> first = seen;
+    return first[*word];
+  });
+}
+
+static char digits[8];
+template <long (*parse)(const char *)>
+static void static_from_the_library() {
+  atomically([word = shared_word()] {
+    digits[0] = '0' + *word;
+    static const long first = parse(digits);
+    return first;
+  });
+}
+static long parse_number(const char *text) { return strtol(text, nullptr, 10); }
+static long count_zeros(const char *text) { return strspn(text, "0"); }
+static void static_from_a_library_call() { static_from_the_library<parse_number>(); }
+static void static_from_a_reading_call() { static_from_the_library<count_zeros>(); }
+
+// A second try would not add.
+static void static_sets_a_variable() {
+  atomically([word = shared_word()] {
+    bool is_first = false;
+    [[maybe_unused]] static const bool once = is_first = true;
+    *word += is_first;
   });
 }
 
@@ -108,5 +177,8 @@ MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_w
      CASE(print_through_pointer), CASE(lock), CASE(second_interface), CASE(atomic_add), CASE(atomic_store), CASE(atomic_exchange),
      CASE(atomic_test_bit), CASE(atomic_count_down), CASE(atomic_in_the_space), CASE(volatile_write), CASE(assembly_output),
      CASE(assembly_clobber), CASE(assembly_label),
-     CASE(masked_store), CASE(sets_a_jump), CASE(jumps_out), CASE(table_of_labels),
-     CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(space_is_gone), CASE(rethrow_older))
+     CASE(masked_store), CASE(sets_a_jump), CASE(jumps_out), CASE(table_of_labels), CASE(indirect_function),
+     CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(static_from_a_variable), CASE(static_from_a_branch),
+     CASE(static_from_a_global), CASE(static_from_a_copy), CASE(static_from_a_library_call), CASE(static_from_a_reading_call),
+     CASE(static_sets_a_variable), CASE(static_from_a_global_pointer), CASE(static_writes_where_the_section_did),
+     CASE(space_is_gone), CASE(rethrow_older))

@@ -34,9 +34,10 @@ static void a_home_is_away() {
   THROWS(holdfast::Unavailable, plain::atomically([&] { local = 1, local += value[8]; }));
   CHECK(local == 0);
 
-  request("resume home 1");
   ours().set_timeout(std::chrono::milliseconds(10000));
+  std::thread healer([] { usleep(700000), request("resume home 1"); });
   plain::atomically([=] { ++value[8]; });
+  healer.join();
   CHECK(peek(addr + 64) == 1 && peek(addr) == (in_doubt && ours().outcome(*in_doubt)));
 }
 

@@ -1,16 +1,22 @@
 // Makes tries fail at chosen points. Link with -Wl,--wrap=hf_read,--wrap=hf_write,--wrap=hf_finish.
 #pragma once
+#include <errno.h>
 #include <holdfast.h>
 
 struct Restarts {
   // The access to the space at which the present try fails, or 0.
   long fail_at = 0;
   long accesses = 0, count = 0;
+  // Has each access leave errno as the library does when a wait of its own is interrupted.
+  bool sets_errno = false;
 
   // Each try of this thread's next section gets further than the last, until one fails only at its commit. The try
   // after that is left alone.
   void force() { *this = {1}; }
-  bool is_due() { return fail_at && ++accesses >= fail_at; }
+  bool is_due() {
+    if (sets_errno) errno = EINTR;
+    return fail_at && ++accesses >= fail_at;
+  }
 };
 inline thread_local Restarts restarts;
 

@@ -59,6 +59,7 @@ fn with_other_options() {
         "-O2 -g -flto -Wno-stringop-overread",
         "-O2 -fPIC -fnon-call-exceptions -ftrivial-auto-var-init=pattern -ffunction-sections -Wl,--gc-sections",
         "-O1 -fprofile-generate -fsanitize=undefined -fno-sanitize=vptr",
+        "-O2 -fno-plt -ffunction-sections -fuse-ld=gold -Wl,--icf=all",
         "-O2 -no-pie -fno-pie -D_FORTIFY_SOURCE=2 -D_GLIBCXX_ASSERTIONS -fstack-protector-all -fcf-protection",
     ];
     for_each(&options, check_ordinary_code);
@@ -89,18 +90,30 @@ fn what_cannot_be_undone_stops_the_program() {
         ("sets_a_jump", "setjmp"),
         ("jumps_out", "called longjmp"),
         ("table_of_labels", "table of labels"),
-        ("static_from_the_space", "static variable used the space"),
-        ("static_keeps_a_block", "static variable changed or kept memory"),
+        ("indirect_function", "called increment_cloned(long*), which is not instrumented"),
+        ("static_from_a_global_pointer", "static variable used the space"),
+        ("static_writes_where_the_section_did", "static variable changed or kept memory"),
+        ("static_from_the_space", "uses its function's variables"),
+        ("static_keeps_a_block", "uses its function's variables"),
+        ("static_from_a_variable", "uses its function's variables"),
+        ("static_from_a_branch", "uses its function's variables"),
+        ("static_sets_a_variable", "uses its function's variables"),
+        ("static_from_a_global", "static variable read memory"),
+        ("static_from_a_copy", "static variable read memory"),
+        ("static_from_a_library_call", "static variable called strtol"),
+        ("static_from_a_reading_call", "static variable called strspn"),
         ("space_is_gone", "let that Space outlive every section"),
         ("rethrow_older", "cannot rethrow"),
     ];
-    for_each(&["-O0", "-O2"], |cluster, level| {
+    for_each(&["-O0", "-O2", "-O2 -no-pie -fno-pie"], |cluster, level| {
         let binary = build(cluster, level, &program("cpp/plain_refused.cpp"));
         for (case, message) in cases {
             assert_stops(cluster, &binary, case, message);
         }
         let other_fault = as_user(cluster, &binary).arg(cluster.cluster_file()).arg("touch_null").output();
-        assert_eq!(other_fault.unwrap().status.signal(), Some(libc::SIGSEGV));
+        let other_fault = other_fault.unwrap();
+        assert_eq!(other_fault.status.signal(), Some(libc::SIGSEGV));
+        assert!(!String::from_utf8_lossy(&other_fault.stderr).contains("touched outside a section"));
     });
 }
 
