@@ -49,9 +49,10 @@ $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 	rm -f $@
 	$(AR) rcs $@ $^
 
-# Never with LTO, which would let the pass at the runtime itself.
+# Never with LTO, which would let the pass at the runtime itself. Nor with a section for each function: a linker could
+# then fold those with the same code, and stand-ins go by address.
 $(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/compiler
-	$(GXX) -std=c++17 -fPIC -fno-semantic-interposition -I../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -c $< -o $@
+	$(GXX) -std=c++17 -fPIC -fno-semantic-interposition -I../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -fno-function-sections -c $< -o $@
 
 $(OUT)/runtime/library.o: $(PASS)
 $(OUT)/runtime/library.o: private WITH_PASS = -fplugin=$(PASS) -fno-builtin -fno-tree-loop-distribute-patterns

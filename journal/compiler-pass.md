@@ -40,6 +40,8 @@ The object file has 2.2 to 2.4 times the code, and takes 1.3 to 1.5 times as lon
 pass changes in ordinary code; see the decisions below. Of 30 functions in an earlier version of the benchmark, only the thunk and its class's
 two methods differed from what GCC makes without the pass.
 
+The times inside a section were taken before twins read global variables through the runtime.
+
 **A false alarm.** The vectorised loop once took 1.12 times as long, and its median stayed 1.15 over 120 more runs, with the same
 instructions. The linker had put it at another offset in a cache line. With functions aligned to 64 bytes it was 0.98 to 1.01, so the
 benchmark aligns them.

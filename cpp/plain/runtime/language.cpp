@@ -303,6 +303,5 @@ StandIns language_stand_ins() {
 
 }  // namespace holdfast::plain
 
-// Stand-ins go by address, so these have code that no linker could share with another function.
-void holdfast_plain_begin_cleanup() noexcept { asm volatile("nopl 0x48460001(%rax)"); }
-void holdfast_plain_end_cleanup() noexcept { asm volatile("nopl 0x48460002(%rax)"); }
+void holdfast_plain_begin_cleanup() noexcept {}
+void holdfast_plain_end_cleanup() noexcept {}
