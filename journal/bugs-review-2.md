@@ -44,13 +44,14 @@ The models leave out forced groups, and the seeds that force one either move no 
 | **An intact home gave a slot to a forced one that had lost its pages.** They had all been acknowledged, and only a try in doubt held the slot back, which the force then settled. | A shipment started over only if a part went unanswered. | The same. |
 | **A forced root gave a slot back to the home that had dropped its pages,** though the home that it was given to had them all. | The test lost power before the old home could purge. | A home also reports a slot that is arriving, which counts if the other home has given and purged it. |
 | **A forced root took a slot from the home that held it.** That home had slept, and by its old view it had no strays to report. | In every test all nodes restarted, and so had no view. | Strays count only from a leader that has a view of this history and has committed a ceiling in it. |
+| **A forced home acknowledged writes to a slot that was then found elsewhere.** It and the forced root had lost the same move, as replicas on one machine will. | The test touched the slot only when the cluster was whole again. | Such a home serves nothing until the root has heard from every home. Intact homes do not wait. At first it waited for lost homes too, which an older test rightly refused. |
 | **A forced root issued stamps from before an intact home's last write,** and a reader got the old value. It leapt 2^32 stamps, which is now only 32,768 fences. | The leap was sized before fences skipped stamps. | Each node notes the time, to within 2^31 stamps, and the root leaps from the latest that the operator can reach. |
 | **A program that waited for a change saw a dead program's write arrive,** any time after its fence, at a home that could not hear the root. | We argued that whoever looks raises the home's clock. A watch did not. | It carries the watcher's latest time. |
 | Programs that die, or exit without leaving, could use up the stamps in under two years: 40 leaps a second. | Only leavers were batched. | Silent programs are fenced in four batches a second at most. |
 
 For the first two we weighed checking the reporter's generation at the root. That leaves the second, where the reporter is intact and its view may be a pulse behind.
 
-Left as it is: a forced root knows no later time than the nodes that the operator reached, and it finds lost slots only once every home serves.
+Left as it is: a forced root knows no later time than the nodes that the operator reached, and it finds lost slots only once every home serves. So forcing a lost home can still take back a slot that another forced home has served meanwhile.
 
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.

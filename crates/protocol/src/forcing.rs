@@ -61,6 +61,8 @@ pub struct Forcing {
     lost_below: BTreeMap<HomeId, Epoch>,
     /// How far the stamps had got when the root was last forced on, by the nodes' notes.
     pub(crate) salvaged_time: Time,
+    /// The generation of the history since which the map may lack moves, until the root has heard from every home.
+    pub(crate) map_doubted_since: Option<u64>,
 }
 
 impl View {
@@ -129,6 +131,11 @@ impl View {
                 self.map_version += 1;
             }
         }
+    }
+
+    /// Whether the home's leader of `term` may hold a slot that is yet to be found elsewhere: both it and the root may have lost the move.
+    pub(crate) fn may_hold_strays(&self, term: Term) -> bool {
+        self.forcing.map_doubted_since.is_some_and(|since| generation(term) >= since << ORDER_BITS)
     }
 
     /// Whether the root made that version of the view since it was last forced on.

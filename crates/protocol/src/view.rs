@@ -170,6 +170,8 @@ pub enum Change {
         home: HomeId,
         since: Time,
     },
+    /// Every home that is not lost has told the forced root what it holds, and no slot is left to be found.
+    AllFound,
 }
 
 /// Brings a copy of the view up to date.
@@ -369,6 +371,7 @@ impl View {
                     self.moves.entry(slot).or_insert(Move { number: self.version, from, home: to });
                 }
             }
+            Change::AllFound => self.forcing.map_doubted_since = None,
             &Change::Found { slot, home, since } => {
                 self.moves.remove(&slot);
                 let from = std::mem::replace(&mut self.slots[slot as usize], home);

@@ -115,6 +115,8 @@ pub struct Report {
     /// All the added nodes, if the sender knows of more than its view does. Only a forced root can have forgotten some.
     pub added: Vec<NodeInfo>,
     pub led: Vec<Led>,
+    /// The homes that it knows to be lost, while a forced root waits to hear from them all.
+    pub lost: Vec<HomeId>,
 }
 
 /// A cell's signs of life.

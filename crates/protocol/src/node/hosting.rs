@@ -6,7 +6,7 @@ use super::Node;
 use crate::disk::Record;
 use crate::forcing::Survivor;
 use crate::identity::{first_term_of, generation};
-use crate::ids::{GroupId, NodeId};
+use crate::ids::{GroupId, HomeId, NodeId};
 use crate::message::{ReplicaBody, ReplicaMessage};
 use crate::replica::{Replica, Stored, answer_as_absent, offer_nothing};
 use crate::root::Root;
@@ -84,6 +84,15 @@ impl Node {
             }
             replica.force(history.generation(), Root::forced_entry(history, salvaged), cx);
         }
+    }
+
+    pub(super) fn lost_homes(&self) -> Vec<HomeId> {
+        let is_asked = self.cx.view.forcing.map_doubted_since.is_some();
+        let lost = self.replicas.iter().filter_map(|(&group, replica)| match group {
+            GroupId::Home(home) if is_asked && replica.is_lost(&self.cx) => Some(home),
+            _ => None,
+        });
+        lost.collect()
     }
 
     pub(super) fn force_homes(&mut self) {

@@ -416,7 +416,8 @@ impl Node {
         });
         let led = led.collect();
         let (unregistered, added) = (self.process_to_register(), self.forgotten_nodes());
-        let report = Report { view_version: self.cx.view.version, unregistered, added, led };
+        let lost = self.lost_homes();
+        let report = Report { view_version: self.cx.view.version, unregistered, added, led, lost };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
             None => self.tell_root(RootRequest::Report(report)),

@@ -127,7 +127,7 @@ fn can_elect(accounts: &Accounts) -> bool {
 }
 
 impl Replica {
-    pub(super) fn is_lost(&self, cx: &Context) -> bool {
+    pub fn is_lost(&self, cx: &Context) -> bool {
         self.recovery.is_lost && !self.has_live_leader(cx)
     }
 

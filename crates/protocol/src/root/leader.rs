@@ -272,6 +272,7 @@ impl Leader {
             return;
         }
         self.steward.hear_node(node, report.view_version, cx);
+        self.strays.hear_of_losses(&report.lost);
         let after = state.view.registered_at(node);
         if let Some(process) = report.unregistered
             && after.is_none_or(|version| version <= report.view_version)

@@ -4,7 +4,7 @@
 //! the one that holds it by the latest move, or else the one that gave it up in that move and has kept its pages, or else
 //! the one that it was given to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::HomeId;
 use crate::message::{Stray, StrayClaim};
@@ -12,27 +12,40 @@ use crate::time::Time;
 use crate::view::{Change, View};
 
 #[derive(Debug, Default)]
-pub struct Strays(BTreeMap<HomeId, Vec<Stray>>);
+pub struct Strays {
+    heard: BTreeMap<HomeId, Vec<Stray>>,
+    /// These say nothing until the operator accepts another loss, so the other forced homes do not wait for them.
+    lost: BTreeSet<HomeId>,
+}
 
 impl Strays {
     /// From a home that is serving.
     pub fn hear(&mut self, home: HomeId, strays: Vec<Stray>) {
-        self.0.insert(home, strays);
+        self.heard.insert(home, strays);
+    }
+
+    pub fn hear_of_losses(&mut self, homes: &[HomeId]) {
+        self.lost.extend(homes);
     }
 
     pub fn next_change(&self, view: &View, latest: Time) -> Option<Change> {
-        if self.0.len() < view.homes.len() {
+        let is_known = |home| self.heard.contains_key(&home) || self.lost.contains(&home);
+        if !(0..view.homes.len() as HomeId).all(is_known) {
             return None;
         }
-        let all = self.0.iter().flat_map(|(&home, strays)| strays.iter().map(move |stray| (home, stray)));
+        let all = self.heard.iter().flat_map(|(&home, strays)| strays.iter().map(move |stray| (home, stray)));
         let is_whole = |stray: &Stray| {
             let purged = Stray { claim: StrayClaim::Purged, ..*stray };
-            stray.claim != StrayClaim::Arriving || self.0.values().flatten().any(|other| *other == purged)
+            stray.claim != StrayClaim::Arriving || self.heard.values().flatten().any(|other| *other == purged)
         };
         // A home's own view may have been behind.
-        let (home, stray) = all
+        let best = all
             .filter(|(_, stray)| view.lacks_move(stray) && is_whole(stray))
-            .max_by_key(|(_, stray)| (stray.by_move, stray.claim))?;
-        Some(Change::Found { slot: stray.slot, home, since: latest })
+            .max_by_key(|(_, stray)| (stray.by_move, stray.claim));
+        match best {
+            Some(_) if self.heard.len() < view.homes.len() => None,
+            Some((home, stray)) => Some(Change::Found { slot: stray.slot, home, since: latest }),
+            None => view.forcing.map_doubted_since.map(|_| Change::AllFound),
+        }
     }
 }

@@ -2,13 +2,13 @@
 //!
 //! The root and home 0 are on nodes 0 to 2, home 1 on nodes 3 to 5, and home 2 on nodes 6 to 8.
 
-use holdfast_protocol::compute::Mode;
+use holdfast_protocol::compute::{Mode, Try};
 use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::message::{HomeRequest, RootRequest};
 use holdfast_protocol::orders::Step;
 use holdfast_protocol::time::Time;
 use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
-use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 
@@ -211,4 +211,32 @@ fn a_forced_root_issues_no_stamp_from_before_an_intact_homes_writes() {
     world.run_for(500 * MILLI);
     (6..9).for_each(|node| world.resume(Peer::Node(node)));
     assert_eq!(world.finish(reader), Ok(2));
+}
+
+/// Node 2 missed the move of [`X`] to home 2, both as the root and as home 0. Home 2 is away for a while after both are forced on.
+#[test]
+fn a_forced_home_takes_no_write_to_a_slot_that_may_yet_be_found_elsewhere() {
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 0, to: 2 });
+    assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 2)));
+    write(&mut world, a, X, 10);
+    (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    force_root_from_node_2(&mut world, 6);
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 1, "an intact home does not wait");
+
+    let newcomer = world.attach();
+    let adder = world.spawn(newcomer, async |program| {
+        let body = async |attempt: &mut Try<Program>| {
+            let value = get(attempt, X).await?;
+            attempt.write(X, &(value + 1).to_le_bytes())
+        };
+        run(&program, Mode::Writing, body).await
+    });
+    world.run_for(SECOND);
+    start_all(&mut world, 6..9);
+    assert_eq!(world.finish(adder), Ok(()));
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, X), 11);
 }

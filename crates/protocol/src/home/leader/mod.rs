@@ -91,6 +91,8 @@ pub struct Leader {
     /// The changes of tenure that are logged and not yet applied.
     giving: Option<(SlotId, Tenure)>,
     taken: BTreeSet<(SlotId, u64)>,
+    /// It serves no slot until it is sure which are its own.
+    awaits_map: bool,
     /// The last version of the map that was acted on.
     map_version: u64,
     /// The accesses prepared on each slot since the last report.
@@ -134,6 +136,7 @@ impl Leader {
             shipments: 0,
             giving: None,
             taken: BTreeSet::new(),
+            awaits_map: cx.view.may_hold_strays(term),
             map_version: 0,
             load: FxHashMap::default(),
             commits: 0,

@@ -72,9 +72,8 @@ enum Phase {
 impl Leader {
     /// Whether new prepares on the slot must be refused.
     pub(super) fn is_frozen(&self, slot: SlotId) -> bool {
-        self.departure
-            .as_ref()
-            .is_some_and(|it| it.slot == slot && !matches!(it.phase, Phase::Streaming { .. }))
+        let is_leaving = |it: &Departure| it.slot == slot && !matches!(it.phase, Phase::Streaming { .. });
+        self.awaits_map || self.departure.as_ref().is_some_and(is_leaving)
     }
 
     /// A zero names a range, not pages, so a coordinator with another map may count on this home for a slot that it does
@@ -93,6 +92,7 @@ impl Leader {
             matches!(tenure, Tenure::Held { .. }) == (cx.view.slots[slot as usize] == self.home)
         };
         (map_version == cx.view.map_version || !tenures.changed().any(is_in_doubt))
+            && !self.awaits_map
             && self.departure.as_ref().is_none_or(|it| !self.is_frozen(it.slot))
             && tenures.changed().all(is_settled)
     }
@@ -106,7 +106,13 @@ impl Leader {
             if generation(self.term) > 0 || anything_was_forced(cx) {
                 self.catch_up_with_map(state, cx);
             }
-            self.begin_departure(state, cx);
+            if self.awaits_map && !cx.view.may_hold_strays(self.term) && self.taken.is_empty() {
+                self.awaits_map = false;
+                self.waiting.stir_all();
+            }
+            if !self.awaits_map {
+                self.begin_departure(state, cx);
+            }
         }
         cx.awaiting_view |= !cx.view.moves.is_empty()
             && cx.view.moves.iter().any(|(&slot, to)| {

@@ -187,6 +187,7 @@ impl Leader {
     ) -> Result<Span, Blocked> {
         let slot = state.books.tenures.slot_of(page);
         match self.tenure(slot, state) {
+            _ if self.awaits_map => Err(Blocked::Wait(PageList::new())),
             Tenure::Held { since, .. } if !(for_latest && self.is_frozen(slot)) => {
                 Ok(Span { from: since, until: Time::MAX })
             }
