@@ -289,11 +289,9 @@ fn nor_what_forcing_only_a_home_has() {
     let (old, replicas) = (attach(cluster.folder()), cluster.status().homes[0].replicas.clone());
     cluster.kill(replicas[0]);
     put_often(&old, 100);
-    cluster.start_node(replicas[0]);
-    cluster.pause(replicas[0]);
+    // Before the first is back, or it could catch up.
     replicas[1..].iter().for_each(|&node| cluster.wipe(node));
-    cluster.resume(replicas[0]);
-    replicas[1..].iter().for_each(|&node| cluster.start_node(node));
+    replicas.iter().for_each(|&node| cluster.start_node(node));
     cluster.wait_for("a lost home", |it| it.root.leader.is_some() && it.homes[0].state == GroupState::Lost);
     succeeds(cluster.folder(), "force --cluster cluster.toml --homes 0 --accept-loss");
     cluster.wait_healthy();
