@@ -70,3 +70,16 @@ wait for ever. Stopping only if the try then fails would stop a program under lo
 it turns `x ? f(1) : f(2)` into two initialisers that use only constants.
 
 Left as it is: a `HOLDFAST_PURE` function, and so also the initialiser of a global `thread_local`, can still read a variable that the try wrote. The guide forbids it, and nothing checks.
+
+## Damaged disks
+The tests are in `crates/sim/tests/suite/disks.rs`. All four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A commit was acknowledged that one disk of three had.** A damaged replica that is sent the log from its start logs nothing until its checkpoint, and its acknowledgements counted. | Mostly it is sent a copy, which is a base. The one test of the other way took the acknowledgement for granted, and checked only that the group blocks afterwards. | It acknowledges only what is committed already. |
+| **One old disk and one unreadable block lost commits that were intact on the damaged disk,** which then deleted them. Its log's end was unknown, so the draft could never be complete, and it voted as an empty disk. | No test had an old disk beside an unknown end. | It votes for no log that is behind its draft, and stands with the draft. |
+| **So did one old disk and one bad entry,** silently, although the catalogue showed that the entry was committed. | The same. That the entry is lost is outside the assumptions, so nobody asked whether the group could tell. | The group is `LOST`, and `force` goes on from the draft. |
+| A damaged replica took a forced leader's term, was then mended from another's files, and kept the log that had been given up. It never caught up. It lent that log under the new term too. | Only a replica with entries in Raft's log is voided by a later generation. No test had both damage and a `force` from another replica. | A later generation voids the draft, and files are lent only under their own. |
+
+Capping the acknowledgements alone blocked a pair for good. After one lost append the leader sent only the first of its uncommitted entries, again and again, and the follower
+waited for its admission, further on, before it would make a checkpoint. It now makes one as soon as it holds an entry that is not committed.

@@ -108,6 +108,8 @@ pub struct Account {
     pub stands_in_vain: bool,
     /// Its disk was empty or damaged, and it has not caught up since.
     pub blank: bool,
+    /// A commit that its damaged disk shows, and cannot supply. The group is lost unless another log has it.
+    pub unsalvaged_commit: Position,
     /// The term in which it has voted for the asker, durably.
     pub voted_in: Option<Term>,
     /// The last change of members that its node has heard of.

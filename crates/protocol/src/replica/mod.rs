@@ -533,10 +533,12 @@ impl Replica {
                 .into_iter()
                 .map(|m| (is_harmless(&m) || planted(Bug::FollowerAnswersBeforeFlush), m));
             for (at_once, message) in from_leader.chain(from_follower) {
-                let message = self.address_raft(message, cx);
+                let message = self.address_raft(self.without_unlogged_entries(message), cx);
                 if at_once { cx.messages.extend(message) } else { held_back.extend(message) }
             }
             let batch = if wrote { cx.batch } else { self.unflushed.back().map_or(0, |last| last.batch) };
+            // The base is the first record of the entries that came while there was none.
+            let batch = batch.max(self.base_batch);
             self.unflushed.push_back(Unflushed { batch, ready: ready.number(), messages: held_back });
 
             self.raft.advance_append_async(ready);
@@ -544,6 +546,14 @@ impl Replica {
             self.apply_committed(cx);
             self.sync_role(cx);
         }
+    }
+
+    /// A replica that logs nothing acknowledges only what the others have committed without it.
+    fn without_unlogged_entries(&self, mut message: eraftpb::Message) -> eraftpb::Message {
+        if self.needs_base && message.msg_type == MessageType::MsgAppendResponse && !message.reject {
+            message.index = message.index.min(self.raft.raft.raft_log.committed);
+        }
+        message
     }
 
     /// Raft offers only the entries that this replica has flushed. But a committed entry is on a majority's disks

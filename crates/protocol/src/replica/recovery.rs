@@ -114,6 +114,11 @@ fn has_enough_disks(members: &Members, accounts: &Accounts) -> bool {
     whole.count() >= members.voters.len().div_ceil(2) || planted(Bug::EmptyDisksSuffice)
 }
 
+/// A damaged disk can show that the whole ones are old.
+fn has_every_known_commit(accounts: &Accounts) -> bool {
+    accounts.values().map(|it| it.unsalvaged_commit).max() <= accounts.values().map(|it| it.last).max()
+}
+
 /// Whether the admitted incarnations that are left can elect the one among them with the best log.
 fn can_elect(accounts: &Accounts) -> bool {
     let admitted = accounts.values().filter(|account| account.admitted_at.is_some());
@@ -159,6 +164,7 @@ impl Replica {
             voters: self.admitted_voters().filter(|_| is_member && !self.needs_base).collect(),
             stands_in_vain: self.stands_in_vain(),
             blank: self.blank || !is_member,
+            unsalvaged_commit: self.unsalvaged_commit(),
             changed_at: self.last_change(cx),
             voted_in: vote.map(|vote| vote.term).filter(|&term| term == self.term()),
             ..absent_account(self.group, None, cx)
@@ -174,7 +180,11 @@ impl Replica {
             && last >= self.offered_log(cx).max(self.last_change(cx))
             && (!self.has_live_leader(cx) || self.leader_hint() == Some(from))
         {
-            self.vote_for(asker, term, cx);
+            if last < self.salvaged_log() {
+                self.outbid_with_draft(last, cx);
+            } else {
+                self.vote_for(asker, term, cx);
+            }
         }
         match &mut self.recovery.vote {
             Some(vote) if vote.candidate == asker && self.vote_batch > self.flushed_batch => {
@@ -364,7 +374,8 @@ impl Replica {
         // Conditions 2 and 4.
         let has_served =
             cx.has_served(self.group) || self.recovery.answers.values().any(|it| it.account.has_served);
-        let has_disks = !has_served || configurations.iter().all(|it| has_enough_disks(it, &accounts));
+        let has_disks = (!has_served || configurations.iter().all(|it| has_enough_disks(it, &accounts)))
+            && has_every_known_commit(&accounts);
         let is_current = self.last() >= self.last_change(cx);
         let is_needed = !can_elect(&accounts);
         let voters: Vec<NodeId> = accounts.keys().copied().filter(|&node| node != cx.me()).collect();

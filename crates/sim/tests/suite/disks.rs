@@ -388,7 +388,7 @@ fn a_log_that_becomes_readable_again_still_counts_after_its_node_has_gone_on() {
     scene.assert_all_served();
 }
 
-/// Node 1 acknowledges a commit while it logs nothing. Its old files, readable again, would be a majority with nodes 3 and 4.
+/// Node 1 takes an entry while it logs nothing. Its old files, readable again, would be a majority with nodes 3 and 4.
 #[test]
 fn files_that_a_replica_has_gone_on_without_never_count_as_whole() {
     // The leader never hears that node 4 has an entry. So it keeps its whole log, and node 1 needs no copy.
@@ -405,15 +405,180 @@ fn files_that_a_replica_has_gone_on_without_never_count_as_whole() {
     scene.world.run_for(SECOND);
     assert!(scene.world.run_until(5 * SECOND, has_joined));
     scene.world.intercept(|letter| matches!(letter.to, Peer::Node(3 | 4)) && is_raft(letter, "append"));
-    scene.commit(0);
+    let before = replica_of(&scene.world, 1).last;
+    let job = scene.world.spawn(scene.peer, async |program| {
+        run(&program, Mode::Writing, async |attempt| attempt.write(0, &label(99))).await
+    });
+    scene.world.run_for(200 * MILLI);
+    assert!(replica_of(&scene.world, 1).last > before);
+    assert!(!job.is_done(), "a commit was acknowledged that two disks of five have");
     lose_all_power(&mut scene.world);
     scene.world.stop_intercepting();
     scene.world.disk(1).read_well();
     [0, 2].into_iter().for_each(|node| scene.world.drive(node).disk = MemoryDisk::new(0));
     scene.restart_all();
     scene.world.run_for(5 * SECOND);
-    assert_eq!(scene.world.leader(HOME), None, "an acknowledged commit is gone, so nothing may be served");
+    assert_eq!(scene.world.leader(HOME), None, "only two disks of five are whole, so nothing may be served");
     scene.world.dismiss_oracle();
+}
+
+impl Scene {
+    /// So that each log has its end marked.
+    fn kill_all_in_a_lull(&mut self) {
+        self.world.run_for(250 * MILLI);
+        self.world.nodes().for_each(|node| self.world.kill(Peer::Node(node), Death::Killed));
+    }
+
+    /// The disk refuses the block at which the node's log ends, and gives every entry.
+    fn hide_log_end(&self, node: NodeId) {
+        let disk = self.world.disk(node);
+        for (name, _) in disk.list().unwrap() {
+            if let Some(end) = disk.peek(&name).windows(4).rposition(|bytes| bytes == b"MARK") {
+                disk.refuse_block(&name, end);
+            }
+        }
+        assert!(!self.is_sound(node), "the log has no mark");
+    }
+
+    /// Stops all nodes, with the last commits on node 0 alone: node 1's disk is old, and node 2 was away. Returns the first of them.
+    fn leave_commits_to_node_0(&mut self) -> usize {
+        self.commit_to_all();
+        self.world.kill(Peer::Node(2), Death::Killed);
+        let old = self.world.disk(1).copy();
+        let first = self.commit_to_all();
+        self.kill_all_in_a_lull();
+        self.world.drive(1).disk = old;
+        first
+    }
+}
+
+/// Node 1 is sent the log from its start, so no copy gives it a base, and it logs nothing until it has made a checkpoint.
+#[test]
+fn a_replica_that_logs_nothing_helps_to_commit_nothing() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.kill_all_in_a_lull();
+    scene.hide_log_end(1);
+    scene.restart_all();
+    scene.world.stall_checkpoints(1);
+    let has_joined = |world: &World| {
+        let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
+        leader.standing == Standing::Leading && damaged.last == leader.last
+    };
+    assert!(scene.world.run_until(5 * SECOND, has_joined));
+    scene.commit(0);
+
+    scene.world.intercept(|letter| letter.to == Peer::Node(2) && is_raft(letter, "append"));
+    let number = scene.commits.len();
+    let job = scene.world.spawn(scene.peer, async move |program| {
+        run(&program, Mode::Writing, async |attempt| attempt.write(place(number, 0), &label(number))).await
+    });
+    scene.world.run_for(SECOND);
+    assert_eq!(replica_of(&scene.world, 1).last, replica_of(&scene.world, 0).last);
+    assert_eq!([0, 1, 2].map(|node| scene.find(node, "", number).is_empty()), [false, true, true]);
+    assert!(!job.is_done(), "a commit was acknowledged that one disk has");
+    scene.world.stop_intercepting();
+    assert_eq!(scene.world.finish(job), Ok(()));
+}
+
+/// The leader can commit nothing without the damaged replica, and has more than one append of entries that are not committed.
+#[test]
+fn a_pair_goes_on_once_its_damaged_replica_logs_again() {
+    let mut scene = Scene::with(Setup::new(3, 1, 2));
+    scene.commit_to_all();
+    scene.world.intercept(|letter| is_raft(letter, "append"));
+    for nth in 1..4 {
+        scene.world.spawn(scene.peer, async move |program| {
+            let body = async |attempt: &mut Try<Program>| attempt.write(nth << 18, &[1; 200 << 10]);
+            run(&program, Mode::Writing, body).await
+        });
+    }
+    scene.kill_all_in_a_lull();
+    scene.world.kill(scene.peer, Death::Killed);
+    scene.world.stop_intercepting();
+    scene.hide_log_end(1);
+    // The leader goes back to one append at a time when one is lost.
+    let mut large = 0;
+    scene.world.intercept(move |letter| {
+        let Message::Replica(message) = &letter.message else { return false };
+        let ReplicaBody::Raft(raft) = &message.body else { return false };
+        let is_large = raft.entries.iter().any(|entry| entry.data.len() > 100 << 10);
+        large += u32::from(is_large);
+        is_large && large == 2
+    });
+    scene.restart_all();
+    scene.assert_all_served();
+    assert_eq!(scene.world.stop_intercepting().len(), 1);
+}
+
+#[test]
+fn commits_that_only_a_log_with_an_unreadable_end_has_are_kept() {
+    let mut scene = Scene::new();
+    scene.leave_commits_to_node_0();
+    scene.hide_log_end(0);
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_commit_that_a_damaged_disk_knows_of_and_no_disk_has_blocks_its_home() {
+    let mut scene = Scene::new();
+    let first = scene.leave_commits_to_node_0();
+    scene.flip(0, "log", first + 5);
+    scene.restart_all();
+    let kept = scene.kept(0);
+    scene.world.run_for(5 * SECOND);
+    assert_eq!(scene.world.leader(HOME), None, "an acknowledged commit is gone, so nothing may be served");
+    assert_eq!([0, 1, 2].map(|node| scene.replica(node).standing), [Standing::Lost; 3]);
+    assert_eq!(scene.kept(0), kept);
+
+    while !scene.world.run_until(SECOND, World::is_whole) {
+        assert!(scene.world.now() < 120 * SECOND, "{}", scene.world.describe());
+        scene.world.force_a_lost_group();
+    }
+    for page in 0..PAGES {
+        assert_eq!(scene.has_page(page), Ok(page < 5), "page {page}");
+    }
+}
+
+fn is_of_home(letter: &Letter) -> bool {
+    matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+}
+
+/// Node 0 hears of the forced leader's term. Only then does node 1 bring the page that completes its files, of the log that was given up.
+#[test]
+fn files_from_before_a_force_are_not_mended_into_the_log_after_it() {
+    let mut scene = Scene::with(Setup::new(5, 1, 3));
+    let first = scene.commit_to_all();
+    (0..2).for_each(|node| scene.checkpoint(node));
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.commit_to_all();
+    scene.commits.truncate(PAGES as usize);
+    scene.kill_all_in_a_lull();
+    scene.world.kill(scene.peer, Death::Killed);
+    (0..2).for_each(|node| scene.flip(node, "checkpoint", first + node as usize));
+    scene.world.intercept(is_of_home);
+    scene.restart_all();
+    scene.world.run_for(2 * SECOND);
+    (0..2).for_each(|node| scene.world.kill(Peer::Node(node), Death::Killed));
+    scene.world.run_for(2 * SECOND);
+    scene.world.force(HOME);
+    assert!(scene.world.run_until(10 * SECOND, |world| world.leader(HOME) == Some(2)));
+
+    scene.world.intercept(|letter| {
+        let is_copy =
+            matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Copy { .. }));
+        letter.to == Peer::Node(0) && (is_raft(letter, "append") || is_copy && is_of_home(letter))
+    });
+    scene.world.start(0);
+    assert!(
+        scene.world.run_until(10 * SECOND, |world| replica_of(world, 0).term == replica_of(world, 2).term)
+    );
+    scene.world.intercept(|letter| is_of_home(letter) && [letter.from, letter.to].contains(&Peer::Node(2)));
+    scene.world.start(1);
+    scene.world.run_for(5 * SECOND);
+    scene.world.stop_intercepting();
+    scene.assert_all_served();
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Damage;
 use crate::context::Context;
 use crate::disk::{DiskOp, Entry, Outline};
+use crate::identity::generation;
 use crate::ids::NodeId;
 use crate::message::{HeldState, Inventory, RepairMessage, ReplicaBody, ReplicaMessage, StatePart};
 use crate::replica::recovery::reply_as_absent;
@@ -64,15 +65,23 @@ impl Replica {
         entries: &[Entry],
         cx: &mut Context,
     ) {
+        // The disk may still hold a log that was given up by force, which must not go out under a later term.
+        let (term, is_of_term) = match &self.damage {
+            Some(Damage::Mending(mending)) => (mending.term(), true),
+            _ => (
+                self.term(),
+                outline.as_ref().is_some_and(|it| generation(it.last.term) == generation(self.term())),
+            ),
+        };
         while let Some((&reader, _)) = self.lender.readers.iter().find(|(_, index)| **index == from) {
             self.lender.readers.remove(&reader);
             let inventory = Inventory {
-                term: self.term(),
+                term,
                 leads: self.leading.is_some(),
                 state: self.held_state(),
-                outline: outline.clone(),
+                outline: outline.clone().filter(|_| is_of_term),
                 from,
-                entries: entries.to_vec(),
+                entries: if is_of_term { entries.to_vec() } else { Vec::new() },
             };
             self.send_repair(reader, RepairMessage::Inventory(Box::new(inventory)), cx);
         }

@@ -98,6 +98,16 @@ impl Mending {
         self.tail.back().map(|entry| entry.at).or(self.draft.as_ref().map(|draft| draft.at))
     }
 
+    /// The last entry that the disk, or the draft, shows to be committed.
+    pub(super) fn last_commit(&self) -> Position {
+        let own = &self.remains.outline;
+        own.position(own.commit).max(self.draft.as_ref().map(|draft| draft.at)).unwrap_or(own.base)
+    }
+
+    pub(super) fn has_all_it_knows_committed(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.lost.is_empty() && draft.at >= self.last_commit())
+    }
+
     /// Whether it has all that the replica ever vouched for.
     pub(super) fn is_complete(&self) -> bool {
         self.remains.is_final && self.lacks_nothing()

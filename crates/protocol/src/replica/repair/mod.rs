@@ -9,7 +9,7 @@
 //! - The operator forces the group on.
 //!
 //! Until mending has done what it can, the replica answers no probe. A blank answer would let the others go on without what
-//! only this disk still has.
+//! only this disk still has. For the same reason it votes for no log that is behind its draft, or lacks a commit that its files show.
 
 mod draft;
 mod lend;
@@ -21,7 +21,8 @@ pub(crate) use self::lend::offer_nothing;
 pub(super) use self::mending::Mending;
 use super::{Replica, Stored};
 use crate::context::Context;
-use crate::disk::{Members, Record};
+use crate::disk::{Members, Position, Record};
+use crate::identity::generation;
 use crate::ids::{GroupId, NodeId};
 use crate::message::{RepairMessage, ReplicaBody};
 use crate::status::{RepairStatus, ReplicaStatus};
@@ -100,6 +101,7 @@ impl Replica {
         if self.damage.is_none() {
             return;
         }
+        self.forget_draft_from_before_a_force();
         if !self.has_gone_on()
             && let Some(Damage::Mending(mending)) = &mut self.damage
         {
@@ -115,15 +117,55 @@ impl Replica {
         if self.group == GroupId::Root && cx.is_registered() && !cx.hosts(self.group).contains(&cx.me()) {
             self.settle_for_remains(cx);
         }
+        // It has all that its leader has committed, and the rest may need its acknowledgement.
+        let is_awaited = self.last().index > self.raft.raft.raft_log.committed;
         // The last attempt may have failed.
-        let is_good = matches!(self.damage, Some(Damage::Saving { .. })) || self.own_entry(cx).is_some();
+        let is_good =
+            matches!(self.damage, Some(Damage::Saving { .. })) || self.own_entry(cx).is_some() || is_awaited;
         if tick && is_good && !cx.disk_low {
             self.begin_checkpoint(true, cx);
         }
     }
 
+    /// Raft's log is empty, so it takes a later generation's term. Under that term the draft would pass for the new log.
+    fn forget_draft_from_before_a_force(&mut self) {
+        if let Some(Damage::Mending(mending)) = &self.damage
+            && generation(mending.term()) < generation(self.term())
+        {
+            self.end_all_loans();
+            self.damage = Some(Damage::Unknown);
+        }
+    }
+
+    /// The log that a candidate's must match for the sake of the damaged files.
+    pub(super) fn salvaged_log(&self) -> Position {
+        let Some(Damage::Mending(mending)) = &self.damage else { return Position::default() };
+        mending.last().unwrap_or_default().max(mending.last_commit())
+    }
+
+    /// A commit that the damaged files show, if they cannot supply the state as of it.
+    pub(super) fn unsalvaged_commit(&self) -> Position {
+        match &self.damage {
+            Some(Damage::Mending(mending)) if !mending.has_all_it_knows_committed() => mending.last_commit(),
+            _ => Position::default(),
+        }
+    }
+
+    /// The others have enough whole disks to go on, and `last` is their best log. A better draft is then saved, so that this
+    /// replica can stand with it. It stays blank, since the files may hide more.
+    pub(super) fn outbid_with_draft(&mut self, last: Position, cx: &mut Context) {
+        self.forget_draft_from_before_a_force();
+        if let Some(Damage::Mending(mending)) = &self.damage
+            && mending.has_all_it_knows_committed()
+            && mending.last() > Some(last.max(self.last()))
+        {
+            self.adopt_draft(cx);
+        }
+    }
+
     /// Stops waiting for a repair, and saves the best that there is. Lost pages read as zero.
     pub(super) fn settle_for_remains(&mut self, cx: &mut Context) {
+        self.forget_draft_from_before_a_force();
         match &self.damage {
             Some(Damage::Mending(mending)) if mending.last() > Some(self.last()) => self.adopt_draft(cx),
             Some(Damage::Mending(_) | Damage::Unknown) => {
