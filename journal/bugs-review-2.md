@@ -19,6 +19,24 @@ one that may have lost its majority. Voiding the old replicas at the order drops
 
 Left as it is: a forced *root* that falls silent before anybody hears of it takes over whenever it returns. Nobody stands above the root to withdraw that order.
 
+## Identity: a second reading
+The tests are in the same file.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A note that could not be written counted as written.** A lone root grew, the other node restarted without its note, and one old disk made a second root. | The root took a node's view for its note, and in the simulator a note could not fail. | The driver confirms each note, and a report says up to which view it has. |
+| **Two emptied disks lost a write in silence as a fourth voter joined,** where the home should be `LOST`. The former voters had committed it together with the change, and the other two had only the change. | The model found it, and it was left as a limit. | A leader appends nothing behind an uncommitted change of voters. |
+
+The model's cure for the second was to count whole disks among the former voters too. That needs the former voters in each entry, and a rule for when to
+stop counting them. Holding entries back needs neither, and costs one more commit's wait for each change of voters. The model holds with it and fails without.
+A busy leader accepts prepares in mid-round, and those name the present voters as their quorum, so it appends them before the change. That was found by reading, and is only asserted.
+
+No test had restarted a voter in a group of four, which every move passes through. Three now do, and found nothing.
+
+The forced root that nobody heard of is still left as it is. Refusing a branch while one's own root is alive would let a clock decide, and split the nodes
+between two histories. Having the old root disown it would undo a `force` that programs may have used. A test shows that no write is lost when it takes
+over, even if every home has moved to nodes that it never knew. `force` now names the node that may have obeyed, and says what to do with it.
+
 ## Outcomes, copies and restores
 The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

@@ -56,7 +56,7 @@ each is now a rule that a test leaves out.
    checked again before winning, and the model did not.
 
 ## Which rules are needed
-Of 37 rules, all but three have a test that leaves the rule out and demands a counterexample, in a scope that holds with it. Nothing was
+Of 38 rules, all but three have a test that leaves the rule out and demands a counterexample, in a scope that holds with it. Nothing was
 found without these three, by random walks: that an admission waits for a pending change, which the Raft library wants anyway; that a voter leaves only when
 those who stay know the newcomers, which the former design needed; and that a removed replica votes as an empty disk. The last guards against a removed replica
 with the best log, which the model cannot make, since its lone leader commits all that it has at once. A fourth rule was dropped from the model: a client
@@ -67,8 +67,8 @@ need not ask which incarnation holds its write, since the leader sends it to no 
   A test demands that counterexample. Nor can a home with two voters bear it if both machines were replaced, and both wake.
 - **Too many empty disks can go unnoticed just after a change.** A leader commits by the former voters until it has applied the change. A follower
   can learn of the change without those entries, and then pass for enough. Every disk that acknowledged the write has to be emptied for this, so it is outside
-  what is assumed, but the group goes on where it had better stop. A test demands the counterexample. Asking for whole disks among the former voters too cured it in two small
-  scopes. A walk then found two leaders in one term by another way, with two of three disks emptied. So the walks with unlimited empty disks keep their members fixed.
+  what is assumed, but the group goes on where it had better stop. Asking for whole disks among the former voters too cured it in two small
+  scopes. It was [later cured another way](bugs-review-2.md#identity-a-second-reading), which is now a rule of the model. A walk then found two leaders in one term by another way, with two of three disks emptied. So the walks with unlimited empty disks keep their members fixed.
 - **Two bad disks in five** are borne by the root only once all five know that they are five. Otherwise two old disks and a replica that slept through the growth
   are the former three in full. This was seen by hand, and the model's count of faults allows for it.
 

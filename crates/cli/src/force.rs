@@ -95,8 +95,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             surveyor.tell(survivor.node, &Message::ForceRoot(*survivor, salvaged.clone()));
         }
         thread::sleep(Duration::from_millis(100));
-        let left = leaderless(layout, &surveyor.reach()?, |_| true);
+        // The survivor may be the only node in reach, and may have died.
+        let Ok(survey) = surveyor.reach() else { continue };
+        let left = leaderless(layout, &survey, |_| true);
         stuck.retain(|remains| left.iter().any(|it| it.group == remains.group));
+    }
+    if let Some(Remains { group: GroupId::Root, best: Some((Survivor { node, .. }, _)), .. }) = stuck.first()
+    {
+        bail!(
+            "still no leader for the root. Node {node} may have obeyed. If the cluster goes on without it, empty its \
+             directory before it returns, or it takes the root over then and programs must attach again"
+        );
     }
     let names: Vec<String> = stuck.iter().map(|remains| remains.group.to_string()).collect();
     ensure!(names.is_empty(), "still no leader for {}. See `holdfast status`", names.join(", "));

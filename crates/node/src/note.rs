@@ -41,10 +41,15 @@ impl NoteFile {
         self.retry_at.is_some()
     }
 
-    /// Waits for the disk, but only when the note has changed, which is rare.
-    pub fn follow(&mut self, note: &Note, now: Now) {
-        if *note == self.written || self.retry_at.is_some_and(|due| now < due) {
-            return;
+    /// Waits for the disk, but only when the note has changed, which is rare. Returns whether the disk holds it.
+    #[must_use]
+    pub fn follow(&mut self, note: &Note, now: Now) -> bool {
+        // An attempt that failed may have left its note in place of the last.
+        if *note == self.written && !self.is_behind() {
+            return true;
+        }
+        if self.retry_at.is_some_and(|due| now < due) {
+            return false;
         }
         let (path, result) = (self.path.display(), write(&self.path, note));
         match (&result, self.is_behind()) {
@@ -56,6 +61,7 @@ impl NoteFile {
         if result.is_ok() {
             self.written.clone_from(note);
         }
+        result.is_ok()
     }
 }
 
@@ -95,7 +101,7 @@ mod tests {
         let (mut file, none) = NoteFile::recall(dir.path());
         assert_eq!(none, Note::default());
         for note in [note(&[3, 14, 15]), note(&[2])] {
-            file.follow(&note, Now::ZERO);
+            assert!(file.follow(&note, Now::ZERO));
             assert_eq!(NoteFile::recall(dir.path()).1, note);
         }
         let bytes = fs::read(&file.path).unwrap();
@@ -112,7 +118,8 @@ mod tests {
         let obstacle = dir.path().join("note.new");
         let (mut file, _) = NoteFile::recall(dir.path());
         let mut follow = |now| {
-            file.follow(&note(&[3]), now);
+            let is_written = file.follow(&note(&[3]), now);
+            assert_eq!(is_written, !file.is_behind());
             (NoteFile::recall(dir.path()).1, file.is_behind())
         };
         fs::create_dir(&obstacle).unwrap();

@@ -148,7 +148,9 @@ impl Server {
         }
         self.node.advance(self.origin.elapsed());
 
-        self.note.follow(self.node.note(), woke);
+        if self.note.follow(self.node.note(), woke) {
+            self.node.handle_noted();
+        }
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
         let (view, endpoint) = (self.node.view(), &mut self.endpoint);

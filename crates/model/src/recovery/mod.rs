@@ -71,6 +71,8 @@ pub enum Rule {
     OutsiderIsAdmittedToo,
     EnoughDisksAreWhole,
     EnoughPendingDisksAreWhole,
+    /// Otherwise the former voters commit a write that follows the change.
+    WriteWaitsForNewVoters,
     BlankIsDurable,
     BlankLastsUntilAdmission,
     /// Without it, a group counts as having served once any log has an entry.

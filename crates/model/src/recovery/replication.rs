@@ -209,6 +209,12 @@ impl World {
         self.tree[reign.last].last_change > reign.commit
     }
 
+    pub fn may_write(&self, scope: &Scope, leader: Id) -> bool {
+        let Some(reign) = self.serving(leader) else { return false };
+        let waits = scope.design == Design::Admissions && scope.obeys(Rule::WriteWaitsForNewVoters);
+        !waits || self.tree[reign.last].members.voters == self.members(leader).voters
+    }
+
     pub fn may_admit(&self, scope: &Scope, leader: Id, id: Id) -> bool {
         let Some(reign) = self.serving(leader) else { return false };
         scope.design == Design::Admissions

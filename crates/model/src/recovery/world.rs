@@ -223,7 +223,7 @@ impl World {
             Step::Vote { id, candidate } => self.may_vote(scope, id, candidate),
             Step::Append { id, term, upto } => self.may_append(scope, id, term, upto),
             Step::Commit { leader } => self.committable(leader).is_some(),
-            Step::Write { leader } => self.serving(leader).is_some(),
+            Step::Write { leader } => self.may_write(scope, leader),
             Step::Confirm { at } => self.may_confirm(at),
             Step::Admit { leader, id } => self.may_admit(scope, leader, id),
             Step::Reconfigure { leader } => self.next_members(scope, leader).is_some(),

@@ -261,14 +261,14 @@ fn a_pair_stops_if_its_last_voter_is_emptied() {
     needs(scope, &[Rule::EnoughPendingDisksAreWhole]);
 }
 
-/// Beyond what is assumed: the only disk that acknowledged the write is emptied. The leader committed it while it was still
-/// the only voter, and the other replica has the change but not the write. So the group goes on, where it had better stop.
+/// Beyond what is assumed: the only disk that acknowledged the write is emptied. Had the leader committed it while it was still
+/// the only voter, the other replica could have the change but not the write, and pass for enough.
 #[test]
-fn too_many_empty_disks_can_go_unnoticed_just_after_a_change() {
+fn too_many_empty_disks_are_noticed_just_after_a_change() {
     let budget = Budget { writes: 1, restarts: 0, ..GROWTH };
     let scope = Scope { nodes: 2, moves: const { &[Set::first(2)] }, late_messages: true, ..home(1, budget) };
     holds(scope, 2);
-    assert_eq!(fails(Scope { faults: Faults::AnyNumberEmpty, ..scope }).property, NOTHING_LOST);
+    needs(Scope { faults: Faults::AnyNumberEmpty, ..scope }, &[Rule::WriteWaitsForNewVoters]);
 }
 
 #[test]

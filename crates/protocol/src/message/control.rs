@@ -110,6 +110,8 @@ pub struct Readers {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub view_version: u64,
+    /// The newest view whose note is on the sender's disk.
+    pub noted_version: u64,
     /// The sender's process, until it has seen that registered.
     pub unregistered: Option<ProcessId>,
     /// All the added nodes, if the sender knows of more than its view does. Only a forced root can have forgotten some.

@@ -16,6 +16,11 @@ impl Node {
         &self.cx.note
     }
 
+    /// The disk holds the note as it is now. The root counts on nothing that this has not confirmed.
+    pub fn handle_noted(&mut self) {
+        self.noted_version = self.cx.view.version;
+    }
+
     pub fn process(&self) -> ProcessId {
         self.cx.process
     }

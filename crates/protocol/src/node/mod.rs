@@ -53,6 +53,8 @@ pub struct Node {
     tick_at: Now,
     /// The version of the view, and the registration, when the replicas were last matched to them.
     hosted_for: Option<(u64, Option<u64>)>,
+    /// The newest view whose note the driver has on the disk.
+    noted_version: u64,
     /// For each home, the generation of the last order to force it on that this node has turned down or carried out.
     void_forces: BTreeMap<HomeId, u64>,
     root_leader: Option<NodeId>,
@@ -79,6 +81,7 @@ impl Node {
             driver_now: now,
             tick_at: Now::ZERO,
             hosted_for: None,
+            noted_version: 0,
             void_forces: BTreeMap::new(),
             root_leader: None,
             root_hint: None,
@@ -417,7 +420,8 @@ impl Node {
         let led = led.collect();
         let (unregistered, added) = (self.process_to_register(), self.forgotten_nodes());
         let lost = self.lost_homes();
-        let report = Report { view_version: self.cx.view.version, unregistered, added, led, lost };
+        let (view_version, noted_version) = (self.cx.view.version, self.noted_version);
+        let report = Report { view_version, noted_version, unregistered, added, led, lost };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
             None => self.tell_root(RootRequest::Report(report)),

@@ -302,6 +302,7 @@ impl Replica {
         Seat {
             voters: self.admitted_voters().collect(),
             reconfiguring: self.raft.raft.has_pending_conf(),
+            changing_voters: self.latest_members().voters != *voters,
             handing_over: self.raft.raft.lead_transferee.is_some(),
             out_of_room: cx.disk_low || voters.iter().filter(is_low).count() >= voters.len().div_ceil(2),
         }

@@ -43,9 +43,9 @@ impl Batch {
         }
     }
 
-    /// Nothing while leadership is being handed over: a successor whose log is behind would lose its election.
+    /// Nothing while the seat [holds entries back](Seat::holds_entries).
     pub fn take(&mut self, seat: &Seat) -> Vec<Bytes> {
-        if seat.handing_over {
+        if seat.holds_entries() {
             return Vec::new();
         }
         if !self.open.is_empty() {
@@ -63,10 +63,20 @@ pub struct Seat {
     pub voters: smallvec::SmallVec<[(NodeId, Option<Position>); 5]>,
     /// A change of the configuration is in the log and not applied.
     pub reconfiguring: bool,
+    /// That change is of the voters.
+    pub changing_voters: bool,
     /// Leadership is being handed over, so new work would only be lost.
     pub handing_over: bool,
     /// No majority has room on its disks.
     pub out_of_room: bool,
+}
+
+impl Seat {
+    /// A successor whose log is behind would lose its election. And the former voters could commit an entry together with
+    /// the change before it, while a recovery election that knows of the change counts whole disks among the new ones.
+    pub fn holds_entries(&self) -> bool {
+        self.handing_over || self.changing_voters
+    }
 }
 
 /// Names one walk over a machine's state.

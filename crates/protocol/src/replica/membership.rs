@@ -36,7 +36,9 @@ impl Replica {
             && let Some(members) = self.next_members(cx)
         {
             tracing::info!(group = %self.group, ?members.voters, ?members.learners, "reconfiguring");
-            self.append_members(members, cx);
+            // Some of them may already name the present voters as their quorum.
+            self.append_commands(false, cx);
+            self.append_members(Members { changed_at: self.next_position(), ..members }, cx);
         }
     }
 
@@ -70,8 +72,8 @@ impl Replica {
 
     fn next_members(&self, cx: &Context) -> Option<Members> {
         let wanted = cx.wanted(self.group);
-        let Members { mut voters, mut learners, mut admitted, history, view_version, .. } =
-            self.members.clone();
+        let mut members = self.members.clone();
+        let Members { voters, learners, admitted, .. } = &mut members;
         if let Some(unwanted) = learners.iter().position(|node| !wanted.contains(node)) {
             learners.remove(unwanted);
         } else if let Some(&new) =
@@ -88,7 +90,7 @@ impl Replica {
             return None;
         }
         admitted.retain(|admission| voters.contains(&admission.node) || learners.contains(&admission.node));
-        Some(Members { voters, learners, changed_at: self.next_position(), admitted, history, view_version })
+        Some(members)
     }
 
     /// Steps down, having told the followers what is committed.

@@ -479,10 +479,7 @@ impl Replica {
             return;
         }
         if self.leading.is_some() {
-            let seat = self.seat(cx);
-            for data in self.machine.advance(&seat, tick, cx) {
-                self.append(Entry { at: Position::default(), reconfigures: false, data });
-            }
+            self.append_commands(tick, cx);
             self.process_ready(cx);
         }
         self.advance_checkpoint(cx);
@@ -495,6 +492,13 @@ impl Replica {
         let checkpoint = self.checkpoint.as_ref().and_then(Checkpoint::next_wake);
         let ready = self.raft.has_ready().then_some(cx.now);
         streams.chain([checkpoint, ready, self.machine.next_wake(), self.stands_at(cx)]).flatten().min()
+    }
+
+    fn append_commands(&mut self, tick: bool, cx: &mut Context) {
+        let seat = self.seat(cx);
+        for data in self.machine.advance(&seat, tick, cx) {
+            self.append(Entry { at: Position::default(), reconfigures: false, data });
+        }
     }
 
     fn append(&mut self, entry: Entry) {

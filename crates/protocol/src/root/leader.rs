@@ -271,7 +271,7 @@ impl Leader {
         if !is_known(&node) {
             return;
         }
-        self.steward.hear_node(node, report.view_version, cx);
+        self.steward.hear_node(node, report.noted_version, cx);
         self.strays.hear_of_losses(&report.lost);
         let after = state.view.registered_at(node);
         if let Some(process) = report.unregistered

@@ -36,8 +36,8 @@ pub(super) struct Steward {
     plan_at: Now,
     /// Each node has been heard without a break from then until then.
     heard: BTreeMap<NodeId, (Now, Now)>,
-    /// The newest view that each node has reported.
-    view_versions: BTreeMap<NodeId, u64>,
+    /// The newest view that each node has noted on its disk.
+    noted_versions: BTreeMap<NodeId, u64>,
     health: BTreeMap<GroupId, Health>,
     /// The last order, and when this leader first saw it.
     ordered: (u64, Now),
@@ -54,16 +54,16 @@ impl Steward {
             // By then every node that is up has reported.
             plan_at: cx.now + cx.failover(),
             heard: BTreeMap::new(),
-            view_versions: BTreeMap::new(),
+            noted_versions: BTreeMap::new(),
             health: BTreeMap::new(),
             ordered: (0, cx.now),
             root_changed: (Position::default(), 0),
         }
     }
 
-    pub fn hear_node(&mut self, node: NodeId, view_version: u64, cx: &Context) {
-        let known = self.view_versions.entry(node).or_default();
-        *known = view_version.max(*known);
+    pub fn hear_node(&mut self, node: NodeId, noted_version: u64, cx: &Context) {
+        let known = self.noted_versions.entry(node).or_default();
+        *known = noted_version.max(*known);
         let since = if self.presence(node, cx) >= Presence::Up { self.heard[&node].0 } else { cx.now };
         self.heard.insert(node, (since, cx.now));
     }
@@ -107,7 +107,7 @@ impl Steward {
         // A former voter that has not noted that the root is down to one could stand with that one's old disk, and ask nobody else.
         let is_lone = view.root.wanted.len() == 1;
         let must_note = view.ordered_at.max(if is_lone { self.root_changed.1 } else { 0 });
-        let presence = |node| match self.view_versions.get(&node) {
+        let presence = |node| match self.noted_versions.get(&node) {
             Some(&version) if version >= must_note => self.presence(node, cx),
             _ => self.presence(node, cx).min(Presence::Up),
         };

@@ -139,6 +139,10 @@ impl World {
         self.machines[node as usize].note = note;
     }
 
+    pub fn set_note_stuck(&mut self, node: NodeId, is_stuck: bool) {
+        self.machines[node as usize].note_is_stuck = is_stuck;
+    }
+
     pub fn lose_note(&mut self, node: NodeId) {
         self.set_note(node, Note::default());
     }

@@ -1,12 +1,14 @@
 //! Twins, histories and `force`: each clause of `docs/recovery.md`, staged.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use holdfast_protocol::compute::Failure;
-use holdfast_protocol::disk::Position;
+use holdfast_protocol::compute::{Failure, Mode};
+use holdfast_protocol::disk::{Members, Position};
 use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::identity::{Note, generation};
-use holdfast_protocol::message::{Grant, Led, Mandate, ReplicaBody, RootReply, RootRequest};
+use holdfast_protocol::message::{Grant, Led, Mandate, ReplicaBody, RootReply, RootRequest, decode};
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::orders::Step;
 use holdfast_protocol::stamps::Tally;
@@ -160,9 +162,7 @@ pub fn a_voter_in_a_recovery_election_leaves_its_former_quorums() {
     write(&mut world, a, X, 1);
     // Node 0 gets the best log. Node 1 stays up, and never hears from it as the winner.
     world.intercept(|letter| is_raft(letter, "append") || is_raft(letter, "ping"));
-    world.spawn(a, async |program| {
-        run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(Z, &[1])).await
-    });
+    world.spawn(a, async |program| run(&program, Mode::Writing, async |it| it.write(Z, &[1])).await);
     world.run_for(20 * MILLI);
     kill(&mut world, [0]);
     replace(&mut world, 2);
@@ -677,4 +677,165 @@ fn a_root_that_shrank_and_grew_is_not_revived_by_the_last_voter_to_leave() {
     world.start(0);
     let leads = |world: &World| standing(world, GroupId::Root, 0).is_some_and(Standing::is_confirmed);
     assert!(!world.run_until(5 * SECOND, leads), "there are two roots\n{}", world.describe());
+}
+
+#[test]
+fn a_lone_root_does_not_grow_on_the_word_of_a_note_that_was_never_written() {
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 2));
+    let old = world.drive(0).disk.copy();
+    world.set_note_stuck(1, true);
+    resize(&mut world, 2, &[]);
+    let has_grown = |world: &World| world.view().unwrap().root.members.len() == 3 && world.is_whole();
+    if !world.run_until(10 * SECOND, has_grown) {
+        world.set_note_stuck(1, false);
+        assert!(world.run_until(10 * SECOND, has_grown), "{}", world.describe());
+    }
+
+    kill(&mut world, [0, 1]);
+    give_disk(&mut world, 0, old);
+    world.isolate(&[Peer::Node(0), Peer::Node(1)]);
+    start_all(&mut world, [0, 1]);
+    let leads = |world: &World| standing(world, GroupId::Root, 0).is_some_and(Standing::is_confirmed);
+    assert!(!world.run_until(3 * SECOND, leads), "there are two roots\n{}", world.describe());
+}
+
+/// Home 1 is on nodes 5 to 7, and a fourth voter joins. Only nodes 5 and 6 get the write that follows that change in the log.
+#[test]
+fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_voter_joined() {
+    let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
+    write(&mut world, a, Y, 1);
+    let (promotion, acks_are_held) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(true)));
+    world.intercept({
+        let (promotion, acks_are_held) = (promotion.clone(), acks_are_held.clone());
+        move |letter| {
+            let Message::Replica(it) = &letter.message else { return false };
+            let (GroupId::Home(1), ReplicaBody::Raft(raft)) = (it.group, &it.body) else { return false };
+            let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures);
+            let found = changes.find(|entry| decode::<Members>(&entry.data).unwrap().0.voters.len() == 4);
+            promotion.set(promotion.get().or(found.map(|entry| entry.at)));
+            let Some(promotion) = promotion.get() else { return false };
+            match letter.to {
+                Peer::Node(5) => acks_are_held.get(),
+                Peer::Node(6) => false,
+                _ => raft.entries.iter().any(|entry| entry.at > promotion),
+            }
+        }
+    });
+    resize(&mut world, 0, &[7]);
+    assert!(world.run_until(10 * SECOND, |_| promotion.get().is_some()));
+    let writing = world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, Y, 2);
+        attempt.commit().await
+    });
+    world.run_for(20 * MILLI);
+    acks_are_held.set(false);
+    let acks = world.intercepted().iter().filter(|letter| letter.to == Peer::Node(5));
+    acks.cloned().collect::<Vec<_>>().iter().for_each(|ack| world.deliver(ack));
+    world.run_for(200 * MILLI);
+    let replicas = world.replicas().remove(&GroupId::Home(1)).unwrap();
+    assert!(replicas.iter().all(|(_, it)| it.members.voters.len() == 4), "{}", world.describe());
+    let was_acknowledged = writing.is_done() && world.finish(writing).is_ok();
+
+    kill(&mut world, [5, 6]);
+    wipe(&mut world, [5, 6]);
+    world.stop_intercepting();
+    start_all(&mut world, [5, 6]);
+    let value = fresh_read(&mut world, Y);
+    assert!(!was_acknowledged || value != Ok(1), "an acknowledged write is gone");
+}
+
+const FOUR: GroupId = GroupId::Home(1);
+
+/// Home 1 has four voters, as any has in mid-move. Y is 2 on nodes 5 to 7, and 1 on node 8. Returns node 6's disk from before.
+fn stage_four_voters() -> (World, MemoryDisk) {
+    let (mut world, a, _) = stage_with(Setup::new(10, 2, 4));
+    assert_eq!(status_of(&world, 1).members.voters, [5, 6, 7, 8]);
+    write(&mut world, a, Y, 1);
+    world.run_for(SECOND);
+    let old = world.drive(6).disk.copy();
+    world.intercept(|letter| letter.to == Peer::Node(8) && matches!(letter.message, Message::Replica(_)));
+    write(&mut world, a, Y, 2);
+    (world, old)
+}
+
+#[test]
+fn one_of_four_voters_is_admitted_again_only_by_all_three_others() {
+    let (mut world, old) = stage_four_voters();
+    kill(&mut world, [6]);
+    give_disk(&mut world, 6, old);
+    world.start(6);
+    let counts = |world: &World| standing(world, FOUR, 6).is_some_and(Standing::is_confirmed);
+    assert!(!world.run_until(3 * SECOND, counts), "two of four are no majority");
+    world.stop_intercepting();
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), Ok(2));
+
+    // With all three there, it takes no election.
+    world.run_for(5 * SECOND);
+    let term = status_of(&world, 1).term;
+    kill(&mut world, [6]);
+    world.start(6);
+    assert!(world.run_until(3 * SECOND, counts));
+    assert_eq!(status_of(&world, 1).term, term);
+}
+
+#[test]
+fn three_of_four_voters_do_not_recover_without_the_last() {
+    let (mut world, old) = stage_four_voters();
+    kill(&mut world, 5..8);
+    give_disk(&mut world, 6, old);
+    wipe(&mut world, [7]);
+    world.stop_intercepting();
+    start_all(&mut world, [6, 7]);
+    assert!(matches!(fresh_read(&mut world, Y), Err(Failure::Unavailable(_))));
+    world.start(5);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), Ok(2));
+}
+
+#[test]
+fn four_voters_bear_two_empty_disks_and_are_lost_with_three() {
+    for emptied in [2, 3] {
+        let (mut world, _) = stage_four_voters();
+        kill(&mut world, 5..9);
+        wipe(&mut world, 5..5 + emptied);
+        world.stop_intercepting();
+        start_all(&mut world, 5..9);
+        assert_eq!(fresh_read(&mut world, Y).ok(), (emptied == 2).then_some(2));
+        assert_eq!(standing(&world, FOUR, 8) == Some(Standing::Lost), emptied == 3);
+    }
+}
+
+/// Node 0 is forced on as the root while it is cut off, and dies. The others go on, and move every home to new nodes.
+#[test]
+fn a_forced_root_that_nobody_heard_of_takes_over_late_but_loses_no_write() {
+    for others_restart in [false, true] {
+        let (mut world, a, _) = stage_with(Setup::new(3, 2, 3));
+        write(&mut world, a, X, 1);
+        let links = world.isolate(&[Peer::Node(0)]);
+        world.run_for(3 * SECOND);
+        let status = world.node(0).unwrap().status(true);
+        let message = Message::ForceRoot(Survivor::new(&status, &status.replicas[0]), status.view.unwrap());
+        world.forget_the_past();
+        world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+        world.run_for(SECOND);
+        assert_eq!(world.note(0).history.generation(), 1);
+        kill(&mut world, [0]);
+        world.mend(&links);
+        world.run_for(SECOND);
+        resize(&mut world, 3, &[0, 1, 2]);
+        await_removal(&mut world, &[0, 1, 2]);
+        let b = world.attach();
+        write(&mut world, b, X, 2);
+        if others_restart {
+            kill(&mut world, 1..6);
+            start_all(&mut world, 1..6);
+        }
+        world.start(0);
+        world.run_for(10 * SECOND);
+        assert!(world.nodes().all(|node| world.note(node).history.generation() == 1), "{}", world.describe());
+        assert_eq!(fresh_read(&mut world, X), Ok(2), "{}", world.describe());
+        assert!(read(&mut world, b, [X]).is_err());
+    }
 }

@@ -24,7 +24,7 @@ impl Leader {
     }
 
     pub fn next_wake(&self) -> Option<Now> {
-        let beat = (self.batch.may_gather() && !self.seat.handing_over).then_some(self.next_beat);
+        let beat = (self.batch.may_gather() && !self.seat.holds_entries()).then_some(self.next_beat);
         [beat, self.next_part_at()].into_iter().flatten().min()
     }
 }
