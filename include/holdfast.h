@@ -20,7 +20,8 @@ typedef struct hf_section_id { uint8_t bytes[32]; } hf_section_id;
 
 /* A process's membership of the cluster: it is one compute node. Shared by all its threads;
  * a forked child attaches anew. It may be used in exit handlers and destructors. The library's own
- * threads take none of the program's signals. */
+ * threads take none of the program's signals. No call is a cancellation point: pthread_cancel takes
+ * effect only after the call has returned, and after the whole of hf_run. */
 typedef struct hf_space hf_space;
 /* A failure-atomic section. Used by one thread at a time; a thread may hold several. */
 typedef struct hf_section hf_section;

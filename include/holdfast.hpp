@@ -4,11 +4,13 @@
 #define HOLDFAST_HPP
 
 #include <chrono>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
 #include <exception>
 #include <initializer_list>
+#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -98,9 +100,18 @@ inline const char *root_name(const std::string &name) {
   return name.c_str();
 }
 
-// Keeps an argument out of deduction, so that `store(pointer_to_long, 1)` compiles.
+// Keeps an argument out of deduction, so that `store(pointer_to_long, 1)` compiles. An array stays an array.
 template <class T>
-using Same = std::common_type_t<T>;
+using Same = std::enable_if_t<true, T>;
+
+// Any duration converts to this without overflow.
+using Wait = std::chrono::duration<double, std::milli>;
+
+// The nearest that C can say: a time that is past is none, and the longest is 49 days.
+inline std::uint32_t to_ms(Wait wait) {
+  if (!(wait.count() > 0)) return 0;
+  return wait.count() < UINT32_MAX ? static_cast<std::uint32_t>(std::ceil(wait.count())) : UINT32_MAX;
+}
 
 // A T's bytes, which need no default constructor.
 template <class T>
@@ -191,8 +202,10 @@ class Ptr {
   // A pointer to one field, for reading, writing or adding to no more than that.
   template <class Field, class Owner>
   Ptr<Field> field(Field Owner::*member) const noexcept {
-    detail::Copy<T> probe;
-    return Ptr<Field>(addr_ + (reinterpret_cast<const unsigned char *>(&(probe.value.*member)) - probe.bytes));
+    static_assert(sizeof(detail::Copy<T>) == sizeof(T));
+    // Only addresses are computed. A real T might not fit on the stack.
+    const T *const probe = reinterpret_cast<const T *>(HF_SPACE_BASE);
+    return Ptr<Field>(addr_ + (reinterpret_cast<std::uintptr_t>(std::addressof(probe->*member)) - HF_SPACE_BASE));
   }
 
   detail::Loan<T> operator->() const { return detail::Loan<T>(addr_); }
@@ -233,9 +246,7 @@ class Space {
   }
 
   hf_space *handle() const noexcept { return handle_; }
-  void set_timeout(std::chrono::duration<std::uint32_t, std::milli> timeout) {
-    hf_set_timeout_ms(handle_, timeout.count());
-  }
+  void set_timeout(detail::Wait timeout) { hf_set_timeout_ms(handle_, detail::to_ms(timeout)); }
   std::uint32_t home_count() const { return hf_home_count(handle_); }
   std::uint32_t home_of(hf_addr addr) const { return hf_home_of(handle_, addr); }
 
@@ -324,9 +335,9 @@ class Section {
 
   // Sleeps until something that the try has read changes, and returns false if `timeout` passes first.
   // A change fails the try, so Space::run runs the body again.
-  bool wait_for_change(std::chrono::duration<std::uint32_t, std::milli> timeout) {
+  bool wait_for_change(detail::Wait timeout) {
     int changed;
-    check(hf_wait_for_change(handle_, timeout.count(), &changed));
+    check(hf_wait_for_change(handle_, detail::to_ms(timeout), &changed));
     return changed;
   }
 

@@ -104,11 +104,10 @@ class QueueBase {
 
   // Sleeps for up to `wait` while the queue is empty. Wait inside Space::run: when an entry arrives, the
   // try fails with a conflict and the body runs again.
-  std::optional<Entry> pop(Section& section, std::chrono::milliseconds wait = {}) const {
+  std::optional<Entry> pop(Section& section, Wait wait = {}) const {
     Entry entry;
     bool found;
-    auto wait_ms = static_cast<uint32_t>(std::clamp<int64_t>(wait.count(), 0, UINT32_MAX));
-    check(hf_queue_pop(section.handle(), &handle_, wait_ms, &entry.first, &entry.second, sizeof(T), &found));
+    check(hf_queue_pop(section.handle(), &handle_, to_ms(wait), &entry.first, &entry.second, sizeof(T), &found));
     return found ? std::optional(entry) : std::nullopt;
   }
 

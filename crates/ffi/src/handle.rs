@@ -9,7 +9,8 @@ use std::mem::MaybeUninit;
 
 use holdfast::{Error, Process, Result, Section, Space};
 
-use crate::status::{Status, contain, report};
+use crate::cancellation::uncancellable;
+use crate::status::{Status, contain, report_briefly};
 
 pub struct Handle<T> {
     process: Process,
@@ -48,7 +49,8 @@ impl<T> Handle<T> {
     /// Frees a handle, unless it is null or a parent process's. `pointer` must be null or a live handle.
     pub unsafe fn close(pointer: *mut Handle<T>) {
         // SAFETY: a handle that opens came from `new`, and the caller is giving it up.
-        let _ = contain(|| unsafe { Handle::open(pointer, "").map(|_| drop(Box::from_raw(pointer))) });
+        let free = || unsafe { Handle::open(pointer, "").map(|_| drop(Box::from_raw(pointer))) };
+        let _ = uncancellable(|| contain(free));
     }
 }
 
@@ -58,7 +60,16 @@ pub unsafe fn with_section(
     pointer: *const SectionHandle,
     work: impl FnOnce(&mut Section) -> Result<()>,
 ) -> Status {
-    report(|| {
+    // SAFETY: the caller's promise.
+    uncancellable(|| unsafe { with_section_briefly(pointer, work) })
+}
+
+/// Like [`with_section`], for the calls that take nanoseconds. `work` must reach no cancellation point.
+pub unsafe fn with_section_briefly(
+    pointer: *const SectionHandle,
+    work: impl FnOnce(&mut Section) -> Result<()>,
+) -> Status {
+    report_briefly(|| {
         // SAFETY: the caller's promise makes this the only reference.
         let section = unsafe { &mut *Handle::open(pointer, "section")?.section.get() };
         contain(|| work(section)).map_err(|error| section.fail(error))

@@ -9,6 +9,7 @@
 //! section is used by one thread at a time.
 #![allow(clippy::missing_safety_doc)]
 
+mod cancellation;
 mod collections;
 mod handle;
 mod heap;

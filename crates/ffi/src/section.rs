@@ -4,11 +4,13 @@ use std::ffi::{c_int, c_uint, c_void};
 use std::ptr::null_mut;
 use std::time::Duration;
 
-use holdfast::{Addr, Error, Result, Section, SectionId};
+use holdfast::{Addr, Error, Result, Section, SectionId, block_on};
 use smallvec::SmallVec;
 
+use crate::cancellation::uncancellable;
 use crate::handle::{
     Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, null, with_section,
+    with_section_briefly,
 };
 use crate::status::{Status, report};
 
@@ -82,8 +84,18 @@ pub unsafe extern "C" fn hf_read(
     into: *mut u8,
     len: usize,
 ) -> Status {
+    let read = |section: &mut Section| {
+        // SAFETY: see the crate's rule.
+        let into = unsafe { buffer(into, len, "into") }?;
+        if section.read_at_hand(addr, into)? { Ok(()) } else { fetch_and_read(section, addr, into) }
+    };
     // SAFETY: see the crate's rule.
-    unsafe { with_section(section, |section| section.read(addr, buffer(into, len, "into")?)) }
+    unsafe { with_section_briefly(section, read) }
+}
+
+#[inline(never)]
+fn fetch_and_read(section: &mut Section, addr: Addr, into: &mut [u8]) -> Result<()> {
+    uncancellable(|| block_on(section.as_async().read(addr, into)))
 }
 
 #[unsafe(no_mangle)]
@@ -106,13 +118,13 @@ pub unsafe extern "C" fn hf_write(
     len: usize,
 ) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { with_section(section, |section| section.write(addr, array(from, len, "from")?)) }
+    unsafe { with_section_briefly(section, |section| section.write(addr, array(from, len, "from")?)) }
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_add(section: *const SectionHandle, addr: Addr, delta: i64) -> Status {
     // SAFETY: see the crate's rule.
-    unsafe { with_section(section, |section| section.add(addr, delta)) }
+    unsafe { with_section_briefly(section, |section| section.add(addr, delta)) }
 }
 
 #[unsafe(no_mangle)]

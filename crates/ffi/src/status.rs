@@ -6,6 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use holdfast::{Error, Result};
 
+use crate::cancellation::uncancellable;
+
 /// `hf_status`. Not an enum, since a body may return any number.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(transparent)]
@@ -77,6 +79,11 @@ pub fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 pub fn report(work: impl FnOnce() -> Result<()>) -> Status {
+    uncancellable(|| report_briefly(work))
+}
+
+/// Like [`report`], for `work` that reaches no cancellation point.
+pub fn report_briefly(work: impl FnOnce() -> Result<()>) -> Status {
     let Err(error) = contain(work) else { return Status::OK };
     let mut words = error.to_string().replace('\0', " ");
     while words.len() >= MAX_ERROR_BYTES {

@@ -48,6 +48,12 @@ impl Section {
         if self.0.read_at_hand(addr, into)? { Ok(()) } else { block_on(self.as_async().read(addr, into)) }
     }
 
+    /// Reads if that needs no waiting, and says whether it did.
+    #[inline]
+    pub fn read_at_hand(&mut self, addr: Addr, into: &mut [u8]) -> Result<bool> {
+        Ok(self.0.read_pinned(addr, into) || self.0.read_at_hand(addr, into)?)
+    }
+
     pub fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
         block_on(self.as_async().prefetch(ranges))
     }

@@ -7,7 +7,8 @@ use crate::tools::{compile, program, run};
 #[test]
 fn typed_pointers_with_gcc_and_clang() {
     let cluster = Cluster::start(1, 2);
-    for compiler in ["g++ -std=c++17 -O2 -Wextra -pedantic", "clang++ -std=c++20 -O2 -Wextra -pedantic"] {
-        run(&cluster, &compile(&cluster, compiler, &program("cpp/typed.cpp"), "holdfast"), &[]);
+    for compiler in ["g++ -std=c++17 -O0", "g++ -std=c++17 -O2", "clang++ -std=c++20 -O2"] {
+        let compiler = format!("{compiler} -Wextra -pedantic");
+        run(&cluster, &compile(&cluster, &compiler, &program("cpp/typed.cpp"), "holdfast"), &[]);
     }
 }

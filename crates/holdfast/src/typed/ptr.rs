@@ -7,6 +7,9 @@ use std::marker::PhantomData;
 use super::plain::{Plain, fingerprint};
 use crate::Addr;
 
+/// A larger value is kept off the stack, which it might overflow.
+const MAX_STACK_BYTES: usize = 64 << 10;
+
 /// The address of a `T` in the space: eight bytes, the same on every machine and after every restart.
 ///
 /// Only a section can follow it, so nothing is read or written outside one:
@@ -58,14 +61,26 @@ impl<T: Plain> Ptr<T> {
     /// # Panics
     /// If `select` returns something that is not part of its argument.
     pub fn field<F: Plain>(self, select: impl FnOnce(&T) -> &F) -> Ptr<F> {
-        let blank = T::zeroed();
-        let offset = std::ptr::from_ref(select(&blank)).addr().wrapping_sub((&raw const blank).addr());
+        let offset = if size_of::<T>() <= MAX_STACK_BYTES {
+            offset_on_stack(select)
+        } else {
+            offset_in(&*bytemuck::zeroed_box(), select)
+        };
         assert!(
             offset.saturating_add(size_of::<F>()) <= size_of::<T>(),
             "Ptr::field: the closure must return a part of its argument"
         );
         Ptr(if self.is_null() { 0 } else { self.0.wrapping_add(offset as u64) }, PhantomData)
     }
+}
+
+/// A function of its own, so that an unoptimised caller sets no room aside for a large `T`.
+fn offset_on_stack<T: Plain, F>(select: impl FnOnce(&T) -> &F) -> usize {
+    offset_in(&T::zeroed(), select)
+}
+
+fn offset_in<T, F>(blank: &T, select: impl FnOnce(&T) -> &F) -> usize {
+    std::ptr::from_ref(select(blank)).addr().wrapping_sub(std::ptr::from_ref(blank).addr())
 }
 
 // Deriving these would demand them of `T` too.
@@ -119,6 +134,14 @@ mod tests {
     #[test]
     fn a_field_of_null_is_null() {
         assert!(Ptr::<[u64; 4]>::NULL.field(|words| &words[3]).is_null());
+    }
+
+    #[test]
+    fn a_field_may_be_of_a_value_larger_than_the_stack() {
+        const WORDS: usize = 1 << 24;
+        let table = Ptr::<[u64; WORDS]>::at(Addr(64));
+        let last = table.field(|words| &std::hint::black_box(words)[WORDS - 1]);
+        assert_eq!(last.addr(), Addr(64 + 8 * (WORDS as u64 - 1)));
     }
 
     #[test]

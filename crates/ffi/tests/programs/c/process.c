@@ -126,5 +126,40 @@ static void a_section_that_outgrows_the_process_is_refused(void) {
   setrlimit(RLIMIT_DATA, &before);
 }
 
+static bool survived;
+
+static hf_status reach_a_cancellation_point(hf_section *section, void *unused) {
+  pthread_testcancel();
+  return use_everything(section, unused);
+}
+
+static void *work_while_cancelled(void *word) {
+  const hf_addr addr = *(hf_addr *)word;
+  pthread_cancel(pthread_self());
+  for (int round = 0; round < 20; ++round) {
+    hf_section *section = begin(0);
+    put(section, addr, get(section, addr) + 1);
+    commit_and_end(section);
+    section = begin(0);
+    get(section, addr);
+    hf_end(section);
+  }
+  work();
+  OK(hf_run(space, 0, reach_a_cancellation_point, NULL));
+  survived = true;
+  pthread_testcancel();
+  return NULL;
+}
+
+static void a_thread_is_cancelled_only_between_calls(void) {
+  hf_addr word = fresh(8);
+  pthread_t thread;
+  void *result;
+  OK(hf_run(space, 0, create_queue, NULL));
+  CHECK(pthread_create(&thread, NULL, work_while_cancelled, &word) == 0 && pthread_join(thread, &result) == 0);
+  CHECK(result == PTHREAD_CANCELED && survived && peek(word) == 20);
+}
+
 MAIN(CASE(a_section_that_outgrows_the_process_is_refused), CASE(signals_are_left_to_the_program),
+     CASE(a_thread_is_cancelled_only_between_calls),
      CASE(sections_run_as_a_thread_ends), CASE(sections_run_at_exit))

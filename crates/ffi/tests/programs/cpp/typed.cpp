@@ -86,5 +86,44 @@ static void each_failure_has_its_exception() {
   THROWS(holdfast::Invalid, ours().run([](Section &section) { section.commit(); }));
 }
 
-MAIN(CASE(a_section_commits_or_vanishes), CASE(pointers_follow_the_running_section),
+struct Label {
+  char text[16];
+  std::int32_t corners[2];
+};
+
+static void an_array_is_stored_and_not_its_address() {
+  Label label{"fragile", {3, 4}};
+  const Ptr<Label> stored(fresh(sizeof(Label)));
+  ours().run([&](Section &section) {
+    section.store(stored.field(&Label::text), label.text);
+    section.store(stored.field(&Label::corners), label.corners);
+  });
+  const Label found = ours().run([&](Section &section) { return section.load(stored); });
+  CHECK(std::memcmp(&found, &label, sizeof label) == 0);
+}
+
+struct Table {
+  std::int64_t slots[1 << 27];
+  std::int64_t count;
+};
+
+static void a_field_may_be_of_an_object_larger_than_the_stack() {
+  CHECK(Ptr<Table>(HF_SPACE_BASE).field(&Table::count).addr() == HF_SPACE_BASE + sizeof(Table::slots));
+}
+
+static void a_time_that_is_past_or_far_off_does_not_wrap() {
+  using namespace std::chrono_literals;
+  const Ptr<std::int64_t> value(fresh(8));
+  holdfast::Space patient(cluster_file);
+  patient.set_timeout(std::chrono::milliseconds(std::int64_t{1} << 32));
+  alarm(60);
+  patient.run([&](Section &section) {
+    CHECK(section.load(value) == 0 && !section.wait_for_change(-1ms));
+    section.alloc<Job>();
+  });
+  alarm(0);
+}
+
+MAIN(CASE(an_array_is_stored_and_not_its_address), CASE(a_field_may_be_of_an_object_larger_than_the_stack),
+     CASE(a_time_that_is_past_or_far_off_does_not_wrap), CASE(a_section_commits_or_vanishes), CASE(pointers_follow_the_running_section),
      CASE(an_exception_drops_the_writes_and_is_never_stale), CASE(each_failure_has_its_exception))
