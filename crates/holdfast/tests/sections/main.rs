@@ -3,6 +3,7 @@
 mod bytes;
 mod cache;
 mod contention;
+mod dropped;
 mod faults;
 mod forks;
 mod rules;
