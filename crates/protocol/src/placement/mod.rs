@@ -178,10 +178,12 @@ impl<'a> Plan<'a> {
         })
     }
 
+    /// All in one order: each takes a commit and a note on every node, and repairs wait meanwhile.
     fn remove_drained(&self) -> Option<Change> {
         let holds = |node| self.view.groups().any(|(_, group)| group.hosts().any(|host| host == node));
-        let mut duties = self.view.duties.iter();
-        let (&node, _) = duties.find(|&(&node, &duty)| duty == Duty::Draining && !holds(node))?;
-        Some(Change::Ordered(self.view.order(vec![Step::Assign(node, Duty::Removed)])))
+        let duties = self.view.duties.iter();
+        let drained = duties.filter(|&(&node, &duty)| duty == Duty::Draining && !holds(node));
+        let steps: Vec<Step> = drained.map(|(&node, _)| Step::Assign(node, Duty::Removed)).collect();
+        (!steps.is_empty()).then(|| Change::Ordered(self.view.order(steps)))
     }
 }

@@ -144,6 +144,19 @@ fn only_a_few_groups_move_at_a_time() {
 }
 
 #[test]
+fn a_repair_does_not_wait_for_many_nodes_to_be_removed_in_turn() {
+    let mut cluster = Cluster::new("m1 m2 m3 m4", 4);
+    cluster.catch_up();
+    cluster.add(&names("ghost", 4..104));
+    (4..104).for_each(|node| cluster.order(Step::Assign(node, Duty::Draining)));
+    cluster.gone.push(2);
+    let removal = cluster.next_step().unwrap();
+    cluster.view.apply(&removal);
+    assert!((4..104).all(|node| cluster.view.duty(node) == Duty::Removed));
+    assert!(matches!(cluster.next_step(), Some(Change::Wanted { .. })));
+}
+
+#[test]
 fn any_history_of_adding_and_draining_ends_with_machines_apart() {
     for seed in 0..100 {
         let mut rng = SmallRng::seed_from_u64(seed);
