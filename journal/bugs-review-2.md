@@ -101,3 +101,18 @@ The tests are in `crates/sim/tests/suite/disks.rs`. All four lie where repair me
 
 Capping the acknowledgements alone blocked a pair for good. After one lost append the leader sent only the first of its uncommitted entries, again and again, and the follower
 waited for its admission, further on, before it would make a checkpoint. It now makes one as soon as it holds an entry that is not committed.
+
+## The C, C++ and Rust interfaces
+The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **`Section::store` of an array saved the array's local address and whatever followed it on the stack,** and committed. | `std::common_type_t` kept the argument out of deduction, but it also turns an array into a pointer. No test had a field that was an array. | An alias that leaves the type as it is. |
+| `pthread_cancel` of a thread that was in a call ended the whole process: waking a lane is a cancellation point. | The tests ended threads only by returning. | Calls defer cancellation. Writes, adds and reads that need no waiting reach no such point, and skip that. |
+| `Ptr::field` overflowed the stack for a large struct, which is just where it is needed: in Rust, and in C++ at `-O0`. | The tests' structs were small, and the C++ was always optimised. | Rust puts a large blank on the heap, and C++ computes only addresses. The C++ test also runs at `-O0`. |
+| In C++, a negative wait became 49 days, and a timeout of 2^32 ms became none. | `std::chrono` converts between integer counts silently. | One conversion that saturates, for all three functions that take a time. |
+| The root removed drained nodes one commit at a time, ahead of every repair. 600 took 15 s, at 25 ms each. That is the likely reason why two tests once took over a minute. | Those tests had no bound on it, and no node failed in them. | One order removes all that are drained. |
+
+`dropped_futures_lose_and_leak_nothing_while_leaders_die` drops reads, allocations, frees, commits and retries at random points, and checks the data and the heap afterwards. It found nothing.
+
+Left as it is: only the write buffer's growth survives a failed allocation. Packing a commit, or `Array::to_vec`, still ends a process that is out of memory.
