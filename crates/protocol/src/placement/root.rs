@@ -14,8 +14,12 @@ impl Plan<'_> {
     pub(super) fn root_may_move_to(&self, replicas: &[NodeId]) -> bool {
         let newest = replicas.iter().copied().max().unwrap_or(0);
         let is_later = |node| node >= newest && self.view.registered_at(node).is_none();
-        self.view.root.wanted.len() > 1
-            || self.view.staying().all(|node| is_later(node) || self.presence(node) == Presence::Steady)
+        let root = &self.view.root;
+        // Its last other voter may be demoted already, and the view, and so the notes, not show it yet.
+        let is_shrinking = root.is_moving() && root.leader.is_some_and(|(leader, _)| root.wanted == [leader]);
+        root.wanted.len() > 1
+            || !is_shrinking
+                && self.view.staying().all(|node| is_later(node) || self.presence(node) == Presence::Steady)
     }
 
     pub(super) fn tend_root(&self) -> Option<Change> {

@@ -839,3 +839,49 @@ fn a_forced_root_that_nobody_heard_of_takes_over_late_but_loses_no_write() {
         assert!(read(&mut world, b, [X]).is_err());
     }
 }
+
+/// The root shrinks onto node 0, which is replaced meanwhile. Node 2 notes that order while its disk is slow to take its own demotion.
+#[test]
+fn a_root_that_was_sent_on_while_it_shrank_is_not_revived_by_the_last_voter_to_leave() {
+    // The root's leader has one change under way at a time, so it depends on the homes whether it is free just then.
+    for (homes, replicas) in (1..=8).flat_map(|homes| [(homes, 1), (homes, 2)]) {
+        send_a_shrinking_root_on(Setup::new(4, homes, replicas));
+    }
+}
+
+fn send_a_shrinking_root_on(setup: Setup) {
+    let (mut world, ..) = stage_with(setup);
+    world.run_for(3 * SECOND);
+    let old = world.drive(0).disk.copy();
+    resize(&mut world, 0, &[1, 3]);
+    assert!(world.run_until(SECOND, |world| world.view().unwrap().root.wanted == [0]));
+    let view = world.view().unwrap().clone();
+    world.order(&view, view.resize(2, &view.nodes[3..], &[0]).unwrap());
+    let demotion = world.run_until_sent(2 * SECOND, |letter| {
+        let Message::Replica(it) = &letter.message else { return false };
+        let (GroupId::Root, ReplicaBody::Raft(raft)) = (it.group, &it.body) else { return false };
+        let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures);
+        changes.any(|it| decode::<Members>(&it.data).unwrap().0.voters == [0])
+    });
+    assert!(demotion.is_some());
+    world.drive(2).stalled_until = world.now() + SECOND;
+    world.run_for(SECOND - 10 * MILLI);
+    world.intercept(|letter| letter.to == Peer::Node(2));
+    let has_moved = |world: &World| !world.view().unwrap().root.members.contains(&0);
+    if !world.run_until(5 * SECOND, has_moved) {
+        world.stop_intercepting();
+        assert!(world.run_until(20 * SECOND, has_moved), "{}", world.describe());
+        world.run_for(SECOND);
+    }
+
+    kill(&mut world, [0]);
+    give_disk(&mut world, 0, old);
+    world.isolate(&[Peer::Node(0), Peer::Node(2)]);
+    world.stop_intercepting();
+    world.start(0);
+    let has_two = |world: &World| {
+        let leaders = world.replicas().remove(&GroupId::Root).unwrap().into_iter();
+        leaders.filter(|(_, it)| it.standing == Standing::Leading).count() > 1
+    };
+    assert!(!world.run_until(5 * SECOND, has_two), "there are two roots\n{}", world.describe());
+}
