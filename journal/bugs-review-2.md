@@ -27,6 +27,7 @@ The tests are in the same file.
 | **A note that could not be written counted as written.** A lone root grew, the other node restarted without its note, and one old disk made a second root. | The root took a node's view for its note, and in the simulator a note could not fail. | The driver confirms each note, and a report says up to which view it has. |
 | **Two emptied disks lost a write in silence as a fourth voter joined,** where the home should be `LOST`. The former voters had committed it together with the change, and the other two had only the change. | The model found it, and it was left as a limit. | A leader appends nothing behind an uncommitted change of voters. |
 | **One old disk made a second root, where the root was sent on while it shrank to one voter.** The notes showed the view's last members, but the last demotion was already in the log, and the demoted node never heard that it had committed. | The earlier fix covered growing, which waits for a move to end. Evacuating does not wait, and the model leaves out a move that is redirected. | A root that is shrinking onto its leader finishes that first. |
+| A home that had moved was not reported as lost when every copy was gone, but waited for good. An empty replica knows only the members from `init`, and asked those. | The tests emptied only homes that had never moved. | A home is also lost if all its hosts answer, and no log reaches its last change of members. |
 
 The model's cure for the second was to count whole disks among the former voters too. That needs the former voters in each entry, and a rule for when to
 stop counting them. Holding entries back needs neither, and costs one more commit's wait for each change of voters. The model holds with it and fails without.

@@ -356,9 +356,25 @@ impl Replica {
             || accounts.len() != campaign.processes.len() + 1
     }
 
+    /// Whether every host of a home has answered, and no log reaches its last change of members. Then no log knows whom to ask.
+    fn has_lost_its_members(&self, cx: &Context) -> bool {
+        let last_change = self.last_change(cx);
+        if self.group == GroupId::Root || self.last() >= last_change {
+            return false;
+        }
+        let hosts = cx.hosts(self.group).into_iter().collect();
+        let accounts = self.accounts(&hosts, cx);
+        hosts.iter().all(|host| accounts.get(host).is_some_and(|account| account.last < last_change))
+    }
+
     fn consider_standing(&mut self, cx: &mut Context) {
         let log = &self.raft.raft.raft_log;
-        if log.persisted < log.last_index() || log.applied < log.committed || !self.is_member(cx) {
+        if log.persisted < log.last_index() || log.applied < log.committed {
+            return;
+        }
+        self.recovery.is_lost = self.has_lost_its_members(cx);
+        if self.recovery.is_lost || !self.is_member(cx) {
+            self.recovery.campaign = None;
             return;
         }
         let configurations = self.configurations();
@@ -368,7 +384,6 @@ impl Replica {
         // Condition 1.
         let needed = if planted(Bug::MajorityRecovers) { members.len() / 2 + 1 } else { members.len() };
         if accounts.len() < needed {
-            self.recovery.is_lost = false;
             return;
         }
         // Conditions 2 and 4.

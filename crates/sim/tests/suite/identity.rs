@@ -885,3 +885,32 @@ fn send_a_shrinking_root_on(setup: Setup) {
     };
     assert!(!world.run_until(5 * SECOND, has_two), "there are two roots\n{}", world.describe());
 }
+
+/// An empty replica knows only the members that `init` gave its home.
+#[test]
+fn a_home_that_has_moved_is_reported_as_lost_when_every_copy_is_gone() {
+    for leaving in [&[8][..], &[6, 7, 8]] {
+        for leavers_are_off in [false, true] {
+            // The root is on nodes 0 to 4, and home 2 on nodes 6 to 8.
+            let (mut world, a, _) = stage_with(Setup::new(9, 3, 3));
+            let (word, home) = (2 * Y, GroupId::Home(2));
+            write(&mut world, a, word, 1);
+            resize(&mut world, leaving.len(), leaving);
+            await_removal(&mut world, leaving);
+            world.run_for(10 * SECOND);
+            await_whole(&mut world);
+            if leavers_are_off {
+                kill(&mut world, leaving.iter().copied());
+            }
+            let members = world.view().unwrap().homes[2].members.clone();
+            kill(&mut world, members.clone());
+            wipe(&mut world, members.clone());
+            start_all(&mut world, members.clone());
+            assert!(matches!(fresh_read(&mut world, word), Err(Failure::Unavailable(_))));
+            let is_lost = members.iter().any(|&node| standing(&world, home, node) == Some(Standing::Lost));
+            assert!(is_lost, "{}", world.describe());
+            world.force(home);
+            assert_eq!(fresh_read(&mut world, word), Ok(0));
+        }
+    }
+}
