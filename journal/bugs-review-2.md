@@ -92,7 +92,7 @@ it turns `x ? f(1) : f(2)` into two initialisers that use only constants.
 Left as it is: a `HOLDFAST_PURE` function, and so also the initialiser of a global `thread_local`, can still read a variable that the try wrote. The guide forbids it, and nothing checks.
 
 ## Damaged disks
-The tests are in `crates/sim/tests/suite/disks.rs`. All four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
+The tests are in `crates/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
 
 | what | why it was missed | fix |
 |---|---|---|
@@ -100,9 +100,12 @@ The tests are in `crates/sim/tests/suite/disks.rs`. All four lie where repair me
 | **One old disk and one unreadable block lost commits that were intact on the damaged disk,** which then deleted them. Its log's end was unknown, so the draft could never be complete, and it voted as an empty disk. | No test had an old disk beside an unknown end. | It votes for no log that is behind its draft, and stands with the draft. |
 | **So did one old disk and one bad entry,** silently, although the catalogue showed that the entry was committed. | The same. That the entry is lost is outside the assumptions, so nobody asked whether the group could tell. | The group is `LOST`, and `force` goes on from the draft. |
 | A damaged replica took a forced leader's term, was then mended from another's files, and kept the log that had been given up. It never caught up. It lent that log under the new term too. | Only a replica with entries in Raft's log is voided by a later generation. No test had both damage and a `force` from another replica. | A later generation voids the draft, and files are lent only under their own. |
+| **A force that came to nothing left zeros for a page that another replica had intact.** The survivor first saved its draft, with zeros for lost pages, and was forced only then. If it died in between, it rejoined the old log with them. Meanwhile damaged peers took them for the page, and counted as whole. | Every test let the force finish. | Until its base the survivor lends no state and takes no part, and the force is in the base's batch. If the order is withdrawn first, mending goes on. |
 
 Capping the acknowledgements alone blocked a pair for good. After one lost append the leader sent only the first of its uncommitted entries, again and again, and the follower
 waited for its admission, further on, before it would make a checkpoint. It now makes one as soon as it holds an entry that is not committed.
+
+We found nothing with 400 directories put together from files of different times and lives, nor on real processes with a directory that was copied under load, removed under its node, or read-only.
 
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.

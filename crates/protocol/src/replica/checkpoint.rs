@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::{Replica, Streamed};
 use crate::context::Context;
 use crate::disk::{DiskEvent, DiskOp, FileId, Members, Position, Record};
@@ -112,7 +114,12 @@ impl Replica {
         let file = checkpoint.file;
         if let (true, Some((at, members))) = (checkpoint.sealed, &checkpoint.end) {
             tracing::debug!(group = %self.group, index = at.index, "checkpoint written");
-            return self.write_base(Some(file), *at, members.clone(), cx);
+            let force = self.force_due_with_base();
+            self.write_base(Some(file), *at, members.clone(), cx);
+            if let Some(generation) = force {
+                self.go_on_alone(generation, Bytes::new(), cx);
+            }
+            return;
         }
         while checkpoint.next_wake().is_some() && checkpoint.pace.take(checkpoint.bytes_per_s(cx), cx) {
             let (chunks, last) = match self.machine.stream(file, cx.config.chunk_bytes) {

@@ -62,13 +62,18 @@ impl Replica {
     /// empty. It may first have to wait for the disk, so the caller repeats it.
     pub fn force(&mut self, generation: u64, command: Bytes, cx: &mut Context) {
         self.process_ready(cx);
-        let term = first_term_of(generation);
-        if term <= self.term() || !self.unflushed.is_empty() {
+        if first_term_of(generation) <= self.term() || !self.unflushed.is_empty() {
             return;
         }
         if self.needs_base {
-            return self.settle_for_remains(cx);
+            return self.settle_for_force(generation, cx);
         }
+        self.go_on_alone(generation, command, cx);
+    }
+
+    pub(super) fn go_on_alone(&mut self, generation: u64, command: Bytes, cx: &mut Context) {
+        let term = first_term_of(generation);
+        assert!(term > self.term() && self.unflushed.is_empty() && !self.needs_base);
         tracing::warn!(group = %self.group, "forced to go on from this replica alone");
         self.abandon_inbound(cx);
         self.incarnation = cx.new_incarnation();

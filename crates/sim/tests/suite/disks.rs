@@ -3,13 +3,18 @@
 //! The tests know nothing of the disk's format. They find what to damage by the data's own bytes.
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
+use holdfast_protocol::forcing::Survivor;
+use holdfast_protocol::identity::generation;
 use holdfast_protocol::message::{RepairMessage, ReplicaBody};
+use holdfast_protocol::orders::Step;
 use holdfast_protocol::space::PAGE_BYTES;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::stage::*;
 
@@ -579,6 +584,114 @@ fn files_from_before_a_force_are_not_mended_into_the_log_after_it() {
     scene.world.run_for(5 * SECOND);
     scene.world.stop_intercepting();
     scene.assert_all_served();
+}
+
+/// Node 0's directory is put together from copies: of one life, of a life after an old copy was put back, and of one after a wipe.
+#[test]
+fn files_of_different_times_in_one_directory_lose_nothing() {
+    for seed in 0..100 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut scene = Scene::new();
+        let mut copies: Vec<MemoryDisk> = Vec::new();
+        for _ in 0..6 {
+            scene.commit_to_all();
+            if random.random_bool(0.3) {
+                scene.checkpoint(0);
+            }
+            copies.push(scene.world.disk(0).copy());
+            if random.random_bool(0.4) {
+                scene.world.kill(Peer::Node(0), Death::Killed);
+                let old = copies.get(random.random_range(0..=copies.len()));
+                scene.world.drive(0).disk = old.map_or(MemoryDisk::new(0), MemoryDisk::copy);
+                scene.world.start(0);
+                await_whole(&mut scene.world);
+            }
+        }
+        lose_all_power(&mut scene.world);
+        let disk = scene.world.disk(0);
+        for copy in &copies {
+            for (name, _) in copy.list().unwrap().into_iter().filter(|_| random.random_bool(0.15)) {
+                disk.create(&name).unwrap();
+                disk.tamper(&name, |bytes| *bytes = copy.peek(&name));
+            }
+        }
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}
+
+/// Node 0 is told to go on without a page, and dies before it has. Then node 1 comes back with that page.
+#[test]
+fn a_force_that_comes_to_nothing_leaves_no_page_zeroed() {
+    for is_saved in [true, false] {
+        let mut scene = Scene::with(Setup::new(5, 1, 3));
+        let first = scene.commit_to_all();
+        (0..3).for_each(|node| scene.checkpoint(node));
+        scene.kill_all_in_a_lull();
+        [0, 2].into_iter().for_each(|node| scene.flip(node, "checkpoint", first + 3));
+        scene.restart_all();
+        scene.world.intercept(is_of_home);
+        scene.world.run_for(2 * SECOND);
+        [1, 2].into_iter().for_each(|node| scene.world.kill(Peer::Node(node), Death::Killed));
+        scene.world.stop_intercepting();
+        if !is_saved {
+            scene.world.stall_checkpoints(0);
+        }
+        let checkpoints = scene.world.coverage[Seen::Checkpoint];
+        scene.world.force(HOME);
+        if is_saved {
+            // The disk has the base, and the node does not hear so.
+            scene.world.drive(0).latency = 50 * MILLI;
+            while scene.world.coverage[Seen::Checkpoint] == checkpoints {
+                assert!(scene.world.now() < 60 * SECOND, "{}", scene.world.describe());
+                scene.world.run_for(MILLI);
+            }
+            scene.world.pause(Peer::Node(0));
+            scene.world.run_for(SECOND);
+            scene.world.drive(0).latency = 200;
+        } else {
+            scene.world.run_for(3 * SECOND);
+            assert!(!scene.world.node(0).unwrap().view().forcing.pending.is_empty());
+            scene.world.start(2);
+            scene.world.run_for(3 * SECOND);
+            assert_eq!(scene.replica(2).repair.map(|it| it.lost_pages), Some(1), "zeros passed for the page");
+            scene.world.kill(Peer::Node(2), Death::Killed);
+        }
+        scene.world.kill(Peer::Node(0), Death::Killed);
+        start_all(&mut scene.world, 0..3);
+        await_whole(&mut scene.world);
+        scene.world.demand_agreement(SECOND);
+        assert_eq!(scene.outvoted(), [0; 5]);
+        // Once the base is durable, so is the force.
+        assert_eq!(scene.has_page(3), Ok(!is_saved));
+    }
+}
+
+/// Nodes 1 and 2 have only been cut off, and go on while node 0 is saving its zeros.
+#[test]
+fn a_replica_whose_force_is_withdrawn_while_it_saves_takes_its_lost_page_after_all() {
+    let mut scene = Scene::with(Setup::new(5, 1, 3));
+    let first = scene.commit_to_all();
+    scene.checkpoint(0);
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    scene.flip(0, "checkpoint", first + 3);
+    scene.commit_to_all();
+    scene.world.intercept(is_of_home);
+    scene.world.start(0);
+    scene.world.run_for(3 * SECOND);
+    scene.world.drive(0).stalled_until = scene.world.now() + 6 * SECOND;
+    let view = scene.world.view().unwrap().clone();
+    let status = scene.world.node(0).unwrap().status(false);
+    scene.world.order(&view, vec![Step::Force(0, Survivor::new(&status, &scene.replica(0)))]);
+    assert!(
+        scene.world.run_until(2 * SECOND, |world| !world.node(0).unwrap().view().forcing.pending.is_empty())
+    );
+    scene.world.run_for(200 * MILLI);
+    scene.world.stop_intercepting();
+    let is_forced = |world: &World| generation(replica_of(world, 0).term) > 0;
+    assert!(!scene.world.run_until(10 * SECOND, is_forced), "a withdrawn order took effect");
+    scene.assert_all_served();
+    assert_eq!(scene.outvoted(), [0; 5]);
 }
 
 #[test]

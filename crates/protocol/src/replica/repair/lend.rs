@@ -91,6 +91,9 @@ impl Replica {
         if let Some(Damage::Mending(mending)) = &self.damage {
             return mending.draft.as_ref().map(|draft| draft.held());
         }
+        if let Some(Damage::Zeroed { .. }) = self.damage {
+            return None;
+        }
         let (at, members) = self.stream_end();
         Some(HeldState { at, members, lost_pages: 0 })
     }
@@ -99,6 +102,7 @@ impl Replica {
     fn lent_machine(&mut self) -> Option<&mut Machine> {
         match &mut self.damage {
             Some(Damage::Mending(mending)) => mending.draft.as_mut().map(|draft| &mut draft.machine),
+            Some(Damage::Zeroed { .. }) => None,
             _ => Some(&mut self.machine),
         }
     }

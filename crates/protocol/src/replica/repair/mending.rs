@@ -30,7 +30,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Mending {
     group: GroupId,
-    remains: Remains,
+    pub(super) remains: Remains,
     /// The term on the disk, which names the history that this replica belongs to.
     term: Term,
     pub(super) draft: Option<Draft>,
@@ -96,6 +96,10 @@ impl Mending {
 
     pub(super) fn last(&self) -> Option<Position> {
         self.tail.back().map(|entry| entry.at).or(self.draft.as_ref().map(|draft| draft.at))
+    }
+
+    pub(super) fn lost(&self) -> BTreeSet<PageNo> {
+        self.draft.as_ref().map(|draft| draft.lost.clone()).unwrap_or_default()
     }
 
     /// The last entry that the disk, or the draft, shows to be committed.

@@ -15,16 +15,19 @@ mod draft;
 mod lend;
 mod mending;
 
+use std::collections::BTreeSet;
+
 pub(super) use self::draft::Draft;
 pub(super) use self::lend::Lender;
 pub(crate) use self::lend::offer_nothing;
 pub(super) use self::mending::Mending;
-use super::{Replica, Stored};
+use super::{Machine, Replica, Stored};
 use crate::context::Context;
-use crate::disk::{Members, Position, Record};
+use crate::disk::{Members, Position, Record, Remains};
 use crate::identity::generation;
 use crate::ids::{GroupId, NodeId};
 use crate::message::{RepairMessage, ReplicaBody};
+use crate::space::PageNo;
 use crate::status::{RepairStatus, ReplicaStatus};
 
 /// Why the disk's copy of a replica may be neither trusted nor replaced.
@@ -36,6 +39,14 @@ pub(crate) enum Damage {
     Saving {
         is_whole: bool,
     },
+    /// The same, by the operator's order, with zeros for lost pages. Those are right only in the order's generation. So nobody
+    /// is shown them, and the base is logged together with the force.
+    Zeroed {
+        generation: u64,
+        /// What mending would go on from, if the order is withdrawn.
+        remains: Box<Remains>,
+        lost: BTreeSet<PageNo>,
+    },
 }
 
 impl Replica {
@@ -45,6 +56,7 @@ impl Replica {
             Some(Damage::Mending(mending)) => !mending.has_done_what_it_can,
             // A full disk could keep the whole group waiting.
             Some(Damage::Saving { .. }) => !cx.disk_low && !self.has_rejoined,
+            Some(Damage::Zeroed { .. }) => true,
             Some(Damage::Unknown) | None => false,
         }
     }
@@ -102,6 +114,7 @@ impl Replica {
             return;
         }
         self.forget_draft_from_before_a_force();
+        self.mend_again_if_order_is_gone(cx);
         if !self.has_gone_on()
             && let Some(Damage::Mending(mending)) = &mut self.damage
         {
@@ -120,8 +133,9 @@ impl Replica {
         // It has all that its leader has committed, and the rest may need its acknowledgement.
         let is_awaited = self.last().index > self.raft.raft.raft_log.committed;
         // The last attempt may have failed.
-        let is_good =
-            matches!(self.damage, Some(Damage::Saving { .. })) || self.own_entry(cx).is_some() || is_awaited;
+        let is_good = matches!(self.damage, Some(Damage::Saving { .. } | Damage::Zeroed { .. }))
+            || self.own_entry(cx).is_some()
+            || is_awaited;
         if tick && is_good && !cx.disk_low {
             self.begin_checkpoint(true, cx);
         }
@@ -163,15 +177,60 @@ impl Replica {
         }
     }
 
-    /// Stops waiting for a repair, and saves the best that there is. Lost pages read as zero.
-    pub(super) fn settle_for_remains(&mut self, cx: &mut Context) {
+    /// Stops waiting for a repair, as the order of that generation says. Lost pages read as zero.
+    pub(super) fn settle_for_force(&mut self, generation: u64, cx: &mut Context) {
+        self.forget_draft_from_before_a_force();
+        let last = self.last();
+        match &mut self.damage {
+            Some(Damage::Zeroed { generation: ordered, .. }) => *ordered = generation,
+            Some(Damage::Mending(mending)) if mending.last() > Some(last) && !mending.lost().is_empty() => {
+                let remains = Box::new(mending.remains.clone());
+                let lost = mending.lost();
+                self.adopt_draft(cx);
+                self.damage = Some(Damage::Zeroed { generation, remains, lost });
+            }
+            _ => self.settle_for_remains(cx),
+        }
+    }
+
+    /// The force that must be logged with the next base.
+    pub(super) fn force_due_with_base(&self) -> Option<u64> {
+        let Some(Damage::Zeroed { generation, .. }) = self.damage else { return None };
+        Some(generation)
+    }
+
+    fn mend_again_if_order_is_gone(&mut self, cx: &mut Context) {
+        let (Some(generation), GroupId::Home(home)) = (self.force_due_with_base(), self.group) else {
+            return;
+        };
+        let is_pending = cx
+            .view
+            .forcing
+            .pending
+            .get(&home)
+            .is_some_and(|(survivor, ordered)| *ordered >= generation && survivor.process == cx.process);
+        if is_pending && !cx.view.is_withdrawn(self.group, generation) {
+            return;
+        }
+        let Some(Damage::Zeroed { remains, lost, .. }) = self.damage.take() else {
+            unreachable!("it is due")
+        };
+        self.stop(cx);
+        let (at, members) = self.stream_end();
+        let machine = std::mem::replace(&mut self.machine, Machine::empty(self.group, cx));
+        let mending = Mending::new(self.group, *remains, Some(Draft { machine, at, members, lost }));
+        self.start_over(Stored::damaged(self.group, self.term(), Damage::Mending(Box::new(mending)), cx), cx);
+    }
+
+    /// Stops waiting for a repair, and saves the best that there is.
+    fn settle_for_remains(&mut self, cx: &mut Context) {
         self.forget_draft_from_before_a_force();
         match &self.damage {
             Some(Damage::Mending(mending)) if mending.last() > Some(self.last()) => self.adopt_draft(cx),
             Some(Damage::Mending(_) | Damage::Unknown) => {
                 self.damage = Some(Damage::Saving { is_whole: false })
             }
-            Some(Damage::Saving { .. }) | None => {}
+            Some(Damage::Saving { .. } | Damage::Zeroed { .. }) | None => {}
         }
     }
 
@@ -221,6 +280,9 @@ impl Replica {
 
     pub(super) fn describe_repair(&self, status: &mut ReplicaStatus) {
         status.repair = self.is_damaged().then(RepairStatus::default);
+        if let (Some(Damage::Zeroed { lost, .. }), Some(repair)) = (&self.damage, &mut status.repair) {
+            repair.lost_pages = lost.len() as u64;
+        }
         if let Some(Damage::Mending(mending)) = &self.damage
             && !self.has_gone_on()
         {
