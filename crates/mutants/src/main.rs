@@ -35,9 +35,9 @@ struct Args {
     /// From the repository's root, such as crates/protocol/src/home/locks.rs
     #[arg(required = true)]
     files: Vec<String>,
-    /// Try only the mutants whose name contains this
+    /// Try only the mutants whose name contains this, or any of these
     #[arg(long, value_name = "TEXT", default_value = "")]
-    only: String,
+    only: Vec<String>,
     /// Leave out the mutants that earlier runs have caught
     #[arg(long)]
     resume: bool,
@@ -119,7 +119,8 @@ fn main() -> Result<ExitCode> {
     let earlier: BTreeSet<_> = earlier.lines().filter_map(|line| line.split('\t').next()).collect();
     let excuses = if args.harmless { String::new() } else { std::fs::read_to_string(HARMLESS)? };
     let is_harmless = |mutant: &&Mutant| excuses.lines().any(|excuse| covers(excuse, &mutant.name));
-    let chosen = build.mutants.iter().filter(|mutant| mutant.name.contains(&args.only));
+    let chosen =
+        build.mutants.iter().filter(|mutant| args.only.iter().any(|text| mutant.name.contains(text)));
     let (harmless, rest): (Vec<_>, Vec<_>) = chosen.partition(is_harmless);
     let (known, open): (Vec<_>, Vec<_>) = rest.into_iter().partition(|it| earlier.contains(it.name.as_str()));
     println!("{} mutants to try, after {} s", open.len(), began.elapsed().as_secs());

@@ -233,6 +233,8 @@ impl Finder<'_> {
             Expr::ForLoop(it) => self.add_last_step(&it.body),
             Expr::While(it) => self.add_last_step(&it.body),
             Expr::Binary(it) if !is_assignment(it.op) => {}
+            // It ends a borrow, and the compiler would blame some later statement.
+            Expr::Call(it) if matches!(&*it.func, Expr::Path(name) if name.path.is_ident("drop")) => {}
             Expr::Call(_) | Expr::MethodCall(_) | Expr::Assign(_) | Expr::Try(_) | Expr::Binary(_) => {
                 self.add(expr, &["is left out"], |n| format!("if !{SWITCH}::is_on({n}) {{ "), None, "; }")
             }

@@ -79,3 +79,15 @@ impl fmt::Debug for Promised {
         self.0.fmt(f)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ceiling_never_falls() {
+        let mut ceiling = Ceiling::default();
+        [9, 5].into_iter().for_each(|to| ceiling.raise(Time(to)));
+        assert_eq!(ceiling.cap(Time::MAX).time(), Time(9));
+    }
+}

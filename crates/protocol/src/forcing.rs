@@ -207,3 +207,149 @@ impl View {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Members;
+    use crate::identity::first_term_of;
+    use crate::layout::Layout;
+    use crate::status::Standing;
+    use crate::view::Change;
+
+    const HOME: GroupId = GroupId::Home(0);
+    const SURVIVOR: Survivor = Survivor { node: 0, process: ProcessId(0), term: 1, last: at(0) };
+
+    const fn at(index: u64) -> Position {
+        Position { term: 1, index }
+    }
+
+    fn info(node: NodeId) -> NodeInfo {
+        NodeInfo { address: format!("m{node}:7000"), domain: format!("m{node}") }
+    }
+
+    /// Six nodes, and home 0 on the first three.
+    fn view() -> View {
+        let mut view = View::initial(&Layout::new((0..6).map(info).collect(), 2, 3, 1));
+        view.history = view.history.branch(1);
+        view.homes[0].wanted = vec![0, 1, 2];
+        view.homes[0].members = vec![0, 1, 2];
+        view.homes[0].changed_at = at(5);
+        view
+    }
+
+    fn lead(view: &mut View, generation: u64) {
+        let term = first_term_of(generation);
+        view.apply(&Change::Led { group: HOME, leader: 0, term, members: Vec::new(), changed_at: at(0) });
+    }
+
+    /// A node whose replica of home 0 ends at a change to these voters.
+    fn status(node: NodeId, voters: &[NodeId], last: Position) -> NodeStatus {
+        let replica = ReplicaStatus {
+            group: HOME,
+            standing: Standing::Lost,
+            term: last.term,
+            last,
+            applied: last.index,
+            members: Members { voters: voters.to_vec(), changed_at: last, ..Members::default() },
+            in_step: Vec::new(),
+            pages: 0,
+            pages_received: 0,
+            prepared: 0,
+            commits: 0,
+            conflicts: 0,
+            hottest: Vec::new(),
+            repair: None,
+            comparisons: Default::default(),
+        };
+        NodeStatus { node, replicas: vec![replica], ..NodeStatus::default() }
+    }
+
+    #[test]
+    fn an_order_that_takes_effect_ends_only_itself_and_the_earlier_ones_of_its_home() {
+        let mut view = view();
+        for home in [1, 0, 0] {
+            view.order_force(home, SURVIVOR);
+        }
+        lead(&mut view, 2);
+        assert_eq!([2, 3, 4].map(|ordered| view.is_unconfirmed(HOME, ordered)), [false, true, false]);
+        assert_eq!([2, 3].map(|led| view.order_against(HOME, first_term_of(led))), [Some(3), None]);
+        lead(&mut view, 3);
+        assert_eq!(Vec::from_iter(view.forcing.pending.keys()), [&1]);
+    }
+
+    #[test]
+    fn only_the_present_generation_withdraws_an_order_and_only_the_one_that_it_has_seen() {
+        let mut view = view();
+        view.order_force(0, SURVIVOR);
+        lead(&mut view, 1);
+        view.order_force(0, SURVIVOR);
+        view.order_force(0, SURVIVOR);
+        view.withdraw_force(0, first_term_of(0), 3);
+        view.withdraw_force(0, first_term_of(1), 2);
+        assert!(!view.is_withdrawn(HOME, 2));
+        view.withdraw_force(0, first_term_of(1), 3);
+        assert_eq!([1, 2, 3, 4].map(|ordered| view.is_withdrawn(HOME, ordered)), [false, true, true, false]);
+        assert_eq!(view.order_against(HOME, first_term_of(1)), None);
+    }
+
+    #[test]
+    fn a_forced_witness_still_vouches_for_the_commits_that_it_has() {
+        let mut view = view();
+        view.note_forced(0, 1);
+        assert_eq!(view.vouched_outcome(0, view.next_epoch - 1, Outcome::Committed), Outcome::Committed);
+    }
+
+    #[test]
+    fn a_former_member_is_forced_on_only_if_it_has_data() {
+        let best = |node, index| {
+            let statuses = [status(node, &[], at(index))];
+            view().best_replica(HOME, statuses.iter()).is_some()
+        };
+        assert_eq!([best(0, 0), best(5, 0), best(5, 1)], [true, false, true]);
+    }
+
+    #[test]
+    fn a_home_is_salvaged_at_its_latest_members_that_are_known_nodes() {
+        let mut view = view();
+        view.salvage([status(3, &[3, 4], at(7)), status(5, &[5], at(6)), status(5, &[5, 6], at(8))].iter());
+        let home = &view.homes[0];
+        assert_eq!(
+            (&home.members[..], &home.wanted[..], home.changed_at),
+            (&[3, 4][..], &[3, 4, 0][..], at(7))
+        );
+    }
+
+    #[test]
+    fn only_a_forced_root_recalls_nodes_and_only_those_that_it_lacks() {
+        let mut view = view();
+        assert!(view.recall(&[info(6)], 6).is_none());
+        view.history = view.history.branch(2);
+        assert!(view.recall(&[], 6).is_none());
+        assert!(view.recall(&[info(6)], 6).is_some());
+    }
+
+    #[test]
+    fn a_forced_root_takes_the_newer_view_with_what_only_the_older_has() {
+        let (mut older, mut newer) = (view(), view());
+        older.nodes.push(info(6));
+        older.homes[0].changed_at = at(6);
+        newer.version += 1;
+        newer.next_epoch += 1;
+        newer.homes[1].changed_at = at(9);
+        let mut both = newer.clone();
+        both.nodes.clone_from(&older.nodes);
+        both.homes[0].changed_at = at(6);
+        for (mut own, salvaged) in [(older.clone(), &newer), (newer.clone(), &older)] {
+            own.take_in(salvaged);
+            assert_eq!(own, both);
+        }
+
+        // What is salvaged does not raise the version.
+        let mut own = view();
+        let mut salvaged = view();
+        salvaged.homes[0].wanted = vec![3, 4, 5];
+        own.take_in(&salvaged);
+        assert_eq!(own, salvaged);
+    }
+}

@@ -50,3 +50,35 @@ impl Allegiance {
         self.history.get().map_or(0, History::origin)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Layout, NodeInfo};
+
+    fn view_of(names: &[u64]) -> View {
+        let node = NodeInfo { address: "m:7000".into(), domain: "m".into() };
+        let history = names.iter().fold(History::default(), |history, &name| history.branch(name));
+        View { history, ..View::initial(&Layout::new(vec![node], 1, 1, 1)) }
+    }
+
+    #[test]
+    fn a_program_keeps_to_the_first_history_and_is_over_only_when_that_has_branched() {
+        let allegiance = Allegiance::default();
+        assert!(!allegiance.accepts(&view_of(&[])));
+        assert!(allegiance.accepts(&view_of(&[1, 2])));
+        for other in [&[1][..], &[1, 3], &[4]] {
+            assert!(!allegiance.accepts(&view_of(other)) && !allegiance.is_over());
+        }
+        assert!(!allegiance.accepts(&view_of(&[1, 2, 5])) && allegiance.is_over());
+    }
+
+    #[test]
+    fn no_epoch_begins_after_a_loss() {
+        let allegiance = Allegiance::default();
+        let mut view = view_of(&[1]);
+        assert!(allegiance.allows_epoch(&view));
+        view.forcing.losses += 1;
+        assert!(!allegiance.allows_epoch(&view));
+    }
+}

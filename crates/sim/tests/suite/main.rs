@@ -17,6 +17,8 @@ mod moves;
 mod orders;
 #[cfg(debug_assertions)]
 mod planted;
+mod puppets;
+mod receipts;
 mod regressions;
 mod restores;
 mod rules;

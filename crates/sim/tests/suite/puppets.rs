@@ -1,0 +1,331 @@
+//! One replica of home 0, with the test playing its peers: each check of `docs/recovery.md` by itself.
+//!
+//! In a whole cluster these checks cover for each other, since both ends of a message make them. Here only one end does. Most
+//! tests show that a message is heeded, and that the same with one thing wrong is not.
+
+use holdfast_protocol::disk::{Members, Position};
+use holdfast_protocol::identity::{Incarnation, ProcessId, first_term_of};
+use holdfast_protocol::message::{Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage};
+use holdfast_protocol::node::Ending;
+use holdfast_protocol::status::{ReplicaStatus, Standing};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer, Term};
+use holdfast_sim::world::{Death, Letter, raft_kind};
+use holdfast_sim::{MILLI, SECOND, World};
+
+use crate::stage::*;
+
+const HOME: GroupId = GroupId::Home(0);
+const STRANGER: Incarnation = Incarnation { process: ProcessId(7), serial: 1 };
+
+struct Puppets {
+    world: World,
+    /// The node whose replica is real. No message of the home arrives unless the test delivers it.
+    subject: NodeId,
+    incarnation: Incarnation,
+    /// As they were when the test took over.
+    members: Members,
+    term: Term,
+    last: Position,
+    heard: usize,
+}
+
+impl Puppets {
+    /// Node 0 leads.
+    fn around(subject: NodeId) -> Puppets {
+        let (mut world, a, _) = stage();
+        write(&mut world, a, X, 1);
+        world.run_for(SECOND);
+        world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+        world.run_for(5 * MILLI);
+        let ReplicaStatus { members, term, last, .. } = status_of(&world, 0);
+        let incarnation = members.admission_of(subject).unwrap().incarnation;
+        Puppets { world, subject, incarnation, members, term, last, heard: 0 }
+    }
+
+    fn around_leaderless(subject: NodeId) -> Puppets {
+        let mut puppets = Puppets::around(subject);
+        puppets.listen(2 * SECOND);
+        puppets
+    }
+
+    fn around_restarted(subject: NodeId) -> Puppets {
+        let mut puppets = Puppets::around(subject);
+        puppets.world.kill(Peer::Node(subject), Death::Killed);
+        puppets.world.start(subject);
+        puppets.listen(2 * SECOND);
+        puppets
+    }
+
+    fn status(&self) -> ReplicaStatus {
+        let replicas = self.world.node(self.subject).unwrap().status(false).replicas;
+        replicas.into_iter().find(|it| it.group == HOME).unwrap()
+    }
+
+    fn leads(&self) -> bool {
+        matches!(self.status().standing, Standing::Elected | Standing::Leading)
+    }
+
+    /// What the subject sends, and to whom.
+    fn listen(&mut self, duration: u64) -> Vec<(NodeId, ReplicaMessage)> {
+        self.world.run_for(duration);
+        let letters = &self.world.intercepted()[self.heard..];
+        self.heard += letters.len();
+        let open = |letter: &Letter| match (letter.to, &letter.message) {
+            (Peer::Node(to), Message::Replica(message)) => (to, (**message).clone()),
+            _ => unreachable!("nothing else is intercepted"),
+        };
+        let sent: Vec<_> =
+            letters.iter().filter(|it| it.from == Peer::Node(self.subject)).map(open).collect();
+        self.incarnation = sent.last().map_or(self.incarnation, |(_, message)| message.from);
+        sent
+    }
+
+    /// From the incarnation of `node` that was admitted.
+    fn message(&self, node: NodeId, body: ReplicaBody) -> ReplicaMessage {
+        let admission = self.members.admission_of(node).unwrap();
+        ReplicaMessage {
+            group: HOME,
+            from: admission.incarnation,
+            to: self.incarnation,
+            admitted_at: Some(admission.at),
+            batch: 0,
+            seen_batch: 0,
+            condition: Default::default(),
+            body,
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, message: ReplicaMessage) {
+        let message = Message::Replica(Box::new(message));
+        self.world.deliver(&Letter { from: Peer::Node(from), to: Peer::Node(self.subject), message });
+    }
+
+    fn say(&mut self, from: NodeId, body: ReplicaBody) -> Vec<(NodeId, ReplicaMessage)> {
+        self.deliver(from, self.message(from, body));
+        self.listen(20 * MILLI)
+    }
+
+    /// Whether the subject tells node 2 that it has voted for it.
+    fn votes_for(&mut self, term: Term, last: Position) -> bool {
+        let sent = self.say(2, probe(Some(Candidacy { term, last })));
+        accounts_in(&sent).any(|account| account.voted_in == Some(term))
+    }
+
+    /// Answers the subject's probes as two restarted members with short logs who vote when asked, but for what `spoil`
+    /// does to node 2's answers. Returns whether the subject wins.
+    fn elect(&mut self, mut spoil: impl FnMut(&mut Incarnation, &mut Account)) -> bool {
+        for _ in 0..200 {
+            for (node, message) in self.listen(5 * MILLI) {
+                let ReplicaBody::Probe { round, candidacy, .. } = message.body else { continue };
+                let voted_in = candidacy.map(|it| it.term);
+                let mut account =
+                    Account { term: voted_in.unwrap_or(self.term), voted_in, ..Account::default() };
+                let mut from = STRANGER;
+                if node == 2 {
+                    spoil(&mut from, &mut account);
+                }
+                let body = ReplicaBody::Account { round, account: Box::new(account) };
+                self.deliver(node, ReplicaMessage { from, admitted_at: None, ..self.message(node, body) });
+            }
+            if self.leads() {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+fn probe(candidacy: Option<Candidacy>) -> ReplicaBody {
+    ReplicaBody::Probe { round: 1, candidacy, to_member: true }
+}
+
+fn raft(kind: &str, term: Term, log: Position) -> RaftMessage {
+    let of_kind = |kind| RaftMessage {
+        kind,
+        term,
+        log,
+        commit: Position::default(),
+        entries: Vec::new(),
+        reject: None,
+        context: Default::default(),
+        all_hold: 0,
+        compare: None,
+    };
+    (0..).map(of_kind).find(|it| raft_kind(it) == kind).unwrap()
+}
+
+fn accounts_in(sent: &[(NodeId, ReplicaMessage)]) -> impl Iterator<Item = &Account> {
+    sent.iter().filter_map(|(_, message)| match &message.body {
+        ReplicaBody::Account { account, .. } => Some(&**account),
+        _ => None,
+    })
+}
+
+fn has_raft(sent: &[(NodeId, ReplicaMessage)], kind: &str) -> bool {
+    sent.iter().any(|(_, message)| matches!(&message.body, ReplicaBody::Raft(it) if raft_kind(it) == kind))
+}
+
+fn after(position: Position) -> Position {
+    Position { index: position.index + 1, ..position }
+}
+
+#[test]
+fn a_recovery_vote_goes_only_to_a_later_term_of_the_same_generation_and_a_log_as_good() {
+    let mut it = Puppets::around_leaderless(1);
+    let (term, last) = (it.term, it.last);
+    assert!(!it.votes_for(term, last));
+    assert!(!it.votes_for(first_term_of(1) + 1, last));
+    assert!(!it.votes_for(term + 1, Position { index: last.index - 1, ..last }));
+    assert!(it.votes_for(term + 1, last));
+}
+
+#[test]
+fn a_follower_gives_no_recovery_vote_while_it_hears_its_leader() {
+    let mut it = Puppets::around(1);
+    assert!(!it.votes_for(it.term + 1, it.last));
+}
+
+#[test]
+fn no_recovery_vote_goes_to_a_log_that_lacks_a_change_which_the_voter_was_told_of() {
+    let mut it = Puppets::around_restarted(1);
+    let changed_at = after(it.last);
+    it.say(
+        0,
+        ReplicaBody::Account { round: 1, account: Box::new(Account { changed_at, ..Account::default() }) },
+    );
+    it.say(0, ReplicaBody::Account { round: 2, account: Box::default() });
+    assert!(!it.votes_for(it.term + 1, it.last));
+    assert!(it.votes_for(it.term + 1, changed_at));
+}
+
+#[test]
+fn a_recovery_vote_is_told_once_it_is_flushed_and_only_to_its_candidate_in_its_term() {
+    let mut it = Puppets::around_leaderless(1);
+    let term = it.term + 1;
+    it.world.drive(1).stalled_until = it.world.now() + 100 * MILLI;
+    assert!(!it.votes_for(term, it.last));
+    assert!(accounts_in(&it.listen(200 * MILLI)).any(|account| account.voted_in == Some(term)));
+
+    it.deliver(2, ReplicaMessage { from: STRANGER, ..it.message(2, probe(None)) });
+    assert_eq!(accounts_in(&it.listen(20 * MILLI)).next().unwrap().voted_in, None);
+    it.say(0, ReplicaBody::Raft(raft("ping", term + 1, Position::default())));
+    assert_eq!(accounts_in(&it.say(2, probe(None))).next().unwrap().voted_in, None);
+}
+
+#[test]
+fn a_recovery_voter_is_a_new_incarnation_that_no_log_admits() {
+    let mut it = Puppets::around_leaderless(1);
+    let former = it.incarnation;
+    assert!(it.votes_for(it.term + 1, it.last));
+    assert_ne!(it.incarnation, former);
+    assert_eq!(it.status().standing, Standing::Probing);
+}
+
+#[test]
+fn a_candidate_wins_by_everybodys_vote_in_its_own_term() {
+    assert!(Puppets::around_restarted(0).elect(|_, _| {}));
+    assert!(!Puppets::around_restarted(0).elect(|_, account| account.voted_in = None));
+    assert!(!Puppets::around_restarted(0).elect(|_, it| it.voted_in = it.voted_in.map(|term| term - 1)));
+}
+
+#[test]
+fn a_candidate_counts_no_process_that_started_after_it_stood() {
+    let mut process = 100;
+    assert!(!Puppets::around_restarted(0).elect(|from, _| {
+        process += 1;
+        from.process = ProcessId(process);
+    }));
+}
+
+#[test]
+fn a_candidate_stands_again_when_a_voter_has_restarted_or_voted_for_another() {
+    let mut has_restarted = false;
+    assert!(Puppets::around_restarted(0).elect(|from, account| {
+        if account.voted_in.is_some() && !has_restarted {
+            has_restarted = true;
+            *account = Account::default();
+        }
+        from.process = ProcessId(u64::from(has_restarted));
+    }));
+    let mut taken = None;
+    assert!(Puppets::around_restarted(0).elect(|_, account| {
+        taken = taken.or(account.voted_in);
+        account.voted_in.take_if(|term| Some(*term) == taken);
+    }));
+}
+
+#[test]
+fn a_candidate_does_not_win_when_a_voter_knows_better() {
+    let last = Puppets::around(0).last;
+    assert!(!Puppets::around_restarted(0).elect(|_, account| account.changed_at = after(last)));
+    assert!(!Puppets::around_restarted(0).elect(|_, account| account.view_version = u64::MAX));
+    assert!(!Puppets::around_restarted(0).elect(|_, account| account.registered_at = Some(0)));
+}
+
+#[test]
+fn a_candidate_does_not_step_into_a_generation_that_it_was_not_forced_into() {
+    assert!(!Puppets::around_restarted(0).elect(|_, account| {
+        account.term = account.term.max(first_term_of(1));
+    }));
+}
+
+#[test]
+fn a_replica_that_is_not_admitted_neither_votes_nor_takes_over() {
+    for (kind, answer) in [("ask-pre-vote", "pre-vote"), ("ask-vote", "vote"), ("take-over", "ask-vote")] {
+        for (mut it, is_admitted) in
+            [(Puppets::around_leaderless(1), true), (Puppets::around_restarted(1), false)]
+        {
+            let sent = it.say(0, ReplicaBody::Raft(raft(kind, it.term + 1, it.last)));
+            assert_eq!(has_raft(&sent, answer), is_admitted, "{kind}");
+        }
+    }
+}
+
+#[test]
+fn a_vote_counts_only_from_the_admitted_incarnation_and_for_the_one_that_asked() {
+    let mut it = Puppets::around_leaderless(1);
+    it.say(0, ReplicaBody::Raft(raft("take-over", it.term, it.last)));
+    it.say(0, ReplicaBody::Raft(raft("ping", it.term + 1, Position::default())));
+    assert!(has_raft(&it.say(0, ReplicaBody::Raft(raft("take-over", it.term + 1, it.last))), "ask-vote"));
+    let vote = it.message(2, ReplicaBody::Raft(raft("vote", it.status().term, Position::default())));
+    for void in [
+        ReplicaMessage { to: STRANGER, ..vote.clone() },
+        ReplicaMessage { from: STRANGER, admitted_at: None, ..vote.clone() },
+        ReplicaMessage { from: STRANGER, admitted_at: Some(after(it.last)), ..vote.clone() },
+    ] {
+        it.deliver(2, void);
+        it.listen(MILLI);
+        assert!(!it.leads());
+    }
+    it.deliver(2, vote);
+    it.listen(MILLI);
+    assert!(it.leads());
+}
+
+#[test]
+fn an_acknowledgement_counts_only_from_the_admitted_incarnation() {
+    let mut it = Puppets::around(0);
+    let writer = it.world.computes()[0];
+    it.world.spawn(writer, async |program| {
+        run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(X, &[2])).await
+    });
+    it.listen(20 * MILLI);
+    let ReplicaStatus { last, applied, .. } = it.status();
+    assert!(applied < last.index);
+    let holds_all = it.message(2, ReplicaBody::Raft(raft("appended", it.term, last)));
+    it.deliver(2, ReplicaMessage { from: STRANGER, admitted_at: None, ..holds_all.clone() });
+    it.listen(10 * MILLI);
+    assert_eq!(it.status().applied, applied);
+    it.deliver(2, holds_all);
+    it.listen(10 * MILLI);
+    assert!(it.status().applied >= last.index);
+}
+
+#[test]
+fn a_follower_that_lacks_what_it_acknowledged_starts_afresh() {
+    let mut it = Puppets::around(1);
+    let ping = RaftMessage { commit: after(it.last), ..raft("ping", it.term, Position::default()) };
+    it.world.expected_ending = Some(Ending::RolledBack);
+    it.say(0, ReplicaBody::Raft(ping));
+    assert!(!it.world.is_up(Peer::Node(1)));
+}
