@@ -38,6 +38,9 @@ struct Args {
     /// Try only the mutants whose name contains this, or any of these
     #[arg(long, value_name = "TEXT", default_value = "")]
     only: Vec<String>,
+    /// Use only the staged tests whose name contains this, or any of these: for a quick first look
+    #[arg(long, value_name = "TEXT", default_value = "")]
+    tests: Vec<String>,
     /// Leave out the mutants that earlier runs have caught
     #[arg(long)]
     resume: bool,
@@ -125,7 +128,9 @@ fn main() -> Result<ExitCode> {
     let (known, open): (Vec<_>, Vec<_>) = rest.into_iter().partition(|it| earlier.contains(it.name.as_str()));
     println!("{} mutants to try, after {} s", open.len(), began.elapsed().as_secs());
 
-    let baselines = in_parallel(jobs, trials::list(&build, args.seeds)?, |trial| trial.measure(&build.tree))?;
+    let mut trials = trials::list(&build, args.seeds)?;
+    trials.retain(|trial| trial.is_seed || args.tests.iter().any(|text| trial.name.contains(text)));
+    let baselines = in_parallel(jobs, trials, |trial| trial.measure(&build.tree))?;
     let mut baselines: Vec<_> = baselines.into_iter().flatten().collect();
     baselines.sort_by_key(|baseline| baseline.takes);
     println!("{} trials, after {} s", baselines.len(), began.elapsed().as_secs());

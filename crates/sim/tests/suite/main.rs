@@ -26,6 +26,7 @@ mod scale;
 mod seeds;
 mod shipments;
 mod stage;
+mod steps;
 mod traps;
 mod tries;
 mod votes;

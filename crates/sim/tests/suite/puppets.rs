@@ -3,14 +3,14 @@
 //! In a whole cluster these checks cover for each other, since both ends of a message make them. Here only one end does. Most
 //! tests show that a message is heeded, and that the same with one thing wrong is not.
 
-use holdfast_protocol::disk::{Members, Position};
-use holdfast_protocol::identity::{Incarnation, ProcessId, first_term_of};
-use holdfast_protocol::message::{Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage};
+use holdfast_protocol::disk::{Entry, Members, Position};
+use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of};
+use holdfast_protocol::message::{Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage, encode};
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer, Term};
 use holdfast_sim::world::{Death, Letter, raft_kind};
-use holdfast_sim::{MILLI, SECOND, World};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
 
 use crate::stage::*;
 
@@ -113,7 +113,15 @@ impl Puppets {
 
     /// Answers the subject's probes as two restarted members with short logs who vote when asked, but for what `spoil`
     /// does to node 2's answers. Returns whether the subject wins.
-    fn elect(&mut self, mut spoil: impl FnMut(&mut Incarnation, &mut Account)) -> bool {
+    fn elect(&mut self, spoil: impl FnMut(&mut Incarnation, &mut Account)) -> bool {
+        self.elect_spoiling(&[2], spoil)
+    }
+
+    fn elect_spoiling(
+        &mut self,
+        nodes: &[NodeId],
+        mut spoil: impl FnMut(&mut Incarnation, &mut Account),
+    ) -> bool {
         for _ in 0..200 {
             for (node, message) in self.listen(5 * MILLI) {
                 let ReplicaBody::Probe { round, candidacy, .. } = message.body else { continue };
@@ -121,7 +129,7 @@ impl Puppets {
                 let mut account =
                     Account { term: voted_in.unwrap_or(self.term), voted_in, ..Account::default() };
                 let mut from = STRANGER;
-                if node == 2 {
+                if nodes.contains(&node) {
                     spoil(&mut from, &mut account);
                 }
                 let body = ReplicaBody::Account { round, account: Box::new(account) };
@@ -328,4 +336,191 @@ fn a_follower_that_lacks_what_it_acknowledged_starts_afresh() {
     it.world.expected_ending = Some(Ending::RolledBack);
     it.say(0, ReplicaBody::Raft(ping));
     assert!(!it.world.is_up(Peer::Node(1)));
+}
+
+/// An append of one entry after `previous`. With members, it reconfigures.
+fn append(term: Term, previous: Position, members: Option<&Members>) -> ReplicaBody {
+    let mut data = Vec::new();
+    members.into_iter().for_each(|members| encode(members, &mut data));
+    let at = Position { term, ..after(previous) };
+    let entry = Entry { at, reconfigures: members.is_some(), data: data.into() };
+    ReplicaBody::Raft(RaftMessage { entries: vec![entry], ..raft("append", term, previous) })
+}
+
+impl Puppets {
+    /// The members, with an admission in the entry that comes next.
+    fn admitting(&self, node: NodeId, incarnation: Incarnation) -> Members {
+        let mut members = self.members.clone();
+        members.admit(Admission { node, incarnation, at: after(self.last) });
+        members
+    }
+
+    /// The entry by which the subject counts the votes of `node`.
+    fn counts_by(&mut self, node: NodeId) -> Option<Position> {
+        let sent = self.say(2, probe(None));
+        accounts_in(&sent).next().unwrap().voters.iter().find(|(voter, _)| *voter == node).unwrap().1
+    }
+}
+
+#[test]
+fn a_newcomer_is_admitted_only_once_it_has_flushed_the_entry() {
+    let mut it = Puppets::around_restarted(1);
+    it.world.drive(1).stalled_until = it.world.now() + 100 * MILLI;
+    it.say(0, append(it.term, it.last, Some(&it.admitting(1, it.incarnation))));
+    assert_eq!(it.status().standing, Standing::CatchingUp);
+    it.listen(150 * MILLI);
+    assert_eq!(it.status().standing, Standing::Following);
+}
+
+#[test]
+fn an_admission_in_the_log_holds_across_a_restart_and_until_it_is_overwritten() {
+    let mut it = Puppets::around(1);
+    let former = it.counts_by(2);
+    it.say(0, append(it.term, it.last, Some(&it.admitting(2, STRANGER))));
+    assert_eq!(it.counts_by(2), Some(after(it.last)));
+    it.world.kill(Peer::Node(1), Death::PowerLoss);
+    it.world.start(1);
+    it.listen(2 * SECOND);
+    assert_eq!(it.counts_by(2), Some(after(it.last)));
+    it.say(0, append(it.term + 1, it.last, None));
+    assert_eq!(it.counts_by(2), former);
+}
+
+#[test]
+fn applying_one_admission_leaves_the_next_in_force() {
+    let mut it = Puppets::around(1);
+    let mut members = it.admitting(2, STRANGER);
+    it.say(0, append(it.term, it.last, Some(&members)));
+    let (first, second) = (after(it.last), after(after(it.last)));
+    members.admit(Admission { node: 2, incarnation: Incarnation { serial: 2, ..STRANGER }, at: second });
+    it.say(0, append(it.term, first, Some(&members)));
+    it.say(0, ReplicaBody::Raft(RaftMessage { commit: first, ..raft("ping", it.term, Position::default()) }));
+    assert_eq!(it.status().applied, first.index);
+    assert_eq!(it.counts_by(2), Some(second));
+}
+
+#[test]
+fn a_leader_of_a_later_generation_voids_the_log_and_does_not_add_to_it() {
+    let mut it = Puppets::around(1);
+    let sent = it.say(0, append(first_term_of(1), it.last, None));
+    assert!(!has_raft(&sent, "appended"));
+    assert_eq!(it.status().last.index, 0);
+}
+
+#[test]
+fn a_replica_of_a_later_generation_voids_the_log_only_if_the_view_is_as_new_as_its_own() {
+    let mut it = Puppets::around_restarted(1);
+    let known = it.world.node(1).unwrap().view().version;
+    for (view_version, kept) in [(u64::MAX, it.last.index), (known, 0)] {
+        let account = Account { term: first_term_of(1), last: it.last, view_version, ..Account::default() };
+        it.say(0, ReplicaBody::Account { round: 1, account: Box::new(account) });
+        assert_eq!(it.status().last.index, kept);
+    }
+}
+
+#[test]
+fn a_deposed_leaders_heartbeat_ends_nobody() {
+    let mut it = Puppets::around(1);
+    it.say(2, ReplicaBody::Raft(raft("ping", it.term + 1, Position::default())));
+    it.say(0, ReplicaBody::Raft(RaftMessage { commit: after(it.last), ..raft("ping", it.term, it.last) }));
+    assert!(it.world.is_up(Peer::Node(1)));
+}
+
+#[test]
+fn a_node_without_a_replica_votes_only_for_a_log_with_the_last_change() {
+    let (mut world, ..) = stage();
+    resize(&mut world, 0, &[1]);
+    await_removal(&mut world, &[1]);
+    world.run_for(2 * SECOND);
+    world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+    let ReplicaStatus { members, term, last, .. } = status_of(&world, 0);
+    let changed_at = members.changed_at;
+    let mut it = Puppets { world, subject: 1, incarnation: STRANGER, members, term, last, heard: 0 };
+    assert!(!it.votes_for(term + 1, Position { index: changed_at.index - 1, ..changed_at }));
+    assert!(it.votes_for(term + 1, changed_at));
+}
+
+#[test]
+fn a_replica_learns_from_an_account_what_is_committed() {
+    let mut it = Puppets::around_restarted(1);
+    it.say(0, append(it.term, it.last, None));
+    let account = Account { applied: after(it.last), ..Account::default() };
+    it.say(2, ReplicaBody::Account { round: 1, account: Box::new(account) });
+    assert_eq!(it.status().applied, after(it.last).index);
+}
+
+#[test]
+fn a_candidate_does_not_stand_on_a_log_that_it_has_not_flushed() {
+    let mut it = Puppets::around_restarted(1);
+    it.world.drive(1).stalled_until = it.world.now() + 2 * SECOND;
+    it.say(0, append(it.term, it.last, None));
+    assert!(!it.elect(|_, _| {}));
+    it.listen(SECOND);
+    assert!(it.elect(|_, _| {}));
+}
+
+/// Node 2 is admitted too, but its votes in ordinary elections never come.
+#[test]
+fn a_majority_that_stands_in_vain_holds_a_recovery_election_with_the_newcomer() {
+    let mut it = Puppets::around_leaderless(1);
+    it.listen(5 * SECOND);
+    it.deliver(0, ReplicaMessage { from: STRANGER, admitted_at: None, ..it.message(0, ReplicaBody::Hello) });
+    let admission = *it.members.admission_of(2).unwrap();
+    assert!(it.elect(|from, account| {
+        *from = admission.incarnation;
+        account.admitted_at = Some(admission.at).filter(|_| account.voted_in.is_none());
+    }));
+}
+
+/// The word `LOST` tells the operator to give up data.
+#[test]
+fn a_group_is_lost_only_while_all_answer_and_too_few_disks_are_whole() {
+    let mut it = Puppets::around_restarted(0);
+    assert!(!it.elect(|_, account| account.voted_in = None));
+    assert_eq!(it.status().standing, Standing::Probing);
+    assert!(!it.elect_spoiling(&[1, 2], |_, account| account.blank = true));
+    assert_eq!(it.status().standing, Standing::Lost);
+    it.listen(2 * SECOND);
+    assert_eq!(it.status().standing, Standing::Probing);
+}
+
+/// Whether the root gets a leader while every account of it is changed on its way.
+fn elects_a_root(world: &mut World, change: impl Fn(&mut Account)) -> bool {
+    for _ in 0..400 {
+        world.intercept(|letter| {
+            matches!(&letter.message, Message::Replica(it)
+                if it.group == GroupId::Root && matches!(it.body, ReplicaBody::Account { .. }))
+        });
+        world.run_for(5 * MILLI);
+        for mut letter in world.stop_intercepting() {
+            if let Message::Replica(message) = &mut letter.message
+                && let ReplicaBody::Account { account, .. } = &mut message.body
+            {
+                change(account);
+            }
+            world.deliver(&letter);
+        }
+    }
+    world.leader(GroupId::Root).is_some()
+}
+
+#[test]
+fn no_root_is_founded_against_one_nodes_word_that_it_has_served() {
+    for has_served in [false, true] {
+        let mut world = World::new(Setup::new(3, 1, 3), 1);
+        assert_eq!(elects_a_root(&mut world, |account| account.has_served |= has_served), !has_served);
+    }
+}
+
+/// After a power loss no node has a view, and only the root's log knows who was replaced.
+#[test]
+fn the_roots_candidate_tells_a_twin_by_its_own_log() {
+    for registered_at in [None, Some(0)] {
+        let (mut world, ..) = stage();
+        world.run_for(SECOND);
+        lose_all_power(&mut world);
+        start_all(&mut world, 0..5);
+        let is_elected = elects_a_root(&mut world, |account| account.registered_at = registered_at);
+        assert_eq!(is_elected, registered_at.is_none());
+    }
 }

@@ -1,0 +1,210 @@
+//! Changes of members and `force`, stopped halfway: what must wait for what, and what is left afterwards.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::disk::{Members, Position};
+use holdfast_protocol::forcing::Survivor;
+use holdfast_protocol::identity::{Incarnation, Note, ProcessId, generation};
+use holdfast_protocol::message::{ReplicaBody, ReplicaMessage, RootRequest, decode};
+use holdfast_protocol::status::ReplicaStatus;
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_storage::MemoryDisk;
+
+use crate::stage::*;
+
+const HOME: GroupId = GroupId::Home(0);
+
+fn replica(world: &World, node: NodeId, group: GroupId) -> Option<ReplicaStatus> {
+    world.node(node).unwrap().status(false).replicas.into_iter().find(|it| it.group == group)
+}
+
+fn restart(world: &mut World, node: NodeId) {
+    world.kill(Peer::Node(node), Death::PowerLoss);
+    world.start(node);
+}
+
+/// The changes of home 0's members in the appends that were intercepted.
+fn changes(world: &World) -> BTreeMap<Position, Members> {
+    let entries = world.intercepted().iter().flat_map(|letter| match &letter.message {
+        Message::Replica(it) => match &it.body {
+            ReplicaBody::Raft(raft) => &raft.entries[..],
+            _ => &[],
+        },
+        _ => &[],
+    });
+    entries.filter(|it| it.reconfigures).map(|it| (it.at, decode(&it.data).unwrap().0)).collect()
+}
+
+#[test]
+fn a_leader_logs_no_second_change_while_the_first_is_not_committed() {
+    for is_an_admission in [true, false] {
+        let (mut world, ..) = stage();
+        let before = status_of(&world, 0).last;
+        world.intercept(|letter| is_raft(letter, "append"));
+        if is_an_admission {
+            restart(&mut world, 2)
+        } else {
+            resize(&mut world, 0, &[1])
+        }
+        world.run_for(SECOND);
+        assert!(status_of(&world, 0).last.index < before.index + 5);
+        let [(at, members)] = Vec::from_iter(changes(&world)).try_into().unwrap();
+        assert_eq!(
+            at,
+            if is_an_admission { members.admission_of(2).unwrap().at } else { members.changed_at }
+        );
+        assert_eq!(members.history, world.note(0).history);
+    }
+}
+
+#[test]
+fn a_home_takes_no_second_step_before_the_view_shows_the_first() {
+    // Home 1 is on nodes 5 to 7, away from the root.
+    let (mut world, ..) = stage_with(Setup::new(10, 2, 3));
+    let before = status_of(&world, 1).members;
+    world.intercept(move |letter| {
+        matches!(&letter.message, Message::ToRoot(RootRequest::Report(report))
+            if report.led.iter().any(|led| led.group == GroupId::Home(1) && led.changed_at > before.changed_at))
+    });
+    resize(&mut world, 0, &[6]);
+    assert!(world.run_until(5 * SECOND, |world| !status_of(world, 1).members.learners.is_empty()));
+    world.run_for(SECOND);
+    assert_eq!(status_of(&world, 1).members.voters, before.voters);
+}
+
+#[test]
+fn a_newcomer_that_gets_no_log_neither_votes_nor_lets_a_voter_leave() {
+    let (mut world, ..) = stage();
+    world.intercept(|letter| {
+        matches!((letter.to, &letter.message), (Peer::Node(3..), Message::Replica(it))
+            if it.group == HOME && !is_raft(letter, "ping"))
+    });
+    resize(&mut world, 0, &[1]);
+    world.run_for(5 * SECOND);
+    let members = status_of(&world, 0).members;
+    assert_eq!((members.voters, members.learners.len()), (vec![0, 1, 2], 1));
+}
+
+#[test]
+fn a_replica_that_has_left_is_dropped_from_memory_disk_and_admissions() {
+    let (mut world, a, _) = stage();
+    write(&mut world, a, X, 1);
+    resize(&mut world, 0, &[1]);
+    await_removal(&mut world, &[1]);
+    world.run_for(2 * SECOND);
+    assert!(status_of(&world, 0).members.admission_of(1).is_none());
+    assert!(replica(&world, 1, HOME).is_none());
+    world.isolate(&[Peer::Node(1)]);
+    restart(&mut world, 1);
+    assert!(replica(&world, 1, HOME).is_none_or(|it| it.last.index == 0));
+}
+
+#[test]
+fn the_notes_name_a_lone_roots_member_and_the_nodes_that_left() {
+    let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+    resize(&mut world, 0, &[1, 2]);
+    await_removal(&mut world, &[1, 2]);
+    world.run_for(3 * SECOND);
+    assert_eq!(world.note(3).root_members, [0]);
+    assert_eq!(world.note(3).leavers.nodes, [1, 2]);
+}
+
+#[test]
+fn a_candidate_makes_a_node_host_the_root_but_not_a_home() {
+    // Node 9 holds neither.
+    let (mut world, ..) = stage_with(Setup::new(10, 2, 3));
+    for (group, to_member) in [(HOME, true), (GroupId::Root, false), (GroupId::Root, true)] {
+        let probe = ReplicaMessage {
+            group,
+            from: Incarnation::default(),
+            to: Incarnation::default(),
+            admitted_at: None,
+            batch: 0,
+            seen_batch: 0,
+            condition: Default::default(),
+            body: ReplicaBody::Probe { round: 0, candidacy: None, to_member },
+        };
+        world.deliver(&Letter {
+            from: Peer::Node(8),
+            to: Peer::Node(9),
+            message: Message::Replica(probe.into()),
+        });
+        world.run_for(MILLI);
+        assert_eq!(replica(&world, 9, group).is_some(), group == GroupId::Root && to_member);
+    }
+}
+
+/// Node 0 is all that is left of three.
+fn stage_a_survivor() -> World {
+    let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));
+    write(&mut world, a, X, 1);
+    [1, 2].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(2 * SECOND);
+    world
+}
+
+#[test]
+fn only_the_replica_that_the_operator_was_shown_is_forced_on() {
+    let mut world = stage_a_survivor();
+    let status = world.node(0).unwrap().status(true);
+    let shown = Survivor::new(&status, &replica(&world, 0, GroupId::Root).unwrap());
+    let view = status.view.unwrap();
+    let mut of_another_layout = view.clone();
+    of_another_layout.homes.clear();
+    let mut is_forced = |survivor, view| {
+        let (from, message) = (world.attach(), Message::ForceRoot(survivor, view));
+        world.deliver(&Letter { from, to: Peer::Node(0), message });
+        world.run_for(100 * MILLI);
+        generation(replica(&world, 0, GroupId::Root).unwrap().term) > 0
+    };
+    for other in [
+        Survivor { node: 1, ..shown },
+        Survivor { process: ProcessId(7), ..shown },
+        Survivor { term: shown.term + 1, ..shown },
+        Survivor { last: Position::default(), ..shown },
+    ] {
+        assert!(!is_forced(other, view.clone()), "{other:?}");
+    }
+    assert!(!is_forced(shown, of_another_layout));
+    assert!(is_forced(shown, view));
+}
+
+#[test]
+fn nobody_hears_of_a_branch_before_it_is_on_the_disk() {
+    let mut world = stage_a_survivor();
+    world.drive(0).stalled_until = world.now() + SECOND;
+    world.force(GroupId::Root);
+    let has_branched = |world: &World| world.node(0).unwrap().note().history.generation() > 0;
+    assert!(!world.run_until(900 * MILLI, has_branched));
+    assert!(world.run_until(SECOND, has_branched));
+
+    restart(&mut world, 0);
+    start_all(&mut world, [1, 2]);
+    assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+    assert_eq!(world.view().unwrap().history.generation(), 1);
+}
+
+#[test]
+fn a_process_that_a_forced_root_has_forgotten_registers_again() {
+    let (mut world, ..) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    // Node 5 hangs, out of the operator's reach.
+    world.replace_hung(5, MemoryDisk::new(1));
+    let history = world.note(0).history.clone();
+    for node in 0..5 {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+        world.drive(node).disk = MemoryDisk::new(1);
+        world.set_note(node, Note { history: history.clone(), ..Note::default() });
+    }
+    start_all(&mut world, 0..5);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    world.run_for(2 * SECOND);
+    assert!(!world.view().unwrap().processes.contains_key(&5));
+    world.swap_twins(5);
+    assert!(world.run_until(5 * SECOND, |world| {
+        let view = world.node(0).unwrap().view();
+        view.processes.contains_key(&5)
+    }));
+}
