@@ -58,6 +58,8 @@ And from the simulator:
 - A forced replica began a recovery election against itself, while its own entry was still on its way to the disk.
 - A forced root ignored the nodes that it had forgotten, if they were away at the time, and with them their intact homes. `--histories`, which grows,
   forces and empties clusters at random, found that once in 8,000 seeds. Such a node now tells the root of itself.
+- Two stalls in 150,000 seeds. A leader sends nothing to a member until it has heard from it, and a replica of the root that had missed its own removal
+  greeted only its former peers, so it could not be added again. And a pair won recovery elections for ever with a member that had voted without a replica.
 - A grant that held its voters' admissions inline made every `Message` 248 bytes. They are on the heap now.
 
 ## What it costs, and what is left

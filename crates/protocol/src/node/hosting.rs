@@ -15,11 +15,12 @@ use crate::view::View;
 impl Node {
     pub(super) fn handle_replica_message(&mut self, from: NodeId, message: ReplicaMessage) {
         let group = message.group;
-        if !self.cx.takes_part_in(group) {
+        if !self.cx.takes_part_in(group) || self.cx.view.group(group).is_none() {
             return;
         }
-        // No view tells a node with an empty disk that it is a member of a root that cannot go on without it.
-        if group == GroupId::Root && matches!(message.body, ReplicaBody::Probe { to_member: true, .. }) {
+        // A group may be unable to go on without a member that has lost its disk, and that no view tells of its place: there is no
+        // root, or a forced one has forgotten.
+        if matches!(message.body, ReplicaBody::Probe { to_member: true, .. }) {
             self.host(group);
         }
         match self.replicas.get_mut(&group) {

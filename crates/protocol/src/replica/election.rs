@@ -7,6 +7,7 @@
 //! A learner stands too, long after the voters. It may have the best log, and have been a voter without knowing it.
 //! Elected, it only passes its log on.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::codec::raft_id;
@@ -151,9 +152,14 @@ impl Replica {
         }
         if tick && cx.now >= self.election.greet_at {
             self.election.greet_at = cx.now + GREETING_INTERVAL;
-            let me = cx.me();
-            for &voter in self.members.voters.iter().filter(|&&voter| voter != me) {
-                self.send(voter, ReplicaBody::Hello, cx);
+            // A leader sends nothing to a member that it has not heard from, and this one may have been removed and added again
+            // without knowing of either.
+            let by_view = cx.hosts(self.group).into_iter().filter(|_| !self.has_live_leader(cx));
+            let peers: BTreeSet<NodeId> = self.members.voters.iter().copied().chain(by_view).collect();
+            for peer in peers {
+                if peer != cx.me() {
+                    self.send(peer, ReplicaBody::Hello, cx);
+                }
             }
         }
     }

@@ -10,7 +10,7 @@ use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::identity::{Note, generation};
 use holdfast_protocol::message::{Grant, Led, Mandate, ReplicaBody, RootReply, RootRequest, decode};
 use holdfast_protocol::node::Ending;
-use holdfast_protocol::orders::Step;
+use holdfast_protocol::orders::{Duty, Step};
 use holdfast_protocol::stamps::Tally;
 use holdfast_protocol::status::Standing;
 use holdfast_protocol::view::{Change, ViewUpdate};
@@ -470,6 +470,48 @@ fn a_forced_root_takes_back_the_nodes_that_were_away() {
 
     start_all(&mut world, 6..9);
     assert_eq!(fresh_read(&mut world, Y), Ok(7));
+}
+
+#[test]
+fn a_root_replica_that_missed_its_removal_is_taken_back() {
+    let (mut world, ..) = stage_with(Setup::new(3, 1, 3));
+    world.run_for(2 * SECOND);
+    world.intercept(|letter| {
+        letter.to == Peer::Node(2)
+            && matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Root)
+    });
+    resize(&mut world, 3, &[0, 1, 2]);
+    await_removal(&mut world, &[0, 1, 2]);
+    // So that none of the members has heard from it, and it hears nothing new from the others.
+    kill(&mut world, [0, 1, 3, 4, 5]);
+    start_all(&mut world, 3..6);
+    await_whole(&mut world);
+    world.stop_intercepting();
+    let view = world.view().unwrap().clone();
+    world.order(&view, vec![Step::Assign(2, Duty::Serving)]);
+    let is_back = |world: &World| world.view().unwrap().root.wanted.contains(&2) && world.is_whole();
+    assert!(world.run_until(20 * SECOND, is_back), "{}", world.describe());
+}
+
+#[test]
+fn a_pair_recovers_with_an_emptied_member_that_a_forced_root_has_forgotten() {
+    // The root is on nodes 0 to 2, and home 1 moves from nodes 3 and 4 to nodes 2 and 6.
+    let (mut world, a, _) = stage_with(Setup::new(6, 2, 2).on_machines(3));
+    write(&mut world, a, Y, 7);
+    resize(&mut world, 3, &[3, 4, 5]);
+    await_removal(&mut world, &[3, 4, 5]);
+    assert_eq!(world.view().unwrap().homes[1].members, [2, 6]);
+    let history = world.note(0).history.clone();
+    kill(&mut world, 0..9);
+    wipe(&mut world, (0..9).filter(|&node| node != 6));
+    world.set_note(0, Note { history, ..Note::default() });
+    start_all(&mut world, 0..6);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    world.run_for(2 * SECOND);
+
+    start_all(&mut world, 6..9);
+    assert_eq!(fresh_read(&mut world, Y), Ok(7), "{}", world.describe());
 }
 
 #[test]
