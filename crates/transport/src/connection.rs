@@ -67,6 +67,8 @@ pub enum Stage {
 pub enum Spare {
     Connecting,
     AwaitingHello,
+    /// The listener has said hello, and the link has yet to [vouch](Connection::link_heard) for the spare.
+    AwaitingLink,
     Dialled,
     Accepted,
 }
@@ -84,6 +86,13 @@ pub struct Offsets {
     pub read: u64,
     /// What a spare last said had been delivered.
     pub told: u64,
+}
+
+/// How much the kernel has had from the other end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Heard {
+    acked_bytes: u64,
+    segments: u32,
 }
 
 enum Tls {
@@ -111,6 +120,9 @@ pub struct Connection {
     pub history: Option<History>,
     /// Likewise, if it is a node.
     pub process: Option<ProcessId>,
+    /// Of a compute node's spare: what its link had [heard](Connection::heard) once it was connected. Until that
+    /// changes, this process may be a [copy](holdfast_protocol::copies) whose link has gone on with another.
+    pub link_heard: Option<Heard>,
     pub offsets: Offsets,
     pub splitter: Splitter,
     tls: Tls,
@@ -139,6 +151,7 @@ impl Connection {
             name: Mark::default(),
             history: None,
             process: None,
+            link_heard: None,
             offsets: Offsets::default(),
             splitter: Splitter::default(),
             tls: Tls::Silent,
@@ -160,6 +173,12 @@ impl Connection {
 
     pub fn is_lossy(&self) -> bool {
         self.haste.is_on()
+    }
+
+    /// Asks the kernel, since what is read now may have come long ago.
+    pub fn heard(&self) -> Heard {
+        let totals = socket::delivery(&self.stream).segments;
+        Heard { acked_bytes: totals.acked_bytes, segments: totals.received }
     }
 
     /// Begins the handshake on a socket that we dialled. False if TCP has yet to connect.

@@ -3,6 +3,9 @@
 //! A few losses in a row stop one connection for a second, and nothing can hurry the kernel. But connections stop
 //! independently. So while a link is lossy, its stream also goes by *spares*, as [excerpts](crate::excerpts). A message is
 //! delivered from whichever brings it first, once, and in order. A spare may be closed at any time.
+//!
+//! A spare speaks under its link's name, which a [copy](holdfast_protocol::copies) of a program knows too. So a compute node
+//! uses one only if it has heard the node on the link since the spare was connected.
 
 use std::time::Instant;
 
@@ -64,6 +67,9 @@ impl Endpoint {
     pub(super) fn spare_connected(&mut self, key: Key, peer: Peer) -> Result<(), Failure> {
         if self.connections[key].begin_handshake(&self.credentials, &mut self.counters)? {
             self.connections[key].stage = Stage::Spare(peer, Spare::AwaitingHello);
+            if matches!(self.me(), Peer::Compute(_)) {
+                self.connections[key].link_heard = Some(self.connections[self.link_of(peer)].heard());
+            }
         }
         Ok(())
     }
@@ -82,18 +88,30 @@ impl Endpoint {
         self.routes[&peer].link.expect("spares end with their link")
     }
 
-    /// Answers the listener's hello on a spare that we dialled. Excerpts may follow at once.
+    /// Takes the listener's hello on a spare that we dialled.
     pub(super) fn greet_as_spare(&mut self, key: Key, peer: Peer, body: &[u8]) -> Result<(), Failure> {
         if self.hello.read_other(body)?.from != peer {
             return Err(Failure::Redundant);
         }
-        let spare_for = Some(self.connections[self.link_of(peer)].name);
-        let Peer::Node(node) = peer else { unreachable!("only nodes are dialled") };
-        let hello = Hello { from: self.name_at(node), spare_for, ..self.hello.clone() };
-        self.connections[key].say(&hello);
-        self.connections[key].stage = Stage::Spare(peer, Spare::Dialled);
+        self.connections[key].stage = Stage::Spare(peer, Spare::AwaitingLink);
         self.feed_spares(peer);
         Ok(())
+    }
+
+    /// Answers that hello on each spare that the link has vouched for. Excerpts may follow at once.
+    fn begin_spares(&mut self, peer: Peer) {
+        let Peer::Node(node) = peer else { return };
+        for &key in &self.routes[&peer].spares {
+            let (spare, link) = (&self.connections[key], &self.connections[self.link_of(peer)]);
+            if spare.stage == Stage::Spare(peer, Spare::AwaitingLink)
+                && spare.link_heard != Some(link.heard())
+            {
+                let hello =
+                    Hello { from: self.name_at(node), spare_for: Some(link.name), ..self.hello.clone() };
+                self.connections[key].say(&hello);
+                self.connections[key].stage = Stage::Spare(peer, Spare::Dialled);
+            }
+        }
     }
 
     /// Refuses a spare of an earlier link, whose places in the stream would mean other messages.
@@ -116,6 +134,10 @@ impl Endpoint {
 
     /// Gives each spare as much as it will take, or at least word of what has been delivered here.
     pub(super) fn feed_spares(&mut self, peer: Peer) {
+        if self.routes[&peer].spares.is_empty() {
+            return;
+        }
+        self.begin_spares(peer);
         let route = &self.routes[&peer];
         for &key in &route.spares {
             let spare = &mut self.connections[key];

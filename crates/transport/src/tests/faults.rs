@@ -167,6 +167,28 @@ fn spares_carry_on_both_ways_while_their_link_stands_still() {
     });
 }
 
+/// To a copy that resumes from a snapshot, the link is silent, since it goes on with the original.
+#[test]
+fn a_copy_gets_no_part_in_the_originals_link_through_a_new_spare() {
+    if ran_in_namespace() {
+        return;
+    }
+    let [mut node, mut copy] = pair_with_spares();
+    let original = copy.endpoint.name_at(0);
+    lose_at(&node.endpoint.link_socket(original), 100);
+    lose_at(&copy.endpoint.link_socket(Peer::Node(0)), 100);
+    while copy.endpoint.working_spares() > 0 {
+        copy.endpoint.close_a_spare(Peer::Node(0));
+    }
+    run_for([&mut node, &mut copy], Duration::from_secs(1));
+    node.endpoint.send(original, &numbered(1, 1));
+    copy.endpoint.send(Peer::Node(0), &numbered(2, 1));
+    run([&mut node, &mut copy], |[_, copy]| copy.endpoint.name_at(0) != original);
+    let is_answered = copy.heard.contains(&Event::Message(Peer::Node(0), numbered(1, 1)));
+    let is_taken_for_it = node.heard.contains(&Event::Message(original, numbered(2, 1)));
+    assert_eq!((is_answered, is_taken_for_it), (false, false));
+}
+
 #[test]
 fn messages_that_come_by_several_ways_arrive_once_and_in_order() {
     if ran_in_namespace() {
