@@ -55,6 +55,16 @@ Letting the owner read "forgotten" as "no" would have needed no memory. But a sn
 Left as they are: a forced root still opens a half-restored cluster if no node that answers has heard of the restore. And 16 MiB in single bytes, each on a page of its own, pack into
 160 MiB, so such a try would have to reach a home in several messages.
 
+### A second reading
+| what | why it was missed | fix |
+|---|---|---|
+| **A copy of a program spoke under the original's name, and got its answers,** through a spare connection that it dialled for their lossy link. Their requests have the same numbers. | Spares are older than names, and the simulator has none. The tests of copies dialled only links. | A compute node [uses a spare only once it has heard the link since](copies.md#who-is-speaking). |
+| `restart` ordered nothing if one of its nodes was in a restart already, and then said "Done". After an upgrade the others still ran the old program. | Running it again is how one watches, and the tests named the same nodes both times. | The view lists the nodes of the restart that is under way. The others join it. |
+| A restore from a pipe closed the cluster, and only then found that it could not read the file again. | Every test restored a plain file. | It rewinds first. |
+| While the root was silent, a program's marks of ended tries piled up, one for each witness every 10 s. | It came with the fix above for a fence that nobody has heard of, whose test lasts 200 s. | Of the marks that are old enough, only the last is kept. |
+
+The bounds of ended epochs still add up. [We measured them](outcomes-in-doubt.md#what-cannot-be-had), and found no bounded form that keeps the promise.
+
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.
 

@@ -33,4 +33,14 @@ the same set as it was 150 s ago. The witness forgets the older set at once, and
 A program sends a prepare, which is lost, and is cut off. To the witness that is a program that died idle. To answer "no" a year later, and "forgotten" to the same program's
 earlier commits, it must keep one number for the epoch. So either memory grows with every program that ever ran, or some such try is forgotten, or the witness guesses. At first we kept the number for the last 16,384 epochs whose day was
 over. But that breaks the interface's promise, "however long the outage", so now memory grows. The numbers are packed in blocks of 256 epochs: 20,000 epochs of one try each take under 3 bytes apiece.
-A million runs of programs thus cost each witness that they used about 3 MB, for good. The runs that detach cleanly would need nothing, if the witness could learn which those are; that is not built.
+We measured what stays for good at each replica of one witness, in a debug build:
+
+| a million epochs that it served | memory | checkpoint | time to encode |
+|---|---|---|---|
+| of 5 tries each, one epoch in 16 of the cluster's | 8.9 MB | 2.3 MB | 8 ms |
+| of a million tries each, every epoch | 4.5 MB | 4.0 MB | 4 ms |
+| of 5 tries each, one epoch in 1,000, so each in a block of its own | 96 MB | 7.5 MB | 59 ms |
+| that crashed with a commit unacknowledged (100,000 measured, times ten) | 1,260 MB | 34 MB | 360 ms |
+
+So the bounds cost a witness under 5 bytes for each run of a program in the cluster: 2.4 MB a year at a run a minute, and 140 MB at a run a second. The runs that detach cleanly would need nothing, if the witness could learn which those
+are. That is not built, and would bound nothing, since crashes cost far more: 1.3 KB each in memory, mostly the empty places of two B-tree nodes. Ten crashes in mid-commit a day are 5 MB a year, but one a minute is 660 MB.

@@ -9,7 +9,7 @@ use crate::progress::{Watching, hindrance};
 
 const EXAMPLES: &str = "\
 Examples:
-  holdfast restart --cluster cluster.toml             every node; or watch the restart that is under way
+  holdfast restart --cluster cluster.toml             every node; run it again to watch
   holdfast restart --cluster cluster.toml --id 2,5
   holdfast restart --cluster cluster.toml --cancel";
 
@@ -18,6 +18,8 @@ Examples:
 /// Each hands over what it leads, and then runs its program file anew, with the same command line and process id:
 /// so replace the file first to upgrade. The next goes only when every replica has caught up. In a large cluster, up to
 /// an eighth of the nodes go together if they share no group.
+///
+/// If some of the nodes are in a restart that is under way, the others join it, and none restarts twice.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -44,7 +46,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .order(|view, _| Ok(restarting(view).map(|node| Step::Assign(node, Duty::Serving)).collect()))?;
         return crate::print("No more nodes will restart.\n");
     }
-    operator.order(|view, status| wish(&args.ids, view, status))?;
+    let view = operator.order(|view, status| wish(&args.ids, view, status))?;
+    let mut done = named(&args.ids, &view);
+    done.retain(|&node| view.restart_roll.contains(&node) && !view.duty(node).restarts());
+    if !done.is_empty() {
+        crate::print(&format!("Nodes {done:?} have had their turn in this restart, and get no other.\n"))?;
+    }
     args.watching.watch(&mut operator, "Done: no node is left to restart.", |_, survey, status| {
         let view = &survey.view;
         let away: Vec<NodeId> =
@@ -59,14 +66,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
+fn named(ids: &[NodeId], view: &View) -> Vec<NodeId> {
+    if ids.is_empty() { view.staying().collect() } else { ids.to_vec() }
+}
+
 fn wish(ids: &[NodeId], view: &View, status: &Status) -> Result<Vec<Step>, String> {
-    let nodes: Vec<NodeId> = if ids.is_empty() { view.staying().collect() } else { ids.to_vec() };
+    let mut nodes = named(ids, view);
     let is_up = |node: NodeId| status.nodes.iter().any(|it| it.id == node && it.state == NodeState::Up);
-    if nodes.iter().any(|&node| view.duty(node).restarts()) {
-        Ok(Vec::new())
-    } else if let Some(node) = nodes.iter().find(|&&node| !is_up(node) || !view.duty(node).stays()) {
-        Err(format!("node {node} is not up and serving, so nothing was restarted:\n{status}"))
-    } else if !status.healthy {
+    // A cluster in mid-restart is seldom healthy. The root looks before each turn anyway.
+    let is_under_way = nodes.iter().any(|&node| view.duty(node).restarts());
+    if is_under_way {
+        nodes.retain(|node| !view.restart_roll.contains(node));
+    }
+    if let Some(node) = nodes.iter().find(|&&node| !is_up(node) || !view.duty(node).stays()) {
+        Err(format!("node {node} is not up and serving, so nothing was ordered:\n{status}"))
+    } else if !status.healthy && !is_under_way {
         Err(format!("the cluster is not healthy, so nothing was restarted:\n{status}"))
     } else {
         Ok(nodes.into_iter().map(|node| Step::Assign(node, Duty::DueToRestart)).collect())

@@ -199,5 +199,15 @@ impl View {
                 }
             }
         }
+        self.update_restart_roll();
+    }
+
+    fn update_restart_roll(&mut self) {
+        let restarting = self.duties.iter().filter(|(_, duty)| duty.restarts());
+        let mut restarting = restarting.map(|(&node, _)| node).peekable();
+        if restarting.peek().is_none() {
+            self.restart_roll.clear();
+        }
+        self.restart_roll.extend(restarting);
     }
 }

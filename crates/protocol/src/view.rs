@@ -3,7 +3,7 @@
 //! The root's log is a sequence of [`Change`]s. Every node and compute node keeps a copy of the [`View`],
 //! and brings it up to date by applying the same changes, so a copy may be old but is never wrong.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,8 @@ pub struct View {
     pub forcing: Forcing,
     /// Of the nodes that are not simply serving.
     pub duties: BTreeMap<NodeId, Duty>,
+    /// The nodes of the restart that is under way, those that have had their turn too.
+    pub restart_roll: BTreeSet<NodeId>,
     /// The version that the last order made, or 0.
     pub ordered_at: u64,
     /// The last [`Order::ticket`] that took effect, or 0.
@@ -236,6 +238,7 @@ impl View {
             forcing: Forcing::default(),
             nodes: layout.nodes.clone(),
             duties: BTreeMap::new(),
+            restart_roll: BTreeSet::new(),
             ordered_at: 0,
             last_ticket: 0,
             restoring: None,

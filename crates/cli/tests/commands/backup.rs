@@ -155,6 +155,22 @@ fn a_backup_outlasts_its_old_versions_and_a_leader() {
     assert_contains(&report.to_string(), "exact");
 }
 
+/// A restore reads its file twice.
+#[test]
+fn a_pipe_is_refused_before_the_cluster_is_closed() {
+    let cluster = Cluster::start(1, 2);
+    let folder = cluster.folder();
+    succeeds(folder, "backup --cluster cluster.toml --out a.backup");
+    let pipe = folder.join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let bytes = fs::read(folder.join("a.backup")).unwrap();
+    let writer = std::thread::spawn(move || fs::write(pipe, bytes).unwrap());
+    let (_, said) = exits(1, folder, "restore --cluster cluster.toml --from pipe");
+    writer.join().unwrap();
+    assert!(!cluster.status().restoring);
+    assert_contains(&said, "plain file");
+}
+
 #[test]
 fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out() {
     let source = Cluster::start(1, 2);

@@ -110,6 +110,25 @@ fn every_node_restarts_in_turn_into_the_replaced_program() {
 }
 
 #[test]
+fn a_restart_that_overlaps_another_restarts_each_named_node_once() {
+    let cluster = Cluster::start(3, 3);
+    let starts = || [0, 1, 2].map(|node| cluster.log(node).matches("listening").count());
+    // Node 1 cannot write its note, so its turn does not end.
+    let obstacle = cluster.dir(1).join("note.new");
+    fs::create_dir(&obstacle).unwrap();
+    succeeds(cluster.folder(), &format!("add --cluster cluster.toml --nodes {} --no-wait", addresses(1)));
+    eventually("node 1 has failed", || cluster.log(1).contains("will keep trying"));
+    succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1 --no-wait");
+    eventually("node 1's turn has come", || cluster.status().nodes[1].duty == Some("restarting"));
+
+    let said = succeeds(cluster.folder(), "restart --cluster cluster.toml --id 0,1,2 --no-wait");
+    fs::remove_dir(obstacle).unwrap();
+    eventually("no restart is left", || cluster.status().nodes.iter().all(|node| node.duty.is_none()));
+    assert_eq!(starts(), [2, 2, 2]);
+    assert_contains(&said, "[0] have had their turn");
+}
+
+#[test]
 fn a_node_keeps_trying_to_write_its_note_and_restarts_only_then() {
     let cluster = Cluster::start(3, 3);
     let obstacles = [0, 1, 2].map(|node| cluster.dir(node).join("note.new"));

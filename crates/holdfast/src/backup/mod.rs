@@ -51,6 +51,8 @@ pub enum BackupError {
         "its data reaches up to byte {0}, and addresses never change. Make the cluster with a --space of at least that"
     )]
     TooLarge(u64),
+    #[error("it cannot be read twice, as a restore must. Put it into a plain file first")]
+    NotSeekable,
     #[error("this restore has lost its turn: it was silent for too long, or another has begun")]
     LostTurn,
 }

@@ -67,10 +67,11 @@ impl Backup {
         self.data_end.max(blocks_end.checked_next_multiple_of(RUN_BYTES).unwrap_or(u64::MAX))
     }
 
-    pub fn fit(self, layout: &Layout) -> Result<Restore, BackupError> {
+    pub fn fit(mut self, layout: &Layout) -> Result<Restore, BackupError> {
         if self.space_bytes() > layout.space_bytes {
             return Err(BackupError::TooLarge(self.space_bytes()));
         }
+        self.file.rewind().map_err(|_| BackupError::NotSeekable)?;
         Ok(Restore { books: Transcript::of(&self.contents, layout)?, backup: self })
     }
 }
@@ -160,7 +161,7 @@ impl Restore {
         self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, progress).map_err(explain)
     }
 
-    fn fill(mut self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<bool, BackupError> {
+    fn fill(self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<bool, BackupError> {
         // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
         let is_written = space.run(|section| {
             let found = Stage::read(section)?;
@@ -195,7 +196,6 @@ impl Restore {
             Ok::<_, BackupError>(())
         };
 
-        self.backup.file.rewind()?;
         let ((read, unwritten), (written, results)) = (channel::<(Stage, Pages)>(), channel());
         let unwritten = Mutex::new(unwritten);
         let (_, summary) = thread::scope(|scope| {

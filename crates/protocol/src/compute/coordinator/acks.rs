@@ -67,6 +67,10 @@ impl Account {
             self.expired.clone_from(ended);
             self.marks.pop_front();
         }
+        // Of those that wait only for the root's answer, the last stands for all.
+        while self.marks.get(1).is_some_and(|&(at, _)| at + KEEP_OUTCOMES_FOR <= now) {
+            self.marks.pop_front();
+        }
         is_recent
     }
 }
@@ -153,5 +157,25 @@ impl<T> Coordinator<T> {
         };
         let acks = Acks { epoch, ended: account.ended.clone(), expired };
         self.send(witness, HomeRequest::Acknowledge(Box::new(acks)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marks_do_not_pile_up_while_the_root_is_silent_and_expire_when_it_answers() {
+        let (mut account, marks) = (Account::default(), 1000);
+        let time_of = |mark: u32| Now::ZERO + MARK_EVERY * mark;
+        for mark in 1..=marks {
+            account.ended.insert(u64::from(mark - 1));
+            account.has_changed_since_mark = true;
+            account.mark(time_of(mark), Now::ZERO);
+        }
+        assert_eq!(account.expired, Serials::default());
+        assert_eq!(account.marks.len(), 16);
+        account.mark(time_of(marks), time_of(marks));
+        assert_eq!(account.expired, Serials::below(u64::from(marks - 15)));
     }
 }
