@@ -1,12 +1,15 @@
 #include "block.hpp"
 
 #include <cxxabi.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstring>
 #include <string>
+
+#include "exceptions.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -17,15 +20,6 @@ constexpr std::size_t part_bytes = HF_PAGE_SIZE;
 
 std::atomic<hf_space *> the_space{nullptr};
 
-// The C++ ABI's count of this thread's exceptions in flight. A jump out of an unwinding must put it right.
-unsigned &uncaught_exceptions() {
-  struct Globals {
-    void *caught;
-    unsigned uncaught;
-  };
-  return reinterpret_cast<Globals *>(abi::__cxa_get_globals())->uncaught;
-}
-
 }  // namespace
 
 // ---- A block's life ----
@@ -33,13 +27,15 @@ unsigned &uncaught_exceptions() {
 void Block::use(hf_space *space) { the_space = space; }
 void Block::forget(hf_space *space) { the_space.compare_exchange_strong(space, nullptr); }
 
-Block::Block(Mode mode) : mode_(mode) {}
+// A try that failed while a cancelled thread unwinds would start again, and the cancellation would be lost for good.
+Block::Block(Mode mode) : mode_(mode) { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_); }
 
 Block::~Block() {
   open_ = nullptr;
   hf_end(section_);
-  // Empty by now, unless the thread is being cancelled. Then the body's destructors have run.
+  // Empty by now, unless the thread is exiting. Then the body's destructors have run.
   log_.keep();
+  pthread_setcancelstate(cancel_state_, nullptr);
 }
 
 void Block::run(Body body, void *argument, Mode mode) {
@@ -85,21 +81,22 @@ __attribute__((noinline)) void Block::run_try(Body body, void *argument) {
   depth_ = 0;
   inverses_.clear();
   frees_.clear();
-  const unsigned uncaught_before = uncaught_exceptions();
+  const unsigned uncaught_before = thread_exceptions().uncaught;
 
   open_ = this;
   if (_setjmp(exit_) == 0) {
     try {
       body(argument);
     } catch (...) {
-      // Not a C++ exception: the thread is being cancelled.
+      // Not a C++ exception: the thread is exiting.
       if (!std::current_exception()) throw;
       thrown_ = hold_exception();
       status_ = HF_CANCELLED;
     }
   } else {
     for (; handlers_ > 0; --handlers_) abi::__cxa_end_catch();
-    uncaught_exceptions() = uncaught_before;
+    // The jump may have left an unwinding.
+    thread_exceptions().uncaught = uncaught_before;
   }
   open_ = nullptr;
 }
@@ -370,23 +367,20 @@ const char *Block::local_text(const char *text) {
 
 void Block::begin_handler() {
   ++handlers_;
-  hold_exception();
+  if (!is_for_good()) hold_exception();
 }
 
-// The C++ library destroys an exception with the original destructor, which nothing could undo. So each one that
-// is caught lives until the try ends. If the try is undone, one that it made never existed: the log frees its memory,
-// and the reference to it is forgotten.
+// The C++ library destroys an exception with the original destructor, which nothing could undo. So we keep a
+// reference to each one that is caught, until the try ends. If the try is undone, one that it made never existed: the
+// log frees its memory, and the reference is forgotten.
 const std::exception_ptr *Block::hold_exception() {
   std::exception_ptr *held = nullptr;
   try {
     log_.reserve_action();
     held = new std::exception_ptr(std::current_exception());
-    const void *object;
-    static_assert(sizeof object == sizeof *held);
-    std::memcpy(&object, static_cast<void *>(held), sizeof object);
     const auto let_go = [](void *held) { delete static_cast<std::exception_ptr *>(held); };
     const auto forget = [](void *held) { ::operator delete(held); };
-    log_.add({let_go, log_.was_allocated(object, 1) ? +forget : +let_go, held});
+    log_.add({let_go, log_.was_allocated(object_of(*held), 1) ? +forget : +let_go, held});
   } catch (const std::bad_alloc &) {
     // Leaving the handler now would run that destructor.
     stop({"a section ran out of memory while it handled an exception"});

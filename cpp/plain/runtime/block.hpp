@@ -120,6 +120,8 @@ class Block {
   static inline thread_local Block *open_ = nullptr;
 
   const Mode mode_;
+  // The thread's, from before the block.
+  int cancel_state_;
   // Begun when the block first touches the space.
   hf_section *section_ = nullptr;
   UndoLog log_;

@@ -9,9 +9,11 @@
 
 #include <atomic>
 #include <mutex>
+#include <utility>
 
 #include "../abi.hpp"
 #include "block.hpp"
+#include "module.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -83,6 +85,9 @@ TwinTable twins;
 
 const StandIns &all_stand_ins() {
   static const StandIns *const all = [] {
+    for (const StandIn &stand_in : library_stand_ins()) {
+      if (!twins.find(stand_in.instead)) stop({"the runtime's stand-in for ", stand_in.pattern, " is not instrumented"});
+    }
     auto *const all = new StandIns;
     for (const StandIns &some : {interface_stand_ins(), language_stand_ins(), library_stand_ins()}) {
       all->insert(all->end(), some.begin(), some.end());
@@ -140,6 +145,16 @@ void *find_stand_in(void *function, const char *name) {
         "setjmp or a static table of labels), or call it from a HOLDFAST_PURE function"});
 }
 
+// An initialiser is about to run code that is not instrumented.
+void before_unseen_call(const char *name) {
+  // No write of a try can change what these return.
+  for (const char *pattern : {"_ZNSt6chrono*_clock3nowEv", "clock", "_ZNSt13random_device*", "_ZNSt3_V2*_categoryEv",
+                              "_ZNSt6thread20hardware_concurrencyEv"}) {
+    if (name && fnmatch(pattern, name, 0) == 0) return;
+  }
+  Block::current().before_unseen_reads(name ? name : "a function through a pointer");
+}
+
 __attribute__((noinline)) void *resolve(void *function, const char *name, bool only_reads) {
   if (!function) stop({"a section called a null pointer"});
   const Symbol symbol(function);
@@ -149,11 +164,17 @@ __attribute__((noinline)) void *resolve(void *function, const char *name, bool o
   if (!instead && only_reads) instead = function;
   if (!instead) {
     if (!Block::current().is_for_good()) refuse_call(name);
-    Block::current().before_unseen_reads(name ? name : "a function through a pointer");
+    before_unseen_call(name);
     return function;
   }
   twins.insert(function, instead);
   return instead;
+}
+
+void list_module(const holdfast_plain_pair *begin, const holdfast_plain_pair *end) {
+  // The table never forgets, so no other code may come to have this library's addresses.
+  if (Dl_info module; dladdr(begin, &module) && !dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE)) dlerror();
+  for (; begin != end; ++begin) twins.insert(begin->original, begin->twin);
 }
 
 }  // namespace
@@ -165,16 +186,16 @@ void *find_twin(const void *function) { return twins.find(function); }
 using namespace holdfast::plain;
 
 void holdfast_plain_register(const holdfast_plain_pair *begin, const holdfast_plain_pair *end) noexcept {
-  // The table never forgets, so no other code may come to have this library's addresses.
-  if (Dl_info module; dladdr(begin, &module) && !dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE)) dlerror();
-  for (; begin != end; ++begin) twins.insert(begin->original, begin->twin);
+  // A library's constructors may run sections before those of the module that holds this runtime, whose stand-ins need
+  // their twins by then. The loader runs constructors one at a time.
+  static bool is_own_listed = false;
+  if (!std::exchange(is_own_listed, true)) list_module(first_pair, end_of_pairs);
+  if (begin != first_pair) list_module(begin, end);
 }
 
 void *holdfast_plain_twin(void *function, const char *name, bool only_reads) noexcept {
   void *twin = twins.find(function);
   if (!twin) twin = resolve(function, name, only_reads);
-  if (only_reads && twin == function && Block::current().is_for_good()) {
-    Block::current().before_unseen_reads(name ? name : "a function through a pointer");
-  }
+  if (only_reads && twin == function && Block::current().is_for_good()) before_unseen_call(name);
   return twin;
 }

@@ -7,10 +7,12 @@
 #include <cstdlib>
 #include <cstring>
 #include <stdexcept>
+#include <utility>
 
 #include "../abi.hpp"
 #include "block.hpp"
 #include "calls.hpp"
+#include "exceptions.hpp"
 
 namespace holdfast::plain {
 namespace {
@@ -162,9 +164,22 @@ void *begin_catch(void *header) {
   return caught;
 }
 
+// The library's own classes only drop their message, which may as well wait until the try ends.
+bool is_destroyed_by_library(const ExceptionHeader &header) {
+  return !find_twin(reinterpret_cast<void *>(header.destructor)) && std::strncmp(header.type->name(), "St", 2) == 0;
+}
+
+// The block's reference keeps the library from destroying the exception. But the program can tell when that happens, and
+// the destructor may use the body's variables. So if the try made the exception, its last handler runs the twin.
 void end_catch() {
+  ExceptionHeader *const header = thread_exceptions().caught;
+  void *const object = object_of(std::current_exception());
+  const bool dies = object && header->handlers == 1 && block().is_private(object);
   block().end_handler();
   abi::__cxa_end_catch();
+  if (!dies || !header->destructor || is_destroyed_by_library(*header)) return;
+  void *const destructor = reinterpret_cast<void *>(std::exchange(header->destructor, nullptr));
+  reinterpret_cast<void (*)(void *)>(holdfast_plain_twin(destructor, nullptr, false))(object);
 }
 
 void rethrow() {
@@ -273,7 +288,8 @@ StandIns language_stand_ins() {
       // what(), and destructors that do nothing.
       "_ZNKSt*4whatEv",
       "_ZNSt9exceptionD[12]Ev",
-      "_ZNSt9bad_allocD[12]Ev",
+      "_ZNSt[0-9]bad_*D[12]Ev",
+      "_ZNSt[0-9][0-9]bad_*D[12]Ev",
       // For -fprofile-generate and -fsanitize=undefined, which should see every try.
       "__gcov_*_profiler*",
       "__ubsan_handle_*",

@@ -71,6 +71,14 @@ char *append_text(char *to, const char *from) {
   return to;
 }
 
+char *append_bounded(char *to, const char *from, size_t limit) {
+  char *const end = to + text_length(to);
+  const size_t len = bounded_length(from, limit);
+  std::memmove(end, from, len);
+  end[len] = 0;
+  return to;
+}
+
 char *copy_padded(char *to, const char *from, size_t room) {
   const size_t len = bounded_length(from, room);
   std::memmove(to, from, len);
@@ -95,6 +103,11 @@ char *append_text_checked(char *to, const char *from, size_t room) {
   return append_text(to, from);
 }
 
+char *append_bounded_checked(char *to, const char *from, size_t limit, size_t room) {
+  if (text_length(to) + bounded_length(from, limit) >= room) std::abort();
+  return append_bounded(to, from, limit);
+}
+
 char *copy_padded_checked(char *to, const char *from, size_t len, size_t room) {
   if (len > room) std::abort();
   return copy_padded(to, from, len);
@@ -111,6 +124,19 @@ Number split_number(Number number, Part *into) {
   const Number rest = uninstrumented([&] { return split(number, &part); });
   *into = part;
   return rest;
+}
+
+template <class Number, Number (*divide)(Number, Number, int *)>
+Number divide_number(Number number, Number divisor, int *into) {
+  int quotient = 0;
+  const Number rest = uninstrumented([&] { return divide(number, divisor, &quotient); });
+  *into = quotient;
+  return rest;
+}
+
+char *read_environment(const char *name) {
+  const std::string copy(name);
+  return uninstrumented([&] { return std::getenv(copy.c_str()); });
 }
 
 using RehashPolicy = std::__detail::_Prime_rehash_policy;
@@ -260,6 +286,25 @@ void list_transfer(Link *before, Link *first, Link *end) {
   tie(last, before);
 }
 
+void list_move(Link *from, Link *to) {
+  if (from->_M_next != from) list_transfer(to, from->_M_next, from);
+}
+
+void list_swap(Link *one, Link *other) {
+  Link aside{&aside, &aside};
+  list_move(one, &aside);
+  list_move(other, one);
+  list_move(&aside, other);
+}
+
+void list_reverse(Link *head) {
+  Link *link = head;
+  do {
+    std::swap(link->_M_next, link->_M_prev);
+    link = link->_M_prev;
+  } while (link != head);
+}
+
 }  // namespace
 
 StandIns library_stand_ins() {
@@ -275,16 +320,24 @@ StandIns library_stand_ins() {
       {"strcpy", copy_text},
       {"stpcpy", copy_text_to_end},
       {"strcat", append_text},
+      {"strncat", append_bounded},
       {"strncpy", copy_padded},
       {"strdup", duplicate_text},
       {"__strcpy_chk", copy_text_checked<copy_text>},
       {"__stpcpy_chk", copy_text_checked<copy_text_to_end>},
       {"__strcat_chk", append_text_checked},
+      {"__strncat_chk", append_bounded_checked},
       {"__strncpy_chk", copy_padded_checked},
       {"frexp", split_number<double, int, ::frexp>},
       {"frexpf", split_number<float, int, ::frexpf>},
+      {"frexpl", split_number<long double, int, ::frexpl>},
       {"modf", split_number<double, double, ::modf>},
       {"modff", split_number<float, float, ::modff>},
+      {"modfl", split_number<long double, long double, ::modfl>},
+      {"remquo", divide_number<double, ::remquo>},
+      {"remquof", divide_number<float, ::remquof>},
+      {"remquol", divide_number<long double, ::remquol>},
+      {"getenv", read_environment},
       {"_ZSt18_Rb_tree_increment*", step<true>},
       {"_ZSt18_Rb_tree_decrement*", step<false>},
       {"_ZSt29_Rb_tree_insert_and_rebalance*", tree_insert},
@@ -292,6 +345,8 @@ StandIns library_stand_ins() {
       {"_ZNSt8__detail15_List_node_base7_M_hookEPS0_", list_hook},
       {"_ZNSt8__detail15_List_node_base9_M_unhookEv", list_unhook},
       {"_ZNSt8__detail15_List_node_base11_M_transferEPS0_S1_", list_transfer},
+      {"_ZNSt8__detail15_List_node_base4swapERS0_S1_", list_swap},
+      {"_ZNSt8__detail15_List_node_base10_M_reverseEv", list_reverse},
       {"_ZNKSt8__detail20_Prime_rehash_policy11_M_next_bktEm", ask_policy<&RehashPolicy::_M_next_bkt, size_t>},
       {"_ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm", ask_policy<&RehashPolicy::_M_need_rehash, size_t, size_t, size_t>},
       {"_ZSt11_Hash_bytesPKvmm", hash_bytes},

@@ -5,8 +5,10 @@
 #include <signal.h>
 
 #include <algorithm>
+#include <any>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <cmath>
 #include <complex>
 #include <coroutine>
@@ -17,6 +19,7 @@
 #include <map>
 #include <memory>
 #include <numeric>
+#include <random>
 #include <set>
 #include <thread>
 #include <unordered_map>
@@ -367,6 +370,70 @@ struct Counted {
   std::vector<long> numbers = std::vector<long>(9, 1);
 };
 
+SAME(whole_lists, std::list<long> some(d->a, d->a + 20), others(d->b, d->b + 3), none; some.sort(); others.reverse(); none.reverse();
+     some.swap(others); others.swap(none); some.swap(some); std::copy(some.begin(), some.end(), d->b);
+     std::copy(none.rbegin(), none.rend(), mine->a); r = others.empty())
+SAME(second_results, long double whole; d->x[0] = frexpl(d->x[9], d->k) + modfl(d->x[7] / 2, &whole) + remquo(d->x[8], 3, d->k + 1);
+     r = whole)
+SAME(bounded_append, strncat(d->name, mine->name, d->b[4]); strncat(mine->name, d->name, d->b[20]))
+
+struct Token {
+  explicit Token(long *count) : count(count) { ++*count; }
+  Token(const Token &other) : Token(other.count) {}
+  ~Token() { --*count; }
+  long *count;
+};
+NOINLINE static long count_after_handler(long *count) {
+  long inside = 0;
+  try {
+    try {
+      throw Token(count);
+    } catch (const Token &) {
+      try {
+        throw;
+      } catch (...) {
+      }
+      inside = *count;
+      throw;
+    }
+  } catch (const Token &) {
+    inside += *count;
+  }
+  return 100 * inside + *count;
+}
+SAME(exception_dies_with_its_handler, long own = 0; d->b[0] = count_after_handler(&own); d->b[1] = count_after_handler(mine->a))
+SAME(exception_destructor_uses_the_space, r = count_after_handler(d->a))
+SAME(exceptions_of_the_library, try { throw std::bad_cast(); } catch (const std::exception &) { ++d->a[0]; }
+     try { std::any_cast<int>(std::any()); } catch (const std::exception &) { ++d->a[1]; })
+
+TEST(an_initialisers_exception_dies_with_its_handler) {
+  long *const one = make_shared_copy(1L);
+  restarts.force();
+  const long seen = atomically([=] {
+    static const long after = [] {
+      long count = 0;
+      return count_after_handler(&count);
+    }();
+    return after + *one;
+  });
+  CHECK(seen == 201);
+}
+
+TEST(statics_from_the_surroundings) {
+  long *const one = make_shared_copy(1L);
+  long older = 0;
+  restarts.force();
+  atomically([&] {
+    older += *one;
+    static const auto start = std::chrono::steady_clock::now();
+    static const bool has_path = getenv("PATH");
+    static const std::error_code failure = std::make_error_code(std::errc::io_error);
+    static const auto seed = std::random_device()() | 1;
+    *one += (start.time_since_epoch().count() > 0) + has_path + (failure.value() == EIO) + (seed != 0);
+  });
+  CHECK(older == 1 && atomically([=] { return *one; }) == 5);
+}
+
 TEST(statics_are_made_once) {
   long *const one = make_shared_copy(1L);
   static int made;
@@ -459,6 +526,30 @@ TEST(a_signal_handler_is_no_part_of_the_section) {
     ++*one;
   });
   CHECK(signals == restarts.count + 1);
+}
+
+HOLDFAST_PURE static void cancel_this_thread() {
+  pthread_cancel(pthread_self());
+  pthread_testcancel();
+}
+
+// Were the thread to unwind inside the section, a restart in the token's destructor would bring it back to life.
+TEST(a_cancellation_waits_for_the_section) {
+  long *const words = make_shared_copy(std::array<long, 2>{})->data();
+  const auto work = [](void *words) -> void * {
+    restarts.force();
+    atomically([words = static_cast<long *>(words)] {
+      const Token token(words);
+      cancel_this_thread();
+      ++words[1];
+    });
+    pthread_testcancel();
+    return nullptr;
+  };
+  pthread_t thread;
+  void *result;
+  CHECK(pthread_create(&thread, nullptr, work, words) == 0 && pthread_join(thread, &result) == 0);
+  CHECK(result == PTHREAD_CANCELED && atomically([=] { return words[1]; }) == 1);
 }
 
 TEST(errno_is_put_back) {

@@ -150,6 +150,14 @@ static long count_zeros(const char *text) { return strspn(text, "0"); }
 static void static_from_a_library_call() { static_from_the_library<parse_number>(); }
 static void static_from_a_reading_call() { static_from_the_library<count_zeros>(); }
 
+static void static_from_the_environment() {
+  atomically([word = shared_word()] {
+    digits[0] = 'A' + *word;
+    static const char *const first = getenv(digits);
+    return first;
+  });
+}
+
 // A second try would not add.
 static void static_sets_a_variable() {
   atomically([word = shared_word()] {
@@ -181,4 +189,4 @@ MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_w
      CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(static_from_a_variable), CASE(static_from_a_branch),
      CASE(static_from_a_global), CASE(static_from_a_copy), CASE(static_from_a_library_call), CASE(static_from_a_reading_call),
      CASE(static_sets_a_variable), CASE(static_from_a_global_pointer), CASE(static_writes_where_the_section_did),
-     CASE(space_is_gone), CASE(rethrow_older))
+     CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older))

@@ -102,6 +102,7 @@ fn what_cannot_be_undone_stops_the_program() {
         ("static_from_a_copy", "static variable read memory"),
         ("static_from_a_library_call", "static variable called strtol"),
         ("static_from_a_reading_call", "static variable called strspn"),
+        ("static_from_the_environment", "static variable read memory"),
         ("space_is_gone", "let that Space outlive every section"),
         ("rethrow_older", "cannot rethrow"),
     ];
@@ -142,7 +143,8 @@ fn across_files_and_libraries() {
         for name in ["library", "loaded"] {
             shell(cluster, &format!("g++ -O2 -shared -fPIC '{parts}/{name}.cpp' {flags} -o {name}.so"));
         }
-        for library in [&format!("'{parts}/library.cpp'"), "./library.so"] {
+        // The executable takes the runtime from whichever comes first.
+        for library in [&format!("'{parts}/library.cpp'"), "./library.so", &format!("{flags} ./library.so")] {
             // LTO compiles only the copy of an inline function that the linker keeps, so that must be ours.
             let (first, last) = if options.contains("lto") { ("", "foreign.o") } else { ("foreign.o", "") };
             let inputs = format!("{first} '{parts}/main.cpp' {library} {last}");

@@ -32,6 +32,10 @@ static void every_part() {
   long undone = 0, kept = 0;
   THROWS(holdfast::Invalid, atomically([&] { add_in_library(&undone), count_in_library(&kept), ++*word; }, holdfast::Mode::read_only));
   CHECK(undone == 0 && kept == 1);
+
+  char name[8] = "old";
+  THROWS(holdfast::Invalid, atomically([&] { copy_in_library(name, "new"), ++*word; }, holdfast::Mode::read_only));
+  CHECK(strcmp(name, "old") == 0);
 }
 
 static void foreign_part() {

@@ -5,6 +5,7 @@
 void add_in_library(long *word);
 void (*function_of_library())(long *);
 void add_replaceably(long *word);
+void copy_in_library(char *to, const char *from);
 // Marked HOLDFAST_PURE only where it is defined.
 void count_in_library(long *word);
 

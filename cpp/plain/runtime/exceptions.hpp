@@ -1,0 +1,39 @@
+// A thread's exceptions, as the Itanium C++ ABI lays them out. The library's headers do not show this.
+#pragma once
+
+#include <cxxabi.h>
+
+#include <cstring>
+#include <exception>
+#include <typeinfo>
+
+namespace holdfast::plain {
+
+// Only its first fields.
+struct ExceptionHeader {
+  const std::type_info *type;
+  void (*destructor)(void *);
+  void (*on_unexpected)();
+  void (*on_terminate)();
+  ExceptionHeader *next;
+  // Negative while it is being rethrown.
+  int handlers;
+};
+
+struct ThreadExceptions {
+  // That of the innermost handler.
+  ExceptionHeader *caught;
+  unsigned uncaught;
+};
+
+inline ThreadExceptions &thread_exceptions() { return *reinterpret_cast<ThreadExceptions *>(abi::__cxa_get_globals()); }
+
+// Null for what is no C++ exception, such as the unwinding by pthread_exit.
+inline void *object_of(const std::exception_ptr &exception) {
+  void *object;
+  static_assert(sizeof object == sizeof exception);
+  std::memcpy(&object, static_cast<const void *>(&exception), sizeof object);
+  return object;
+}
+
+}  // namespace holdfast::plain
