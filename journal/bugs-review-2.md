@@ -101,6 +101,17 @@ it turns `x ? f(1) : f(2)` into two initialisers that use only constants.
 
 Left as it is: a `HOLDFAST_PURE` function, and so also the initialiser of a global `thread_local`, can still read a variable that the try wrote. The guide forbids it, and nothing checks.
 
+### A second reading
+| what | why it was missed | fix |
+|---|---|---|
+| **An exception that was caught in a section was destroyed after the commit.** The section computed with a count or a `weak_ptr` that ordinary code would have seen drop, and committed that. A destructor that used the body's variables wrote into a dead frame. | The delay was in the guide, as if it were harmless. The tests' exceptions only freed memory. | The last handler runs the destructor's twin. Within a static's initialiser the library destroys it as usual. |
+| **After a section in a shared library's constructor, `strcpy` or `std::map` was never undone again.** The executable, which held the runtime, had not yet listed its twins. So the stand-in's original was taken, and kept in the table. | No test ran a section before `main`, nor put the runtime before the library when linking. A missing twin is normal for other stand-ins. | The runtime lists its own module first, and stops if such a stand-in has no twin. |
+| **A restart swallowed `pthread_cancel`.** A destructor met a conflict while the thread unwound, the next try committed, and the thread ran on. | No test cancelled a thread. | Cancellation waits for the section, as it does for `hf_run`. |
+| The first reading's fix stopped ordinary statics: those from a clock, `getenv`, `std::random_device` or an error category. | Its tests were of what must stop. | `getenv` has a stand-in that reads the name through the runtime. The others depend on no write of a try, and are let through. |
+| `std::list`'s `sort`, `swap` and `reverse` stopped the program, as did `strncat`, `frexpl`, `modfl` and `remquo`, against the guide. | The tests used the stand-ins that existed. | Stand-ins. |
+
+**A wrong guess:** that the optimiser would merge a static's first value with the section's next store to it, as in `static long id = base; return ++id;`. It does not move stores past the guard's release.
+
 ## Damaged disks
 The tests are in `crates/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
 
