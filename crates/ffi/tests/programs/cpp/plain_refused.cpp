@@ -94,6 +94,17 @@ static void static_keeps_a_block() {
   });
 }
 
+// Neither the pass nor the log sees how the block gets to the initialiser.
+static long *handed_over;
+HOLDFAST_PURE static void hand_over(long *block) { handed_over = block; }
+static void static_keeps_a_handed_block() {
+  atomically([] {
+    hand_over(new long);
+    static long *const kept = handed_over;
+    return kept;
+  });
+}
+
 static void static_from_a_global_pointer() {
   static long *word;
   word = shared_word();
@@ -189,4 +200,4 @@ MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_w
      CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(static_from_a_variable), CASE(static_from_a_branch),
      CASE(static_from_a_global), CASE(static_from_a_copy), CASE(static_from_a_library_call), CASE(static_from_a_reading_call),
      CASE(static_sets_a_variable), CASE(static_from_a_global_pointer), CASE(static_writes_where_the_section_did),
-     CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older))
+     CASE(static_keeps_a_handed_block), CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older))

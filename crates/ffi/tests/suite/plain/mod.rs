@@ -93,6 +93,7 @@ fn what_cannot_be_undone_stops_the_program() {
         ("indirect_function", "called increment_cloned(long*), which is not instrumented"),
         ("static_from_a_global_pointer", "static variable used the space"),
         ("static_writes_where_the_section_did", "static variable changed or kept memory"),
+        ("static_keeps_a_handed_block", "static variable changed or kept memory"),
         ("static_from_the_space", "uses its function's variables"),
         ("static_keeps_a_block", "uses its function's variables"),
         ("static_from_a_variable", "uses its function's variables"),
