@@ -141,4 +141,17 @@ The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, 
 
 `dropped_futures_lose_and_leak_nothing_while_leaders_die` drops reads, allocations, frees, commits and retries at random points, and checks the data and the heap afterwards. It found nothing.
 
+A further reading checked those fixes, and went on to the transport's handshake, records, connections and cluster file, and to a program that runs out of files. It found no wrong answer.
+The tests are in `process.c`, `sections/files.rs` and the transport's `tests/cluster_file.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| `hf_each_root` and `hf_each_allocation` were still cancellation points if their visitor was one, as `printf` is. The thread then unwound through the library. | They visit after the guarded part has returned, and the test had no visitor. | The visits defer cancellation too. |
+| A lane that once could not start, for want of a file, never did. From then on, with four times its share of sections on the first lane, `hf_begin` slept up to 320 ms for it. | Only nodes were ever tested short of files. | It is tried again each second, and nobody waits for it meanwhile. |
+| A program with no file for a connection was told to see which nodes are down, and none was. | The same. | The error says that the process has run out of files. |
+| `holdfast add` or `remove`, run as root, left the cluster file to root alone, so that its owner's programs could no longer attach. Through a link it replaced the link, and left the file stale. | The tests run as one user, and without links. | An update keeps the owner, group and mode, and follows links. `init` does neither, since that would hand a new secret to whoever planted the file. |
+
+The 16 MiB in strewn single bytes were looked at again, and stay a known miss. Such a try is over 60 MiB only if it touches hundreds of thousands of pages: more than a gibibyte at each replica, and up to 64.
+Higher limits are two constants, but a home would then take in 160 MiB and millions of pages in one turn, without a beat. We did not try that, and would not trade a clean refusal for an untested failover.
+
 Left as it is: only the write buffer's growth survives a failed allocation. Packing a commit, or `Array::to_vec`, still ends a process that is out of memory.

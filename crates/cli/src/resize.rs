@@ -122,7 +122,7 @@ fn update_file(cluster: &ClusterOption, view: &View) -> anyhow::Result<()> {
     if file.added.len() <= added.len() && (file.added != added || file.removed != removed) {
         file.added = added.to_vec();
         file.removed = removed;
-        file.save(&cluster.path)?;
+        file.update(&cluster.path)?;
     }
     Ok(())
 }

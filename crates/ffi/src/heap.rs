@@ -4,6 +4,7 @@ use std::ffi::{CString, c_char, c_void};
 
 use holdfast::{Addr, Section, block_on};
 
+use crate::cancellation::uncancellable;
 use crate::handle::{Out, SectionHandle, cleared, null, string, with_section};
 use crate::status::Status;
 
@@ -99,7 +100,7 @@ unsafe fn each<V: Copy, T>(
     // SAFETY: the caller's promise.
     let status = unsafe { with_section(section, gather) };
     if let Some(visitor) = visitor {
-        items.into_iter().for_each(|item| visit(visitor, item));
+        uncancellable(|| items.into_iter().for_each(|item| visit(visitor, item)));
     }
     status
 }

@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::compute::{self, Cache, Config, Failure, Mode};
@@ -15,7 +15,7 @@ use holdfast_protocol::restores::Purpose;
 use holdfast_protocol::{Epoch, GroupId, Layout, NodeId};
 use holdfast_transport::{ClusterFile, ClusterId, Counters, Refusal, local_node};
 
-use crate::lane::{FORKED, Lane, LanePort};
+use crate::lane::{FORKED, Lane, LanePort, lock};
 use crate::{
     Addr, AsyncSection, Error, Options, PAGE_BYTES, Result, SPACE_BASE, Section, SectionId, block_on,
 };
@@ -28,6 +28,8 @@ const REFUSAL_CHECK_EVERY: Duration = Duration::from_millis(30);
 const STAMPEDE: usize = 4;
 const LANE_CHECK_EVERY: Duration = Duration::from_millis(40);
 const LANE_CHECKS: usize = 8;
+/// A lane that could not start, for want of files or threads, is tried again after this long.
+const LANE_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A process's membership of a cluster. Clones share it, and dropping the last one detaches.
 /// A forked child attaches anew.
@@ -46,6 +48,8 @@ pub(crate) struct Attachment {
     more_lanes: Box<[OnceLock<Arc<Lane>>]>,
     /// How many of those somebody has set about starting.
     lanes_begun: AtomicUsize,
+    /// When the next lane last failed to start.
+    lane_failed_at: Mutex<Option<Instant>>,
 }
 
 impl Space {
@@ -68,6 +72,7 @@ impl Space {
             first_lane: Lane::start(&cluster, config(&cluster, &options), cache.clone(), timeout_us.clone())?,
             more_lanes: (1..options.lanes).map(|_| OnceLock::new()).collect(),
             lanes_begun: AtomicUsize::new(0),
+            lane_failed_at: Mutex::default(),
             cluster,
             options,
             cache,
@@ -222,7 +227,7 @@ impl Space {
                 "{group} did not answer within the timeout. Some node has another history than this program attached to: if \
                  the cluster was forced on or founded anew, attach again"
             )),
-            Failure::Unavailable(group) => Error::Unavailable(unavailable(group)),
+            Failure::Unavailable(group) => self.0.unavailable(group),
             Failure::OtherHistory => Error::Denied(
                 "the cluster was forced on since this program attached, so what it has read may no longer exist; attach again"
                     .into(),
@@ -237,10 +242,6 @@ impl Space {
             Failure::NoSpace => Error::NoSpace("a home's disk is full; make room on it, then try again".into()),
         }
     }
-}
-
-fn unavailable(group: GroupId) -> String {
-    format!("{group} did not answer within the timeout; `holdfast status` shows which nodes are down")
 }
 
 fn config(cluster: &ClusterFile, options: &Options) -> Config {
@@ -282,10 +283,20 @@ impl Attachment {
             } else if let Some(refusal) = self.refusal(is_late) {
                 return Err(refusal);
             } else if is_late {
-                return Err(Error::Unavailable(unavailable(GroupId::Root)));
+                return Err(self.unavailable(GroupId::Root));
             }
         }
         Ok(())
+    }
+
+    fn unavailable(&self, group: GroupId) -> Error {
+        let mut why = format!(
+            "{group} did not answer within the timeout; `holdfast status` shows which nodes are down"
+        );
+        if self.lanes().any(|lane| lane.counters().dials_out_of_files > 0) {
+            why.push_str(". This process has also run out of files for its connections (ulimit -Hn)");
+        }
+        Error::Unavailable(why)
     }
 
     pub(crate) fn is_shut_out(&self) -> bool {
@@ -336,6 +347,7 @@ impl Attachment {
         let joined = || self.lanes().filter(|lane| lane.shared.epoch().is_some()).count();
         joined() < self.options.lanes
             && self.lane_of(port).load() > self.options.sections_per_lane.saturating_mul(STAMPEDE)
+            && lock(&self.lane_failed_at).is_none()
     }
 
     fn port(&self) -> LanePort {
@@ -352,12 +364,18 @@ impl Attachment {
         let next = joined.wrapping_sub(1);
         if next < self.more_lanes.len()
             && !self.is_inherited()
+            && self.lanes_begun.load(Relaxed) == next
+            && lock(&self.lane_failed_at).is_none_or(|at| at.elapsed() >= LANE_RETRY_AFTER)
             && self.lanes_begun.compare_exchange(next, next + 1, Relaxed, Relaxed).is_ok()
-            // If it cannot start, the lanes that there are do the work.
-            && let Ok(lane) =
-                Lane::start(&self.cluster, config(&self.cluster, &self.options), self.cache.clone(), self.timeout_us.clone())
         {
-            self.more_lanes[next].get_or_init(|| lane);
+            let config = config(&self.cluster, &self.options);
+            let started = Lane::start(&self.cluster, config, self.cache.clone(), self.timeout_us.clone());
+            *lock(&self.lane_failed_at) = started.is_err().then(Instant::now);
+            match started {
+                Ok(lane) => _ = self.more_lanes[next].get_or_init(|| lane),
+                // Meanwhile the lanes that there are do the work.
+                Err(_) => self.lanes_begun.store(next, Relaxed),
+            }
         }
     }
 }

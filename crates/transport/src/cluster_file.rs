@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::net::Ipv6Addr;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::{fmt, process};
 
@@ -156,13 +156,34 @@ impl ClusterFile {
 
     /// Replaces `path` in one step with a file that only its owner can read.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ClusterFileError> {
-        let path = path.as_ref();
+        self.replace(path.as_ref(), |_| Ok(()))
+    }
+
+    /// Replaces the file that this was loaded from. Links to it stay good, and it keeps its owner, group and mode if this
+    /// process may give it those.
+    pub fn update(&self, path: impl AsRef<Path>) -> Result<(), ClusterFileError> {
+        let unread = |error| ClusterFileError::Read(path.as_ref().into(), error);
+        let target = fs::canonicalize(&path).map_err(unread)?;
+        let old = fs::metadata(&target).map_err(unread)?;
+        self.replace(&target, |file| match fchown(file, Some(old.uid()), Some(old.gid())) {
+            Ok(()) => file.set_permissions(old.permissions()),
+            // With another group, the same mode might give the secret away.
+            Err(_) => Ok(()),
+        })
+    }
+
+    fn replace(
+        &self,
+        path: &Path,
+        set_readers: impl FnOnce(&File) -> io::Result<()>,
+    ) -> Result<(), ClusterFileError> {
         let mut draft = path.as_os_str().to_owned();
         draft.push(format!(".{}.tmp", process::id()));
         let write = || {
             let text = toml::to_string(self).map_err(io::Error::other)?;
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
             file.write_all(format!("{HEADING}{text}").as_bytes())?;
+            set_readers(&file)?;
             file.sync_all()?;
             fs::rename(&draft, path)?;
             let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());

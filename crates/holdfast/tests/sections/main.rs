@@ -5,6 +5,7 @@ mod cache;
 mod contention;
 mod dropped;
 mod faults;
+mod files;
 mod forks;
 mod rules;
 

@@ -91,7 +91,11 @@ impl Endpoint {
                     self.remove_connection(oldest);
                 }
             }
-            Err(error) => self.dial_failed(node, None, error.into()),
+            Err(error) => {
+                let is_out_of_files = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+                self.counters.dials_out_of_files += u64::from(is_out_of_files);
+                self.dial_failed(node, None, error.into());
+            }
         }
     }
 

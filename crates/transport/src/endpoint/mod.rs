@@ -90,6 +90,8 @@ pub struct Counters {
     pub links_made: u64,
     /// Accepted connections that ended before they became a link.
     pub strangers_refused: u64,
+    /// Dials that failed because the process or the machine could open no more files.
+    pub dials_out_of_files: u64,
 }
 
 /// Makes [`Endpoint::poll`] return, from any thread.

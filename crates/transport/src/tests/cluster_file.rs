@@ -1,5 +1,5 @@
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 
 use crate::ClusterFile;
 
@@ -15,6 +15,24 @@ fn a_saved_file_is_private_and_admits_its_reader() {
     let loaded = ClusterFile::load(&path).unwrap();
     assert_eq!(loaded.layout, cluster.layout);
     deliver(&mut Process::compute(&loaded), &mut Process::node(&cluster, 1));
+}
+
+#[test]
+fn an_updated_file_keeps_its_readers_and_the_links_to_it() {
+    let (folder, mut cluster) = (tempfile::tempdir().unwrap(), cluster(2));
+    let (path, link) = (folder.path().join("cluster.toml"), folder.path().join("link.toml"));
+    cluster.save(&path).unwrap();
+    symlink("cluster.toml", &link).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    // Only root can give it away.
+    let _ = chown(&path, Some(12345), Some(54321));
+    let readers = || fs::metadata(&link).map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = readers();
+    cluster.removed.push(1);
+    cluster.update(&link).unwrap();
+    assert_eq!(readers(), before);
+    assert!(link.is_symlink());
+    assert_eq!(ClusterFile::load(&path).unwrap().removed, [1]);
 }
 
 #[test]

@@ -133,6 +133,26 @@ static hf_status reach_a_cancellation_point(hf_section *section, void *unused) {
   return use_everything(section, unused);
 }
 
+static void visit_block(hf_addr addr, size_t len, void *count) {
+  pthread_testcancel();
+  count_one(addr, len, count);
+}
+
+static void visit_root(const char *name, hf_addr addr, void *count) { visit_block(addr, strlen(name), count); }
+
+static void visit_entries(const void *entries, size_t len, void *count) { visit_block(entries != NULL, len, count); }
+
+static hf_status visit_everything(hf_section *section, void *unused) {
+  size_t blocks = 0, roots = 0, walks = 0;
+  (void)unused;
+  TRY(hf_root_set(section, "visited", queue.addr));
+  TRY(hf_each_allocation(section, visit_block, &blocks));
+  TRY(hf_each_root(section, visit_root, &roots));
+  TRY(hf_queue_walk(section, &queue, 8, visit_entries, &walks));
+  CHECK(blocks > 0 && roots > 0 && walks > 0);
+  return HF_OK;
+}
+
 static void *work_while_cancelled(void *word) {
   const hf_addr addr = *(hf_addr *)word;
   pthread_cancel(pthread_self());
@@ -146,6 +166,11 @@ static void *work_while_cancelled(void *word) {
   }
   work();
   OK(hf_run(space, 0, reach_a_cancellation_point, NULL));
+  hf_section *section = begin(0);
+  hf_status status;
+  while ((status = visit_everything(section, NULL)) == HF_CONFLICT || status == HF_FENCED) OK(hf_retry(section));
+  OK(status);
+  hf_end(section);
   survived = true;
   pthread_testcancel();
   return NULL;
