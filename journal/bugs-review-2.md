@@ -83,6 +83,18 @@ For the first two we weighed checking the reporter's generation at the root. Tha
 
 Left as it is: a forced root knows no later time than the nodes that the operator reached, and it finds lost slots only once every home serves. So forcing a lost home can still take back a slot that another forced home has served meanwhile.
 
+## Time, fences and moves: a second reading
+The tests are in `fences.rs`. None of these needs `force`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A home that heard from nobody accepted a dead program's prepare at any later time,** against the 5 s of P3. | It was known, and excused because no committed section can tell. Every test read the word first. | [It asks the coordinator of an old prepare for a sign of life](fences.md#a-home-that-hears-from-nobody). |
+| **A process saw the aftermath of a fence in one try, found the word unchanged in the next, and then the fenced write arrived.** | A try kept what its reads had told it of the time to itself, and each lane had a time of its own. The oracle judges commits. | All of a process's reads carry the latest stamp that any of its tries or lanes has met. |
+| An idle home that had not heard the root through 1.5 days of constant fences took every stamp for a wild one, and refused all sections. | The bound was sized before fences skipped stamps. | It grows with the time since the root was heard. |
+
+Left as it is: a writing try reads before its stamp has come. So one that begins just after another program has *left*, in a process that knows of that only by some way outside the space, can
+find a word unchanged that the leaver's last prepare changes within 2 s. That try cannot commit. Closing this would make every section's first read wait for the root.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

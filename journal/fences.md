@@ -14,8 +14,8 @@ It is also more than anybody can use. A program can observe only the order of se
 
 > All that an epoch ever commits is ordered before every section that begins once anybody can know of its fence.
 
-Whoever takes over from a dead program then sees each of its writes, or that write never happens. A late prepare can still be accepted by a
-home at which nobody has looked since the fence. It then commits at a time before the fence, and no program can tell that from its having
+Whoever takes over from a dead program then sees each of its writes, or that write never happens. By this rule alone, a late prepare can still be accepted by a
+home at which nobody has looked since the fence. It then commits at a time before the fence, and no committed section can tell that from its having
 arrived sooner.
 
 ## Options
@@ -61,6 +61,24 @@ Each has a test in `fences.rs` and a planted bug.
 | the program's last beats arrive late | A beat puts the fence off by at most twice the time that its sender has lived since the beat before. |
 | the root had no majority | A new leader starts above every lease, and extends none of them until it knows who lives. |
 | the root issues stamps, but cannot write its log | The stamps leap one tick after the fence was proposed, whether or not it has committed. |
+
+## A home that hears from nobody
+The four above all work by raising a home's logical clock. A home that is cut off from the root, and that nobody visits, still accepted a dead program's prepare at any later time.
+No committed section could tell, but a try that was still open could, and so could `status`. P3 says 5 s, and a bound in seconds needs a clock. We let one in on the terms that it can
+only delay or drop a message, which the network may do anyway. So the models need no change.
+
+| option, all but the last on paper | why not |
+|---|---|
+| Refuse all prepares while the root is not heard. | P5. |
+| Send the time of day with each prepare. | Two machines' clocks would have to agree, or nothing commits. |
+| Have the coordinator work out the home's clock from an old reading and its own clock. | It saves messages, but a jump of the coordinator's clock would make a prepare look young. |
+| Refuse a prepare whose echo of the home's clock is old. | A large try on a narrow link would be refused every time. |
+| **Hold it, and ask its coordinator for a young echo.** | Chosen. |
+
+The coordinator's question about the outcome is right behind a slow prepare, and would close its id. So the witness leaves that question unanswered while it holds the prepare.
+A node's usual clock stands still while it is paused, so the echo uses the driver's. The cost is about five bytes and a comparison for each prepare, and two small messages every 0.75 s on a route in use.
+
+The guard hides the leases from any test whose prepare is over 2 s late. So the older tests in `fences.rs` run without it, and so do half of the seeds that check no time bounds.
 
 ## Why it was missed
 `trap_08` and the simulator's stale writer both let the home hear of the fence, and the wiretap objected only to a yes from a leader that *knew* the

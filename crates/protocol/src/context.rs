@@ -9,8 +9,11 @@ use crate::ids::{GroupId, NodeId, Peer};
 use crate::layout::{Layout, NodeInfo};
 use crate::lease::Lease;
 use crate::message::{BEAT_INTERVAL, Message};
-use crate::time::Now;
+use crate::time::{Now, Reading, Time};
 use crate::view::View;
+
+/// Constant fences skip half as many.
+const MAX_STAMPS_PER_S: u64 = 1 << 20;
 
 /// One node's settings.
 #[derive(Clone, Debug)]
@@ -39,6 +42,9 @@ pub struct Config {
     pub ceiling_step: u64,
     /// How many stamps a [`Lease`] lasts. A fence skips that many, so it should be well below `ceiling_step`.
     pub lease_stamps: u64,
+    /// A prepare whose echo of this node's clock is older waits for a sign of life from its coordinator. With the time to
+    /// settle a try, it makes up the 5 s of P3.
+    pub max_echo_age: Now,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
     pub feed_changes: usize,
     /// How often a home makes its ended epochs older. Their outcomes are kept for a fixed number of these steps.
@@ -64,6 +70,7 @@ impl Config {
             max_unflushed_bytes: 128 << 20,
             ceiling_step: 1 << 20,
             lease_stamps: 1 << 17,
+            max_echo_age: Now::from_secs(2),
             feed_changes: 1 << 16,
             age_step: crate::home::AGE_STEP,
         }
@@ -94,10 +101,13 @@ pub(crate) struct Context {
     pub config: Config,
     /// Time spent awake. It stands still while this node is paused, so that it never blames a peer for that.
     pub now: Now,
+    pub reading: Reading,
     pub view: View,
     /// Holds for every epoch that `view` does not fence.
     lease: Lease,
     lease_renewed_at: Now,
+    /// The same moment, by a clock that runs through pauses.
+    lease_reading: Reading,
     pub process: ProcessId,
     /// The version of the view that registered this process, once this node has seen that. Its view is then newer than its start.
     pub registered_at: Option<u64>,
@@ -150,8 +160,10 @@ impl Context {
         let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
         Context {
             now: Now::ZERO,
+            reading: Reading::default(),
             lease: Lease::default(),
             lease_renewed_at: Now::ZERO,
+            lease_reading: Reading::default(),
             view: View::knowing(&config.layout, added),
             process: ProcessId(rng.random()),
             registered_at: None,
@@ -234,6 +246,16 @@ impl Context {
         if self.view.version >= view_version && lease.until >= self.lease.until {
             self.lease = lease;
             self.lease_renewed_at = self.now;
+            self.lease_reading = self.reading;
+        }
+    }
+
+    /// Whether no root can have issued `time`, to judge by a home's clock and by how long the root has not been heard.
+    #[inline]
+    pub fn is_wild(&self, time: Time, clock: Time) -> bool {
+        time.is_wild_beside(clock) && {
+            let missed = self.reading.since(self.lease_reading).as_secs().saturating_mul(MAX_STAMPS_PER_S);
+            Time::of_stamp(time.stamp_count().saturating_sub(missed)).is_wild_beside(clock)
         }
     }
 

@@ -7,6 +7,23 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// A monotonic reading of the local clock, from any origin. No answer's correctness depends on it.
 pub type Now = std::time::Duration;
 
+/// What a node's [`Now`] was, pauses included, for others to echo. It means nothing to any other process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reading {
+    millis: u64,
+}
+
+impl Reading {
+    pub fn of(now: Now) -> Reading {
+        Reading { millis: now.as_millis() as u64 }
+    }
+
+    /// For ever, if the clock has not got to `earlier` yet.
+    pub fn since(self, earlier: Reading) -> Now {
+        self.millis.checked_sub(earlier.millis).map_or(Now::MAX, Now::from_millis)
+    }
+}
+
 const TIE_BREAK_BITS: u32 = 16;
 /// More stamps than thousands of failovers skip, or a dozen forced roots.
 const MAX_LEAP: u64 = 1 << 36;

@@ -174,6 +174,19 @@ impl Shared {
     pub(super) fn learn_time(&self, time: Time) {
         if time > self.latest() {
             self.latest.fetch_max(time.0, Release);
+            self.note_seen(time);
+        }
+    }
+
+    /// How far a read without a stamp raises its home's clock: past every [fence](crate::lease) whose aftermath has reached
+    /// this process, through whichever coordinator or try.
+    pub(super) fn latest_seen(&self) -> Time {
+        self.latest().max(Time::of_stamp(self.cache.stamps_seen.load(Acquire)))
+    }
+
+    pub(super) fn note_seen(&self, time: Time) {
+        if time.stamp_count() > self.cache.stamps_seen.load(Acquire) {
+            self.cache.stamps_seen.fetch_max(time.stamp_count(), Release);
         }
     }
 

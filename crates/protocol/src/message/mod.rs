@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::forcing::Survivor;
 use crate::ids::{GroupId, HomeId, NodeId, Term};
 use crate::status::NodeStatus;
+use crate::time::Reading;
 use crate::view::View;
 
 /// Raised whenever the encoding of a message changes.
@@ -41,7 +42,7 @@ pub enum Message {
     /// To any replica of the group. Only a leader that is serving answers, with `Leads`.
     WhoLeads(GroupId),
     /// The sender serves the group in this term. A new leader also tells the compute nodes that asked lately.
-    Leads(GroupId, Term),
+    Leads(GroupId, Term, Reading),
     /// Answers a request for a group that the sender does not serve, with its guess at who does. It says
     /// nothing about a prepare's fate: an earlier copy of the prepare may have been accepted.
     NotLeader(GroupId, Option<NodeId>),

@@ -10,7 +10,7 @@ use crate::ops::Ops;
 use crate::planted::{Bug, planted};
 use crate::serials::Serials;
 use crate::space::{Extent, LineMask, Lines, PageNo};
-use crate::time::{Span, Time};
+use crate::time::{Reading, Span, Time};
 
 /// Chosen by the asker, never reused in its life, and echoed in the reply.
 pub type RequestId = u64;
@@ -85,6 +85,8 @@ pub enum HomeRequest {
     },
     /// To the witness. Not answered.
     Acknowledge(Box<Acks>),
+    /// Answers a `Challenge`, with the sender's epoch if the root has lately let that live.
+    Echo(Reading, Option<Epoch>),
 }
 
 /// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
@@ -179,6 +181,8 @@ pub enum HomeReply {
     },
     /// Not the answer. A read that was sent again waits behind an older section, and for no lock.
     Queued(RequestId),
+    /// Some prepares have come late, and wait for an `Echo` of this.
+    Challenge(Reading),
 }
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.
@@ -299,6 +303,8 @@ pub struct Prepare {
     pub after: Time,
     /// The proposal must be below this: the end of the [lease](crate::lease) that came with that stamp.
     pub lease: Time,
+    /// The last that the coordinator had heard of the leader's clock, by which the leader tells the prepare's age.
+    pub echo: Option<Reading>,
     /// A time within every span that the try read.
     pub read_at: Time,
     pub age: Age,

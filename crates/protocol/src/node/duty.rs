@@ -43,7 +43,7 @@ impl Node {
         let Some(replica) = self.replicas.get_mut(&GroupId::Root) else { return };
         let (Some(term), Some(root)) = (replica.serving(), replica.machine.as_root()) else { return };
         for node in cx.view.node_ids().filter(|&node| root.misses(node, cx)).collect::<Vec<_>>() {
-            cx.send(Peer::Node(node), Message::Leads(GroupId::Root, term));
+            cx.send(Peer::Node(node), Message::Leads(GroupId::Root, term, cx.reading));
         }
     }
 

@@ -34,7 +34,7 @@ use crate::message::{
 pub use crate::replica::{CONTRADICTION, DIFFERENCE};
 use crate::replica::{Machine, Replica};
 use crate::status::NodeStatus;
-use crate::time::Now;
+use crate::time::{Now, Reading};
 use crate::view::{View, ViewUpdate};
 
 const TICK: Duration = Duration::from_millis(25);
@@ -73,7 +73,8 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(cx: Context, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
+    fn new(mut cx: Context, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
+        cx.reading = Reading::of(now);
         Node {
             post: Post::new(&cx),
             cx,
@@ -103,6 +104,7 @@ impl Node {
                 self.health.note_strain(&mut self.cx);
             }
             self.driver_now = now;
+            self.cx.reading = Reading::of(now);
         }
     }
 
@@ -131,13 +133,13 @@ impl Node {
             (_, Message::ToRoot(request)) => self.handle_root_request(from, request),
             (Peer::Node(node), Message::FromRoot(reply)) => self.handle_root_reply(node, reply),
             (_, Message::WhoLeads(group)) => match self.replicas.get(&group).and_then(Replica::serving) {
-                Some(term) => self.cx.send(from, Message::Leads(group, term)),
+                Some(term) => self.cx.send(from, Message::Leads(group, term, self.cx.reading)),
                 None => self.note_inquirer(group, from),
             },
-            (Peer::Node(node), Message::Leads(GroupId::Root, _)) => {
+            (Peer::Node(node), Message::Leads(GroupId::Root, ..)) => {
                 (self.root_leader, self.root_hint, self.reported_at) = (Some(node), Some(node), None);
             }
-            (Peer::Node(_), Message::Leads(GroupId::Home(other), _)) => {
+            (Peer::Node(_), Message::Leads(GroupId::Home(other), ..)) => {
                 let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
                 homes.for_each(|home| home.handle_new_leader(other, &mut self.cx));
             }
@@ -379,7 +381,9 @@ impl Node {
     fn announce_leaders(&mut self) {
         self.inquirers.retain(|&(group, peer), _| {
             let serving = self.replicas.get(&group).and_then(Replica::serving);
-            serving.inspect(|&term| self.cx.send(peer, Message::Leads(group, term))).is_none()
+            serving
+                .inspect(|&term| self.cx.send(peer, Message::Leads(group, term, self.cx.reading)))
+                .is_none()
         });
     }
 

@@ -64,7 +64,7 @@ impl Wiretap {
                 }
                 self.hear_reply(to, *home, reply, coverage)
             }
-            Message::Leads(group, term) => {
+            Message::Leads(group, term, _) => {
                 let newest = self.newest_leaders.entry(*group).or_insert((*term, from));
                 if newest.0 < *term {
                     *newest = (*term, from);
@@ -195,6 +195,7 @@ impl Wiretap {
             | HomeReply::Listing { .. }
             | HomeReply::Changes { .. }
             | HomeReply::Queued(_)
+            | HomeReply::Challenge(_)
             | HomeReply::Failed(..) => {}
         }
         Ok(())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use holdfast_protocol::compute::{Failure, Mode};
 use holdfast_protocol::message::{ReplicaBody, RootReply, RootRequest};
 use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer, Time};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 
@@ -25,8 +25,17 @@ const BACKLOG_SECTIONS: u64 = 9;
 const BACKLOG_SECTION_BYTES: u64 = 256 << 10;
 const P3_BOUND: Micros = 5 * SECOND;
 
+/// The homes' clocks would keep most late prepares out, and hide whether the leases do.
+fn nine_without_clocks() -> Setup {
+    Setup { ages_prepares: false, ..Setup::new(9, 3, 3) }
+}
+
 fn stage_nine() -> (World, Peer, Peer) {
-    let (mut world, a, b) = stage_with(Setup::new(9, 3, 3));
+    stage_word(nine_without_clocks())
+}
+
+fn stage_word(setup: Setup) -> (World, Peer, Peer) {
+    let (mut world, a, b) = stage_with(setup);
     write(&mut world, a, W, 5);
     (world, a, b)
 }
@@ -148,6 +157,113 @@ fn a_program_that_waits_for_a_change_is_not_woken_by_a_write_long_after_its_fenc
     assert_eq!(world.finish(waiter), Ok(false));
 }
 
+/// Nobody visits the home, so its logical clock stays within the lease.
+#[test]
+fn a_home_that_hears_from_nobody_accepts_no_prepare_of_a_program_that_is_long_gone() {
+    for cells in [1, 3] {
+        let mut setup = Setup::new(9, 3, 3);
+        setup.layout.cells = cells;
+        let (mut world, a, b) = stage_word(setup);
+        let prepare = hold_a_prepare(&mut world, a);
+        world.intercept(is_news_from_root);
+        world.kill(a, Death::PowerLoss);
+        world.run_for(2_500 * MILLI);
+        assert_too_late(&mut world, &prepare);
+        world.stop_intercepting();
+        assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    }
+}
+
+/// Time that the home slept through counts, though it counts for no timeout.
+#[test]
+fn a_home_that_wakes_up_accepts_no_prepare_of_a_program_that_is_long_gone() {
+    let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    let members = world.view().unwrap().homes[2].members.clone();
+    members.iter().for_each(|&node| world.pause(Peer::Node(node)));
+    world.kill(a, Death::PowerLoss);
+    world.run_for(P3_BOUND);
+    members.iter().for_each(|&node| world.resume(Peer::Node(node)));
+    assert_too_late(&mut world, &prepare);
+}
+
+/// It lives and reaches the home, but neither of them reaches the root.
+#[test]
+fn a_fenced_program_cannot_speak_up_for_its_late_prepare() {
+    let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    world.intercept(move |letter| {
+        letter.from == a && (is_settling(letter) || matches!(letter.message, Message::ToRoot(_)))
+    });
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    assert_too_late(&mut world, &prepare);
+}
+
+/// As for a large try on a narrow link: all that the program sends to the home is queued behind the prepare.
+#[test]
+fn a_live_programs_slow_prepare_commits_at_a_home_that_cannot_hear_the_root() {
+    let (mut world, a, b) = stage_word(Setup::new(9, 3, 3));
+    part_home_2_from_the_root(&mut world);
+    let leader = Peer::Node(world.leader(GroupId::Home(2)).unwrap());
+    write(&mut world, a, W, 5);
+    world.intercept(move |letter| {
+        letter.from == a && letter.to == leader && matches!(letter.message, Message::ToHome(..))
+    });
+    let writer = world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, W, 1);
+        attempt.commit().await
+    });
+    world.run_for(6 * SECOND);
+    let queue = world.stop_intercepting();
+    assert!(queue.iter().any(|letter| is_prepare(letter, 2)) && queue.iter().any(is_settling));
+    queue.iter().for_each(|letter| world.deliver(letter));
+    assert_eq!(world.finish(writer), Ok(()));
+    assert_eq!(read(&mut world, b, [W]), Ok([1]));
+}
+
+/// The process hears nothing from the root. One try sees the aftermath of the fence and is dropped, and a later one looks at the word.
+#[test]
+fn what_one_try_saw_of_a_fence_closes_the_homes_for_the_whole_process() {
+    for is_other_lane in [false, true] {
+        let (mut world, a, b) = stage_word(Setup { shares_cache: is_other_lane, ..nine_without_clocks() });
+        let lane = if is_other_lane { world.attach() } else { b };
+        assert_eq!(read(&mut world, lane, [W]), Ok([5]));
+        let prepare = hold_a_prepare(&mut world, a);
+        part_home_2_from_the_root(&mut world);
+        world.kill(a, Death::PowerLoss);
+        world.run_for(2 * SECOND);
+        world.intercept(move |it| [b, lane].contains(&it.to) && matches!(it.message, Message::FromRoot(_)));
+        assert!(world.run_until(P3_BOUND, is_fenced));
+        let heir = world.attach();
+        write(&mut world, heir, X, 7);
+        assert_eq!(open_and_get(&mut world, b, Mode::Writing, X).1, 7);
+        assert_eq!(open_and_get(&mut world, lane, Mode::Writing, W).1, 5);
+        assert_too_late(&mut world, &prepare);
+    }
+}
+
+/// The stamps get as far as two days of constant fences would take them.
+#[test]
+fn an_idle_home_that_has_not_heard_the_root_for_days_still_serves() {
+    let (mut world, a, b) = stage_nine();
+    part_home_2_from_the_root(&mut world);
+    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
+    for step in 1..=3 {
+        let ask = RootRequest::AskStamp { ask: 0, epoch: None, above: Time::of_stamp(step << 35) };
+        for _ in 0..2 {
+            world.deliver(&Letter { from: a, to: root, message: Message::ToRoot(ask.clone()) });
+            world.run_for(300 * MILLI);
+        }
+    }
+    let leader = Peer::Node(world.leader(GroupId::Home(2)).unwrap());
+    world.jump_clock(leader, 2 * 24 * 3_600 * SECOND);
+    assert_eq!(read(&mut world, b, [W]), Ok([5]));
+    write(&mut world, b, W, 6);
+}
+
 /// Each fence uses up a lease's worth of stamps, and there are only 2^31 times as many.
 #[test]
 fn programs_that_die_all_the_time_are_fenced_in_batches() {
@@ -167,7 +283,7 @@ fn programs_that_die_all_the_time_are_fenced_in_batches() {
 
 #[test]
 fn a_fence_holds_through_cells() {
-    let mut setup = Setup::new(9, 3, 3);
+    let mut setup = nine_without_clocks();
     setup.layout.cells = 3;
     let (mut world, a, b) = stage_with(setup);
     write(&mut world, a, W, 5);
@@ -266,7 +382,7 @@ fn a_program_that_leaves_costs_the_others_no_try() {
 #[test]
 fn no_replica_of_the_root_shows_a_fence_before_the_stamps_have_leapt() {
     let max_unflushed_bytes = Some(((BACKLOG_SECTIONS - 1) * BACKLOG_SECTION_BYTES) as usize);
-    let (mut world, a, b) = stage_with(Setup { max_unflushed_bytes, ..Setup::new(9, 3, 3) });
+    let (mut world, a, b) = stage_with(Setup { max_unflushed_bytes, ..nine_without_clocks() });
     write(&mut world, a, W, 5);
     let root_leader = world.leader(GroupId::Root).unwrap();
     assert_eq!(world.leader(GroupId::Home(0)), Some(root_leader));

@@ -268,7 +268,7 @@ fn tries_in_doubt_are_settled_as_soon_as_the_silent_home_has_a_new_leader() {
         world.pause(Peer::Node(2));
         world.run_for(lead * MILLI);
         world.spawn(a, async move |_| attempt.commit().await);
-        let serves = |letter: &Letter| matches!(letter.message, Message::Leads(GroupId::Home(1), 2..));
+        let serves = |letter: &Letter| matches!(letter.message, Message::Leads(GroupId::Home(1), 2.., _));
         assert!(world.run_until_sent(SECOND, serves).is_some());
         let is_settled =
             |world: &World| world.replicas()[&HOME].iter().any(|(at, it)| (*at, it.prepared) == (0, 0));

@@ -22,7 +22,7 @@ impl<P: Port> Try<P> {
     /// Brings everything that is at hand up to the start of the newest piece.
     pub(super) async fn move_up(&mut self) -> Result<(), Failure> {
         let target = self.this.reads.newest;
-        let at = target.max(self.shared.latest());
+        let at = target.max(self.shared.latest_seen());
         let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
         for (lines, until) in self.this.reads.unread_until(target.previous()) {
             unread.entry((self.this.chart.home_of(lines.page), until)).or_default().push(lines);
@@ -98,7 +98,7 @@ impl<P: Port> Try<P> {
         let pinned = self.this.pinned.keys().map(|&page| Extent::whole(page).into());
         let read_at =
             if self.mode() == Mode::ReadOnly { self.this.stamp.unwrap_or_default() } else { self.read_at() };
-        let at = self.shared.latest();
+        let at = self.shared.latest_seen();
         let mut watches = self.questions_on(self.this.reads.read().chain(pinned), |lines| Query::Watch {
             read_at,
             at,
@@ -125,7 +125,7 @@ impl<P: Port> Try<P> {
             for watch in &mut watches {
                 watch.answer = None;
                 if let Query::Watch { at, .. } = &mut watch.query {
-                    *at = self.shared.latest();
+                    *at = self.shared.latest_seen();
                 }
             }
         }

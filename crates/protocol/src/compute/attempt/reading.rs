@@ -258,6 +258,7 @@ impl<P: Port> Try<P> {
                     None => return Err(GARBLED),
                 }
             }
+            self.shared.note_seen(self.this.reads.newest);
         }
         recycle(&mut questions);
         self.this.questions = questions;
@@ -281,7 +282,7 @@ impl<P: Port> Try<P> {
     }
 
     pub(super) fn latest(&self, claim: Claim) -> When {
-        let at_least = self.shared.latest().max(self.this.reads.newest);
+        let at_least = self.shared.latest_seen().max(self.this.reads.newest);
         When::Latest { at_least, age: self.this.caller.age, claim }
     }
 

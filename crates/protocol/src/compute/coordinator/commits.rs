@@ -206,6 +206,7 @@ impl<T> Coordinator<T> {
                 participants: participants.clone(),
                 after: read_at.max(stamp),
                 lease,
+                echo: self.routes.get(home).reading,
                 read_at,
                 age: caller.age,
                 witness: (home == id.witness).then_some(witness),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Coordinator;
+use super::stamper::STAMP_LIFE;
 use crate::compute::port::{Done, Failure};
 use crate::copies::Voice;
 use crate::ids::{Epoch, GroupId, NodeId, Peer};
@@ -222,6 +223,11 @@ impl<T> Coordinator<T> {
             Purpose::Program => self.view.restoring.is_some(),
             restore => self.membership.epoch.is_none() && !self.view.admits(restore),
         }
+    }
+
+    /// One that has not heard the root for a while may be fenced, or is about to be.
+    pub(super) fn epoch_if_lately_confirmed(&self) -> Option<Epoch> {
+        self.membership.epoch.filter(|_| self.since(self.membership.heard_at) < STAMP_LIFE)
     }
 
     pub(super) fn follow_root(&mut self, leader: Option<NodeId>) {

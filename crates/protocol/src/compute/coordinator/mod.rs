@@ -204,11 +204,13 @@ impl<T> Coordinator<T> {
         match message {
             Message::FromHome(home, reply) if is_home(home) => self.handle_reply(from, home, reply),
             Message::FromRoot(reply) => self.handle_root(from, reply),
-            Message::Leads(GroupId::Home(home), term) if is_home(home) => self.handle_leads(from, home, term),
+            Message::Leads(GroupId::Home(home), term, reading) if is_home(home) => {
+                self.handle_leads(from, home, term, reading)
+            }
             Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => {
                 self.handle_not_leader(from, home, hint)
             }
-            Message::Leads(GroupId::Root, _) => {
+            Message::Leads(GroupId::Root, ..) => {
                 self.follow_root(Some(from));
                 self.stamper.hurry(now);
             }
@@ -238,6 +240,7 @@ impl<T> Coordinator<T> {
             HomeReply::Outcome(request, outcome, tag) if self.commits.is_settling(request) => {
                 self.handle_outcome(request, outcome, tag)
             }
+            HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
             HomeReply::Queued(request) => self.handle_queued(request),
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }

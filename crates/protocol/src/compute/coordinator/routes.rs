@@ -11,13 +11,15 @@ use super::Coordinator;
 use crate::identity::generation;
 use crate::ids::{GroupId, HomeId, NodeId, Peer, Term, TryKey};
 use crate::message::{Decision, HomeRequest, Message};
-use crate::time::Now;
+use crate::time::{Now, Reading};
 
 /// After this long without a word any leader is believed, since the operator may have started the group anew.
 const TERM_FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// Decisions kept for a home's next leader, which otherwise has to settle those tries before it unlocks.
 const MAX_KEPT_DECISIONS: usize = 1024;
 const KEEP_DECISIONS_FOR: Duration = Duration::from_secs(3);
+/// A route in use asks this often for its leader's clock, so that the prepares' echoes are young.
+const READING_INTERVAL: Duration = Duration::from_millis(750);
 
 pub struct Routes(Vec<Route>);
 
@@ -26,6 +28,9 @@ pub struct Route {
     pub leader: Option<NodeId>,
     pub term: Term,
     pub generation: u32,
+    /// The latest of the leader's clock.
+    pub reading: Option<Reading>,
+    ask_reading_at: Now,
     heard_at: Option<Now>,
     probed_at: Option<Now>,
     /// Since when the leader has been sought and not heard.
@@ -50,11 +55,15 @@ impl Routes {
 impl<T> Coordinator<T> {
     /// Sends to the home's leader, and returns the route's generation. Without a leader, looks for one.
     pub(super) fn send(&mut self, home: HomeId, request: HomeRequest) -> Option<u32> {
-        let route = self.routes.get(home);
+        let route = self.routes.get_mut(home);
         let Some(leader) = route.leader else {
             self.probe(home);
             return None;
         };
+        if self.now >= route.ask_reading_at {
+            route.ask_reading_at = self.now + READING_INTERVAL;
+            self.messages.push((Peer::Node(leader), Message::WhoLeads(GroupId::Home(home))));
+        }
         self.messages.push((Peer::Node(leader), Message::ToHome(home, request)));
         Some(route.generation)
     }
@@ -106,7 +115,7 @@ impl<T> Coordinator<T> {
         }
     }
 
-    pub(super) fn handle_leads(&mut self, node: NodeId, home: HomeId, term: Term) {
+    pub(super) fn handle_leads(&mut self, node: NodeId, home: HomeId, term: Term, reading: Reading) {
         let route = self.routes.get(home);
         let is_forgotten = route.heard_at.is_some_and(|at| self.since(at) > TERM_FORGOTTEN_AFTER);
         let by_view = self.view.homes[home as usize].leader.map_or(0, |(_, term)| term);
@@ -121,6 +130,14 @@ impl<T> Coordinator<T> {
             self.sweep_now();
         }
         self.heard_from(node, home);
+        let route = self.routes.get_mut(home);
+        route.reading = Some(reading);
+        route.ask_reading_at = self.now + READING_INTERVAL;
+    }
+
+    pub(super) fn handle_challenge(&mut self, node: NodeId, home: HomeId, reading: Reading) {
+        let echo = HomeRequest::Echo(reading, self.epoch_if_lately_confirmed());
+        self.messages.push((Peer::Node(node), Message::ToHome(home, echo)));
     }
 
     pub(super) fn handle_not_leader(&mut self, node: NodeId, home: HomeId, hint: Option<NodeId>) {
@@ -164,6 +181,8 @@ impl<T> Coordinator<T> {
         let route = self.routes.get_mut(home);
         if route.term != term {
             route.heard_at = None;
+            route.reading = None;
+            route.ask_reading_at = self.now;
         }
         (route.leader, route.term, route.generation) = (leader, term, route.generation.wrapping_add(1));
         if let Some(leader) = leader {

@@ -15,7 +15,7 @@ use crate::stamps::Tally;
 use crate::time::{Now, Time};
 
 /// A try must commit with a stamp this young, so that a compute node which wakes up learns first whether it is fenced.
-const STAMP_LIFE: Duration = Duration::from_secs(1);
+pub(super) const STAMP_LIFE: Duration = Duration::from_secs(1);
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 32;
 

@@ -82,7 +82,7 @@ impl World {
             {
                 return None;
             }
-            Message::WhoLeads(group) => Message::Leads(group, 1),
+            Message::WhoLeads(group) => Message::Leads(group, 1, Default::default()),
             Message::ToHome(home, HomeRequest::Prepare(prepare)) => {
                 self.prepares.push(prepare.clone());
                 let yes = Vote::Yes(prepare.after.next().filter(|_| self.votes)?);

@@ -33,7 +33,7 @@ impl Leader {
         state: &State,
         cx: &Context,
     ) -> Result<HomeReply, Blocked> {
-        let at = self.reach(stamp, state)?.at_most(stamp);
+        let at = self.reach(stamp, state, cx)?.at_most(stamp);
         let (pages, tenures) = (&state.pages, &state.books.tenures);
         if pages.absent_since() > stamp {
             return Err(Blocked::Refused(Refusal::Stale));
@@ -67,7 +67,7 @@ impl Leader {
         if !pages.iter().all(|&page| Extent::whole(page).is_valid()) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
-        let at = self.reach(stamp, state)?.at_most(stamp);
+        let at = self.reach(stamp, state, cx)?.at_most(stamp);
         let mut read = Read { when: When::Snapshot(stamp), extents: Default::default(), subscribe: false };
         let (mut masks, mut len_bytes) = (Vec::with_capacity(pages.len()), 0);
         for &page in pages {

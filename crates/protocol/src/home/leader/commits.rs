@@ -92,11 +92,14 @@ impl Leader {
         }
     }
 
+    pub(super) fn is_named_in(&self, prepare: &Prepare) -> bool {
+        prepare.participants.iter().any(|to| (to.home, to.term) == (self.home, self.term))
+    }
+
     /// Whether this leader, and no other, is seeing the prepare for the first and last time.
     fn take_order(&mut self, prepare: &Prepare, cx: &Context) -> bool {
         let TryKey { epoch, order, .. } = prepare.key;
-        let named = prepare.participants.iter().any(|to| (to.home, to.term) == (self.home, self.term));
-        let named = named || planted(Bug::PrepareAcceptedInAnyTerm);
+        let named = self.is_named_in(prepare) || planted(Bug::PrepareAcceptedInAnyTerm);
         if !named || (epoch < self.orders_pruned_below && cx.view.is_fenced(epoch)) {
             return false;
         }
@@ -114,7 +117,7 @@ impl Leader {
         }
         // A participant that does not exist could never be asked, and the locks would stay.
         let names_stranger = prepare.participants.iter().any(|to| to.home as usize >= cx.view.homes.len());
-        if !prepare.ops.is_valid() || names_stranger || prepare.after.is_wild_beside(self.clock) {
+        if !prepare.ops.is_valid() || names_stranger || cx.is_wild(prepare.after, self.clock) {
             return Err(Refusal::Malformed);
         }
         let is_closed = prepare.witness.is_some_and(|witness| {

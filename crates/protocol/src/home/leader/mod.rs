@@ -9,6 +9,7 @@ mod backups;
 mod commits;
 mod gathering;
 mod inbox;
+mod latecomers;
 mod moves;
 mod reads;
 mod second_look;
@@ -25,6 +26,7 @@ use rustc_hash::FxHashMap;
 
 use self::commits::Open;
 use self::inbox::Inbox;
+use self::latecomers::Latecomers;
 use self::moves::Departure;
 pub use self::moves::SLOT_STREAM;
 use self::reads::Waiting;
@@ -73,6 +75,7 @@ pub struct Leader {
     open: FxHashMap<TryKey, Open>,
     /// Prepares that wait for a [`second_look`], in the order in which they came.
     set_aside: Vec<(Peer, Prepare)>,
+    latecomers: Latecomers,
     /// For each epoch, no prepare up to this order may be accepted any more.
     orders: FxHashMap<Epoch, u64>,
     /// A fenced epoch below this may have been dropped from `orders`.
@@ -124,6 +127,7 @@ impl Leader {
             fresh_reads: Vec::new(),
             open: FxHashMap::default(),
             set_aside: Vec::new(),
+            latecomers: Latecomers::new(),
             orders: FxHashMap::default(),
             orders_pruned_below: 0,
             witnessed: FxHashMap::default(),
@@ -166,7 +170,7 @@ impl Leader {
                 if matches!(from, Peer::Compute(_)) => {}
             // No coordinator in its right mind sends this, so the try is left to be settled.
             HomeRequest::Decide(key, Decision::Commit(time))
-                if time.is_wild_beside(self.clock)
+                if cx.is_wild(time, self.clock)
                     || self.open.get(&key).is_some_and(|open| time < open.proposal) => {}
             // A claim is taken at once, since its release may be right behind it.
             HomeRequest::Read(id, read) if !read.when.claims() => self.fresh_reads.push(((from, id), read)),
@@ -176,14 +180,17 @@ impl Leader {
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
             | HomeRequest::AskChanges { request: id, .. } => self.handle_read((from, id), request, state, cx),
-            HomeRequest::Prepare(prepare) => self.receive_prepare(from, prepare, state, cx),
+            HomeRequest::Prepare(prepare) => self.screen_prepare(from, prepare, state, cx),
+            HomeRequest::Echo(echo, live) => self.handle_echo(from, echo, live, state, cx),
             HomeRequest::Decide(key, decision) => {
+                self.drop_latecomer(key);
                 self.drop_set_aside(key);
                 self.decide(key, decision, state)
             }
             HomeRequest::Release(age) => self.claims.release(age, |_| false),
             HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.now)),
             HomeRequest::Acknowledge(acks) => self.acks.add(*acks),
+            HomeRequest::AskOutcome(_, id) if self.holds_latecomer(from, id) => {}
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
             HomeRequest::Inquire { key, term, asker, proposal, way } => {
                 if let Some(testimony) = self.testify(key, term, asker, proposal, state) {
@@ -284,6 +291,7 @@ impl Leader {
         if tick {
             self.claims.lapse(cx.now, |waiter| self.waiting.holds(waiter));
             self.expire_waiting(state, cx);
+            self.challenge_latecomers(cx);
             self.settle_overdue(state, cx);
             self.age(cx);
             self.acks.take_due(cx).into_iter().for_each(|command| self.batch.push(command));

@@ -132,7 +132,10 @@ impl Leader {
                 self.confirm(id, *read_at, *at, lines, state, cx)
             }
             HomeRequest::Watch { read_at, at, lines, .. } => {
-                match self.reach(*at, state).and_then(|_| self.check_unchanged(*read_at, lines, state, cx)) {
+                match self
+                    .reach(*at, state, cx)
+                    .and_then(|_| self.check_unchanged(*read_at, lines, state, cx))
+                {
                     Ok(()) if cx.now >= parked.since + MAX_WATCH => Ok(HomeReply::Confirmed {
                         request: id,
                         until: self.promised(state).at_most(*read_at),
@@ -141,9 +144,9 @@ impl Leader {
                     Err(blocked) => Err(blocked),
                 }
             }
-            HomeRequest::AskChanges { cursor, at, .. } => {
-                self.reach(*at, state).map(|until| HomeReply::Notice(id, self.feed.notice(*cursor, until)))
-            }
+            HomeRequest::AskChanges { cursor, at, .. } => self
+                .reach(*at, state, cx)
+                .map(|until| HomeReply::Notice(id, self.feed.notice(*cursor, until))),
             HomeRequest::List(_, period) => self.list(id, *period, state, cx),
             HomeRequest::Scan { period, pages, max_bytes, .. } => {
                 self.scan(waiter, *period, pages, *max_bytes, state, cx)
@@ -169,8 +172,8 @@ impl Leader {
     }
 
     /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
-    pub(super) fn reach(&mut self, time: Time, state: &State) -> Result<Promised, Blocked> {
-        if time.is_wild_beside(self.clock) {
+    pub(super) fn reach(&mut self, time: Time, state: &State, cx: &Context) -> Result<Promised, Blocked> {
+        if cx.is_wild(time, self.clock) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
         self.clock = self.clock.max(time);
@@ -237,7 +240,7 @@ impl Leader {
         } else if !(held.from..=held.until).contains(&time) {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
-        let mut span = Span { from: held.from, until: self.reach(time, state)?.at_most(held.until) };
+        let mut span = Span { from: held.from, until: self.reach(time, state, cx)?.at_most(held.until) };
         if let When::Latest { age, claim: Claim::IfStarved, .. } = read.when {
             self.take_turn(waiter, read, age, Claim::IfContended, true, cx.now)?;
         } else if let When::Latest { age, claim, .. } = read.when {
@@ -351,7 +354,7 @@ impl Leader {
         cx: &Context,
     ) -> Result<HomeReply, Blocked> {
         self.check_unchanged(read_at, lines, state, cx)?;
-        let until = self.reach(at, state)?;
+        let until = self.reach(at, state, cx)?;
         let until = lines.iter().try_fold(until, |until, &lines| self.holds_until(lines, at, until))?;
         Ok(HomeReply::Confirmed { request, until })
     }

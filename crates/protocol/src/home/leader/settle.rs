@@ -28,6 +28,7 @@ impl Leader {
     /// The connection to this coordinator has closed, so it is probably dead.
     pub fn hurry_tries_of(&mut self, coordinator: Peer, cx: &Context) {
         self.claims.note_disconnected(coordinator, cx.now);
+        self.latecomers.remove(&coordinator);
         for open in self.open.values_mut().filter(|open| open.coordinator == Some(coordinator)) {
             open.settle_at =
                 open.settle_at.min(cx.now + if open.serial.is_some() { Duration::ZERO } else { FIRST_RETRY });
