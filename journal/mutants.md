@@ -77,3 +77,47 @@ them by pattern and then read the result, which was needed: the patterns had tak
 - We expected a few dozen survivors. It was 45%.
 - We resumed from run to run, skipping what had been caught. A fresh run then had 18 new survivors, mostly because other changes had led their seed or test past them. Seven of them could give wrong answers.
   The mutants that only seeds catch today can come back in the same way; `--seeds 0` lists them.
+
+## The recovery code
+
+That is `replica/{admission,recovery,force,membership}.rs`, the handling of messages in `replica/mod.rs`, `node/{identity,hosting}.rs`, `forcing.rs`, `identity.rs`, `compute/allegiance.rs`,
+`placement/root.rs`, `lease.rs` and `ceiling.rs`. `home/leader/reads.rs` has not been tried.
+
+| mutants | caught | harmless | left |
+|---|---|---|---|
+| 934 | 651 | 44 | 239 |
+
+**This run is not finished.** Nearly every test starts a cluster, so nearly every test meets these mutants, and a survivor had to pass 300 of them. On a crowded machine that
+got through a dozen survivors a minute. So we added `--tests`, and tried those in `replica/` only against the tests of identity, members, disks, rules and votes, the new ones, and at most one seed each:
+716 mutants in two minutes. The counts are summed over resumed runs, while the code changed. So some of the 239 are caught by other tests or by seeds, and a fresh run may show others.
+
+*Why they survived.* Both ends of a message check the rules, and a whole cluster is well behaved at one end at least. So `tests/suite/puppets.rs` runs one replica and plays its peers. `steps.rs` stops
+a change of members, or a `force`, halfway. These had gone unnoticed by the tests that they met, and now each fails one:
+
+- A newcomer voted before it had flushed its admission. An admission that was overwritten still held, and one that was only logged was forgotten at a restart.
+- A leader logged a second change of members before the first was committed, or before the view showed it.
+- A node without a replica voted for a log that lacked the last change. A root was founded against a node's word that it had served. A root's candidate overlooked the twins in its own log.
+- `force` took a replica that the operator had not been shown, or told of its branch before that was on the disk.
+- A group was called `LOST` while it was only electing, and a home was reported lost while its majority was only away.
+- A replica that had moved away was never dropped. A process that a forced root had forgotten never registered again.
+- A program followed a view of another history. A forced root kept the older of two views.
+
+None showed a fault in the code itself. Of those that are left, many only choose when to probe or stand, or where the root goes. These still deserve a test:
+
+- a node whose number a forced root has given to another (`process_to_register`), and `follow_own_root`, which no test misses at all;
+- `has_lost_its_members`, and the account of a replica that has been removed (`is_member`);
+- a leader that applies its own removal, or changes members under a view that does not name it;
+- a learner that is promoted though it lags, or though it is unfit: each check hides the other;
+- late answers to probes (`round`), and most of `can_elect` and `lacks_a_quorum`.
+
+## A second reading of the harmless ones
+
+Six of the 271 were not harmless. Each has a test in `tests/suite/receipts.rs`.
+
+- *"How full a list of acknowledgements gets"* (three). A program could exit with commits unacknowledged, and those are kept for ever. So a late acknowledgement is a leak.
+- *"The witness checks the same."* It checks by its view, which may lack the fence. A fenced program's last outcomes then expired in minutes.
+- *"The answer goes the longer way."* Closing an id that nobody had asked about did not bar it meanwhile, so a copy's commit could be told as aborted.
+- *"Any one check suffices."* After a move has been called off, only its number tells its half-arrived pages from a later move out of the same home.
+
+Two more were harmless for another reason than the one given, and four no longer matched the code's names. Our first test of the fenced program looked only at the
+final answer, and passed with the mutant in. It now looks at the message.

@@ -294,6 +294,19 @@ mod tests {
     }
 
     #[test]
+    fn forcing_a_home_calls_off_its_own_moves_by_a_new_map() {
+        let mut view = view();
+        view.homes.push(view.homes[0].clone());
+        view.slots[..2].fill(1);
+        view.apply(&Change::MoveBegan { slot: 0, to: 0 });
+        view.apply(&Change::MoveBegan { slot: 1, to: 2 });
+        let map_version = view.map_version;
+        lead(&mut view, 1);
+        assert_eq!(Vec::from_iter(view.moves.keys()), [&1]);
+        assert!(view.map_version > map_version);
+    }
+
+    #[test]
     fn a_forced_witness_still_vouches_for_the_commits_that_it_has() {
         let mut view = view();
         view.note_forced(0, 1);

@@ -112,10 +112,12 @@ fn the_notes_name_a_lone_roots_member_and_the_nodes_that_left() {
 }
 
 #[test]
-fn a_candidate_makes_a_node_host_the_root_but_not_a_home() {
+fn a_probe_makes_a_node_host_a_group_only_if_it_is_asked_as_a_member() {
     // Node 9 holds neither.
     let (mut world, ..) = stage_with(Setup::new(10, 2, 3));
-    for (group, to_member) in [(HOME, true), (GroupId::Root, false), (GroupId::Root, true)] {
+    // A new view would drop the home's replica again.
+    world.run_for(2 * SECOND);
+    for (group, to_member) in [(HOME, false), (HOME, true), (GroupId::Root, false), (GroupId::Root, true)] {
         let probe = ReplicaMessage {
             group,
             from: Incarnation::default(),
@@ -132,7 +134,7 @@ fn a_candidate_makes_a_node_host_the_root_but_not_a_home() {
             message: Message::Replica(probe.into()),
         });
         world.run_for(MILLI);
-        assert_eq!(replica(&world, 9, group).is_some(), group == GroupId::Root && to_member);
+        assert_eq!(replica(&world, 9, group).is_some(), to_member);
     }
 }
 
@@ -207,4 +209,16 @@ fn a_process_that_a_forced_root_has_forgotten_registers_again() {
         let view = world.node(0).unwrap().view();
         view.processes.contains_key(&5)
     }));
+}
+
+/// A forced root gives away the slots that a lost home may have held, and must wait for one that is only away.
+#[test]
+fn a_home_whose_majority_is_away_is_not_reported_lost() {
+    // The root is on nodes 0 to 2, and home 1 on the other three.
+    let (mut world, ..) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    [1, 2, 4, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    let tells_of_a_loss = |letter: &Letter| matches!(&letter.message, Message::ToRoot(RootRequest::Report(report)) if !report.lost.is_empty());
+    assert!(world.run_until_sent(3 * SECOND, tells_of_a_loss).is_none());
 }
