@@ -15,7 +15,9 @@ impl Plan<'_> {
     }
 
     pub(super) fn spread_replicas(&self) -> Option<Change> {
-        if !self.may_start() {
+        // Nodes that are added together become steady a moment apart, and what the first took would move again.
+        let is_arriving = |node| self.presence(node) == Presence::Up && self.load(node) == 0;
+        if !self.may_start() || self.view.staying().any(is_arriving) {
             return None;
         }
         let mut takers: Vec<NodeId> = self.takers(Presence::Steady).collect();

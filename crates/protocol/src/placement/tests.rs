@@ -177,3 +177,16 @@ fn any_history_of_adding_and_draining_ends_with_machines_apart() {
         }
     }
 }
+
+#[test]
+fn spreading_waits_for_all_the_nodes_that_are_arriving() {
+    let mut cluster = Cluster::new("a0 a1 a2 a3 a4", 10);
+    cluster.add("a5 a6");
+    cluster.catch_up();
+    let mut presence = vec![Presence::Steady; 7];
+    presence[6] = Presence::Up;
+    assert_eq!(cluster.planner.next_step(&cluster.view, &presence, &|_| true), None);
+    // One that never started holds up nothing.
+    presence[6] = Presence::Silent;
+    assert!(cluster.planner.next_step(&cluster.view, &presence, &|_| true).is_some());
+}
