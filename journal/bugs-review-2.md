@@ -81,16 +81,23 @@ The models leave out forced groups, and the seeds that force one either move no 
 
 For the first two we weighed checking the reporter's generation at the root. That leaves the second, where the reporter is intact and its view may be a pulse behind.
 
-Left as it is: a forced root knows no later time than the nodes that the operator reached, and it finds lost slots only once every home serves. So forcing a lost home can still take back a slot that another forced home has served meanwhile.
+Left as it is: a forced root knows no later time than the nodes that the operator reached, and it finds lost slots only once every home serves. So forcing a lost home could still take back a slot that another forced home had served meanwhile. The next reading took up both.
 
 ## Time, fences and moves: a second reading
-The tests are in `fences.rs`. None of these needs `force`.
+The tests are in `fences.rs` and `forced.rs`. Only the last two need `force`.
 
 | what | why it was missed | fix |
 |---|---|---|
 | **A home that heard from nobody accepted a dead program's prepare at any later time,** against the 5 s of P3. | It was known, and excused because no committed section can tell. Every test read the word first. | [It asks the coordinator of an old prepare for a sign of life](fences.md#a-home-that-hears-from-nobody). |
 | **A process saw the aftermath of a fence in one try, found the word unchanged in the next, and then the fenced write arrived.** | A try kept what its reads had told it of the time to itself, and each lane had a time of its own. The oracle judges commits. | All of a process's reads carry the latest stamp that any of its tries or lanes has met. |
 | An idle home that had not heard the root through 1.5 days of constant fences took every stamp for a wild one, and refused all sections. | The bound was sized before fences skipped stamps. | It grows with the time since the root was heard. |
+| **Forcing a lost home took back a slot that another forced home had served meanwhile,** and lost a write from after that force. | It was known, and left. | The root first has the present home stop, and say whether the slot was written since. If so it stays. |
+| **A root that was forced on from stale nodes alone issued low stamps, and an intact home showed an old value at one.** | It was known, and left. The test's wiped nodes had kept their notes. | A home reads no past below its horizon, except for a listed reader. The section retries until the root has heard the home's time. |
+
+For the slot we weighed always keeping the served copy. An operator who forces the groups one after another would then lose all that was written to it at the lost home, though nobody had touched it since.
+
+Still possible after such a `force`, by reading and not staged: a deposed leader of the present home may say that the slot is unwritten, if the root has not heard of its successor. And until a stale root has heard any
+intact home, a reader at a freshly started home can miss a commit whose time came from an intact one.
 
 Left as it is: a writing try reads before its stamp has come. So one that begins just after another program has *left*, in a process that knows of that only by some way outside the space, can
 find a word unchanged that the leaver's last prepare changes within 2 s. That try cannot commit. Closing this would make every section's first read wait for the root.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::Position;
 use crate::identity::{ProcessId, generation};
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::message::Outcome;
 use crate::orders::{Order, Step};
@@ -63,6 +63,14 @@ pub struct Forcing {
     pub(crate) salvaged_time: Time,
     /// The generation of the history since which the map may lack moves, until the root has heard from every home.
     pub(crate) map_doubted_since: Option<u64>,
+    /// A slot that a home which was lost turns out to have, and the version that said so.
+    pub(crate) contested: Option<(SlotId, u64)>,
+}
+
+impl Forcing {
+    pub(crate) fn is_map_in_doubt(&self) -> bool {
+        self.map_doubted_since.is_some() || self.contested.is_some()
+    }
 }
 
 impl View {
@@ -134,8 +142,13 @@ impl View {
     }
 
     /// Whether the home's leader of `term` may hold a slot that is yet to be found elsewhere: both it and the root may have lost the move.
-    pub(crate) fn may_hold_strays(&self, term: Term) -> bool {
+    pub(crate) fn may_hold_strays(&self, home: HomeId, term: Term) -> bool {
         self.forcing.map_doubted_since.is_some_and(|since| generation(term) >= since << ORDER_BITS)
+            || self.contest_at(home).is_some()
+    }
+
+    pub(crate) fn contest_at(&self, home: HomeId) -> Option<(SlotId, u64)> {
+        self.forcing.contested.filter(|&(slot, _)| self.slots.get(slot as usize) == Some(&home))
     }
 
     /// Whether the root made that version of the view since it was last forced on.

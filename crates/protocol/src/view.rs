@@ -174,6 +174,8 @@ pub enum Change {
     },
     /// Every home that is not lost has told the forced root what it holds, and no slot is left to be found.
     AllFound,
+    /// The slot was found at a home that had been lost. Its present home is to stop, and say whether it has written to it since.
+    Contested(SlotId),
 }
 
 /// Brings a copy of the view up to date.
@@ -374,8 +376,13 @@ impl View {
                     self.moves.entry(slot).or_insert(Move { number: self.version, from, home: to });
                 }
             }
-            Change::AllFound => self.forcing.map_doubted_since = None,
+            Change::AllFound => {
+                self.forcing.map_doubted_since = None;
+                self.forcing.contested = None;
+            }
+            &Change::Contested(slot) => self.forcing.contested = Some((slot, self.version)),
             &Change::Found { slot, home, since } => {
+                self.forcing.contested = None;
                 self.moves.remove(&slot);
                 let from = std::mem::replace(&mut self.slots[slot as usize], home);
                 self.moved.insert(slot, Moved { number: self.version, from, since });

@@ -227,7 +227,8 @@ impl Versions {
 
     /// Appends what `extent` held at `stamp`. Returns false if that is no longer known.
     pub fn read_past(&self, extent: Extent, stamp: Time, pages: &Pages, out: &mut Vec<u8>) -> bool {
-        if stamp < self.complete_from && self.pinned.binary_search(&stamp).is_err() {
+        // No reader has a stamp below the horizon, unless a root that was forced on has lost track of the time.
+        if stamp < self.complete_from.max(self.horizon) && self.pinned.binary_search(&stamp).is_err() {
             return false;
         }
         let (first, count) = (extent.lines().trailing_zeros() as usize, extent.lines().count_ones() as usize);

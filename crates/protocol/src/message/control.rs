@@ -150,6 +150,8 @@ pub struct Led {
     /// The slots given up in moves that the view still lists: each with its move's number, and from when.
     pub given: Vec<(SlotId, u64, Time)>,
     pub strays: Vec<Stray>,
+    /// The version that contested one of its slots, and when that slot was last written. It writes no more meanwhile.
+    pub contested: Option<(u64, Time)>,
 }
 
 /// A slot that a home got or gave up in a move which the view lacks, since the root was forced on without it.

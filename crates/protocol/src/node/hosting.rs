@@ -88,7 +88,7 @@ impl Node {
     }
 
     pub(super) fn lost_homes(&self) -> Vec<HomeId> {
-        let is_asked = self.cx.view.forcing.map_doubted_since.is_some();
+        let is_asked = self.cx.view.forcing.is_map_in_doubt();
         let lost = self.replicas.iter().filter_map(|(&group, replica)| match group {
             GroupId::Home(home) if is_asked && replica.is_lost(&self.cx) => Some(home),
             _ => None,

@@ -415,6 +415,7 @@ impl Node {
                 load: Vec::new(),
                 given: Vec::new(),
                 strays: Vec::new(),
+                contested: None,
             };
             if let Some(home) = replica.machine.as_home() {
                 home.report(&mut led, &self.cx);

@@ -292,6 +292,7 @@ impl Leader {
                 load,
                 given,
                 strays,
+                contested,
             } = led;
             if state.view.is_withdrawn(group, generation(term)) {
                 continue;
@@ -331,6 +332,9 @@ impl Leader {
                     && settled_below >= state.forced_at
                 {
                     self.strays.hear(home, strays);
+                    if let Some((version, written_at)) = contested {
+                        self.strays.hear_answer(version, written_at > state.forced_at);
+                    }
                 }
                 // Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.
                 if settled_below.stamp_count() > self.latest().stamp_count() {

@@ -3,10 +3,13 @@
 //! The homes still know of those moves. Once all have said what they know, the slot goes to the home that had it last:
 //! the one that holds it by the latest move, or else the one that gave it up in that move and has kept its pages, or else
 //! the one that it was given to.
+//!
+//! A home that is lost cannot say, and a forced home that lacks the same move serves the slot meanwhile. When the first is back,
+//! one of two copies must go. Forcing gives up writes from before it and none from after, so a copy that has any of those stays.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::ids::HomeId;
+use crate::ids::{HomeId, SlotId};
 use crate::message::{Stray, StrayClaim};
 use crate::time::Time;
 use crate::view::{Change, View};
@@ -16,12 +19,18 @@ pub struct Strays {
     heard: BTreeMap<HomeId, Vec<Stray>>,
     /// These say nothing until the operator accepts another loss, so the other forced homes do not wait for them.
     lost: BTreeSet<HomeId>,
+    /// For the contest of this version, whether the slot has been written since the root was forced on.
+    answer: Option<(u64, bool)>,
 }
 
 impl Strays {
     /// From a home that is serving.
     pub fn hear(&mut self, home: HomeId, strays: Vec<Stray>) {
         self.heard.insert(home, strays);
+    }
+
+    pub fn hear_answer(&mut self, contest: u64, is_written: bool) {
+        self.answer = self.answer.max(Some((contest, is_written)));
     }
 
     pub fn hear_of_losses(&mut self, homes: &[HomeId]) {
@@ -43,9 +52,24 @@ impl Strays {
             .filter(|(_, stray)| view.lacks_move(stray) && is_whole(stray))
             .max_by_key(|(_, stray)| (stray.by_move, stray.claim));
         match best {
-            Some(_) if self.heard.len() < view.homes.len() => None,
-            Some((home, stray)) => Some(Change::Found { slot: stray.slot, home, since: latest }),
-            None => view.forcing.map_doubted_since.map(|_| Change::AllFound),
+            Some(_) if self.heard.len() < view.homes.len() && view.forcing.contested.is_none() => None,
+            Some((home, stray)) if view.forcing.map_doubted_since.is_some() => {
+                Some(Change::Found { slot: stray.slot, home, since: latest })
+            }
+            Some((home, stray)) => self.contest(stray.slot, home, view, latest),
+            None => view.forcing.is_map_in_doubt().then_some(Change::AllFound),
         }
+    }
+
+    fn contest(&self, slot: SlotId, claimant: HomeId, view: &View, since: Time) -> Option<Change> {
+        let Some((_, version)) = view.forcing.contested.filter(|&(contested, _)| contested == slot) else {
+            return Some(Change::Contested(slot));
+        };
+        let (_, is_written) = self.answer.filter(|&(answered, _)| answered == version)?;
+        Some(Change::Found {
+            slot,
+            home: if is_written { view.slots[slot as usize] } else { claimant },
+            since,
+        })
     }
 }

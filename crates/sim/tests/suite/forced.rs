@@ -2,7 +2,7 @@
 //!
 //! The root and home 0 are on nodes 0 to 2, home 1 on nodes 3 to 5, and home 2 on nodes 6 to 8.
 
-use holdfast_protocol::compute::{Mode, Try};
+use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::message::{HomeRequest, RootRequest};
 use holdfast_protocol::orders::Step;
@@ -190,6 +190,16 @@ fn a_forced_root_does_not_look_for_slots_by_the_views_of_the_former_history() {
 /// Node 2 misses the stamps of 65,536 fences. Home 2 sleeps through the forcing, and still has what its word held before.
 #[test]
 fn a_forced_root_issues_no_stamp_from_before_an_intact_homes_writes() {
+    assert_eq!(read_after_forcing_a_stale_root(6), Ok(2));
+}
+
+/// The operator reaches no node that knows how far the stamps had got.
+#[test]
+fn a_home_shows_no_old_value_at_the_low_stamps_of_a_forced_root() {
+    assert_eq!(read_after_forcing_a_stale_root(3), Ok(2));
+}
+
+fn read_after_forcing_a_stale_root(reached: NodeId) -> Result<u64, Failure> {
     let (mut world, a) = stage_three_homes();
     write(&mut world, a, W, 1);
     world.kill(Peer::Node(2), Death::Killed);
@@ -200,7 +210,11 @@ fn a_forced_root_issues_no_stamp_from_before_an_intact_homes_writes() {
     write(&mut world, a, W, 2);
     world.run_for(5 * MILLI);
     (6..9).for_each(|node| world.pause(Peer::Node(node)));
-    force_root_from_node_2(&mut world, 6);
+    if reached < 6 {
+        (0..6).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+        (0..2).for_each(|node| world.lose_note(node));
+    }
+    force_root_from_node_2(&mut world, reached);
     world.intercept(|letter| matches!((letter.from, letter.to), (Peer::Node(3..6), _)));
     world.run_for(SECOND);
     let newcomer = world.attach();
@@ -210,7 +224,7 @@ fn a_forced_root_issues_no_stamp_from_before_an_intact_homes_writes() {
     });
     world.run_for(500 * MILLI);
     (6..9).for_each(|node| world.resume(Peer::Node(node)));
-    assert_eq!(world.finish(reader), Ok(2));
+    world.finish(reader)
 }
 
 /// Node 2 missed the move of [`X`] to home 2, both as the root and as home 0. Home 2 is away for a while after both are forced on.
@@ -239,4 +253,53 @@ fn a_forced_home_takes_no_write_to_a_slot_that_may_yet_be_found_elsewhere() {
     assert_eq!(world.finish(adder), Ok(()));
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, X), 11);
+}
+
+/// Node 2 missed the move of [`X`] to home 2, where it is 10. That home is lost, and the root and home 0 are forced on.
+fn stage_slot_at_a_lost_home() -> World {
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 0, to: 2 });
+    assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 2)));
+    write(&mut world, a, X, 10);
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    (6..8).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    world
+}
+
+#[test]
+fn forcing_a_lost_home_brings_back_a_slot_that_nobody_has_written_meanwhile() {
+    let mut world = stage_slot_at_a_lost_home();
+    let newcomer = world.attach();
+    write(&mut world, newcomer, 3 * Y, 20);
+    force_home_from(&mut world, 2, 8);
+    world.run_for(3 * SECOND);
+    assert_eq!([X, 3 * Y].map(|at| fresh_read(&mut world, at)), [10, 20]);
+}
+
+#[test]
+fn a_write_that_races_with_the_return_of_a_lost_home_is_not_lost() {
+    for phase in (0..600).step_by(20) {
+        let mut world = stage_slot_at_a_lost_home();
+        force_home_from(&mut world, 2, 8);
+        assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.forcing.losses == 2)));
+        world.run_for(phase * MILLI);
+        let newcomer = world.attach();
+        write(&mut world, newcomer, X, 20);
+        world.run_for(2 * SECOND);
+        assert_eq!(fresh_read(&mut world, X), 20, "written {phase} ms after the force");
+    }
+}
+
+#[test]
+fn forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile() {
+    let mut world = stage_slot_at_a_lost_home();
+    let newcomer = world.attach();
+    write(&mut world, newcomer, X, 20);
+    force_home_from(&mut world, 2, 8);
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, X), 20);
 }

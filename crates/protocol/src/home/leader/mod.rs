@@ -140,7 +140,7 @@ impl Leader {
             shipments: 0,
             giving: None,
             taken: BTreeSet::new(),
-            awaits_map: cx.view.may_hold_strays(term),
+            awaits_map: cx.view.history.generation() > 0,
             map_version: 0,
             load: FxHashMap::default(),
             commits: 0,
@@ -269,6 +269,7 @@ impl Leader {
         led.settled_below = self.settled_below(state);
         led.load = self.load.drain().collect();
         led.strays = moves::strays(state, cx);
+        led.contested = self.answer_contest(state, cx);
         for (&slot, to) in &cx.view.moves {
             if let Tenure::Given { by_move, since, .. } = state.books.tenures.of_slot(slot)
                 && by_move == to.number

@@ -106,7 +106,9 @@ impl Leader {
             if generation(self.term) > 0 || anything_was_forced(cx) {
                 self.catch_up_with_map(state, cx);
             }
-            if self.awaits_map && !cx.view.may_hold_strays(self.term) && self.taken.is_empty() {
+            if cx.view.may_hold_strays(self.home, self.term) {
+                self.awaits_map = true;
+            } else if self.awaits_map && self.taken.is_empty() && self.departure.is_none() {
                 self.awaits_map = false;
                 self.waiting.stir_all();
             }
@@ -340,6 +342,19 @@ impl Leader {
                 self.batch.push(Command::Tenure(slot, tenure));
             }
         }
+    }
+
+    pub(super) fn answer_contest(&self, state: &State, cx: &Context) -> Option<(u64, Time)> {
+        let (slot, version) = cx.view.contest_at(self.home)?;
+        let tenures = &state.books.tenures;
+        if !self.awaits_map || self.is_locked(slot, state) {
+            return None;
+        }
+        if !matches!(tenures.of_slot(slot), Tenure::Held { .. }) {
+            return Some((version, Time::ZERO));
+        }
+        let written = state.pages.known().filter(|&(page, _)| tenures.slot_of(page) == slot);
+        Some((version, written.map(|(_, time)| time).fold(state.pages.absent_since(), Time::max)))
     }
 
     pub(super) fn applied_tenure(&mut self, slot: SlotId, tenure: Tenure) {
