@@ -7,7 +7,7 @@
 //! A home's order takes effect when the root hears from the forced replica. If the home first shows that it has a majority after
 //! all, the order is withdrawn. Otherwise a survivor that fell silent could come back days later, and undo all that was done since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,8 @@ pub struct Forcing {
     pub(crate) salvaged_time: Time,
     /// The generation of the history since which the map may lack moves, until the root has heard from every home.
     pub(crate) map_doubted_since: Option<u64>,
+    /// The homes that have had no leader since the root was forced on. They may be on other nodes than the view says.
+    pub(crate) unplaced: BTreeSet<HomeId>,
     /// A slot that a home which was lost turns out to have, and the version that said so.
     pub(crate) contested: Option<(SlotId, u64)>,
 }

@@ -176,6 +176,8 @@ pub enum Change {
     AllFound,
     /// The slot was found at a home that had been lost. Its present home is to stop, and say whether it has written to it since.
     Contested(SlotId),
+    /// The home's leader has told the forced root who its members are.
+    Placed(HomeId),
 }
 
 /// Brings a copy of the view up to date.
@@ -381,6 +383,7 @@ impl View {
                 self.forcing.contested = None;
             }
             &Change::Contested(slot) => self.forcing.contested = Some((slot, self.version)),
+            Change::Placed(home) => _ = self.forcing.unplaced.remove(home),
             &Change::Found { slot, home, since } => {
                 self.forcing.contested = None;
                 self.moves.remove(&slot);

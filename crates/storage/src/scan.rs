@@ -3,7 +3,7 @@
 //! Frames follow each other without a gap, from segment to segment. Where the next one is damaged, the
 //! walk tries every later block. If it finds a header, then what it skipped had been flushed: that is a hole. If it
 //! finds none, the log ends there, perhaps with a write that was never flushed. But that follows only from bytes that were
-//! read. If the disk refuses them, or the file is gone or cut short, nothing is known.
+//! read. If the disk refuses them or any that follow, or the file is gone or cut short, nothing is known.
 
 use std::ops::Range;
 
@@ -112,6 +112,7 @@ pub(crate) fn walk(
     let block_bytes = directory.block_bytes();
     let mut expected = Spot { segment: segments.start, offset: 0 };
     let mut seen = None;
+    let mut marked = None;
     for (&segment, &bytes) in listing.segments.range(segments) {
         let mut reader = Reader::open(directory, Name::Segment(segment), bytes)?;
         let mut offset = 0;
@@ -128,6 +129,9 @@ pub(crate) fn walk(
             if expected != spot {
                 visit(Found::Hole { from: expected, to: spot })?;
                 expected = spot;
+            }
+            if header.kind == Kind::Mark {
+                marked = Some(spot);
             }
             if header.kind == Kind::Next {
                 expected = Spot { segment: segment + 1, offset: 0 };
@@ -147,6 +151,11 @@ pub(crate) fn walk(
         }
         if expected.segment == segment && can_see_end(&mut reader, expected.offset, bytes, block_bytes) {
             seen = Some(expected);
+        }
+        // What looks torn, or never written, may be a flushed frame that is damaged. A later one would show that.
+        let later = if expected.segment == segment { expected.offset..bytes } else { 0..block_bytes };
+        if expected.segment <= segment && marked != Some(expected) && reader.was_refused(later) {
+            seen = None;
         }
     }
     Ok(if seen == Some(expected) { Tail::At(expected) } else { Tail::Unknown(expected) })

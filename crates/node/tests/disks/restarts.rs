@@ -35,22 +35,23 @@ impl Fault {
                 return fs::rename(dir.with_extension("old"), &dir).unwrap();
             }
             Fault::DamagedLog => files(&dir, "log").iter().for_each(|path| scribble(path)),
-            Fault::MissingSegment => remove_a_needed_segment(&dir),
+            Fault::MissingSegment => remove_segments(&dir),
             Fault::DamagedCheckpoints => files(&dir, "checkpoint").iter().for_each(|path| scribble(path)),
         }
         assert!(!is_sound(&dir), "the fault hit nothing");
     }
 }
 
-/// The first few may hold nothing that any group still needs.
-fn remove_a_needed_segment(dir: &Path) {
-    for path in files(dir, "log").into_iter().skip(2) {
-        let bytes = fs::read(&path).unwrap();
-        fs::remove_file(&path).unwrap();
-        if !is_sound(dir) {
-            return;
-        }
-        fs::write(path, bytes).unwrap();
+/// The last full segment has records of every busy group, so its loss must be noticed by itself. The third goes too, needed or not.
+fn remove_segments(dir: &Path) {
+    let segments = files(dir, "log");
+    // A spare is empty, or was last written a lap ago.
+    let used = (0..segments.len()).filter(|&nth| fs::read(&segments[nth]).unwrap().starts_with(b"RECS"));
+    let head = used.max_by_key(|&nth| segments[nth].metadata().unwrap().modified().unwrap()).unwrap();
+    fs::remove_file(&segments[head - 1]).unwrap();
+    assert!(!is_sound(dir), "a missing segment went unnoticed");
+    if head - 1 != 2 {
+        fs::remove_file(&segments[2]).unwrap();
     }
 }
 

@@ -55,9 +55,13 @@ impl Node {
                 replica.shares_history(term);
             }
             replica.obsolete |= cx.view.is_withdrawn(id, generation(replica.term()));
+            // Damaged files may not show that the home had come to this node.
+            let may_be_forgotten =
+                matches!(id, GroupId::Home(home) if cx.view.forcing.unplaced.contains(&home)) && replica.is_damaged();
             // The root's is small, and kept for good: its log outlives a note that is lost.
             let moved_away = id != GroupId::Root
                 && cx.is_registered()
+                && !may_be_forgotten
                 && group.is_some_and(|group| replica.has_left(group, cx.me()));
             if moved_away || replica.obsolete {
                 tracing::info!(group = %id, moved_away, "dropping a replica");

@@ -27,11 +27,16 @@ impl Upkeep {
 }
 
 impl Node {
+    /// Whether the view is fresh, and not that of a forced root which may have forgotten where a home is.
+    fn knows_all_its_groups(&self) -> bool {
+        self.cx.is_registered() && self.cx.view.forcing.unplaced.is_empty()
+    }
+
     /// Whether read errors have passed that some replica cannot get over, so that the node should read its disk again.
     pub(super) fn should_reread_disk(&self) -> bool {
-        // Without a view, it may have started no replica at all for a group that the disk hides.
+        // It may have started no replica at all for a group that the disk hides.
         let is_stranded = || {
-            (self.cx.disk_in_doubt && !self.cx.is_registered())
+            (self.cx.disk_in_doubt && !self.knows_all_its_groups())
                 || self.replicas.values().any(|replica| replica.is_stranded())
         };
         self.upkeep.readable_at.is_some_and(|at| self.cx.now >= at + REREAD_AFTER) && is_stranded()
@@ -39,13 +44,12 @@ impl Node {
 
     /// An unreadable part of the log may hide any group. Only a fresh view can tell that all of this node's are accounted for.
     pub(super) fn end_doubt_once_healed(&mut self) {
-        let cx = &mut self.cx;
-        if cx.disk_in_doubt
-            && cx.is_registered()
+        if self.cx.disk_in_doubt
+            && self.knows_all_its_groups()
             && !self.replicas.values().any(|replica| replica.is_damaged())
         {
-            cx.disk_in_doubt = false;
-            cx.disk_ops.push(DiskOp::ForgetUnreadable);
+            self.cx.disk_in_doubt = false;
+            self.cx.disk_ops.push(DiskOp::ForgetUnreadable);
         }
     }
 }

@@ -335,6 +335,9 @@ impl Leader {
                     if let Some((version, written_at)) = contested {
                         self.strays.hear_answer(version, written_at > state.forced_at);
                     }
+                    if state.view.forcing.unplaced.contains(&home) && changed_at <= known.changed_at {
+                        self.propose(Change::Placed(home));
+                    }
                 }
                 // Only a confused compute node puts a home's clock ahead. New stamps must not miss what commits there.
                 if settled_below.stamp_count() > self.latest().stamp_count() {

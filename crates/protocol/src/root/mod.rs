@@ -73,6 +73,7 @@ impl State {
                 self.view.next_epoch = leap(self.view.next_epoch);
                 self.view.computes.clear();
                 self.view.forcing.map_doubted_since.get_or_insert(history.generation());
+                self.view.forcing.unplaced = (0..).take(self.view.homes.len()).collect();
                 // A node that was away may have noted a step that this branch has given up.
                 self.view.set_restoring(self.view.restoring);
                 self.recent.clear();

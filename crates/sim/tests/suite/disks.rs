@@ -525,6 +525,31 @@ fn commits_that_only_a_log_with_an_unreadable_end_has_are_kept() {
     scene.assert_all_served();
 }
 
+/// Each entry is intact on node 0 or node 1. For a while neither can read anything behind its bad frame.
+#[test]
+fn a_bad_bit_and_read_errors_behind_it_end_no_log() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    let first = scene.commit_to_all();
+    scene.kill_all_in_a_lull();
+    for (node, commit) in [(0, first + 2), (1, first + 4)] {
+        let (file, at) = scene.find(node, "log", commit).remove(0);
+        scene.flip(node, "log", commit);
+        let disk = scene.world.disk(node);
+        let is_frame = |tag: &[u8]| tag == b"RECS" || tag == b"NEXT";
+        let next = at + disk.peek(&file)[at..].windows(4).position(is_frame).unwrap();
+        for (name, bytes) in disk.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("log")) {
+            let hidden = (0..bytes as usize).filter(|&at| (&name, at) >= (&file, next));
+            hidden.for_each(|at| disk.refuse_block(&name, at));
+        }
+    }
+    scene.restart_all();
+    scene.world.run_for(3 * SECOND);
+    (0..2).for_each(|node| scene.world.disk(node).read_well());
+    scene.assert_all_served();
+}
+
 #[test]
 fn a_commit_that_a_damaged_disk_knows_of_and_no_disk_has_blocks_its_home() {
     let mut scene = Scene::new();

@@ -17,7 +17,7 @@ use holdfast_protocol::view::{Change, ViewUpdate};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
-use holdfast_storage::MemoryDisk;
+use holdfast_storage::{Disk, MemoryDisk, inspect};
 
 use crate::stage::*;
 
@@ -448,8 +448,8 @@ fn a_forced_root_keeps_the_homes_that_it_had_forgotten() {
     }
 }
 
-#[test]
-fn a_forced_root_takes_back_the_nodes_that_were_away() {
+/// The root is forced on without nodes 6 to 8, and has forgotten that home 1 is there. [`Y`] is 7.
+fn stage_a_forgotten_home() -> World {
     // The root is on nodes 0 to 2, and home 1 moves from nodes 3 to 5 to the next three.
     let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     write(&mut world, a, Y, 7);
@@ -467,9 +467,37 @@ fn a_forced_root_takes_back_the_nodes_that_were_away() {
     world.force(GroupId::Root);
     world.run_for(2 * SECOND);
     assert_eq!(world.view().unwrap().nodes.len(), 6);
+    world
+}
 
+#[test]
+fn a_forced_root_takes_back_the_nodes_that_were_away() {
+    let mut world = stage_a_forgotten_home();
     start_all(&mut world, 6..9);
     assert_eq!(fresh_read(&mut world, Y), Ok(7));
+}
+
+/// The disks cannot say that they are the home's members. They refuse every file, or else the checkpoints.
+#[test]
+fn a_forced_root_costs_the_home_that_it_has_forgotten_no_unreadable_file() {
+    for refuses_all in [true, false] {
+        let mut world = stage_a_forgotten_home();
+        for node in 6..9 {
+            let disk = world.disk(node);
+            for (name, bytes) in disk.list().unwrap() {
+                if refuses_all || name.starts_with("checkpoint") {
+                    (0..bytes as usize).for_each(|at| disk.refuse_block(&name, at));
+                }
+            }
+            assert!(!inspect(disk.copy()).unwrap().is_sound());
+        }
+        start_all(&mut world, 6..9);
+        world.run_for(10 * SECOND);
+        assert_eq!(world.view().unwrap().nodes.len(), 9);
+        (6..9).for_each(|node| world.disk(node).read_well());
+        world.run_for(10 * SECOND);
+        assert_eq!(fresh_read(&mut world, Y), Ok(7), "{refuses_all}: {}", world.describe());
+    }
 }
 
 #[test]

@@ -64,11 +64,13 @@ impl Replay for Collected {
     }
 
     fn set_aside(&mut self, group: GroupId, remains: Remains) {
+        assert!(self.contents.contains_key(&group), "a group begins with its base");
         assert!(self.remains.insert(group, remains).is_none(), "a group was set aside twice");
         self.damaged.insert(group);
     }
 
     fn end_is_unknown(&mut self) {
+        assert!(self.contents.is_empty(), "an unknown end is said first");
         self.end_is_unknown = true;
     }
 }

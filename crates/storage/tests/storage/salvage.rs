@@ -126,6 +126,36 @@ fn a_last_segment_that_is_cut_short_or_unreadable_at_its_end_has_no_known_end() 
     assert!(open(&unreadable).1.end_is_unknown);
 }
 
+/// The frames that would prove the damaged one to be flushed are those that the disk refuses.
+#[test]
+fn a_damaged_frame_before_unreadable_blocks_is_not_taken_for_a_torn_one() {
+    let (original, _) = logged();
+    let expected = open(&original.copy()).1.contents;
+    let files = all_files(&original);
+    let mut frames = Vec::new();
+    for (name, bytes) in &files {
+        let begins_frame =
+            |&at: &usize| [b"RECS", b"NEXT", b"MARK"].iter().any(|it| bytes[at..].starts_with(*it));
+        frames.extend((0..bytes.len()).step_by(256).filter(begins_frame).map(|at| (name, at)));
+    }
+    assert!(frames.len() > 10);
+    for (&(name, start), &next) in frames.iter().zip(&frames[1..]) {
+        // In the header, and behind it.
+        for at in [start + 5, start + 30] {
+            let disk = original.copy();
+            disk.tamper(name, |bytes| bytes[at] ^= 1);
+            for (other, bytes) in &files {
+                let hidden = (0..bytes.len()).step_by(256).filter(|&block| (other, block) >= next);
+                hidden.for_each(|block| disk.refuse_block(other, block));
+            }
+            assert!(open(&disk).1.end_is_unknown, "{name} at {at}");
+            disk.read_well();
+            disk.tamper(name, |bytes| bytes[at] ^= 1);
+            assert!(open(&disk).1.contents == expected, "{name} at {at}");
+        }
+    }
+}
+
 #[test]
 fn checkpoints_are_kept_when_the_log_that_names_them_is_gone() {
     let disk = MemoryDisk::new(0);
