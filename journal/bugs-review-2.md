@@ -154,6 +154,7 @@ The tests are in `disks.rs` and `identity.rs` under `crates/sim/tests/suite`, an
 |---|---|---|
 | **A bad bit, with read errors behind it, ended the log.** The frame passed for a torn one, since the headers that prove otherwise were refused. The start overwrote it and deleted every later segment. On two disks that lost commits in silence, though each was intact on one of them. | Only the frame's own blocks had to be readable. Tests had bad bits or a run of read errors, and never both. | An end without a mark is known only if the disk gives the rest of its segment, and the first block of each later one. |
 | **A forced root made nodes delete every copy of a home that it had forgotten,** if their disks refused reads just then. A replica with no readable checkpoint was dropped as moved away. A log that could not be read at all was deleted, since the view gave its node no such group. | The guard against a forced root's old view compares it with the replica's own members, which such a disk cannot tell. No test had both. | The view lists the homes whose leaders have not reported since the force. Until then such files are kept, and read again when the errors pass. |
+| **A bad bit anywhere in the last frame cost every entry in it,** until a mark followed, and the start overwrote them. With one in the catalogue on two disks, a commit was lost that was intact on both. | It was known, and counted as an old disk. | A start keeps the intact entries that continue their group's log in the same term. That is right whether the frame was torn or flushed. |
 
 The first fix has a price: a bad block in the unused part of the last segment now makes the end unknown after a power loss. Asking only for the block behind
 the frame would be cheaper, but a frame with a damaged header has no known length. For the second, the doubt about the map would not do: it ends once a home's former members report it as lost.
@@ -161,9 +162,13 @@ the frame would be cheaper, but a frame with a damaged header has no known lengt
 Two tests had become looser, and are strict again. The harness of storage checks that a group's base comes before it is set aside. `missing_segment` had asked `inspect`
 which segment is needed, which is what it is to test; it now removes the last full one, and demands that this is noticed.
 
-Left as it is: a bad bit in the last frame, before a mark follows, still costs the whole frame. We staged it on two disks, with the bit in the catalogue, and lost a commit that was intact on both.
-Taking the intact entries in order would break "a batch is all or none", and would still lose those behind a damaged one. Taking the frame for a hole would leave a group lost after an ordinary power loss.
+For the last frame we weighed taking it for a hole, which would keep all of it. But after an ordinary power loss two replicas would then lack entries that nobody has, and the group would be lost.
+Left as it is: entries behind a damaged one of their own group, or in a new term, still go with the frame, and so can the others if the power fails again while they are written.
 A cure needs entries that a whole replica may offer, but need not have.
+
+Seed 3782 had once shown replicas that differ, and passed ever since. We ran it on each state of the work until it failed again. It is the [wrong page](repair.md#what-the-simulator-found) of a
+fetch that was repeated after its source was mended, and closing the half-read stream alone cures it. It showed one thing more: the replica with the wrong page became the leader, sent a copy,
+and the two outvoted the one that was right.
 
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.

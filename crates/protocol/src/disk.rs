@@ -134,7 +134,8 @@ impl Record {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskOp {
     /// Appends to the log and flushes, all of the records or none. Batches are numbered from 1 and become
-    /// durable in order. A full disk delays a batch; it never fails one.
+    /// durable in order. A full disk delays a batch; it never fails one. Of a batch that is not durable, a start may
+    /// still find some entries, if they continue their group's log in the term of its last.
     Append { batch: u64, records: Vec<Record> },
     /// Appends to a checkpoint file; the first chunk creates it. Read back with the same boundaries.
     Chunk { file: FileId, bytes: Bytes },

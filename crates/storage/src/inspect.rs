@@ -13,9 +13,9 @@ use serde::Serialize;
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 use crate::identity::Identity;
-use crate::names::Listing;
+use crate::names::{Listing, SegmentNumber};
 use crate::replay::replay;
-use crate::scan::Tail;
+use crate::scan::{Tail, last_catalogue};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -60,7 +60,9 @@ pub fn inspect(disk: impl Disk + 'static) -> Result<Report> {
     let listing = Listing::read(&disk)?;
     let identity = Identity::found_in(&listing).next().ok_or(Error::NotANode)??;
     let mut tally = Tally::default();
-    let replayed = replay(&identity.directory(Arc::new(disk)), &listing, &mut tally)?;
+    let directory = identity.directory(Arc::new(disk));
+    let last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
+    let replayed = replay(&directory, &listing, last, &mut tally)?;
     let is_orphan = |file: &&u64| !replayed.catalogue.names(**file) && !replayed.catalogue.has_damage();
     Ok(Report {
         identity,

@@ -28,6 +28,7 @@ mod names;
 mod neighbours;
 mod recall;
 mod replay;
+mod rescue;
 mod scan;
 mod scrub;
 mod sharing;

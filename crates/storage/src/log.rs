@@ -19,7 +19,7 @@ use crate::ledger::{Segment, SharedLedger, Waiting};
 use crate::names::{Directory, Name};
 
 /// A flush takes no further batch once it has this much.
-const FULL_FLUSH_BYTES: usize = 4 << 20;
+pub(crate) const FULL_FLUSH_BYTES: usize = 4 << 20;
 /// The keeper looks at the log at least this often for each segment.
 const TENDINGS_PER_SEGMENT: u64 = 4;
 /// After a flush this large the log is busy, and the next waits for the rest of this period. A flush costs the disk two or three

@@ -23,8 +23,14 @@ pub(crate) struct Replayed {
     pub tail: Tail,
 }
 
-pub(crate) fn replay(directory: &Directory, listing: &Listing, into: &mut dyn Replay) -> Result<Replayed> {
-    let Ending { mut catalogue, tail, outdated } = find_ending(directory, listing, SegmentNumber::MAX)?;
+/// `last` is the whole log's [`scan::last_catalogue`].
+pub(crate) fn replay(
+    directory: &Directory,
+    listing: &Listing,
+    last: (Option<Catalogue>, Tail),
+    into: &mut dyn Replay,
+) -> Result<Replayed> {
+    let Ending { mut catalogue, tail, outdated } = find_ending(directory, listing, SegmentNumber::MAX, last)?;
     if catalogue.doubt.is_some() {
         into.end_is_unknown();
     }
@@ -122,13 +128,18 @@ struct Ending {
 ///
 /// If an earlier start could not read the log's end, it began a new log behind it. The earlier log is then tried again,
 /// since read errors pass, and it still speaks for each group that has had no new base since.
-fn find_ending(directory: &Directory, listing: &Listing, end: SegmentNumber) -> Result<Ending> {
-    let (found, tail) = scan::last_catalogue(directory, listing, end)?;
+fn find_ending(
+    directory: &Directory,
+    listing: &Listing,
+    end: SegmentNumber,
+    (found, tail): (Option<Catalogue>, Tail),
+) -> Result<Ending> {
     let mut catalogue = found.unwrap_or_default();
     catalogue.bases.append(&mut catalogue.aside);
     let mut outdated = BTreeSet::new();
     if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
-        let earlier = find_ending(directory, listing, before)?;
+        let earlier =
+            find_ending(directory, listing, before, scan::last_catalogue(directory, listing, before)?)?;
         let is_inherited = |group: &GroupId| !renewed.contains(group);
         catalogue.bases.retain(|group, _| !is_inherited(group));
         catalogue.bases.extend(earlier.catalogue.bases.into_iter().filter(|(group, _)| is_inherited(group)));

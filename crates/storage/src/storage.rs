@@ -15,10 +15,11 @@ use crate::identity::Identity;
 use crate::keeper::Keeper;
 use crate::ledger::{Ledger, Meter, Segment};
 use crate::log::{Head, Log};
-use crate::names::{Listing, Name};
+use crate::names::{Listing, Name, SegmentNumber};
 use crate::recall::Recall;
 use crate::replay::{Replayed, replay};
-use crate::scan::Tail;
+use crate::rescue::rescue;
+use crate::scan::{Tail, last_catalogue};
 use crate::scrub::Scrubber;
 
 /// After any error from any part, drop it all: only a new [`Storage::open`] knows what is on the disk.
@@ -40,9 +41,16 @@ impl Storage {
         into: &mut dyn Replay,
     ) -> Result<Storage> {
         let directory = identity.directory(Arc::new(disk));
-        let listing = Listing::read(&*directory.disk)?;
+        let mut listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
-        let Replayed { catalogue, holes, tail } = replay(&directory, &listing, into)?;
+        let mut last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
+        if let (Some(catalogue), Tail::At(end)) = &last
+            && rescue(&directory, &listing, catalogue, *end)?
+        {
+            listing = Listing::read(&*directory.disk)?;
+            last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
+        }
+        let Replayed { catalogue, holes, tail } = replay(&directory, &listing, last, into)?;
         for (file, offset) in &holes {
             tracing::warn!(file, offset, "part of the log is unreadable");
         }

@@ -828,3 +828,43 @@ fn without_a_majority_a_difference_is_reported_and_nothing_is_given_up() {
     assert!(scene.replica(0).comparisons.is_disputed);
     assert_eq!(scene.outvoted(), [0, 0, 0]);
 }
+
+/// The commit is intact on both disks that acknowledged it. The bad bit is in the catalogue of its frame, which no mark follows.
+#[test]
+fn intact_entries_of_a_damaged_last_frame_are_kept() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.kill(Peer::Node(2), Death::Killed);
+    scene.world.run_for(SECOND);
+    // Both disks are copied as soon as they have flushed the commit. Nothing later reaches them.
+    let last = scene.commits.len();
+    scene.commits.push(0);
+    (0..2).for_each(|node| scene.world.drive(node).latency = 20 * MILLI);
+    let job = scene.world.spawn(scene.peer, async move |program| {
+        let body = async |attempt: &mut Try<Program>| {
+            attempt.write(place(last, 0), &label(last))?;
+            attempt.add(COUNTER, 1)
+        };
+        run(&program, Mode::Writing, body).await
+    });
+    let mut copies = [None, None];
+    while !job.is_done() {
+        scene.world.run_for(MILLI);
+        for node in (0..2).filter(|&node| !scene.find(node, "log", last).is_empty()) {
+            copies[node as usize].get_or_insert_with(|| scene.world.disk(node).copy());
+        }
+    }
+    assert_eq!(scene.world.finish(job), Ok(()));
+    lose_all_power(&mut scene.world);
+    for (node, copy) in (0..).zip(copies) {
+        scene.world.drive(node).disk = copy.unwrap();
+        let (name, at) = scene.find(node, "log", last).remove(0);
+        scene.world.disk(node).tamper(&name, |bytes| {
+            let catalogue = bytes[..at].windows(4).rposition(|tag| tag == b"CTLG").unwrap();
+            bytes[catalogue + 30] ^= 1;
+        });
+        assert!(scene.is_sound(node), "node {node}: the damage was to look like a torn write");
+    }
+    scene.restart_all();
+    scene.assert_all_served();
+}

@@ -80,6 +80,54 @@ fn a_bad_bit_anywhere_in_the_log_costs_at_most_one_entry_and_it_is_known_which()
     assert!(costly > 200, "only {costly} flips hit an entry");
 }
 
+/// It was flushed, and no mark follows it. Its entries are 40 to 43 of one group, and one of a new term in another.
+#[test]
+fn a_bad_bit_in_the_last_frame_costs_no_entry_before_it_and_none_of_another_group() {
+    let (original, _) = logged();
+    let (mut storage, _) = open(&original);
+    let others = [GroupId::Home(1), GroupId::Home(2)];
+    let base = |group| Record::Base { group, file: None, at: entry(3, 50).at, members: Members::default() };
+    let record = |group, term, index| Record::Entry { group, entry: entry(term, index) };
+    storage.log.append(1, others.map(base).into());
+    storage.run(Default::default()).unwrap();
+    let own: Vec<Record> = (40..44).map(|index| record(GROUP, 3, index)).collect();
+    // The entry of term 4 may follow one that has replaced entry 50.
+    let rest = [record(others[0], 3, 51), record(others[1], 4, 50), record(others[1], 4, 51)];
+    storage.log.append(2, [&own[..], &rest].concat());
+    storage.run(Default::default()).unwrap();
+    let earlier = open(&original.copy()).1.contents[&GROUP].records.len() - own.len();
+
+    let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).position(|it| it == part);
+    let (name, bytes) =
+        all_files(&original).into_iter().find(|(_, it)| find(it, b"<3/40>").is_some()).unwrap();
+    let place = |term, index| find(&bytes, &entry(term, index).data).unwrap();
+    let header = bytes[..place(3, 40)].windows(4).rposition(|tag| tag == b"RECS").unwrap();
+    let flips = [(header + 5, 4), (header + 60, 4), (place(3, 40), 0), (place(3, 42), 2), (place(4, 50), 4)];
+    for (at, kept) in flips {
+        for changes in 0.. {
+            let disk = original.copy();
+            disk.tamper(&name, |bytes| bytes[at] ^= 1);
+            // The first start is killed at some point.
+            disk.fail_after(changes);
+            let has_started =
+                Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default()).is_ok();
+            if has_started {
+                disk.crash()
+            } else {
+                disk.mend()
+            }
+            let (_, found) = open(&disk);
+            assert!(found.damaged.is_empty() && !found.end_is_unknown);
+            assert_eq!(found.contents[&GROUP].records[earlier..], own[..kept], "at {at}");
+            assert_eq!(found.contents[&others[0]].records[1..], rest[..1]);
+            assert_eq!(found.contents[&others[1]].records[1..], []);
+            if has_started {
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn read_errors_are_never_the_end_and_destroy_nothing() {
     let original = MemoryDisk::new(0);
