@@ -65,6 +65,19 @@ Left as they are: a forced root still opens a half-restored cluster if no node t
 
 The bounds of ended epochs still add up. [We measured them](outcomes-in-doubt.md#what-cannot-be-had), and found no bounded form that keeps the promise.
 
+### A third reading of outcomes and copies
+The tests are in `crates/sim/tests/suite/copies.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A copy of a program asked `hf_outcome` about its own try, which had failed or was still open, and was told of the other copy's commit.** | Answers were put right only after `HF_UNKNOWN`, and the copies in the tests asked only then. | The coordinator keeps a bit for each try that failed, and looks at those that are under way. The question goes to the lane that had the epoch. |
+| Two copies went on sharing an epoch if the original had made a connection since the snapshot, for as long as lay between the two. The copy's beats looked like late ones. | In the simulator's beats, only a copy ever changed its name. | A beat also says what time its sender knew. No one process knows a later time at an earlier beat. |
+
+For the first we weighed a list of the last few thousand failures, which would be wrong again for a program that asks late, and noting only the ids that the program has taken, which misses one that takes its id after the commit has failed.
+For the second, the root could keep every interval, but would lose them with its leader. Copies in a cluster where nobody has taken a stamp since that connection are found out at the first stamp.
+
+Left as it is: both copies' tries have one id, so a copy that reads the other's id from the space, and has a failed try of its own under it, is told of its own.
+
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.
 

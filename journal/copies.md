@@ -49,6 +49,8 @@ A restore may be copied too, and its right is its epoch. Only the speed of the f
 **The cost** for each commit is one hash of its operations, up to five bytes in each message that names the try, and an entry in a map at its witness. We tried to measure it with `rewrite` at 4,000 sections/s on three nodes, on a machine
 at a load average of 60. In three runs of 8 s each, the nodes took 5.0 to 5.1 s of CPU before and 4.9 to 6.8 s after, and the median latency ran from 7 to 68 ms. That settles nothing; it needs a quiet machine.
 
+[A later reading](bugs-review-2.md#a-third-reading-of-outcomes-and-copies) found two gaps in this: intervals that need not overlap for a long time, and a copy that asks about a try that it knows to have failed.
+
 ## Why it was missed
 "A random number is unique" was an assumption that no page stated, and the simulator built it in: a compute node's name was its index. A thread there is a future, which cannot be cloned, so
 a program that is to be copied now has mirrors from its start. They get the same inputs and are not heard, and a snapshot takes one away (`--copies`). 10,000 seeds passed. With a bug planted, of 500 seeds:

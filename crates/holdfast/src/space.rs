@@ -127,7 +127,7 @@ impl Space {
         if self.0.is_inherited() {
             return Err(self.describe(FORKED));
         }
-        let owner = self.0.lanes().find(|lane| lane.shared.is_in_doubt(id));
+        let owner = self.0.lanes().find(|lane| lane.shared.has_had_epoch(id.epoch));
         let mut port = owner.map_or_else(|| self.0.port(), LanePort::new);
         match compute::outcome(&mut port, id).await.map_err(|failure| self.describe(failure))? {
             Outcome::Committed => Ok(true),

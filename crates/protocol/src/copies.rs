@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::ids::TryId;
 use crate::message::Outcome;
 use crate::planted::{Bug, planted};
-use crate::time::Now;
+use crate::time::{Now, Time};
 
 const PROCESS_BITS: u32 = 20;
 
@@ -33,17 +33,27 @@ pub fn process_of(name: u64) -> u64 {
 /// A compute node's claim that, from beat `since` to beat `until`, its newest connection was the one with this name.
 ///
 /// A copy cannot speak without a connection of its own, so its claims soon contradict the other's. One process's claims never
-/// do, however late they come.
+/// do, however late they come. A copy from an old snapshot may claim only beats from before the other's present name. It gives
+/// itself away by knowing a later time at an earlier beat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voice {
     pub name: u64,
     pub since: u64,
     pub until: u64,
+    /// The latest time that it knew when it got the name.
+    pub named_at: Time,
+    /// The latest time that it knew at beat `until`.
+    pub reached: Time,
 }
 
 impl Voice {
     pub fn contradicts(&self, other: &Voice) -> bool {
-        self.name != other.name && self.since <= other.until && other.since <= self.until
+        let overlaps = self.since <= other.until && other.since <= self.until;
+        (overlaps && self.name != other.name) || self.knows_too_much(other) || other.knows_too_much(self)
+    }
+
+    fn knows_too_much(&self, later: &Voice) -> bool {
+        self.until < later.since && self.reached > later.named_at
     }
 }
 

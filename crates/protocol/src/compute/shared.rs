@@ -21,6 +21,8 @@ pub struct Shared {
     slots: Box<[AtomicU32]>,
     /// The live epoch, or 0 between epochs.
     epoch: AtomicU64,
+    /// All that it has had.
+    epochs: Mutex<BTreeSet<Epoch>>,
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
     latest: AtomicU64,
     tries: AtomicU64,
@@ -29,8 +31,6 @@ pub struct Shared {
     shut_out: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
-    /// The tries that ended as unknown, until the program has learnt their outcomes.
-    doubts: Mutex<BTreeSet<TryId>>,
     pub(super) cache: Arc<Cache>,
     pub(super) tally: Tally,
 }
@@ -89,12 +89,12 @@ impl Shared {
             chart: RwLock::new(Arc::new(Chart::new(0, view))),
             slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
             epoch: AtomicU64::new(0),
+            epochs: Mutex::default(),
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
             crowded: AtomicBool::new(false),
             shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
-            doubts: Mutex::default(),
             cache,
             tally: Tally::default(),
         }
@@ -119,22 +119,14 @@ impl Shared {
         self.shut_out.store(shut_out, Relaxed);
     }
 
-    /// If so, ask about the try through this coordinator, which then lets the witness forget it.
-    pub fn is_in_doubt(&self, id: TryId) -> bool {
-        self.doubts().contains(&id)
+    /// If so, ask about the epoch's tries through this coordinator. It tells them from a [copy](crate::copies)'s, and lets the
+    /// witness forget one that was in doubt.
+    pub fn has_had_epoch(&self, epoch: Epoch) -> bool {
+        self.epochs().contains(&epoch)
     }
 
-    pub(super) fn add_doubt(&self, id: TryId) {
-        self.doubts().insert(id);
-    }
-
-    /// Returns whether there was one.
-    pub(super) fn remove_doubt(&self, id: TryId) -> bool {
-        self.doubts().remove(&id)
-    }
-
-    fn doubts(&self) -> MutexGuard<'_, BTreeSet<TryId>> {
-        self.doubts.lock().unwrap_or_else(PoisonError::into_inner)
+    fn epochs(&self) -> MutexGuard<'_, BTreeSet<Epoch>> {
+        self.epochs.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {
@@ -150,6 +142,7 @@ impl Shared {
     }
 
     pub(super) fn begin_epoch(&self, epoch: Epoch, view: &View) {
+        self.epochs().insert(epoch);
         *self.chart.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(Chart::new(epoch, view));
         self.copy_slots(view);
         self.epoch.store(epoch, Release);

@@ -3,6 +3,7 @@
 //! As a witness it keeps one bit for each try, for programs that ask, until some time after the try's coordinator has
 //! acknowledged it. As a participant it keeps each commit's time, for the other participants, until none of them can need it.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -66,12 +67,29 @@ impl Ledger {
         self.closed.retain(|&serial| !self.forgotten.contains(serial));
     }
 
-    /// Whether its day is over, and it knows of no try that may be in doubt.
-    fn is_spent(&self) -> bool {
-        self.steps_since_end > STEPS_TO_FORGET
-            && self.committed.is_empty()
-            && self.closed.is_empty()
-            && self.forgotten.gaps().is_empty()
+    fn outcome(&self, serial: u64) -> Option<Outcome> {
+        if self.forgotten.contains(serial) {
+            Some(Outcome::Forgotten)
+        } else if self.has_committed(serial) {
+            Some(Outcome::Committed)
+        } else {
+            self.closed.contains(&serial).then_some(Outcome::Aborted)
+        }
+    }
+
+    /// Whether it knows of a try that may be in doubt. If not once its day is over, it is spent.
+    fn has_doubts(&self) -> bool {
+        !(self.committed.is_empty() && self.closed.is_empty() && self.forgotten.gaps().is_empty())
+    }
+
+    fn pack(&self) -> Box<[u8]> {
+        let mut packed = Vec::new();
+        encode(self, &mut packed);
+        packed[..].into()
+    }
+
+    fn unpack(packed: &[u8]) -> Ledger {
+        decode(packed).expect("it was encoded here").0
     }
 }
 
@@ -111,27 +129,31 @@ impl Bounds {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
+    /// Those whose day is over, but which have tries in doubt. A crash leaves one for good, so they are kept encoded.
+    dormant: BTreeMap<Epoch, Box<[u8]>>,
     spent: Bounds,
 }
 
 impl Ledgers {
     /// None: the try has neither committed nor been closed.
     pub fn outcome(&self, epoch: Epoch, serial: u64) -> Option<Outcome> {
-        let Some(ledger) = self.by_epoch.get(&epoch) else {
-            return (serial < self.spent.get(epoch)).then_some(Outcome::Forgotten);
-        };
-        if ledger.forgotten.contains(serial) {
-            Some(Outcome::Forgotten)
-        } else if ledger.has_committed(serial) {
-            Some(Outcome::Committed)
-        } else {
-            ledger.closed.contains(&serial).then_some(Outcome::Aborted)
+        match self.find(epoch) {
+            Some(ledger) => ledger.outcome(serial),
+            None => (serial < self.spent.get(epoch)).then_some(Outcome::Forgotten),
         }
     }
 
-    /// A spent one is opened again as it was, or it would deny the epoch's forgotten commits.
+    fn find(&self, epoch: Epoch) -> Option<Cow<'_, Ledger>> {
+        let dormant = || self.dormant.get(&epoch).map(|packed| Cow::Owned(Ledger::unpack(packed)));
+        self.by_epoch.get(&epoch).map(Cow::Borrowed).or_else(dormant)
+    }
+
+    /// A dormant or spent one is opened again as it was, or it would deny the epoch's commits.
     fn ledger(&mut self, epoch: Epoch) -> &mut Ledger {
         self.by_epoch.entry(epoch).or_insert_with(|| {
+            if let Some(packed) = self.dormant.remove(&epoch) {
+                return Ledger::unpack(&packed);
+            }
             let forgotten = Serials::below(self.spent.get(epoch));
             Ledger { acknowledged: forgotten.clone(), forgotten, ..Ledger::default() }
         })
@@ -149,7 +171,7 @@ impl Ledgers {
     }
 
     pub fn tag(&self, epoch: Epoch, serial: u64) -> Option<u32> {
-        self.by_epoch.get(&epoch)?.tags.get(&serial).copied()
+        self.find(epoch)?.tags.get(&serial).copied()
     }
 
     pub fn close(&mut self, epoch: Epoch, serial: u64) {
@@ -179,10 +201,15 @@ impl Ledgers {
             if ledger.steps_since_end == STEPS_TO_FORGET + 1 {
                 ledger.forget(&ledger.acknowledged.clone());
             }
-            if ledger.is_spent() {
+            if ledger.steps_since_end <= STEPS_TO_FORGET {
+                return true;
+            }
+            if ledger.has_doubts() {
+                self.dormant.insert(epoch, ledger.pack());
+            } else {
                 self.spent.set(epoch, ledger.forgotten.bound());
             }
-            !ledger.is_spent()
+            false
         });
     }
 }
@@ -285,13 +312,13 @@ mod tests {
             [4, committed, closed, unseen, count - 1, count].map(|serial| ledgers.outcome(1, serial));
         let [yes, no, forgotten] = [Outcome::Committed, Outcome::Aborted, Outcome::Forgotten].map(Some);
         assert_eq!(outcomes, [forgotten, yes, no, None, forgotten, yes]);
-        assert_eq!(ledgers.by_epoch[&1].committed.len(), 2);
+        assert_eq!(ledgers.find(1).unwrap().committed.len(), 2);
 
         ledgers.acknowledge(&Acks { epoch: 1, ended: (0..=count).collect(), expired: Serials::default() });
         ledgers.age(&[], 2);
         assert_eq!(ledgers.outcome(1, committed), yes);
         (0..STEPS_OF_GRACE).for_each(|_| ledgers.age(&[], 2));
-        assert!(ledgers.by_epoch.is_empty());
+        assert!(ledgers.by_epoch.is_empty() && ledgers.dormant.is_empty());
         assert_eq!(ledgers.outcome(1, committed), forgotten);
     }
 
@@ -304,12 +331,30 @@ mod tests {
             ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: Serials::default() });
         }
         pass_a_day(&mut ledgers, next_epoch);
-        assert_eq!(ledgers.by_epoch.len(), 1);
+        assert_eq!(ledgers.by_epoch.len() + ledgers.dormant.len(), 1);
         let mut bytes = Vec::new();
         encode(&ledgers, &mut bytes);
         assert!(bytes.len() < 3 * next_epoch as usize);
         assert_eq!(ledgers.outcome(1, 0), Some(Outcome::Committed));
         assert_eq!(ledgers.outcome(2, 0), Some(Outcome::Forgotten));
+    }
+
+    #[test]
+    fn a_crashed_epoch_is_packed_after_its_day_and_answers_as_before() {
+        let mut ledgers = Ledgers::default();
+        (0..5).for_each(|serial| ledgers.commit(1, serial));
+        ledgers.keep_tag(TryKey { epoch: 1, order: 5, tag: u32::MAX }, 4);
+        ledgers.acknowledge(&Acks { epoch: 1, ended: (0..4).collect(), expired: Serials::default() });
+        pass_a_day(&mut ledgers, 2);
+        assert!(ledgers.by_epoch.is_empty() && ledgers.dormant[&1].len() < 32);
+        let answers = |ledgers: &Ledgers| ([3, 4, 5].map(|it| ledgers.outcome(1, it)), ledgers.tag(1, 4));
+        let [yes, no, forgotten] = [Outcome::Committed, Outcome::Aborted, Outcome::Forgotten].map(Some);
+        assert_eq!(answers(&ledgers), ([forgotten, yes, None], Some(u32::MAX)));
+        ledgers.close(1, 5);
+        assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(u32::MAX)));
+        ledgers.age(&[], 2);
+        assert!(ledgers.by_epoch.is_empty());
+        assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(u32::MAX)));
     }
 
     #[test]

@@ -80,6 +80,13 @@ impl World {
         peer
     }
 
+    /// The program makes a new connection, as it does when a node restarts.
+    pub fn rename(&mut self, peer: Peer, name: u64) {
+        let Peer::Compute(number) = peer else { panic!("only programs are given names") };
+        let compute = self.computes[number as usize].1.as_mut().expect("it is running");
+        compute.coordinator.set_newest_name(name);
+    }
+
     pub fn epoch_of(&self, peer: Peer) -> Option<Epoch> {
         let Peer::Compute(number) = peer else { return None };
         self.computes[number as usize].1.as_ref()?.program.epoch()

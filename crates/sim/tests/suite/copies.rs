@@ -151,6 +151,53 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
     }
 }
 
+/// A program may well ask after any commit that did not return success, or to settle a try that is open.
+#[test]
+fn a_copy_that_asks_about_its_own_lost_try_is_not_told_of_the_others_commit() {
+    #[derive(Clone, Copy, Debug)]
+    enum Then {
+        Commits,
+        Drops,
+        LeavesOpen,
+    }
+    for later in [30 * MILLI, 10 * SECOND] {
+        for then in [Then::Commits, Then::Drops, Then::LeavesOpen] {
+            let (mut world, _, _) = stage();
+            let (told, is_ready) = (Rc::new(RefCell::new(None)), Rc::new(RefCell::new(false)));
+            let (its_told, its_readiness) = (told.clone(), is_ready.clone());
+            let original = world.attach_copyable(1, 1, async move |program, _| {
+                load::join(&program).await;
+                let mut attempt = program.begin(Mode::Writing);
+                let id = attempt.id();
+                its_readiness.replace(true);
+                program.sleep(5 * MILLI).await;
+                if program.copy() == 0 {
+                    put(&mut attempt, words_of(0)[0], 1);
+                    return attempt.commit().await.unwrap();
+                }
+                // By now it has heard of the fence, if there was one.
+                program.sleep(if later > SECOND { SECOND } else { 0 }).await;
+                let _ = attempt.write(words_of(program.copy())[0], &[1]);
+                match then {
+                    Then::Commits => assert!(attempt.commit().await.is_err()),
+                    Then::Drops => drop(attempt),
+                    Then::LeavesOpen => {}
+                }
+                its_told.replace(load::outcome(&program, id).await);
+            });
+            assert!(world.run_until(SECOND, |_| *is_ready.borrow()));
+            let snapshot = world.take_snapshot(original);
+            world.run_for(30 * MILLI);
+            world.kill(original, Death::PowerLoss);
+            world.run_for(later);
+            let copy = number(world.resume_copy(snapshot, MILLI));
+            assert!(world.run_until(20 * SECOND, |_| told.borrow().is_some()));
+            assert_eq!([read_words(&mut world, 0), read_words(&mut world, copy)], [[1, 0], [0, 0]]);
+            assert_eq!(*told.borrow(), Some(Outcome::Aborted), "{then:?}, {later}");
+        }
+    }
+}
+
 fn assert_apart(world: &mut World, copies: &[Peer]) {
     world.run_for(SECOND);
     let mut epochs: Vec<_> =
@@ -181,6 +228,44 @@ pub fn copies_of_a_live_program_soon_have_epochs_of_their_own() {
         let copy = world.resume_copy(snapshot, MILLI);
         assert_apart(&mut world, &[original, copy]);
     }
+}
+
+/// The copy's beats then have numbers that the original used under an earlier name, as late ones would.
+#[test]
+fn a_copy_is_found_out_though_the_original_has_made_a_connection_since_the_snapshot() {
+    for mut world in with_and_without_cells() {
+        let original = world.attach_copyable(1, 0, async |_, _| {});
+        world.run_for(SECOND);
+        let snapshot = world.take_snapshot(original);
+        world.run_for(60 * SECOND);
+        world.rename(original, 1 << 40);
+        world.run_for(SECOND);
+        write(&mut world, original, X, 1);
+        let copy = world.resume_copy(snapshot, MILLI);
+        assert_apart(&mut world, &[original, copy]);
+    }
+}
+
+#[test]
+fn late_beats_under_an_earlier_name_fence_nobody() {
+    let (mut world, _, _) = stage();
+    let program = world.attach();
+    write(&mut world, program, X, 1);
+    let epoch = world.epoch_of(program);
+    let is_beat = move |letter: &Letter| {
+        letter.from == program && matches!(letter.message, Message::ToRoot(RootRequest::Beat(_)))
+    };
+    let mut beats = Vec::new();
+    for name in 1..=3 {
+        beats.extend(world.run_until_sent(SECOND, is_beat));
+        world.rename(program, name << 40);
+        write(&mut world, program, X, name);
+        world.run_for(SECOND);
+    }
+    assert_eq!(beats.len(), 3);
+    beats.iter().for_each(|beat| world.deliver(beat));
+    world.run_for(SECOND);
+    assert_eq!(world.epoch_of(program), epoch);
 }
 
 #[test]

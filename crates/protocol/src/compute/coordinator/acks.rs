@@ -106,10 +106,15 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// The try has ended, and never commits.
+    pub(super) fn acknowledge_loss(&mut self, id: TryId) {
+        self.losses.insert(id, self.awake);
+        self.acknowledge(id);
+    }
+
     /// The program has asked about this try and is being answered, or can never ask.
     pub(super) fn end_doubt(&mut self, id: TryId) {
-        self.commits.doubted.remove(&id);
-        if self.shared.remove_doubt(id) {
+        if self.commits.doubted.remove(&id).is_some() {
             self.acknowledge(id);
             self.flush_acks();
         }
@@ -133,6 +138,7 @@ impl<T> Coordinator<T> {
         self.witnesses.marked_at = self.awake;
         let mut due = Vec::new();
         let root_heard_at = self.witnesses.root_heard_at;
+        self.losses.expire(self.membership.epoch, root_heard_at, self.awake);
         self.witnesses.accounts.retain(|&(epoch, witness), account| {
             let is_live = self.membership.epoch == Some(epoch);
             let is_recent = account.mark(self.awake, if is_live { root_heard_at } else { self.awake });

@@ -320,6 +320,26 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// What a witness's answer about an id means here. If this process has a try with that id, the program asks about that
+    /// one, and not about a [copy](crate::copies)'s.
+    pub(super) fn outcome_here(&self, id: TryId, answer: Outcome, tag: Option<u32>) -> Outcome {
+        if answer != Outcome::Committed || !self.shared.has_had_epoch(id.epoch) {
+            return answer;
+        }
+        let Commits { unstamped, unrouted, oversize, sent, doubted, .. } = &self.commits;
+        if self.losses.contains(id) {
+            return Outcome::Aborted;
+        }
+        let under_way = || sent.iter().find(|(_, sent)| sent.id == id).map(|(key, _)| key.tag);
+        if let Some(own) = doubted.get(&id).copied().or_else(under_way) {
+            return own_outcome(answer, tag, own);
+        }
+        // The witness refuses a second try under the id.
+        let mut unsent = unstamped.iter().chain(unrouted).chain(oversize);
+        let is_unsent = self.tries.has_id(id) || unsent.any(|unsent| unsent.commit.id == id);
+        if is_unsent { Outcome::Aborted } else { answer }
+    }
+
     fn decide(&mut self, key: TryKey, decision: Decision, result: Result<Done, Failure>) {
         let Some(sent) = self.commits.sent.get_mut(&key) else { return };
         for ballot in std::mem::take(&mut sent.ballots) {
@@ -344,9 +364,10 @@ impl<T> Coordinator<T> {
     }
 
     fn end_commit(&mut self, ticket: T, caller: Caller, id: TryId, result: Result<Done, Failure>) {
-        if self.commits.doubted.contains_key(&id) && !planted(Bug::DoubtAcknowledged) {
-            self.shared.add_doubt(id);
-        } else {
+        if result.as_ref().is_err_and(|&failure| failure != Failure::Unknown) {
+            self.losses.insert(id, self.awake);
+        }
+        if !self.commits.doubted.contains_key(&id) || planted(Bug::DoubtAcknowledged) {
             self.acknowledge(id);
         }
         if self.commits.sent.len() < LIGHT_LOAD {

@@ -79,6 +79,7 @@ impl<T> Coordinator<T> {
         if voice.name != name {
             voice.name = name;
             voice.since = voice.until + 1;
+            voice.named_at = self.shared.latest();
             if self.membership.epoch.is_some() {
                 self.beat_now();
             }
@@ -113,6 +114,7 @@ impl<T> Coordinator<T> {
         }
         self.membership.next_beat = self.now + BEAT_INTERVAL;
         self.membership.voice.until += 1;
+        self.membership.voice.reached = self.shared.latest();
         let view_version = self.view.version;
         let request = match self.membership.epoch {
             Some(epoch) => {

@@ -8,6 +8,7 @@ mod acks;
 mod admission;
 mod commits;
 mod limit;
+mod losses;
 mod membership;
 mod notices;
 mod open_tries;
@@ -28,6 +29,7 @@ use rustc_hash::FxBuildHasher;
 use self::acks::Witnesses;
 use self::admission::Admission;
 use self::commits::Commits;
+use self::losses::Losses;
 use self::membership::Membership;
 use self::notices::Notices;
 use self::open_tries::OpenTries;
@@ -107,6 +109,7 @@ pub struct Coordinator<T> {
     uplink: Option<Uplink>,
     tries: OpenTries,
     witnesses: Witnesses,
+    losses: Losses,
     admission: Admission<T>,
     patience: Patience,
     questions: Questions<T>,
@@ -137,6 +140,7 @@ impl<T> Coordinator<T> {
             routes: Routes::new(view.homes.len()),
             tries: OpenTries::default(),
             witnesses: Witnesses::default(),
+            losses: Losses::default(),
             admission: Admission::new(config.tries_in_flight),
             patience: Patience::default(),
             questions: Questions::default(),

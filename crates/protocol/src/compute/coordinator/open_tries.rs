@@ -53,6 +53,11 @@ impl OpenTries {
         self.open.get_mut(&number)
     }
 
+    /// Whether a try that has not begun to commit has this id.
+    pub fn has_id(&self, id: TryId) -> bool {
+        self.open.values().any(|open| open.id == Some(id))
+    }
+
     pub fn reads_at(&mut self, number: TryNo, stamp: Time) {
         if let Some(open) = self.open.get_mut(&number) {
             open.reads_at = Some(stamp);
@@ -81,7 +86,7 @@ impl<T> Coordinator<T> {
     pub(super) fn name(&mut self, caller: Caller, id: TryId) {
         match self.open(caller) {
             Some(open) => open.id = Some(id),
-            None => self.acknowledge(id),
+            None => self.acknowledge_loss(id),
         }
     }
 
@@ -89,7 +94,7 @@ impl<T> Coordinator<T> {
         if self.tries.open.get(&number).is_some_and(|open| !open.committing) {
             self.stand_aside(number);
             if let Some(id) = self.tries.open.remove(&number).and_then(|open| open.id) {
-                self.acknowledge(id);
+                self.acknowledge_loss(id);
             }
         }
     }
@@ -119,7 +124,7 @@ impl<T> Coordinator<T> {
         let numbers: Vec<TryNo> = self.tries.open.keys().copied().collect();
         numbers.into_iter().for_each(|number| self.stand_aside(number));
         let ids: Vec<TryId> = self.tries.open.values().filter_map(|open| open.id).collect();
-        ids.into_iter().for_each(|id| self.acknowledge(id));
+        ids.into_iter().for_each(|id| self.acknowledge_loss(id));
         self.tries = OpenTries { horizon: self.tries.horizon, ..OpenTries::default() };
     }
 

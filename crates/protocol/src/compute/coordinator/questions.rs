@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 
 use super::Coordinator;
 use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
-use crate::copies::own_outcome;
 use crate::ids::{GroupId, HomeId};
 use crate::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
 use crate::time::Now;
@@ -81,6 +80,17 @@ impl<T> Coordinator<T> {
             self.beat_now();
         }
         let place = request % MAX_QUESTIONS as u64;
+        let mut learnt = None;
+        if let HomeReply::Outcome(_, outcome, tag) = &mut answer
+            && let Some(round) = self.questions.get(&(request - place))
+            && let Some(&Question { query: Query::Outcome(id), .. }) =
+                round.sheet.questions.get(place as usize)
+        {
+            let told = *outcome;
+            *outcome = self.outcome_here(id, told, *tag);
+            // If a copy of the program has used the id, later answers must be put right as well.
+            learnt = Some(id).filter(|_| *outcome == told);
+        }
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
         if round.unanswered == round.sheet.questions.len() {
             round.sheet.warm();
@@ -97,13 +107,6 @@ impl<T> Coordinator<T> {
             let start = gathered.len();
             gathered.extend_from_slice(&std::mem::take(bytes));
             question.gathered = Some(start as u32..gathered.len() as u32);
-        }
-        let mut learnt = None;
-        if let (&Query::Outcome(id), HomeReply::Outcome(_, outcome, tag)) = (&question.query, &mut answer) {
-            let told = *outcome;
-            *outcome = self.commits.doubted.get(&id).map_or(told, |&own| own_outcome(told, *tag, own));
-            // If a copy of the program has used the id, later answers must be put right as well.
-            learnt = Some(id).filter(|_| *outcome == told);
         }
         question.answer = Some(answer);
         round.unanswered -= 1;
