@@ -44,3 +44,6 @@ We measured what stays for good at each replica of one witness, in a debug build
 
 So the bounds cost a witness under 5 bytes for each run of a program in the cluster: 2.4 MB a year at a run a minute, and 140 MB at a run a second. The runs that detach cleanly would need nothing, if the witness could learn which those
 are. That is not built, and would bound nothing, since crashes cost far more: 1.3 KB each in memory, mostly the empty places of two B-tree nodes. Ten crashes in mid-commit a day are 5 MB a year, but one a minute is 660 MB.
+
+So a ledger whose day is over is now kept encoded, and opened again only for a late acknowledgement or a closed id. With 100,000 epochs that crashed with one of five commits unacknowledged, that takes 98 bytes of memory each, and 28 in a checkpoint,
+which is encoded in 10 ms. A crash a minute is then 52 MB a year. Packing them in blocks like the bounds would save perhaps half again, but each one that is added would mean decoding and encoding its 255 neighbours. It is still not bounded, for the reason above.
