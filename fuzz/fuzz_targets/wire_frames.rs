@@ -31,6 +31,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         from: Peer::Node(0),
         mark,
         spare_for: None,
+        history: Default::default(),
+        process: Default::default(),
+        registered_at: None,
     };
     for body in whole.0 {
         if let Ok(theirs) = ours.read_other(&body) {
