@@ -39,6 +39,24 @@ The forced root that nobody heard of is still left as it is. Refusing a branch w
 between two histories. Having the old root disown it would undo a `force` that programs may have used. A test shows that no write is lost when it takes
 over, even if every home has moved to nodes that it never knew. `force` now names the node that may have obeyed, and says what to do with it.
 
+## Identity: a third reading
+The tests are in the same file, and in the node's `note.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **One old disk and one partition made a second root, where the root was sent on as it began to grow.** Its learners were cut off with the old nodes, and it was repaired onto nodes that none of those had heard of. | The wait for the notes was in the planner, and asked whether one replica was *wanted*. Here three were, and one voted. | The root's leader waits for the notes at the step that matters: the promotion of its second voter. |
+| **A lone root went on from an old disk, and gave out epochs again,** though the node that voted for it had a later view. That is outside the assumptions, and we got no wrong read from it. | Only homes compared the voters' views. | A root whose best log does not lead to every voter's view is `LOST`. `force` then goes on from what the nodes know. |
+| A damaged note counted as an empty one, so beside a lone root's old disk it would have allowed a second root. We staged only the loss of the note. | It was known. | The note has a copy. |
+
+The first is the sixth of its family, and three fixes before it had each added a case to the planner. But the planner only says what is wanted, and a wish can be changed while
+the members are anywhere on their way. The promotion is one place, and every way from one voter to two passes it. The planner's wait remains, though safety should no longer need it
+unless the root was forced on: our first try left such a root with one voter until its dead nodes were removed, so it now waits only for those that it hears.
+
+Not tried: giving a cluster of two nodes a root of two. Only a single node would then have a lone root, and most of these rules could go. The price is that
+with one replica of each home, the second node's absence would stop everything.
+
+For the note we weighed refusing to vote with a damaged one. A pair would then need `force` after a power loss and one bad block.
+
 ## Outcomes, copies and restores
 The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

@@ -1,4 +1,6 @@
 //! The file `note` in a node's directory: what it must remember of the cluster even if it holds no replica.
+//!
+//! It has a copy. A damaged note cannot be mended before the root has a leader, and that election may depend on it.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct NoteFile {
-    path: PathBuf,
+    /// Written in this order, so the first is never the older.
+    paths: [PathBuf; 2],
     /// What the disk is known to hold.
     written: Note,
     /// Set while the last attempt has failed.
@@ -21,20 +24,15 @@ pub struct NoteFile {
 }
 
 impl NoteFile {
-    /// A note that is damaged is like one that is lost: the node learns it again from the others.
+    /// A note of which both files are damaged is like one that is lost: the node learns it again from the others.
     pub fn recall(dir: &Path) -> (NoteFile, Note) {
-        let path = dir.join("note");
-        let note = match fs::read(&path).map(|bytes| parse(&bytes)) {
-            Ok(Some(note)) => note,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Note::default(),
-            _ => {
-                tracing::warn!(path = %path.display(), "damaged or unreadable, so this node will learn it again");
-                Note::default()
-            }
-        };
-        // The last process may have got no further than the rename.
-        let written = if flush_name(&path).is_ok() { note.clone() } else { Note::default() };
-        (NoteFile { path, written, retry_at: None }, note)
+        let paths = ["note", "note.copy"].map(|name| dir.join(name));
+        let [first, copy] = paths.each_ref().map(|path| read(path));
+        // The last process may have got no further than a rename.
+        let is_written = first == copy && flush_name(&paths[0]).is_ok();
+        let note = first.or(copy).unwrap_or_default();
+        let written = if is_written { note.clone() } else { Note::default() };
+        (NoteFile { paths, written, retry_at: None }, note)
     }
 
     pub fn is_behind(&self) -> bool {
@@ -51,7 +49,8 @@ impl NoteFile {
         if self.retry_at.is_some_and(|due| now < due) {
             return false;
         }
-        let (path, result) = (self.path.display(), write(&self.path, note));
+        let path = self.paths[0].display();
+        let result = self.paths.iter().try_for_each(|path| write(path, note));
         match (&result, self.is_behind()) {
             (Err(error), false) => tracing::warn!(%error, %path, "cannot write, and will keep trying"),
             (Ok(()), true) => tracing::info!(%path, "written at last"),
@@ -62,6 +61,17 @@ impl NoteFile {
             self.written.clone_from(note);
         }
         result.is_ok()
+    }
+}
+
+fn read(path: &Path) -> Option<Note> {
+    match fs::read(path).map(|bytes| parse(&bytes)) {
+        Ok(Some(note)) => Some(note),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        _ => {
+            tracing::warn!(path = %path.display(), "damaged or unreadable, and will be written again");
+            None
+        }
     }
 }
 
@@ -104,11 +114,23 @@ mod tests {
             assert!(file.follow(&note, Now::ZERO));
             assert_eq!(NoteFile::recall(dir.path()).1, note);
         }
-        let bytes = fs::read(&file.path).unwrap();
+        let bytes = fs::read(&file.paths[0]).unwrap();
         for at in 0..bytes.len() {
             let mut damaged = bytes.clone();
             damaged[at] ^= 1;
             assert_eq!((parse(&damaged), parse(&bytes[..at])), (None, None));
+        }
+    }
+
+    #[test]
+    fn a_note_outlasts_damage_to_each_of_its_files_in_turn() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(NoteFile::recall(dir.path()).0.follow(&note(&[3]), Now::ZERO));
+        for name in ["note", "note.copy", "note"] {
+            fs::write(dir.path().join(name), "rotten").unwrap();
+            let (mut file, recalled) = NoteFile::recall(dir.path());
+            assert_eq!(recalled, note(&[3]));
+            assert!(file.follow(&recalled, Now::ZERO));
         }
     }
 

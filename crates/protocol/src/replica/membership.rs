@@ -6,8 +6,8 @@
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
-use super::Replica;
 use super::codec::raft_id;
+use super::{Machine, Replica};
 use crate::context::Context;
 use crate::disk::{Entry, Members, Position};
 use crate::ids::NodeId;
@@ -64,6 +64,15 @@ impl Replica {
         self.is_in_step(node, cx) && self.peers.get(&node).is_some_and(|peer| peer.fit_since.is_some())
     }
 
+    /// A root's second voter is the first disk that could go on without its first, so the nodes must know of it by then.
+    fn may_promote(&self, learner: NodeId, cx: &Context) -> bool {
+        self.is_ready(learner, cx)
+            && match &self.machine {
+                Machine::Root(root) if self.members.voters.len() == 1 => root.may_promote(learner),
+                _ => true,
+            }
+    }
+
     /// From a leader: the members that could not take over from it.
     pub fn behind(&self, cx: &Context) -> Vec<NodeId> {
         let voters = self.members.voters.iter().filter(|&&node| node != cx.me() && !self.is_ready(node, cx));
@@ -80,7 +89,7 @@ impl Replica {
             wanted.iter().find(|node| !voters.contains(node) && !learners.contains(node))
         {
             learners.push(new);
-        } else if let Some(ready) = learners.iter().position(|&node| self.is_ready(node, cx)) {
+        } else if let Some(ready) = learners.iter().position(|&node| self.may_promote(node, cx)) {
             voters.push(learners.remove(ready));
         } else if learners.is_empty() {
             // A leader that is not wanted hands over first, and its successor removes it.

@@ -413,15 +413,23 @@ impl Replica {
         if self.recovery.campaign.is_none() {
             self.stand(highest_term + 1, &voters, cx);
         }
-        if electors.iter().all(|&node| self.has_vote_of(node)) {
-            // A home's candidate knows of every twin that a voter or its log knows of. The root's has them in its log.
-            let told = accounts.values().map(|account| account.view_version);
-            let newest_view = told.fold(self.latest_members().view_version, u64::max);
-            if self.group == GroupId::Root || newest_view <= cx.view.version {
+        if !electors.iter().all(|&node| self.has_vote_of(node)) {
+            return;
+        }
+        let told = electors.iter().map(|node| self.recovery.answers[node].account.view_version);
+        let newest_view = told.fold(self.latest_members().view_version.max(cx.view.version), u64::max);
+        if let Machine::Root(root) = &self.machine {
+            // Every view comes from committed entries, so one that this log does not lead to shows that all the disks are old.
+            let commands = self.log().after(self.applied()).filter(|entry| !entry.reconfigures);
+            self.recovery.is_lost = newest_view > root.version_after(commands.map(|entry| &entry.data[..]));
+            if !self.recovery.is_lost {
                 self.win(&voters, cx);
-            } else {
-                cx.awaiting_view = true;
             }
+        } else if newest_view <= cx.view.version {
+            // So it knows of every twin that a voter or its log knows of. The root's candidate has them in its log.
+            self.win(&voters, cx);
+        } else {
+            cx.awaiting_view = true;
         }
     }
 

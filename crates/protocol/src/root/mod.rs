@@ -149,6 +149,28 @@ impl Root {
         &self.state.view
     }
 
+    /// The version that the view would have at most, once these entries were applied.
+    pub fn version_after<'a>(&self, entries: impl Iterator<Item = &'a [u8]>) -> u64 {
+        let mut version = self.state.view.version;
+        for mut data in entries {
+            while !data.is_empty() {
+                let command: Command;
+                (command, data) = decode(data).expect("a logged entry is well formed");
+                match command {
+                    Command::Change(_) => version += 1,
+                    Command::Forced { .. } => return u64::MAX,
+                    Command::Ceiling(_) | Command::Silences(_) => {}
+                }
+            }
+        }
+        version
+    }
+
+    /// Whether this replica leads, and the nodes have noted enough for it to take `second` as its second voter.
+    pub fn may_promote(&self, second: NodeId) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.steward.is_noted_before(second, &self.state.view))
+    }
+
     /// Whether this replica leads, and does not hear from the node.
     pub fn misses(&self, node: NodeId, cx: &Context) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.steward.is_silent(node, cx))

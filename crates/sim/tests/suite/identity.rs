@@ -984,3 +984,73 @@ fn a_home_that_has_moved_is_reported_as_lost_when_every_copy_is_gone() {
         }
     }
 }
+
+fn has_two_roots(world: &World) -> bool {
+    let replicas = world.replicas().remove(&GroupId::Root).unwrap();
+    replicas.iter().filter(|(_, it)| it.standing == Standing::Leading).count() > 1
+}
+
+fn crosses(letter: &Letter, side: &[NodeId]) -> bool {
+    let is_inside = |end: Peer| side.iter().any(|&node| end == Peer::Node(node));
+    is_inside(letter.from) != is_inside(letter.to)
+}
+
+/// The root is about to grow from node 0, when all the others are cut off. It is sent to two nodes that they never hear of.
+#[test]
+fn a_lone_root_that_was_sent_elsewhere_as_it_grew_is_not_revived_by_its_first_disk() {
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 2));
+    let old = world.drive(0).disk.copy();
+    resize(&mut world, 2, &[]);
+    assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().root.wanted.len() == 3));
+    world.intercept(|letter| crosses(letter, &[1, 2, 3]));
+    resize(&mut world, 2, &[]);
+    let is_sent_on = |world: &World| [4, 5].iter().all(|it| world.view().unwrap().root.wanted.contains(it));
+    assert!(world.run_until(700 * SECOND, is_sent_on), "{}", world.describe());
+    world.run_for(5 * SECOND);
+    let voters = |world: &World| world.replicas()[&GroupId::Root][0].1.members.voters.len();
+    if voters(&world) == 1 {
+        world.stop_intercepting();
+        assert!(world.run_until(20 * SECOND, |world| voters(world) == 3), "{}", world.describe());
+        await_whole(&mut world);
+    }
+
+    kill(&mut world, [0]);
+    give_disk(&mut world, 0, old);
+    world.intercept(|letter| crosses(letter, &[4, 5]));
+    world.start(0);
+    assert!(!world.run_until(5 * SECOND, has_two_roots), "there are two roots\n{}", world.describe());
+}
+
+/// The root is on node 0 alone, and node 1 has seen more of it than the disk that it comes back with.
+#[test]
+fn a_lone_root_does_not_go_back_to_a_disk_that_another_node_knows_to_be_old() {
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 2));
+    world.run_for(SECOND);
+    let old = world.drive(0).disk.copy();
+    (1..=3).for_each(|value| fresh_write(&mut world, Y, value));
+    world.run_for(SECOND);
+    let next_epoch = world.view().unwrap().next_epoch;
+    kill(&mut world, [0]);
+    give_disk(&mut world, 0, old);
+    world.start(0);
+    world.run_for(3 * SECOND);
+    assert!(world.view().is_none_or(|it| it.next_epoch >= next_epoch), "epochs will be given out twice");
+    assert_eq!(standing(&world, GroupId::Root, 0), Some(Standing::Lost), "{}", world.describe());
+
+    world.force(GroupId::Root);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), Ok(3));
+}
+
+#[test]
+fn a_forced_root_grows_without_the_nodes_that_it_has_lost() {
+    let (mut world, ..) = stage_with(Setup::new(8, 2, 3));
+    kill(&mut world, [2, 3, 4]);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    let has_grown = |world: &World| {
+        let replicas = world.replicas().remove(&GroupId::Root).unwrap();
+        replicas.iter().any(|(_, it)| generation(it.term) == 1 && it.members.voters.len() == 2)
+    };
+    assert!(world.run_until(5 * SECOND, has_grown), "{}", world.describe());
+}
