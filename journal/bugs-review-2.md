@@ -47,6 +47,7 @@ The tests are in the same file, and in the node's `note.rs`.
 | **One old disk and one partition made a second root, where the root was sent on as it began to grow.** Its learners were cut off with the old nodes, and it was repaired onto nodes that none of those had heard of. | The wait for the notes was in the planner, and asked whether one replica was *wanted*. Here three were, and one voted. | The root's leader waits for the notes at the step that matters: the promotion of its second voter. |
 | **A lone root went on from an old disk, and gave out epochs again,** though the node that voted for it had a later view. That is outside the assumptions, and we got no wrong read from it. | Only homes compared the voters' views. | A root whose best log does not lead to every voter's view is `LOST`. `force` then goes on from what the nodes know. |
 | A damaged note counted as an empty one, so beside a lone root's old disk it would have allowed a second root. We staged only the loss of the note. | It was known. | The note has a copy. |
+| `force` said "Done" once a home's survivor was elected, some 15 ms before the root had heard. A program that attached in between was refused for good. | It looks every 100 ms. `a_write_after_a_second_force_outlives_the_return_of_the_first_survivor` met it in two runs of five, on a busy machine. | It waits until the root shows the order as carried out, or the home serves. |
 
 The first is the sixth of its family, and three fixes before it had each added a case to the planner. But the planner only says what is wanted, and a wish can be changed while
 the members are anywhere on their way. The promotion is one place, and every way from one voter to two passes it. The planner's wait remains, though safety should no longer need it

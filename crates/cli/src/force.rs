@@ -98,7 +98,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // The survivor may be the only node in reach, and may have died.
         let Ok(survey) = surveyor.reach() else { continue };
         let left = leaderless(layout, &survey, |_| true);
-        stuck.retain(|remains| left.iter().any(|it| it.group == remains.group));
+        stuck.retain(|remains| {
+            left.iter().any(|it| it.group == remains.group) || awaits_the_root(remains.group, &survey)
+        });
     }
     if let Some(Remains { group: GroupId::Root, best: Some((Survivor { node, .. }, _)), .. }) = stuck.first()
     {
@@ -110,6 +112,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let names: Vec<String> = stuck.iter().map(|remains| remains.group.to_string()).collect();
     ensure!(names.is_empty(), "still no leader for {}. See `holdfast status`", names.join(", "));
     crate::print("Done. Other replicas are copied from these; `holdfast status` shows the progress.\n")
+}
+
+/// Whether the root has yet to hear that the home was forced on. A program that attached now would be refused when it does.
+fn awaits_the_root(group: GroupId, survey: &Survey) -> bool {
+    let GroupId::Home(home) = group else { return false };
+    let mut replicas = survey.statuses().flat_map(|status| &status.replicas).filter(|it| it.group == group);
+    survey.view.forcing.pending.contains_key(&home) && !replicas.any(|it| it.standing == Standing::Leading)
 }
 
 /// The root first.
