@@ -134,6 +134,17 @@ intact home, a reader at a freshly started home can miss a commit whose time cam
 Left as it is: a writing try reads before its stamp has come. So one that begins just after another program has *left*, in a process that knows of that only by some way outside the space, can
 find a word unchanged that the leaver's last prepare changes within 2 s. That try cannot commit. Closing this would make every section's first read wait for the root.
 
+## Time, fences and moves: a third reading
+It went over the second one's fixes, and the cache, in which it found nothing. The tests are in `fences.rs` and `forced.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A program that had slept through its fence spoke up for its late prepare,** and a home that could not hear the root accepted it 20 s after the pause began. The leases still ordered it before the fence. | The coordinator vouched if any word of the root had *arrived* within a second, and old answers arrive when it wakes. The test's program was cut off, never paused. | It vouches only with a young stamp, which is dated by when it was asked for. |
+| **After `force`, a section committed on a cached value that had since been overwritten.** Its slot had gone back to a lost home. The home that had served it meanwhile had not heard, and went on sending notices. | A contested home stopped reads and prepares. Until contests, no home had subscribers while it waited for the map. The tests read from fresh programs, with empty caches. | It sends no notices either. |
+| Every decision at a home searched all the held prepares of all coordinators, and a dead one's stay for 30 s. | Seen by reading, and not measured. | It searches only its sender's. |
+
+Left as it is, by reading: where the round trip between a program and a home stays above 2 s, no echo is ever young, so the program commits nothing there.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

@@ -201,6 +201,26 @@ fn a_fenced_program_cannot_speak_up_for_its_late_prepare() {
     assert_too_late(&mut world, &prepare);
 }
 
+/// The root's last answers from before the pause are the first thing that it hears when it wakes up.
+#[test]
+fn a_program_that_slept_through_its_fence_cannot_speak_up_for_its_late_prepare() {
+    let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    let is_answer = move |it: &Letter| it.to == a && matches!(it.message, Message::FromRoot(_));
+    world.intercept(move |it| is_answer(it) || is_settling(it));
+    world.run_for(200 * MILLI);
+    world.pause(a);
+    world.run_for(4 * P3_BOUND);
+    assert!(is_fenced(&world));
+    let old_answers: Vec<_> = world.stop_intercepting().into_iter().filter(is_answer).collect();
+    assert!(!old_answers.is_empty());
+    world.intercept(move |it| it.from == a && (is_settling(it) || matches!(it.message, Message::ToRoot(_))));
+    old_answers.iter().for_each(|letter| world.deliver(letter));
+    world.resume(a);
+    assert_too_late(&mut world, &prepare);
+}
+
 /// As for a large try on a narrow link: all that the program sends to the home is queued behind the prepare.
 #[test]
 fn a_live_programs_slow_prepare_commits_at_a_home_that_cannot_hear_the_root() {

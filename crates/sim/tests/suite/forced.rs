@@ -4,7 +4,7 @@
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::message::{HomeRequest, RootRequest};
+use holdfast_protocol::message::{HomeRequest, RootReply, RootRequest};
 use holdfast_protocol::orders::Step;
 use holdfast_protocol::time::Time;
 use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
@@ -302,4 +302,53 @@ fn forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile() {
     force_home_from(&mut world, 2, 8);
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, X), 20);
+}
+
+/// Nodes 2 and 5 missed the move of [`Y`] to home 2, which is lost. The reader has the page from home 1, and neither hears that it went back.
+#[test]
+fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {
+    let (mut world, a) = stage_three_homes();
+    [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    lose_all_power(&mut world);
+    [3, 4, 6, 7].into_iter().for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    force_home_from(&mut world, 1, 5);
+    world.run_for(3 * SECOND);
+    world.intercept(|letter| match &letter.message {
+        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.strays.is_empty()),
+        _ => false,
+    });
+    force_home_from(&mut world, 2, 8);
+    world.run_for(300 * MILLI);
+    let reader = world.attach();
+    assert_eq!(read(&mut world, reader, [X, Z, Y]), Ok([0, 0, 1]));
+    world.stop_intercepting();
+
+    let answers_contest = |letter: &Letter| match &letter.message {
+        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| led.contested.is_some()),
+        _ => false,
+    };
+    assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
+    world.intercept(move |letter| match letter.message {
+        Message::FromRoot(RootReply::Beaten { .. }) => letter.to == reader,
+        Message::FromRoot(_) => matches!(letter.to, Peer::Node(3..6)),
+        _ => false,
+    });
+    assert!(world.run_until(SECOND, has_y_moved));
+    let writer = world.attach();
+    write(&mut world, writer, Y, 2);
+    let section = world.spawn(reader, async |program| {
+        let body = async |attempt: &mut Try<Program>| {
+            get(attempt, X).await?;
+            get(attempt, Z).await?;
+            get(attempt, Y).await
+        };
+        run(&program, Mode::Writing, body).await
+    });
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    assert_eq!(world.finish(section), Ok(2));
 }

@@ -228,7 +228,7 @@ impl<T> Coordinator<T> {
     }
 
     /// One that has not heard the root for a while may be fenced, or is about to be.
-    pub(super) fn epoch_if_lately_confirmed(&self) -> Option<Epoch> {
+    pub(super) fn epoch_if_root_is_heard(&self) -> Option<Epoch> {
         self.membership.epoch.filter(|_| self.since(self.membership.heard_at) < STAMP_LIFE)
     }
 

@@ -135,9 +135,13 @@ impl<T> Coordinator<T> {
         route.ask_reading_at = self.now + READING_INTERVAL;
     }
 
+    /// Only a young stamp shows that the epoch lives: any other word of the root may have waited out a pause. Without one this
+    /// gets one for the home's next challenge, unless the root is silent.
     pub(super) fn handle_challenge(&mut self, node: NodeId, home: HomeId, reading: Reading) {
-        let echo = HomeRequest::Echo(reading, self.epoch_if_lately_confirmed());
-        self.messages.push((Peer::Node(node), Message::ToHome(home, echo)));
+        let live = self.epoch_if_root_is_heard();
+        if live.is_none() || self.stamper.keep_young(self.now) {
+            self.messages.push((Peer::Node(node), Message::ToHome(home, HomeRequest::Echo(reading, live))));
+        }
     }
 
     pub(super) fn handle_not_leader(&mut self, node: NodeId, home: HomeId, hint: Option<NodeId>) {

@@ -85,6 +85,14 @@ impl<T> Stamper<T> {
         is_young.then_some(granted.stamp)
     }
 
+    /// Whether there is a young stamp. If there is none, one is on its way.
+    pub fn keep_young(&mut self, now: Now) -> bool {
+        if self.granted.is_none() && !self.is_wanted() {
+            self.want();
+        }
+        self.stamp_for(0, now).is_some()
+    }
+
     /// Like [`Stamper::stamp_for`], with the end of a lease. The homes would refuse one that time has `reached` already.
     pub fn lease_for(&mut self, first_ask: u64, reached: Time, now: Now) -> Option<(Time, Time)> {
         let stamp = self.stamp_for(first_ask, now)?;

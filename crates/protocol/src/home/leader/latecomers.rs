@@ -99,7 +99,9 @@ impl Leader {
     }
 
     #[inline]
-    pub(super) fn drop_latecomer(&mut self, key: TryKey) {
-        self.latecomers.values_mut().for_each(|held| held.prepares.retain(|prepare| prepare.key != key));
+    pub(super) fn drop_latecomer(&mut self, coordinator: Peer, key: TryKey) {
+        if let Some(held) = self.latecomers.get_mut(&coordinator) {
+            held.prepares.retain(|prepare| prepare.key != key);
+        }
     }
 }

@@ -183,7 +183,7 @@ impl Leader {
             HomeRequest::Prepare(prepare) => self.screen_prepare(from, prepare, state, cx),
             HomeRequest::Echo(echo, live) => self.handle_echo(from, echo, live, state, cx),
             HomeRequest::Decide(key, decision) => {
-                self.drop_latecomer(key);
+                self.drop_latecomer(from, key);
                 self.drop_set_aside(key);
                 self.decide(key, decision, state)
             }

@@ -144,6 +144,8 @@ impl Leader {
                     Err(blocked) => Err(blocked),
                 }
             }
+            // A notice vouches for pages as a read does, and their slot may be found elsewhere before this leader hears of it.
+            HomeRequest::AskChanges { .. } if self.awaits_map => Err(Blocked::Wait(PageList::new())),
             HomeRequest::AskChanges { cursor, at, .. } => self
                 .reach(*at, state, cx)
                 .map(|until| HomeReply::Notice(id, self.feed.notice(*cursor, until))),
