@@ -174,6 +174,20 @@ Left as it is: a `HOLDFAST_PURE` function, and so also the initialiser of a glob
 
 **A wrong guess:** that the optimiser would merge a static's first value with the section's next store to it, as in `static long id = base; return ++id;`. It does not move stores past the guard's release.
 
+### A third reading
+| what | why it was missed | fix |
+|---|---|---|
+| **With `-flto`, a function was undone if only its caller's file had marked it `HOLDFAST_PURE`.** The link replaces a declaration with the definition. | The test had the opposite case, a mark on the definition alone. | The call takes the mark, and goes through a pointer that the inliner cannot follow. |
+| **`realloc` lost a block's contents if the program had its own `malloc`.** It asked the C library's `malloc_usable_size`, which an allocator need not replace. | The tests replaced only `operator new`. | The program stops unless one module defines both. |
+| **In a file with `-flto` that met the pass only at the link, nothing was exempted.** Its thread-local variables were made in each try. Its `operator new` was inlined and undone, and the program crashed. | The tests' foreign file had no `-flto`. | A twin that would make them stops the program, and such an allocator stops the link. |
+| **With `-fno-threadsafe-statics`, a static was initialised in each try:** an id from a pure function was 4, not 1. | We know an initialiser by its lock, and no test had that flag. | The build stops. |
+| **A restart swallowed a `pthread_exit` from a pure function,** just as it had swallowed `pthread_cancel`. | That fix was for the case, and not for forced unwinding. | Twins have a personality routine of their own, which stops the program before any destructor runs. |
+| **A static `std::runtime_error` kept a message that a failed try had written.** | Its stand-in is not instrumented, and so read unseen. | It declares what it reads. |
+| `realloc(p, 0)` returned a block, where the C library returns null. | No test tried it. | It returns null. |
+
+Two trials found nothing: 4,000 random calls of the stand-ins for strings, numbers and containers against the libraries' own, and 600 random
+sections that nest, throw, allocate and free, against a model and the heap's count of blocks.
+
 ## Damaged disks
 The tests are in `crates/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
 

@@ -18,6 +18,10 @@
 #define HOLDFAST_BEGIN_CLEANUP "holdfast_plain_begin_cleanup"
 #define HOLDFAST_END_CLEANUP "holdfast_plain_end_cleanup"
 
+// Twins unwind by this language's personality routine, `__holdfast_personality_v0`. It is C++'s, but that it stops the
+// program if the thread is exiting.
+#define HOLDFAST_PERSONALITY "holdfast"
+
 extern "C" {
 
 void holdfast_plain_begin_cleanup() noexcept;

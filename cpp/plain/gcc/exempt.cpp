@@ -2,6 +2,7 @@
 #include "pass.hpp"
 
 #include <cfghooks.h>
+#include <diagnostic.h>
 #include <gimple-iterator.h>
 #include <tree-cfg.h>
 #include <varasm.h>
@@ -9,10 +10,12 @@
 namespace holdfast::pass {
 namespace {
 
+constexpr char exempted_attribute[] = "holdfast exempted";
+
 // As `__attribute__((noipa))` does.
 void hide_from_callers(tree function) {
   DECL_UNINLINABLE(function) = true;
-  for (const char *name : {"noipa", "noinline", "noclone", "no_icf"}) add_attribute(function, name);
+  for (const char *name : {"noipa", "noinline", "noclone", "no_icf", exempted_attribute}) add_attribute(function, name);
 }
 
 // A linker may give one address to functions with the same code, and the runtime goes by addresses. So a
@@ -22,6 +25,36 @@ void keep_from_folding(tree function) {
   gimple_asm_set_volatile(mark, true);
   push_cfun(DECL_STRUCT_FUNCTION(function));
   gsi_insert_on_edge_immediate(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(cfun)), mark);
+  pop_cfun();
+}
+
+// Link-time optimisation replaces a declaration with the definition, which need not be marked. So the call itself
+// takes the mark, and goes through a pointer that the inliner cannot follow.
+void pin_pure_call(gcall *call) {
+  const tree address = gimple_call_fn(call), hidden = create_tmp_reg(TREE_TYPE(address));
+  const auto operand = [](const char *constraint, tree value) {
+    vec<tree, va_gc> *list = nullptr;
+    vec_safe_push(list, build_tree_list(build_tree_list(NULL_TREE, build_string(strlen(constraint) + 1, constraint)), value));
+    return list;
+  };
+  gimple_stmt_iterator at = gsi_for_stmt(call);
+  gsi_insert_before(&at, gimple_build_asm_vec("", operand("0", address), operand("=r", hidden), nullptr, nullptr), GSI_SAME_STMT);
+  const tree type = build_variant_type_copy(gimple_call_fntype(call));
+  TYPE_ATTRIBUTES(type) = tree_cons(get_identifier(pure_attribute), NULL_TREE, TYPE_ATTRIBUTES(type));
+  gimple_call_set_nothrow(call, gimple_call_nothrow_p(call));
+  gimple_call_set_fntype(call, type);
+  gimple_call_set_fn(call, hidden);
+}
+
+void pin_pure_calls(cgraph_node *caller) {
+  std::vector<gcall *> calls;
+  for (const cgraph_edge *edge = caller->callees; edge; edge = edge->next_callee) {
+    if (!edge->callee->definition && is_marked_pure(edge->callee->decl)) calls.push_back(edge->call_stmt);
+  }
+  if (calls.empty()) return;
+  push_cfun(DECL_STRUCT_FUNCTION(caller->decl));
+  for (gcall *const call : calls) pin_pure_call(call);
+  cgraph_edge::rebuild_edges();
   pop_cfun();
 }
 
@@ -68,7 +101,7 @@ void exempt_thread_local_initialiser(cgraph_node *initialiser) {
   hide_from_callers(initialiser->decl);
   ipa_ref *reference;
   for (unsigned nth = 0; initialiser->iterate_reference(nth, reference); ++nth) {
-    if (is_named(reference->referred->decl, "__tls_guard")) return test_guard_in_callers(initialiser, reference->referred->decl);
+    if (is_thread_local_guard(reference->referred->decl)) return test_guard_in_callers(initialiser, reference->referred->decl);
   }
 }
 
@@ -92,8 +125,22 @@ void exempt_functions() {
     if (is_named(node->decl, "__tls_init")) exempt_thread_local_initialiser(node);
     if (!node->has_gimple_body_p()) continue;
     if (is_marked_pure(node->decl)) keep_from_folding(node->decl);
+    if (flag_generate_lto) pin_pure_calls(node);
     examine_static_initialisers(node);
   }
+}
+
+void require_exempted(tree function) {
+  if (!in_lto_p || !is_allocator(function) || lookup_attribute(exempted_attribute, DECL_ATTRIBUTES(function))) return;
+  error_at(DECL_SOURCE_LOCATION(function), "holdfast: %qD may have been inlined into sections; compile its file with the flags "
+           "of holdfast-plain, or without %<-flto%>", function);
+}
+
+bool is_thread_local_guard(tree variable) { return VAR_P(variable) && is_named(variable, "__tls_guard"); }
+
+bool calls_pure(const gcall *call) {
+  const tree callee = gimple_call_fndecl(call);
+  return (callee && is_marked_pure(callee)) || lookup_attribute(pure_attribute, TYPE_ATTRIBUTES(gimple_call_fntype(call)));
 }
 
 }  // namespace holdfast::pass

@@ -16,6 +16,8 @@
 #include <tree-pass.h>
 #include <tree-ssa-address.h>
 
+#include "../abi.hpp"
+
 namespace holdfast::pass {
 namespace {
 
@@ -23,6 +25,7 @@ namespace {
 
 // The declarations of the functions in ../abi.hpp that have been needed so far, as a list by name.
 tree runtime_functions;
+tree personality;
 
 tree unsigned_of(unsigned bits) { return build_nonstandard_integer_type(bits, true); }
 tree size_constant(HOST_WIDE_INT size) { return build_int_cst(long_unsigned_type_node, size); }
@@ -225,6 +228,9 @@ void visit_assignment(gassign *assignment) {
   if ((writes && !Place(to).is_ordinary()) || (reads && !Place(from).is_ordinary())) {
     return builder.refuse("an access to a register variable, to another address space or in another byte order");
   }
+  if (writes && is_thread_local_guard(get_base_address(to))) {
+    return builder.refuse("making the thread-local variables of a file that was compiled with -flto but without the pass");
+  }
   if (writes && TREE_THIS_VOLATILE(to)) builder.call("before_volatile", void_type_node, {Place(to).address(builder)});
   if (!is_gimple_reg_type(TREE_TYPE(to)) && copy_in_place(builder, to, from)) return builder.remove();
   const tree value = reads ? load(builder, from) : from;
@@ -392,9 +398,9 @@ void look_up_callee(gcall *call, tree callee) {
 
 void redirect(gcall *call) {
   if (gimple_call_internal_p(call)) return visit_internal_call(call);
+  if (calls_pure(call)) return;
   const tree callee = gimple_call_fndecl(call);
   if (!callee) return look_up_callee(call, NULL_TREE);
-  if (is_marked_pure(callee)) return;
   if (begins_dependent_initialiser(call)) Builder(call).call("before_dependent_initialiser", void_type_node, {});
   if (const tree twin = local_twin(callee)) return gimple_call_set_fndecl(call, twin);
   if (fndecl_built_in_p(callee) && visit_builtin(call, callee)) return;
@@ -433,11 +439,15 @@ void visit_assembly(gasm *assembly) {
 
 void register_gc_roots(const char *plugin) {
   static const ggc_root_tab roots[] = {
-      {&runtime_functions, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node}, LAST_GGC_ROOT_TAB};
+      {&runtime_functions, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node},
+      {&personality, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node},
+      LAST_GGC_ROOT_TAB};
   register_callback(plugin, PLUGIN_REGISTER_GGC_ROOTS, nullptr, const_cast<ggc_root_tab *>(roots));
 }
 
 void instrument(function *twin) {
+  if (!personality) personality = build_personality_function(HOLDFAST_PERSONALITY);
+  DECL_FUNCTION_PERSONALITY(twin->decl) = personality;
   free_dominance_info(CDI_DOMINATORS);
   free_dominance_info(CDI_POST_DOMINATORS);
   auto_vec<gimple *> statements;

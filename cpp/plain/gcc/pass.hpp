@@ -40,6 +40,13 @@ inline const char *link_name(tree decl) {
 // A program's own `operator new`, `malloc` or the like. It gets no twin, since the runtime stands in for it.
 bool is_allocator(tree function);
 void exempt_functions();
+// With -flto, a file may meet the pass only when it is linked, which is too late to exempt its functions. The first
+// stops the build if that has befallen an allocator. No twin writes what the second looks for, unless it has befallen
+// the initialiser of thread-local variables.
+void require_exempted(tree function);
+bool is_thread_local_guard(tree variable);
+// Whether the callee is HOLDFAST_PURE, or was so declared in the caller's file.
+bool calls_pure(const gcall *call);
 
 // ---- statics.cpp ----
 

@@ -42,6 +42,7 @@ void start_unit(void *, void *) {
     error("holdfast: plain pointers do not mix with the address and thread sanitizers");
   }
   if (flag_split_stack > 0) error("holdfast: plain pointers do not mix with %<-fsplit-stack%>");
+  if (!flag_threadsafe_statics) error("holdfast: plain pointers do not mix with %<-fno-threadsafe-statics%>");
   if (flag_tm) error("holdfast: plain pointers do not mix with %<-fgnu-tm%>");
 }
 
@@ -59,6 +60,7 @@ void start_function(void *, void *) {
     // The original has had them all.
     global_dc->dc_inhibit_warnings = true;
   } else {
+    require_exempted(current_function_decl);
     make_twin(current_function_decl);
   }
 }

@@ -151,8 +151,6 @@ void make_twin(tree original) {
   forget_simd_pragmas(DECL_STRUCT_FUNCTION(twin));
   if (is_shared_between_files(original)) share_between_files(copy);
   cgraph_node::add_new_function(twin, true);
-  // That has chosen the front end's way to unwind, which under LTO is C's, and catches nothing.
-  DECL_FUNCTION_PERSONALITY(twin) = DECL_FUNCTION_PERSONALITY(original);
 
   twin_by_original[DECL_UID(original)] = twin;
   twin_uids.insert(DECL_UID(twin));

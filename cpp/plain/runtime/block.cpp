@@ -33,8 +33,6 @@ Block::Block(Mode mode) : mode_(mode) { pthread_setcancelstate(PTHREAD_CANCEL_DI
 Block::~Block() {
   open_ = nullptr;
   hf_end(section_);
-  // Empty by now, unless the thread is exiting. Then the body's destructors have run.
-  log_.keep();
   pthread_setcancelstate(cancel_state_, nullptr);
 }
 
@@ -89,7 +87,7 @@ __attribute__((noinline)) void Block::run_try(Body body, void *argument) {
       body(argument);
     } catch (...) {
       // Not a C++ exception: the thread is exiting.
-      if (!std::current_exception()) throw;
+      if (!std::current_exception()) refuse_thread_exit();
       thrown_ = hold_exception();
       status_ = HF_CANCELLED;
     }
@@ -117,7 +115,7 @@ void Block::run_nested(Body body, void *argument) {
   try {
     body(argument);
   } catch (...) {
-    if (!std::current_exception()) throw;
+    if (!std::current_exception()) refuse_thread_exit();
     --depth_;
     begin_handler();
     if (changes_ != changes_before && !std::exchange(keeps_inverses_, true)) leave(HF_CONFLICT);

@@ -126,6 +126,12 @@ void *behind_stub(const char *name) {
   return nullptr;
 }
 
+const void *module_of(void *function) {
+  if (const Symbol symbol(function); symbol.is_stub) function = behind_stub(symbol.name);
+  Dl_info found;
+  return dladdr(function, &found) ? found.dli_fbase : nullptr;
+}
+
 void *find_stand_in(void *function, const char *name) {
   for (const StandIn &stand_in : all_stand_ins()) {
     // The C library picks its `memcpy` to suit the processor, and the one that it picks has no name.
@@ -180,6 +186,7 @@ void list_module(const holdfast_plain_pair *begin, const holdfast_plain_pair *en
 }  // namespace
 
 void *find_twin(const void *function) { return twins.find(function); }
+bool are_in_one_module(void *function, void *other) { return module_of(function) == module_of(other); }
 
 }  // namespace holdfast::plain
 

@@ -26,5 +26,7 @@ StandIns library_stand_ins();
 
 // Null if it has none.
 void *find_twin(const void *function);
+// Whether one executable or shared library defines both.
+bool are_in_one_module(void *function, void *other);
 
 }  // namespace holdfast::plain

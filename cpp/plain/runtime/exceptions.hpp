@@ -7,6 +7,8 @@
 #include <exception>
 #include <typeinfo>
 
+#include "guard.hpp"
+
 namespace holdfast::plain {
 
 // Only its first fields.
@@ -35,5 +37,8 @@ inline void *object_of(const std::exception_ptr &exception) {
   std::memcpy(&object, static_cast<const void *>(&exception), sizeof object);
   return object;
 }
+
+// A try that failed in a destructor would start again, and the thread would live on.
+[[noreturn]] inline void refuse_thread_exit() { stop({"a thread cannot exit in a section, not even from a HOLDFAST_PURE function"}); }
 
 }  // namespace holdfast::plain

@@ -1,6 +1,7 @@
 // Stand-ins for what the compiler calls of its own accord: for copies, the heap, static variables and exceptions.
 #include <cxxabi.h>
 #include <malloc.h>
+#include <unwind.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -83,11 +84,22 @@ int c_allocate_aligned_into(void **into, size_t alignment, size_t len) {
   return error;
 }
 
+// A program may replace `malloc` and leave the C library's `malloc_usable_size`, which then answers nonsense.
+size_t size_of_block(void *at) {
+  static const bool is_known = are_in_one_module(reinterpret_cast<void *>(std::malloc), reinterpret_cast<void *>(malloc_usable_size));
+  if (!is_known) stop({"a section called realloc, but the program's own malloc comes without a malloc_usable_size"});
+  return malloc_usable_size(at);
+}
+
 void *c_reallocate(void *old, size_t len) {
   if (is_shared(old)) stop({"realloc cannot be used on the space"});
+  if (old && len == 0) {
+    c_free(old);
+    return nullptr;
+  }
   void *const made = c_allocate(len);
   if (!made) return nullptr;
-  if (old) block().copy(made, old, std::min(len, malloc_usable_size(old)));
+  if (old) block().copy(made, old, std::min(len, size_of_block(old)));
   c_free(old);
   return made;
 }
@@ -187,10 +199,21 @@ void rethrow() {
   abi::__cxa_rethrow();
 }
 
+// The library reads these unseen, and a static variable's initialiser must take nothing from the try.
+void before_reading(const char *text) { block().before_local_read(text, std::strlen(text) + 1); }
+
+void before_reading(const std::string &text) {
+  block().before_local_read(&text, sizeof text);
+  block().before_local_read(text.data(), text.size() + 1);
+}
+
+void before_reading(const std::exception &error) { block().before_local_read(&error, sizeof(std::runtime_error)); }
+
 // A standard exception is a few bytes that own a reference to a message, and the library's own code makes and
 // drops that reference. So these work on a copy of the bytes, and treat the reference as they would a heap block.
 template <class Error, class Argument>
 void construct_error(void *error, const Argument &argument) {
+  before_reading(argument);
   block().reserve_action();
   Error *const made = new Error(argument);
   alignas(Error) unsigned char bytes[sizeof(Error)];
@@ -321,3 +344,15 @@ StandIns language_stand_ins() {
 
 void holdfast_plain_begin_cleanup() noexcept {}
 void holdfast_plain_end_cleanup() noexcept {}
+
+extern "C" {
+
+_Unwind_Reason_Code __gxx_personality_v0(int, _Unwind_Action, _Unwind_Exception_Class, _Unwind_Exception *, _Unwind_Context *);
+
+_Unwind_Reason_Code __holdfast_personality_v0(int version, _Unwind_Action actions, _Unwind_Exception_Class kind,
+                                              _Unwind_Exception *exception, _Unwind_Context *context) {
+  if (actions & _UA_FORCE_UNWIND) holdfast::plain::refuse_thread_exit();
+  return __gxx_personality_v0(version, actions, kind, exception, context);
+}
+
+}  // extern "C"

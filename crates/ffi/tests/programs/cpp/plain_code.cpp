@@ -271,6 +271,7 @@ SAME(stack_arrays, long *copy = (long *)alloca(n * 8); EACH copy[i] = d->a[i]; s
      EACH more[i] = copy[i] + d->b[i]; r = std::accumulate(more, more + n, copy[5]))
 SAME(harmless_assembly, asm("bswap %0" : "+r"(n)); asm volatile("" ::: "memory"); r = n + d->a[1])
 SAME(c_heap, long *block = (long *)calloc(4, 8); block[3] = d->a[2]; block = (long *)realloc(block, 4000); r = block[3] + d->a[3]; free(block))
+SAME(realloc_to_nothing, void *volatile block = malloc(d->a[2] % 8 + 9); void *const rest = realloc(block, n - d->n); r = !rest + d->a[3]; free(rest))
 SAME(over_aligned, struct alignas(256) Line { long word; }; const std::vector<Line> lines(n, Line{d->a[4]});
      r = lines[5].word + d->a[5] + reinterpret_cast<std::uintptr_t>(lines.data()) % 256)
 SAME(atomics_of_its_own, const auto owner = std::make_shared<long>(d->a[1]); const auto other = owner; std::atomic<long> count{n};

@@ -1,6 +1,7 @@
 // What a section could not undo, and other misuse. Each case must stop the program. The test knows the messages.
 #include <immintrin.h>
 #include <setjmp.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -169,6 +170,41 @@ static void static_from_the_environment() {
   });
 }
 
+static void static_error_from_text() {
+  atomically([word = shared_word()] {
+    digits[0] = '0' + *word;
+    static const std::runtime_error first(digits);
+    return first.what();
+  });
+}
+
+static std::string reason(40, '.');
+static void static_error_from_a_string() {
+  atomically([word = shared_word()] {
+    reason[30] = '0' + *word;
+    static const std::runtime_error first(reason);
+    return first.what();
+  });
+}
+
+static void exit_thread() { atomically([] { pthread_exit(nullptr); }); }
+
+HOLDFAST_PURE static void leave_thread() { pthread_exit(nullptr); }
+static void exit_when_pure() { atomically(leave_thread); }
+
+// No destructor may run, since a try that failed there would start again and bring the thread back to life.
+static void exit_past_a_destructor() {
+  struct Witness {
+    HOLDFAST_PURE ~Witness() { _exit(1); }
+  };
+  atomically([] {
+    const Witness witness;
+    leave_thread();
+  });
+}
+
+static void exit_process() { atomically([] { exit(0); }); }
+
 // A second try would not add.
 static void static_sets_a_variable() {
   atomically([word = shared_word()] {
@@ -200,4 +236,6 @@ MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_w
      CASE(static_from_the_space), CASE(static_keeps_a_block), CASE(static_from_a_variable), CASE(static_from_a_branch),
      CASE(static_from_a_global), CASE(static_from_a_copy), CASE(static_from_a_library_call), CASE(static_from_a_reading_call),
      CASE(static_sets_a_variable), CASE(static_from_a_global_pointer), CASE(static_writes_where_the_section_did),
-     CASE(static_keeps_a_handed_block), CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older))
+     CASE(static_keeps_a_handed_block), CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older),
+     CASE(static_error_from_text), CASE(static_error_from_a_string), CASE(exit_thread), CASE(exit_process),
+     CASE(exit_when_pure), CASE(exit_past_a_destructor))

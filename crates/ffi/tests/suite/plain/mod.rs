@@ -104,6 +104,12 @@ fn what_cannot_be_undone_stops_the_program() {
         ("static_from_a_library_call", "static variable called strtol"),
         ("static_from_a_reading_call", "static variable called strspn"),
         ("static_from_the_environment", "static variable read memory"),
+        ("static_error_from_text", "static variable read memory"),
+        ("static_error_from_a_string", "static variable read memory"),
+        ("exit_thread", "called pthread_exit"),
+        ("exit_when_pure", "a thread cannot exit in a section"),
+        ("exit_past_a_destructor", "a thread cannot exit in a section"),
+        ("exit_process", "called exit"),
         ("space_is_gone", "let that Space outlive every section"),
         ("rethrow_older", "cannot rethrow"),
     ];
@@ -126,6 +132,7 @@ fn what_cannot_work_stops_the_build() {
     for (options, code, message) in [
         ("$(pkg-config --cflags holdfast)", "", "plain pointers need g++ and the flags"),
         (&format!("{with_pass} -fsanitize=address"), "", "do not mix with the address and thread sanitizers"),
+        (&format!("{with_pass} -fno-threadsafe-statics"), "", "do not mix with"),
         (with_pass, "struct alignas(64) Line {}; auto line = new (holdfast::plain::shared) Line;", "deleted"),
     ] {
         let compiler = format!("g++ {options} -include holdfast/plain.hpp -xc++ -c - -o refused.o");
@@ -160,6 +167,33 @@ fn across_files_and_libraries() {
             );
         }
     });
+}
+
+#[test]
+fn with_an_allocator_of_its_own() {
+    for_each(&["", "-no-pie -fno-pie"], |cluster, options| {
+        let source = program("cpp/plain_allocator.cpp");
+        run(cluster, &build(cluster, &format!("-O2 {options} -DKNOWS_SIZES"), &source), &[]);
+        let binary = build(cluster, &format!("-O2 {options}"), &source);
+        assert_stops(cluster, &binary, "grow_a_block", "malloc_usable_size");
+    });
+}
+
+/// The pass sees such files only when they are linked, after their functions have been inlined.
+#[test]
+fn with_lto_files_that_were_built_without_the_pass() {
+    let cluster = Cluster::start(1, 1);
+    let parts = program("cpp/plain_late");
+    let parts = parts.display();
+    let flags = "$(pkg-config --cflags --libs holdfast-plain)";
+    shell(&cluster, &format!("g++ -O2 -flto -c '{parts}/counter.cpp' '{parts}/allocator.cpp'"));
+    let link = format!("g++ -O2 -flto '{parts}/main.cpp' counter.o {flags} -o late");
+    shell(&cluster, &link);
+    let binary = cluster.folder().join("late");
+    run(&cluster, &binary, &["made_before"]);
+    assert_stops(&cluster, &binary, "made_inside", "thread-local variables");
+    let said = shell(&cluster, &format!("! {link} allocator.o 2>&1"));
+    assert!(said.contains("operator new") && said.contains("flags of holdfast-plain"), "{said}");
 }
 
 #[test]

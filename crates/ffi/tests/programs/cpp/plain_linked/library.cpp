@@ -9,6 +9,7 @@ void add_in_library(long *word) { add_inline(word); }
 void (*function_of_library())(long *) { return add_privately; }
 __attribute__((weak)) void add_replaceably(long *word) { *word += 1000; }
 HOLDFAST_PURE void count_in_library(long *word) { ++*word; }
+void tally_in_library(long *word) { ++*word; }
 
 __attribute__((noipa)) void copy_in_library(char *to, const char *from) { std::strcpy(to, from); }
 // A shared library runs this before any constructor of the executable, whose copy of the runtime it uses.

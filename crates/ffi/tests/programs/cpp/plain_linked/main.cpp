@@ -8,6 +8,9 @@
 
 using holdfast::plain::atomically;
 
+// Marked only here.
+HOLDFAST_PURE void tally_in_library(long *word);
+
 void add_replaceably(long *word) { ++*word; }
 
 static long *shared_word() {
@@ -32,6 +35,8 @@ static void every_part() {
   long undone = 0, kept = 0;
   THROWS(holdfast::Invalid, atomically([&] { add_in_library(&undone), count_in_library(&kept), ++*word; }, holdfast::Mode::read_only));
   CHECK(undone == 0 && kept == 1);
+  THROWS(holdfast::Invalid, atomically([&] { tally_in_library(&kept), ++*word; }, holdfast::Mode::read_only));
+  CHECK(kept == 2);
 
   char name[8] = "old";
   THROWS(holdfast::Invalid, atomically([&] { copy_in_library(name, "new"), ++*word; }, holdfast::Mode::read_only));

@@ -1,0 +1,17 @@
+// Sections that call into files which met the pass only when they were linked.
+#include <holdfast/plain.hpp>
+
+#include "../check.hpp"
+
+using holdfast::plain::atomically;
+
+long next_ticket();
+
+static void made_before() {
+  CHECK(next_ticket() == 1);
+  CHECK(atomically(next_ticket) == 2);
+}
+
+static void made_inside() { atomically(next_ticket); }
+
+MAIN(CASE(made_before), CASE(made_inside))
