@@ -5,7 +5,9 @@
 
 use holdfast_protocol::disk::{Entry, Members, Position};
 use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of};
-use holdfast_protocol::message::{Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage, encode};
+use holdfast_protocol::message::{
+    Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage, Report, RootRequest, decode, encode,
+};
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer, Term};
@@ -71,11 +73,11 @@ impl Puppets {
         let letters = &self.world.intercepted()[self.heard..];
         self.heard += letters.len();
         let open = |letter: &Letter| match (letter.to, &letter.message) {
-            (Peer::Node(to), Message::Replica(message)) => (to, (**message).clone()),
-            _ => unreachable!("nothing else is intercepted"),
+            (Peer::Node(to), Message::Replica(message)) => Some((to, (**message).clone())),
+            _ => None,
         };
         let sent: Vec<_> =
-            letters.iter().filter(|it| it.from == Peer::Node(self.subject)).map(open).collect();
+            letters.iter().filter(|it| it.from == Peer::Node(self.subject)).filter_map(open).collect();
         self.incarnation = sent.last().map_or(self.incarnation, |(_, message)| message.from);
         sent
     }
@@ -523,4 +525,215 @@ fn the_roots_candidate_tells_a_twin_by_its_own_log() {
         let is_elected = elects_a_root(&mut world, |account| account.registered_at = registered_at);
         assert_eq!(is_elected, registered_at.is_none());
     }
+}
+
+impl Puppets {
+    /// Answers the subject's probes for a second with whatever `account_of` gives. Returns whether it stood.
+    fn stands_among(&mut self, account_of: impl Fn(NodeId) -> Option<Account>) -> bool {
+        let mut has_stood = false;
+        for _ in 0..200 {
+            for (node, message) in self.listen(5 * MILLI) {
+                let ReplicaBody::Probe { round, candidacy, .. } = message.body else { continue };
+                has_stood |= candidacy.is_some();
+                if let Some(account) = account_of(node) {
+                    self.answer(node, round, account);
+                }
+            }
+        }
+        has_stood
+    }
+
+    fn answer(&mut self, node: NodeId, round: u64, account: Account) {
+        let admitted_at = account.admitted_at;
+        let body = ReplicaBody::Account { round, account: Box::new(account) };
+        self.deliver(node, ReplicaMessage { from: STRANGER, admitted_at, ..self.message(node, body) });
+    }
+
+    fn admission(&self, node: NodeId) -> Option<Position> {
+        self.members.admission_of(node).map(|it| it.at)
+    }
+
+    fn hear_of_restart(&mut self, node: NodeId) {
+        let hello = self.message(node, ReplicaBody::Hello);
+        self.deliver(node, ReplicaMessage { from: STRANGER, admitted_at: None, ..hello });
+    }
+
+    fn probes_within(&mut self, duration: u64) -> bool {
+        self.listen(duration).iter().any(|(_, it)| matches!(it.body, ReplicaBody::Probe { .. }))
+    }
+
+    /// The members, changed in the entry that comes next.
+    fn changed_to(&self, voters: &[NodeId], learners: &[NodeId]) -> Members {
+        let mut members = self.members.clone();
+        members.voters = voters.to_vec();
+        members.learners = learners.to_vec();
+        members.changed_at = after(self.last);
+        members.admitted.retain(|it| voters.contains(&it.node) || learners.contains(&it.node));
+        members
+    }
+
+    /// Node 0 sends the subject one more entry, and commits it.
+    fn commit_members(&mut self, members: &Members) {
+        self.say(0, append(self.term, self.last, Some(members)));
+        self.last = after(self.last);
+        let ping = RaftMessage { commit: self.last, ..raft("ping", self.term, Position::default()) };
+        self.say(0, ReplicaBody::Raft(ping));
+    }
+
+    /// Plays the other two as followers that agree to everything. Returns the changes of members that they are sent.
+    fn follow(&mut self, duration: u64) -> Vec<Members> {
+        let mut changes = Vec::new();
+        for _ in 0..duration / (5 * MILLI) {
+            for (node, message) in self.listen(5 * MILLI) {
+                let ReplicaBody::Raft(asked) = message.body else { continue };
+                let kind = match raft_kind(&asked) {
+                    "ask-pre-vote" => "pre-vote",
+                    "ask-vote" => "vote",
+                    "append" => "appended",
+                    "ping" => "pong",
+                    _ => continue,
+                };
+                let last = asked.entries.last().map_or(asked.log, |entry| entry.at);
+                let reconfiguring = asked.entries.iter().filter(|entry| entry.reconfigures);
+                changes.extend(reconfiguring.map(|entry| decode::<Members>(&entry.data).unwrap().0));
+                self.deliver(node, self.message(node, ReplicaBody::Raft(raft(kind, asked.term, last))));
+            }
+        }
+        changes
+    }
+}
+
+#[test]
+fn a_late_answer_to_a_probe_does_not_undo_a_vote() {
+    let mut it = Puppets::around_restarted(0);
+    let mut first_round = None;
+    for _ in 0..200 {
+        for (node, message) in it.listen(5 * MILLI) {
+            let ReplicaBody::Probe { round, candidacy, .. } = message.body else { continue };
+            let voted_in = candidacy.map(|candidacy| candidacy.term);
+            let before = Account { term: it.term, ..Account::default() };
+            it.answer(node, round, Account { term: voted_in.unwrap_or(it.term), voted_in, ..before.clone() });
+            it.listen(0);
+            it.answer(node, *first_round.get_or_insert(round), before);
+        }
+        if it.leads() {
+            return;
+        }
+    }
+    panic!("it was never elected");
+}
+
+/// A needless recovery election unseats a working majority, and a missing one leaves the group without a leader for good.
+#[test]
+fn a_newcomer_stands_only_if_the_admitted_cannot_elect_the_best_of_them() {
+    let stands = |spoil: fn(&mut [Account; 3])| {
+        let mut it = Puppets::around_restarted(0);
+        let voters: Vec<_> = (0..3).map(|node| (node, it.admission(node))).collect();
+        let mut accounts = [0, 1, 2].map(|node| Account {
+            term: it.term,
+            last: Position { index: it.last.index - u64::from(node), ..it.last },
+            admitted_at: it.admission(node),
+            voters: voters.clone(),
+            ..Account::default()
+        });
+        spoil(&mut accounts);
+        it.stands_among(|node| Some(accounts[node as usize].clone()))
+    };
+    assert!(!stands(|_| {}));
+    assert!(stands(|accounts| accounts[2].admitted_at = None));
+    assert!(stands(|accounts| accounts[1].stands_in_vain = true));
+    assert!(!stands(|accounts| accounts[2].stands_in_vain = true));
+    // The best log has a later admission of node 2, or none of node 0, or has no voters but these two.
+    assert!(stands(|accounts| accounts[1].voters[2].1 = Some(after(accounts[0].last))));
+    assert!(stands(|accounts| {
+        accounts[1].voters[0].1 = None;
+        accounts[2].admitted_at = None;
+    }));
+    assert!(!stands(|accounts| {
+        accounts[1].voters.remove(0);
+        accounts[1].stands_in_vain = true;
+    }));
+}
+
+#[test]
+fn a_voter_probes_once_it_knows_that_too_few_are_left_to_elect_it() {
+    let mut it = Puppets::around(1);
+    it.hear_of_restart(0);
+    assert!(!it.probes_within(100 * MILLI));
+    it.hear_of_restart(2);
+    assert!(it.probes_within(100 * MILLI));
+
+    // Silence is no reason, since the election would need every vote.
+    assert!(!Puppets::around(1).probes_within(10 * SECOND));
+}
+
+/// The word `LOST` tells the operator to give up data.
+#[test]
+fn a_home_has_lost_its_members_only_if_every_host_answers_and_lacks_the_last_change() {
+    let last = Puppets::around(0).last;
+    let lacking = Account { last, changed_at: after(last), ..Account::default() };
+    let having = Account { last: after(last), ..lacking.clone() };
+    for (of_node_2, is_lost) in [(Some(lacking.clone()), true), (Some(having), false), (None, false)] {
+        let mut it = Puppets::around_restarted(0);
+        assert!(!it.stands_among(|node| if node == 2 { of_node_2.clone() } else { Some(lacking.clone()) }));
+        assert_eq!(it.status().standing == Standing::Lost, is_lost, "{of_node_2:?}");
+    }
+}
+
+#[test]
+fn a_group_is_not_called_lost_once_a_leader_is_heard() {
+    let mut it = Puppets::around_restarted(1);
+    it.stands_among(|_| Some(Account { blank: true, ..Account::default() }));
+    assert_eq!(it.status().standing, Standing::Lost);
+    it.say(0, ReplicaBody::Raft(raft("ping", it.term, Position::default())));
+    assert_eq!(it.status().standing, Standing::CatchingUp);
+    it.listen(2 * SECOND);
+    assert_eq!(it.status().standing, Standing::Probing);
+}
+
+#[test]
+fn a_removed_replica_answers_as_an_empty_disk_that_knows_of_its_removal() {
+    let mut it = Puppets::around(1);
+    it.commit_members(&it.changed_to(&[0, 2], &[1]));
+    it.commit_members(&it.changed_to(&[0, 2], &[]));
+    let removed_at = it.last;
+    it.say(0, append(it.term, it.last, None));
+    assert_eq!(it.status().last, after(removed_at));
+    it.listen(2 * SECOND);
+
+    let sent = it.say(2, probe(None));
+    let account = accounts_in(&sent).next().unwrap();
+    assert_eq!((account.last, account.admitted_at), (removed_at, None));
+    assert!(account.blank && account.voters.is_empty());
+    assert!(!it.votes_for(it.term + 1, Position { index: removed_at.index - 1, ..removed_at }));
+    assert!(it.votes_for(it.term + 1, removed_at));
+    assert!(!it.stands_among(|_| Some(Account::default())));
+}
+
+#[test]
+fn a_leader_that_applies_its_own_demotion_steps_down_and_tells_of_the_commit() {
+    let mut it = Puppets::around(1);
+    it.say(0, append(it.term, it.last, Some(&it.changed_to(&[0, 2], &[1]))));
+    it.follow(SECOND);
+    let status = it.status();
+    assert_eq!((status.term, status.members.learners), (it.term + 1, vec![1]));
+    assert!(!it.leads());
+}
+
+/// Its view may be older than one that its predecessor acted on, and would send the replicas back.
+#[test]
+fn a_leader_changes_no_members_under_a_view_that_does_not_name_it() {
+    let mut it = Puppets::around(1);
+    let is_of_home = |letter: &Letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME);
+    resize(&mut it.world, 0, &[2]);
+    assert!(it.world.run_until(SECOND, |world| !world.node(1).unwrap().view().homes[0].wanted.contains(&2)));
+    it.world.intercept(move |letter| {
+        let names_it = |report: &Report| report.led.iter().any(|led| led.group == HOME);
+        is_of_home(letter)
+            || matches!(&letter.message, Message::ToRoot(RootRequest::Report(it)) if names_it(it))
+    });
+    assert_eq!(it.follow(2 * SECOND), []);
+    assert!(it.leads());
+    it.world.intercept(is_of_home);
+    assert_ne!(it.follow(SECOND), []);
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use holdfast_protocol::disk::{Members, Position};
 use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::identity::{Incarnation, Note, ProcessId, generation};
-use holdfast_protocol::message::{ReplicaBody, ReplicaMessage, RootRequest, decode};
-use holdfast_protocol::status::ReplicaStatus;
+use holdfast_protocol::message::{ReplicaBody, ReplicaMessage, RootReply, RootRequest, decode};
+use holdfast_protocol::status::{ReplicaStatus, Standing};
 use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
@@ -221,4 +221,81 @@ fn a_home_whose_majority_is_away_is_not_reported_lost() {
     world.force(GroupId::Root);
     let tells_of_a_loss = |letter: &Letter| matches!(&letter.message, Message::ToRoot(RootRequest::Report(report)) if !report.lost.is_empty());
     assert!(world.run_until_sent(3 * SECOND, tells_of_a_loss).is_none());
+}
+
+/// The driver lets in the peers of the note's history, and a root must not serve those of another.
+#[test]
+fn a_root_leads_only_under_a_note_of_its_own_history() {
+    for (mut world, names) in [(World::new(Setup::new(3, 1, 3), 1), 1), (stage_a_survivor(), 2)] {
+        if names == 2 {
+            world.force(GroupId::Root);
+        }
+        let serves = |world: &World| world.leader(GroupId::Root).is_some();
+        assert!(world.run_until(5 * SECOND, serves));
+        let node = world.node(world.leader(GroupId::Root).unwrap()).unwrap();
+        assert_eq!(node.note().history, node.status(true).view.unwrap().history);
+        assert!(node.note().history.is_founded());
+        assert_eq!(node.note().history.generation(), names - 1);
+    }
+}
+
+/// Runs for a second in which node 3 says that it is `fit` or not, and hears home 0's appends or not.
+fn run_with_a_learner(world: &mut World, fit: bool, hears: bool) -> Members {
+    for _ in 0..1000 {
+        world.intercept(|letter| {
+            matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+                && (letter.from == Peer::Node(3) || letter.to == Peer::Node(3) && is_raft(letter, "append"))
+        });
+        world.run_for(MILLI);
+        for mut letter in world.stop_intercepting() {
+            if let (Peer::Node(3), Message::Replica(message)) = (letter.from, &mut letter.message) {
+                message.condition.fit &= fit;
+            } else if !hears {
+                continue;
+            }
+            world.deliver(&letter);
+        }
+    }
+    status_of(world, 0).members
+}
+
+#[test]
+fn a_learner_is_promoted_only_when_it_is_both_fit_and_in_step() {
+    let (mut world, a, _) = stage_with(Setup::new(4, 1, 3));
+    resize(&mut world, 0, &[1]);
+    assert_eq!(run_with_a_learner(&mut world, false, true).learners, [3]);
+    assert_eq!(replica(&world, 3, HOME).unwrap().standing, Standing::Following);
+
+    world.spawn(a, async |program| {
+        run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(X, &[2])).await
+    });
+    run_with_a_learner(&mut world, false, false);
+    assert_eq!(run_with_a_learner(&mut world, true, false).learners, [3]);
+    assert!(run_with_a_learner(&mut world, true, true).voters.contains(&3));
+}
+
+/// Registering would make the root take it for that machine's successor, and end that one.
+#[test]
+fn a_node_whose_number_a_forced_root_has_given_to_another_does_not_register() {
+    for is_anothers in [false, true] {
+        let (mut world, ..) = stage();
+        resize(&mut world, 1, &[]);
+        assert!(world.run_until(5 * SECOND, |world| world.view().unwrap().processes.contains_key(&5)));
+        let mut view = world.view().unwrap().clone();
+        view.version += 1 << 32;
+        view.history = view.history.branch(1);
+        view.processes.remove(&5);
+        if is_anothers {
+            view.nodes[5].address = "another:7000".into();
+        }
+        world.intercept(|letter| letter.from == Peer::Node(5));
+        let message = Message::FromRoot(RootReply::Hearsay(Box::new(view)));
+        world.deliver(&Letter { from: Peer::Node(0), to: Peer::Node(5), message });
+        world.run_for(SECOND);
+        let last_report = world.intercepted().iter().rev().find_map(|letter| match &letter.message {
+            Message::ToRoot(RootRequest::Report(report)) => Some(report),
+            _ => None,
+        });
+        assert_eq!(last_report.unwrap().unregistered.is_none(), is_anothers);
+    }
 }
