@@ -322,6 +322,13 @@ mod tests {
     }
 
     #[test]
+    fn a_milestone_stays_put_for_half_a_leap() {
+        let half = FORCED_LEAP / 2;
+        let milestones = [half - 1, half, half + 1].map(|count| milestone_before(Time::of_stamp(count)));
+        assert_eq!(milestones, [0, half, half].map(Time::of_stamp));
+    }
+
+    #[test]
     fn a_forced_witness_still_vouches_for_the_commits_that_it_has() {
         let mut view = view();
         view.note_forced(0, 1);

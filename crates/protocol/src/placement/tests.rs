@@ -190,3 +190,24 @@ fn spreading_waits_for_all_the_nodes_that_are_arriving() {
     presence[6] = Presence::Silent;
     assert!(cluster.planner.next_step(&cluster.view, &presence, &|_| true).is_some());
 }
+
+#[test]
+fn a_root_that_shrinks_keeps_the_replicas_that_are_up() {
+    let mut cluster = Cluster::new("a1 b2 c3 d4 e5", 1);
+    cluster.catch_up();
+    cluster.gone.push(1);
+    cluster.order(Step::Assign(4, Duty::Draining));
+    let Some(Change::Wanted { group: GroupId::Root, replicas }) = cluster.next_step() else { panic!() };
+    assert_eq!(replicas, [0, 2, 3]);
+}
+
+#[test]
+fn a_root_is_not_resized_in_mid_move() {
+    let mut cluster = Cluster::new("a1 b2 c3", 1);
+    cluster.catch_up();
+    cluster.add("d4 e5");
+    let resizes = |it: &Cluster| matches!(it.next_step(), Some(Change::Wanted { group: GroupId::Root, .. }));
+    assert!(resizes(&cluster));
+    cluster.view.root.members.pop();
+    assert!(!resizes(&cluster));
+}

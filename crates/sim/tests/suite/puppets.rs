@@ -3,14 +3,18 @@
 //! In a whole cluster these checks cover for each other, since both ends of a message make them. Here only one end does. Most
 //! tests show that a message is heeded, and that the same with one thing wrong is not.
 
+use std::collections::BTreeMap;
+
 use holdfast_protocol::disk::{Entry, Members, Position};
-use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of};
+use holdfast_protocol::forcing::Survivor;
+use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of, generation};
 use holdfast_protocol::message::{
-    Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage, Report, RootRequest, decode, encode,
+    Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage, Report, RootReply, RootRequest, decode,
+    encode,
 };
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer, Term};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer, Term, View};
 use holdfast_sim::world::{Death, Letter, raft_kind};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 
@@ -533,7 +537,8 @@ impl Puppets {
         let mut has_stood = false;
         for _ in 0..200 {
             for (node, message) in self.listen(5 * MILLI) {
-                let ReplicaBody::Probe { round, candidacy, .. } = message.body else { continue };
+                let ReplicaBody::Probe { round, candidacy, to_member } = message.body else { continue };
+                assert!(candidacy.is_some() || !to_member, "only a candidate makes a node host a replica");
                 has_stood |= candidacy.is_some();
                 if let Some(account) = account_of(node) {
                     self.answer(node, round, account);
@@ -687,8 +692,10 @@ fn a_group_is_not_called_lost_once_a_leader_is_heard() {
     assert_eq!(it.status().standing, Standing::Lost);
     it.say(0, ReplicaBody::Raft(raft("ping", it.term, Position::default())));
     assert_eq!(it.status().standing, Standing::CatchingUp);
-    it.listen(2 * SECOND);
-    assert_eq!(it.status().standing, Standing::Probing);
+    assert!(!it.probes_within(100 * MILLI));
+    it.say(0, append(it.term, it.last, Some(&it.admitting(1, it.incarnation))));
+    it.listen(SECOND);
+    assert_eq!(it.status().standing, Standing::Following);
 }
 
 #[test]
@@ -736,4 +743,494 @@ fn a_leader_changes_no_members_under_a_view_that_does_not_name_it() {
     assert!(it.leads());
     it.world.intercept(is_of_home);
     assert_ne!(it.follow(SECOND), []);
+}
+
+impl Puppets {
+    /// Tells the subject of a view that the real root will not overtake. Nothing runs yet.
+    fn change_view(&mut self, change: impl FnOnce(&mut View)) {
+        let mut view = self.world.node(self.subject).unwrap().view().clone();
+        view.version += 1000;
+        change(&mut view);
+        let message = Message::FromRoot(RootReply::Hearsay(Box::new(view)));
+        self.world.deliver(&Letter { from: Peer::Node(4), to: Peer::Node(self.subject), message });
+    }
+
+    /// Orders the home forced on from the subject as it is now.
+    fn order_force(&mut self, generation: u64) {
+        let survivor = Survivor::new(&self.world.node(self.subject).unwrap().status(false), &self.status());
+        self.change_view(|view| {
+            view.ordered_at = view.version;
+            view.forcing.pending.insert(0, (survivor, generation));
+        });
+    }
+
+    /// A later incarnation of the process that is registered as `node`.
+    fn successor_of(&self, node: NodeId) -> Incarnation {
+        let former = self.members.admission_of(node).unwrap().incarnation;
+        Incarnation { serial: former.serial + 100, ..former }
+    }
+
+    fn hear_of_successor(&mut self, node: NodeId) {
+        let hello = self.message(node, ReplicaBody::Hello);
+        self.deliver(node, ReplicaMessage { from: self.successor_of(node), admitted_at: None, ..hello });
+    }
+
+    /// Whatever `deliver` hands over is handled in one round, with a tick.
+    fn in_one_round(&mut self, deliver: impl FnOnce(&mut Puppets)) -> Vec<(NodeId, ReplicaMessage)> {
+        self.world.pause(Peer::Node(self.subject));
+        deliver(self);
+        self.world.run_for(30 * MILLI);
+        self.world.resume(Peer::Node(self.subject));
+        self.listen(20 * MILLI)
+    }
+
+    /// The subject comes back, and the root's answers do not reach it.
+    fn around_unregistered(subject: NodeId) -> (Puppets, View) {
+        let mut puppets = Puppets::around(subject);
+        let view = puppets.world.view().unwrap().clone();
+        puppets.world.intercept(move |letter| match &letter.message {
+            Message::Replica(it) => it.group == HOME,
+            Message::FromRoot(_) => letter.to == Peer::Node(subject),
+            _ => false,
+        });
+        puppets.world.kill(Peer::Node(subject), Death::Killed);
+        puppets.world.start(subject);
+        puppets.listen(SECOND);
+        (puppets, view)
+    }
+}
+
+fn entries_in(sent: &[(NodeId, ReplicaMessage)]) -> BTreeMap<Position, Entry> {
+    let entries = sent.iter().flat_map(|(_, message)| match &message.body {
+        ReplicaBody::Raft(raft) => &raft.entries[..],
+        _ => &[],
+    });
+    entries.map(|entry| (entry.at, entry.clone())).collect()
+}
+
+fn ping(term: Term) -> ReplicaBody {
+    ReplicaBody::Raft(raft("ping", term, Position::default()))
+}
+
+/// Its view may be from before the home moved here, or from before it moved away.
+#[test]
+fn a_node_that_is_not_registered_neither_answers_for_a_home_nor_drops_or_forces_it() {
+    let (mut it, old_view) = Puppets::around_unregistered(1);
+    assert!(it.say(2, probe(None)).is_empty());
+    it.change_view(|view| *view = old_view);
+    it.listen(MILLI);
+    it.order_force(1);
+    it.listen(100 * MILLI);
+    it.change_view(|view| {
+        view.homes[0].wanted = vec![0, 2, 3];
+        view.homes[0].members = vec![0, 2, 3];
+        view.homes[1].wanted = vec![1, 2, 3];
+    });
+    it.listen(100 * MILLI);
+    assert_eq!(it.status().last, it.last);
+    let replicas = it.world.node(1).unwrap().status(false).replicas;
+    assert!(replicas.iter().all(|replica| replica.group != GroupId::Home(1)));
+}
+
+#[test]
+fn a_probe_for_a_home_that_does_not_exist_is_ignored() {
+    let mut it = Puppets::around(1);
+    let group = GroupId::Home(99);
+    it.deliver(2, ReplicaMessage { group, ..it.message(2, probe(None)) });
+    it.listen(MILLI);
+    assert!(it.world.node(1).unwrap().status(false).replicas.iter().all(|replica| replica.group != group));
+}
+
+#[test]
+fn an_order_to_force_that_met_a_leader_does_nothing_when_that_leader_is_gone() {
+    for (mut it, forced_into) in [(Puppets::around(1), 0), (Puppets::around_leaderless(1), 1)] {
+        it.order_force(1);
+        it.listen(2 * SECOND);
+        assert_eq!(generation(it.status().term), forced_into);
+    }
+}
+
+#[test]
+fn an_order_to_force_waits_for_the_disk_and_needs_a_later_generation() {
+    let mut it = Puppets::around_restarted(1);
+    it.order_force(0);
+    it.listen(100 * MILLI);
+    assert_eq!(it.status().last, it.last);
+
+    it.world.drive(1).stalled_until = it.world.now() + 2 * SECOND;
+    it.say(0, append(it.term, it.last, None));
+    it.listen(SECOND);
+    it.order_force(1);
+    it.listen(500 * MILLI);
+    assert_eq!(it.status().term, it.term);
+    it.listen(SECOND);
+    assert_eq!(generation(it.status().term), 1);
+}
+
+/// The refutation repeats the applied members, which would undo the change.
+#[test]
+fn a_leader_does_not_refute_an_order_behind_a_pending_change() {
+    let mut it = Puppets::around(0);
+    it.hear_of_successor(2);
+    it.order_force(1);
+    assert_eq!(entries_in(&it.listen(100 * MILLI)).values().filter(|entry| entry.reconfigures).count(), 1);
+}
+
+/// Its vote has told the coordinator which voters make its quorum.
+#[test]
+fn a_prepare_is_logged_before_a_change_of_members_of_the_same_round() {
+    let mut it = Puppets::around(0);
+    let writer = it.world.computes()[0];
+    let mut attempt = write_both(&mut it.world, writer);
+    it.world.intercept(|letter| {
+        is_prepare(letter, 0) || matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+    });
+    it.world.spawn(writer, async move |_| attempt.commit().await);
+    let prepare = it.world.run_until_sent(SECOND, |letter| is_prepare(letter, 0)).unwrap();
+    let sent = it.in_one_round(|it| {
+        it.world.deliver(&prepare);
+        it.change_view(|view| view.homes[0].wanted = vec![0, 1]);
+    });
+    assert_eq!(Vec::from_iter(entries_in(&sent).values().map(|entry| entry.reconfigures)), [false, true]);
+}
+
+/// That version is what keeps a later recovery election from counting a twin.
+#[test]
+fn a_change_of_members_never_names_an_older_view_than_the_last() {
+    let mut it = Puppets::around(1);
+    it.commit_members(&Members { view_version: 1 << 20, ..it.members.clone() });
+    it.follow(2 * SECOND);
+    it.hear_of_successor(2);
+    let entries = entries_in(&it.listen(20 * MILLI));
+    let admission = entries.values().find(|entry| entry.reconfigures).unwrap();
+    assert_eq!(decode::<Members>(&admission.data).unwrap().0.view_version, 1 << 20);
+}
+
+#[test]
+fn a_leader_admits_nobody_in_the_round_in_which_it_is_deposed_or_stands_again() {
+    let mut it = Puppets::around(0);
+    let sent = it.in_one_round(|it| {
+        it.hear_of_successor(2);
+        it.deliver(1, it.message(1, ping(it.term + 1)));
+    });
+    assert!(entries_in(&sent).is_empty());
+
+    let mut it = Puppets::around(0);
+    [1, 2].into_iter().for_each(|node| it.hear_of_restart(node));
+    assert!(it.probes_within(100 * MILLI));
+    let sent = it.in_one_round(|it| {
+        for node in [1, 2] {
+            let account = it.message(node, ReplicaBody::Account { round: 9, account: Box::default() });
+            it.deliver(node, ReplicaMessage { from: it.successor_of(node), admitted_at: None, ..account });
+        }
+    });
+    assert!(entries_in(&sent).is_empty() && !it.leads());
+}
+
+#[test]
+fn a_newcomer_is_not_taken_to_hold_what_the_former_incarnation_acknowledged() {
+    let mut it = Puppets::around(0);
+    it.hear_of_successor(2);
+    it.listen(5 * MILLI);
+    let last = it.status().last;
+    let mut sent = it.say(1, ReplicaBody::Raft(raft("appended", it.term, last)));
+    sent.extend(it.listen(100 * MILLI));
+    let pings = sent.iter().filter_map(|(_, message)| match &message.body {
+        ReplicaBody::Raft(raft) if message.to == it.successor_of(2) && raft_kind(raft) == "ping" => {
+            Some(raft)
+        }
+        _ => None,
+    });
+    assert_eq!(pings.map(|ping| ping.commit.index).max(), Some(0));
+    assert!(!it.status().in_step.contains(&2));
+}
+
+#[test]
+fn what_a_replica_had_yet_to_send_when_it_voted_is_the_former_incarnations() {
+    let mut it = Puppets::around_leaderless(1);
+    let former = it.incarnation;
+    let sent = it.in_one_round(|it| {
+        it.deliver(0, it.message(0, ReplicaBody::Raft(raft("ask-vote", it.term + 1, it.last))));
+        it.deliver(2, it.message(2, probe(Some(Candidacy { term: it.term + 2, last: it.last }))));
+    });
+    let is_vote = |body: &ReplicaBody| matches!(body, ReplicaBody::Raft(raft) if raft_kind(raft) == "vote");
+    assert_eq!(sent.iter().find(|(_, message)| is_vote(&message.body)).unwrap().1.from, former);
+    assert_ne!(it.incarnation, former);
+}
+
+#[test]
+fn a_candidate_does_not_win_a_later_term_by_the_votes_of_an_earlier_one() {
+    for is_overtaken in [false, true] {
+        let mut it = Puppets::around_restarted(0);
+        assert!(it.stands_among(|_| Some(Account::default())));
+        let term = it.status().term;
+        it.in_one_round(|it| {
+            if is_overtaken {
+                it.deliver(1, it.message(1, ReplicaBody::Raft(raft("pong", term + 5, Position::default()))));
+            }
+            for node in [1, 2] {
+                it.answer(node, u64::MAX, Account { term, voted_in: Some(term), ..Account::default() });
+            }
+        });
+        assert_eq!(it.leads(), !is_overtaken);
+    }
+}
+
+#[test]
+fn an_outsiders_answer_does_not_stand_in_for_a_silent_members() {
+    let mut it = Puppets::around_restarted(0);
+    it.answer(1, 1, Account::default());
+    let account = it.message(1, ReplicaBody::Account { round: 1, account: Box::default() });
+    it.deliver(3, account);
+    assert!(!it.stands_among(|_| None));
+}
+
+#[test]
+fn a_replica_does_not_leave_the_standing_to_one_that_cannot_stand() {
+    for (voters, stands) in [(vec![(0, None)], false), (Vec::new(), true)] {
+        let mut it = Puppets::around_restarted(1);
+        let account = Account { last: it.last, applied: it.last, voters, ..Account::default() };
+        assert_eq!(it.stands_among(|_| Some(account.clone())), stands);
+    }
+}
+
+#[test]
+fn a_member_that_voted_without_a_replica_is_left_with_no_admission() {
+    let mut it = Puppets::around_restarted(0);
+    assert!(it.elect(|from, _| from.serial = 0));
+    assert_eq!(it.counts_by(2), None);
+}
+
+#[test]
+fn a_voter_with_no_admission_elects_nobody() {
+    let mut it = Puppets::around(1);
+    let mut members = it.members.clone();
+    members.admitted.retain(|admission| admission.node != 2);
+    it.commit_members(&members);
+    assert!(has_raft(&it.say(0, ReplicaBody::Raft(raft("take-over", it.term, it.last))), "ask-vote"));
+    let vote = it.message(2, ReplicaBody::Raft(raft("vote", it.term + 1, Position::default())));
+    it.deliver(2, ReplicaMessage { from: STRANGER, admitted_at: None, ..vote });
+    it.listen(MILLI);
+    assert!(!it.leads());
+}
+
+/// The newcomer has the entry, so it is committed. With node 0 dead, nobody else could tell the new leader so.
+#[test]
+fn a_leader_counts_on_a_newcomer_whose_admission_it_does_not_know_to_be_committed() {
+    let mut it = Puppets::around(1);
+    it.members = it.admitting(2, STRANGER);
+    it.say(0, append(it.term, it.last, Some(&it.members)));
+    it.say(0, ReplicaBody::Raft(raft("take-over", it.term, it.last)));
+    let sent = it.say(2, ReplicaBody::Raft(raft("vote", it.term + 1, Position::default())));
+    let to_newcomer: Vec<_> = sent.into_iter().filter(|(_, message)| message.to == STRANGER).collect();
+    assert!(has_raft(&to_newcomer, "append"));
+}
+
+#[test]
+fn a_winner_probes_again_once_most_of_its_voters_have_restarted() {
+    let mut it = Puppets::around_restarted(0);
+    assert!(it.elect(|_, _| {}));
+    assert!(!it.probes_within(60 * MILLI));
+    [1, 2].into_iter().for_each(|node| it.hear_of_successor(node));
+    assert!(it.probes_within(60 * MILLI));
+}
+
+#[test]
+fn a_winner_whose_log_removes_it_passes_the_log_on_and_steps_down() {
+    let mut it = Puppets::around_restarted(1);
+    it.commit_members(&it.changed_to(&[0, 2], &[1]));
+    it.say(0, append(it.term, it.last, Some(&it.changed_to(&[0, 2], &[]))));
+    it.listen(SECOND);
+    assert!(it.stands_among(|_| Some(Account::default())));
+    let term = it.status().term;
+    for node in [0, 2] {
+        it.answer(node, u64::MAX, Account { term, voted_in: Some(term), ..Account::default() });
+    }
+    it.world.run_for(MILLI);
+    let won_at = it.status().last;
+    [0, 2]
+        .into_iter()
+        .for_each(|node| it.members.admit(Admission { node, incarnation: STRANGER, at: won_at }));
+    it.follow(100 * MILLI);
+    assert_eq!((won_at.term, it.status().applied), (term, won_at.index));
+    assert!(!has_raft(&it.listen(200 * MILLI), "ping"));
+}
+
+#[test]
+fn a_follower_stands_though_its_disk_is_busy_with_another_home() {
+    let mut it = Puppets::around(2);
+    let writer = it.world.computes()[0];
+    let has_stood = (0..40).any(|value| {
+        write(&mut it.world, writer, Y, value);
+        has_raft(&it.listen(50 * MILLI), "ask-pre-vote")
+    });
+    assert!(has_stood);
+}
+
+#[test]
+fn only_the_leader_of_the_present_term_holds_off_a_recovery_vote() {
+    for (kind, terms_ago, votes) in [("ping", 0, false), ("ping", 1, true), ("pong", 0, true)] {
+        let mut it = Puppets::around(1);
+        it.say(0, ping(it.term + 1));
+        it.listen(SECOND);
+        it.say(0, ReplicaBody::Raft(raft(kind, it.term + 1 - terms_ago, Position::default())));
+        assert_eq!(it.votes_for(it.term + 2, it.last), votes, "{kind}");
+    }
+}
+
+#[test]
+fn a_leader_steps_down_when_its_followers_only_ask_for_votes() {
+    let mut it = Puppets::around(0);
+    for _ in 0..100 {
+        it.say(1, ReplicaBody::Raft(raft("ask-pre-vote", it.term + 1, Position::default())));
+    }
+    assert!(!it.leads());
+}
+
+/// That number shows a machine that it was put back to a snapshot.
+#[test]
+fn a_late_message_does_not_lower_the_batch_that_a_peer_was_seen_at() {
+    let mut it = Puppets::around(1);
+    for batch in [1 << 20, 1] {
+        it.deliver(2, ReplicaMessage { batch, ..it.message(2, probe(None)) });
+        let sent = it.listen(MILLI);
+        assert_eq!(sent.iter().find(|(to, _)| *to == 2).unwrap().1.seen_batch, 1 << 20);
+    }
+}
+
+#[test]
+fn an_account_of_a_generation_in_doubt_counts_only_for_a_replica_with_nothing_to_lose() {
+    for (ahead, is_empty, is_heeded) in [(0, false, true), (1, false, false), (1, true, true)] {
+        let mut it = Puppets::around_restarted(1);
+        if is_empty {
+            it.say(0, ping(first_term_of(1)));
+            it.listen(SECOND);
+        }
+        let (term, changed_at) = (it.term + first_term_of(ahead), after(it.last));
+        it.answer(
+            0,
+            1,
+            Account { term, last: it.last, changed_at, view_version: u64::MAX, ..Account::default() },
+        );
+        assert_eq!(it.votes_for(it.term + 1, it.last), !is_heeded);
+    }
+}
+
+#[test]
+fn a_disk_from_before_a_force_is_no_whole_disk() {
+    for (term, stands) in [(1, false), (first_term_of(1), true)] {
+        let mut it = Puppets::around_restarted(1);
+        it.say(0, ping(first_term_of(1)));
+        it.listen(SECOND);
+        it.say(0, append(first_term_of(1), Position::default(), None));
+        it.listen(SECOND);
+        let account = Account { term, last: Position { term: 1, index: 1 }, ..Account::default() };
+        assert_eq!(it.stands_among(|_| Some(account.clone())), stands);
+    }
+}
+
+#[test]
+fn a_home_is_not_lost_while_a_log_with_its_last_change_may_be_whole() {
+    // The subject has that log, though the view has forgotten it.
+    let mut it = Puppets::around_restarted(1);
+    it.commit_members(&it.changed_to(&[0, 1, 2], &[]));
+    it.change_view(|view| {
+        view.homes[0].wanted = vec![0, 2];
+        view.homes[0].members = vec![0, 2];
+    });
+    let lacking = Account { changed_at: it.last, ..Account::default() };
+    assert!(it.stands_among(|_| Some(lacking.clone())));
+
+    // Its fellow members' disks are damaged, and there is one more host or none.
+    for (hosts, standing) in [(vec![0, 1, 2], Standing::Lost), (vec![0, 1, 2, 3], Standing::Probing)] {
+        let mut it = Puppets::around_restarted(0);
+        it.change_view(|view| view.homes[0].members = hosts);
+        let damaged =
+            Account { last: after(it.last), changed_at: after(it.last), blank: true, ..Account::default() };
+        it.stands_among(|node| (node < 3).then(|| damaged.clone()));
+        assert_eq!(it.status().standing, standing);
+    }
+}
+
+/// A node takes one home's copy at a time.
+#[test]
+fn a_replica_that_is_dropped_in_mid_copy_does_not_keep_the_next_copy_out() {
+    let mut it = Puppets::around(2);
+    let first_part =
+        |term| ReplicaBody::Copy { term, copy: 1, part: 0, bytes: Default::default(), end: None };
+    let takes_a_copy_of_home_1 = |it: &mut Puppets| {
+        let part = it.message(0, first_part(status_of(&it.world, 1).term));
+        let to = status_of(&it.world, 1).members.admission_of(2).unwrap().incarnation;
+        it.deliver(0, ReplicaMessage { group: GroupId::Home(1), to, ..part });
+        let is_refusal = |letter: &Letter| matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::CopyRefused { .. }));
+        it.world.run_until_sent(20 * MILLI, is_refusal).is_none()
+    };
+    it.say(0, first_part(it.term));
+    assert!(!takes_a_copy_of_home_1(&mut it));
+    it.say(0, ping(first_term_of(1)));
+    assert!(takes_a_copy_of_home_1(&mut it));
+}
+
+#[test]
+fn a_node_that_is_asked_as_an_outsider_votes_only_for_a_log_with_the_last_change() {
+    let mut it = Puppets::around(1);
+    let changed_at = after(it.last);
+    it.change_view(|view| {
+        view.homes[0].wanted = vec![0, 2];
+        view.homes[0].members = vec![0, 2];
+        view.homes[0].changed_at = changed_at;
+    });
+    it.listen(MILLI);
+    for (last, voted_in) in [(it.last, None), (changed_at, Some(9))] {
+        let candidacy = Some(Candidacy { term: 9, last });
+        let sent = it.say(2, ReplicaBody::Probe { round: 1, candidacy, to_member: false });
+        assert!(!it.incarnation.is_a_replica());
+        assert_eq!(accounts_in(&sent).next().unwrap().voted_in, voted_in);
+    }
+}
+
+#[test]
+fn a_vote_that_waits_for_the_disk_is_told_in_the_candidates_own_round() {
+    let mut it = Puppets::around_leaderless(1);
+    it.world.drive(1).stalled_until = it.world.now() + 100 * MILLI;
+    it.votes_for(it.term + 1, it.last);
+    it.say(0, ReplicaBody::Probe { round: 1000, candidacy: None, to_member: false });
+    let rounds = it.listen(200 * MILLI).into_iter().filter_map(|(to, message)| match message.body {
+        ReplicaBody::Account { round, .. } => Some((to, round)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(rounds), [(2, 1)]);
+}
+
+/// An answer in its own term would void their logs, and the root may yet withdraw the order.
+#[test]
+fn a_forced_replica_does_not_answer_the_former_generation() {
+    let mut it = Puppets::around_leaderless(1);
+    it.order_force(1);
+    it.listen(0);
+    it.world.intercept(|letter| letter.from == Peer::Node(1));
+    it.listen(SECOND);
+    assert!(it.leads());
+    assert!(!has_raft(&it.say(0, ping(it.term)), "appended"));
+    assert!(!has_raft(&it.say(2, ReplicaBody::Raft(raft("ask-pre-vote", it.term + 1, it.last))), "pre-vote"));
+}
+
+#[test]
+fn a_candidate_that_cannot_win_does_not_keep_a_better_one_from_standing() {
+    let mut it = Puppets::around(1);
+    let ask = ReplicaBody::Raft(raft("ask-pre-vote", it.term + 1, Position::default()));
+    assert!((0..100).any(|_| has_raft(&it.say(2, ask.clone()), "ask-pre-vote")));
+}
+
+#[test]
+fn a_group_that_can_elect_a_leader_is_not_lost_whatever_a_damaged_disk_shows() {
+    let mut it = Puppets::around_restarted(0);
+    let account = Account {
+        voters: (0..3).map(|node| (node, it.admission(node))).collect(),
+        unsalvaged_commit: after(it.last),
+        ..Account::default()
+    };
+    let admissions = [0, 1, 2].map(|node| it.admission(node));
+    it.stands_among(|node| Some(Account { admitted_at: admissions[node as usize], ..account.clone() }));
+    assert_eq!(it.status().standing, Standing::Probing);
 }

@@ -81,6 +81,23 @@ fn a_program_that_knows_of_its_fence_lets_no_outcome_of_that_epoch_expire() {
     }
 }
 
+#[test]
+fn a_fence_that_only_the_owner_has_heard_of_lets_nothing_be_forgotten() {
+    // The root is on nodes 0 to 2, and home 1 on the other three.
+    let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    let id = commit_write(&mut world, a, Y);
+    world
+        .intercept(|letter| matches!((letter.to, &letter.message), (Peer::Node(3..6), Message::FromRoot(_))));
+    world.pause(a);
+    assert!(world.run_until(30 * SECOND, |world| world.view().unwrap().is_fenced(id.epoch)));
+    world.resume(a);
+    world.run_for(200 * SECOND);
+    world.stop_intercepting();
+    await_whole(&mut world);
+    let outcome = world.perform(b, async move |program| load::outcome(&program, id).await);
+    assert_eq!(outcome, Some(Outcome::Committed));
+}
+
 /// An id that was closed unasked would not be barred meanwhile, so the closing could overtake a copy's commit.
 #[test]
 fn an_abort_does_not_deny_a_copy_that_commits_under_the_same_id() {

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use holdfast_protocol::disk::{Members, Position};
 use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::identity::{Incarnation, Note, ProcessId, generation};
+use holdfast_protocol::identity::{History, Incarnation, Leavers, Note, ProcessId, Registration, generation};
 use holdfast_protocol::message::{ReplicaBody, ReplicaMessage, RootReply, RootRequest, decode};
+use holdfast_protocol::node::{Config, Ending, Node, Restore};
 use holdfast_protocol::status::{ReplicaStatus, Standing};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_protocol::{GroupId, Message, NodeId, Now, Peer, View};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
@@ -223,20 +224,17 @@ fn a_home_whose_majority_is_away_is_not_reported_lost() {
     assert!(world.run_until_sent(3 * SECOND, tells_of_a_loss).is_none());
 }
 
-/// The driver lets in the peers of the note's history, and a root must not serve those of another.
+/// The driver lets in the peers of the note's history. A view would change the note too, but only once the root serves.
 #[test]
-fn a_root_leads_only_under_a_note_of_its_own_history() {
-    for (mut world, names) in [(World::new(Setup::new(3, 1, 3), 1), 1), (stage_a_survivor(), 2)] {
-        if names == 2 {
-            world.force(GroupId::Root);
-        }
-        let serves = |world: &World| world.leader(GroupId::Root).is_some();
-        assert!(world.run_until(5 * SECOND, serves));
-        let node = world.node(world.leader(GroupId::Root).unwrap()).unwrap();
-        assert_eq!(node.note().history, node.status(true).view.unwrap().history);
-        assert!(node.note().history.is_founded());
-        assert_eq!(node.note().history.generation(), names - 1);
-    }
+fn a_forced_root_has_left_the_former_history_before_it_is_elected() {
+    let mut world = stage_a_survivor();
+    world.force(GroupId::Root);
+    assert!(world.run_until(SECOND, |world| {
+        let root = replica(world, 0, GroupId::Root).unwrap();
+        generation(root.term) == 1 && root.standing != Standing::Probing
+    }));
+    assert_eq!(world.leader(GroupId::Root), None);
+    assert_eq!(world.node(0).unwrap().note().history.generation(), 1);
 }
 
 /// Runs for a second in which node 3 says that it is `fit` or not, and hears home 0's appends or not.
@@ -298,4 +296,116 @@ fn a_node_whose_number_a_forced_root_has_given_to_another_does_not_register() {
         });
         assert_eq!(last_report.unwrap().unregistered.is_none(), is_anothers);
     }
+}
+
+/// Node 0 of three by itself, started with this note and told of this view.
+fn node_told_of(note: &Note, change: impl FnOnce(&mut View, ProcessId)) -> Node {
+    let layout = Setup::new(3, 1, 3).layout;
+    let mut view = View::initial(&layout);
+    let mut node = Restore::new(Config { note: note.clone(), ..Config::new(0, layout, 1) }).finish(Now::ZERO);
+    view.version = 5;
+    change(&mut view, node.process());
+    node.handle_message(Now::ZERO, Peer::Node(1), Message::FromRoot(RootReply::Hearsay(Box::new(view))));
+    node
+}
+
+#[test]
+fn an_old_view_takes_nothing_from_the_note() {
+    let mut note =
+        Note { root_changed_at: Position { term: 2, index: 9 }, root_members: vec![2], ..Note::default() };
+    note.leavers = Leavers { as_of: 9, nodes: vec![1] };
+    note.restore_mark.as_of = 9;
+    let node = node_told_of(&note, |view, _| view.root.wanted = vec![0]);
+    assert_eq!(node.view().version, 5);
+    assert_eq!(node.note(), &note);
+}
+
+#[test]
+fn a_view_of_a_former_history_registers_nobody() {
+    let former = History::default().branch(1);
+    let note = Note { history: former.branch(2), ..Note::default() };
+    for (history, registered_at) in [(former, None), (note.history.clone(), Some(5))] {
+        let node = node_told_of(&note, |view, process| {
+            view.history = history;
+            view.processes.insert(0, Registration { process, version: 5 });
+        });
+        assert_eq!(node.registered_at(), registered_at);
+    }
+}
+
+#[test]
+fn a_node_ends_on_a_peers_word_that_it_is_replaced() {
+    let mut node = node_told_of(&Note::default(), |_, _| {});
+    node.handle_replaced();
+    node.advance(Now::from_secs(1));
+    assert_eq!(node.ending(), Some(Ending::Replaced));
+    assert_eq!(node.drain_messages().count(), 0);
+}
+
+/// It would otherwise take part in elections of the former root under the new history's name.
+#[test]
+fn a_node_gives_up_the_former_roots_log_as_soon_as_it_hears_of_the_branch() {
+    let mut world = stage_a_survivor();
+    world.force(GroupId::Root);
+    world.run_for(SECOND);
+    world.intercept(|letter| letter.from == Peer::Node(0));
+    world.start(1);
+    assert!(world.run_until(SECOND, |world| world.node(1).unwrap().note().history.generation() == 1));
+    world.run_for(100 * MILLI);
+    assert_eq!(replica(&world, 1, GroupId::Root).unwrap().last.index, 0);
+}
+
+/// A twin that did so would take its successor's place.
+#[test]
+fn a_registered_process_does_not_ask_to_be_registered_again() {
+    let (mut world, ..) = stage();
+    let asks = |letter: &Letter| matches!(&letter.message, Message::ToRoot(RootRequest::Report(it)) if it.unregistered.is_some());
+    assert!(world.run_until_sent(SECOND, asks).is_none());
+}
+
+/// A node that has lost its note learns the history from there.
+#[test]
+fn a_change_of_members_names_the_present_history() {
+    let (mut world, ..) = stage();
+    restart(&mut world, 1);
+    await_whole(&mut world);
+    assert_eq!(replica(&world, 1, GroupId::Root).unwrap().members.history, world.note(1).history);
+}
+
+#[test]
+fn a_root_of_several_voters_recovers_without_the_other_nodes() {
+    let (mut world, ..) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+}
+
+#[test]
+fn a_lone_root_recovers_without_the_nodes_that_no_later_note_has_back() {
+    for (as_of, nodes) in [(0, Vec::new()), (u64::MAX, vec![1, 2])] {
+        let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+        resize(&mut world, 0, &[1, 2]);
+        await_removal(&mut world, &[1, 2]);
+        world.run_for(3 * SECOND);
+        lose_all_power(&mut world);
+        world.set_note(3, Note { leavers: Leavers { as_of, nodes }, ..world.note(3).clone() });
+        start_all(&mut world, [0, 3]);
+        assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+    }
+}
+
+#[test]
+fn a_replica_that_the_root_has_left_stops_probing() {
+    let (mut world, ..) = stage();
+    resize(&mut world, 0, &[4]);
+    await_removal(&mut world, &[4]);
+    world.run_for(2 * SECOND);
+    let left = (0..4).find(|node| !world.view().unwrap().root.members.contains(node)).unwrap();
+    restart(&mut world, left);
+    world.run_for(2 * SECOND);
+    let is_probe = move |letter: &Letter| {
+        letter.from == Peer::Node(left)
+            && matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Probe { .. }))
+    };
+    assert!(world.run_until_sent(SECOND, is_probe).is_none());
 }
