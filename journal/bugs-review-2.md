@@ -227,6 +227,17 @@ Seed 3782 had once shown replicas that differ, and passed ever since. We ran it 
 fetch that was repeated after its source was mended, and closing the half-read stream alone cures it. It showed one thing more: the replica with the wrong page became the leader, sent a copy,
 and the two outvoted the one that was right.
 
+## Damaged disks: a third reading
+It checked the second one's fixes, and found no wrong answer within the assumptions. The tests are in storage's `salvage.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **Every start panicked** if the last segment was cut short within a frame's padding, and had a bad block too. The log's end lay beyond the file's, so the new question about refused blocks was asked of a backward range. | No test had both faults in one file. | Any range may be asked about. |
+| Storage's tests of power losses never met the rescue of a torn frame. | Their entries have random indexes, so none continues its log. | A test with entries that follow each other, through twelve lives. |
+
+We staged two more, and left them as [limits](../docs/repair.md#limits). A bad first block in a spare segment on two disks, and a power loss, leave the root `LOST` with nothing lost: that is the price of the
+second reading's first fix. And a bad bit in a `NEXT` frame hides that the segment behind it has vanished. A gap in the segments' numbers would show that, but then a spare that vanishes would block the group too.
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 

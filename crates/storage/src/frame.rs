@@ -161,7 +161,8 @@ impl Reader {
 
     /// Whether the disk has refused a read of any of these bytes.
     pub fn was_refused(&self, bytes: Range<u64>) -> bool {
-        self.refused.range(bytes.start - bytes.start % self.block_bytes..bytes.end).next().is_some()
+        let first = self.refused.range(bytes.start - bytes.start % self.block_bytes..).next();
+        first.is_some_and(|&block| block < bytes.end)
     }
 
     pub fn header(&mut self, offset: u64) -> Option<Header> {

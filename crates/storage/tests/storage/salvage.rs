@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use holdfast_protocol::GroupId;
 use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record};
 use holdfast_storage::{Config, Disk, MemoryDisk, Storage};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::harness::{Collected, Driver, GROUPS, IDENTITY, names};
 
@@ -244,4 +246,68 @@ fn a_large_catalogue_is_not_written_with_every_flush() {
     let (_, collected) = open(&disk);
     assert!(collected.damaged.is_empty() && collected.contents.len() == 1000);
     assert_eq!(collected.contents[&GROUP].records.len(), 501);
+}
+
+/// The last frame is whole, and the log's end lies beyond the file's.
+#[test]
+fn a_segment_that_is_cut_short_in_a_frames_padding_and_has_a_bad_block_has_no_known_end() {
+    let (original, _) = logged();
+    let holds_last = |bytes: &[u8]| bytes.windows(6).any(|it| it == b"<3/39>");
+    let (name, bytes) = all_files(&original).into_iter().rfind(|(_, bytes)| holds_last(bytes)).unwrap();
+    let mark = bytes.windows(4).rposition(|tag| tag == b"MARK").unwrap();
+    assert_eq!(bytes[mark - 1], 0, "the frame has no padding");
+    for refused in (0..mark).step_by(256) {
+        let disk = original.copy();
+        disk.tamper(&name, |bytes| bytes.truncate(mark - 1));
+        disk.refuse_block(&name, refused);
+        assert!(open(&disk).1.end_is_unknown);
+    }
+}
+
+/// Unlike those of the other tests of power losses, these entries follow each other, so a start may keep some of a torn frame.
+#[test]
+fn power_losses_leave_every_flushed_entry_and_then_a_beginning_of_the_others() {
+    let mut partial = 0;
+    for seed in 0..300 {
+        let disk = MemoryDisk::new(seed);
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (mut storage, _) = open(&disk);
+        let base =
+            |group| Record::Base { group, file: None, at: entry(1, 0).at, members: Members::default() };
+        storage.log.append(1, GROUPS.map(base).into());
+        storage.run(Default::default()).unwrap();
+        let mut flushed = 0;
+        let mut written = 0;
+        for _ in 0..12 {
+            disk.fail_after(random.random_range(0..12));
+            let mut found = Collected::default();
+            if let Ok(mut storage) = Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut found) {
+                assert!(found.damaged.is_empty() && !found.end_is_unknown, "a crash was taken for damage");
+                let mut lasts = GROUPS.map(|group| found.contents[&group].records.len() as u64 - 1);
+                for (group, last) in GROUPS.into_iter().zip(lasts) {
+                    let expected = (1..=last).map(|index| Record::Entry { group, entry: entry(1, index) });
+                    assert!(expected.eq(found.contents[&group].records[1..].iter().cloned()), "seed {seed}");
+                    assert!((flushed..=written).contains(&last), "seed {seed}");
+                }
+                partial += usize::from(lasts.iter().any(|&last| last != lasts[0]));
+                flushed = lasts.into_iter().min().unwrap();
+                for batch in 1.. {
+                    written = written.max(flushed + random.random_range(1..4));
+                    let mut records = Vec::new();
+                    for (group, last) in GROUPS.into_iter().zip(&mut lasts) {
+                        let indexes = *last + 1..=written;
+                        records.extend(indexes.map(|index| Record::Entry { group, entry: entry(1, index) }));
+                        *last = written;
+                    }
+                    storage.log.append(batch, records);
+                    if storage.run(Default::default()).is_err() || !storage.log.is_idle() {
+                        break;
+                    }
+                    flushed = written;
+                }
+            }
+            if random.random_bool(0.8) { disk.crash() } else { disk.mend() }
+        }
+    }
+    assert!(partial > 20, "only {partial} starts kept part of a batch");
 }
