@@ -15,6 +15,8 @@ pub struct Summary {
     /// For each kind of fault that came alone, the slowest section and its seed.
     pub slowest: BTreeMap<String, (Micros, u64)>,
     pub failures: BTreeMap<u64, String>,
+    /// Each seed's [`Run::hash`](super::Run::hash).
+    pub hashes: BTreeMap<u64, u64>,
 }
 
 /// Runs the seeds until they are used up, or `max_failures` of them have failed.
@@ -32,6 +34,7 @@ pub fn run_all(seeds: Range<u64>, threads: usize, max_failures: usize, options: 
                     let run = run(seed, options);
                     let (_, summary) = &mut *lock();
                     summary.seeds += 1;
+                    summary.hashes.insert(seed, run.hash);
                     summary.simulated += run.simulated;
                     summary.coverage += &run.coverage;
                     summary.failures.extend(run.failure.map(|failure| (seed, failure)));

@@ -139,6 +139,7 @@ impl World {
     }
 
     pub(super) fn submit(&mut self, node: NodeId, op: DiskOp) {
+        self.trace.absorb_disk_op(self.now, node, &op);
         let drive = &mut self.machines[node as usize].drive;
         if drive.stalls_checkpoints && matches!(op, DiskOp::Chunk { .. } | DiskOp::Seal { .. }) {
             return;
@@ -200,6 +201,7 @@ impl World {
             if matches!(event, DiskEvent::Scrubbed(scrub) if scrub.unhealed > 0) {
                 self.coverage.note(Seen::DamageScrubbed);
             }
+            self.trace.absorb((self.now, node, std::mem::discriminant(&event)));
             self.say(format_args!("n{node} disk: {}", Brief(&event)));
             self.arrive(Peer::Node(node), Input::Disk(event));
         }

@@ -2,14 +2,16 @@
 
 use std::fmt::{self, Write};
 use std::hash::{Hash, Hasher};
+use std::mem::discriminant;
 
-use holdfast_protocol::disk::{DiskEvent, Record};
+use holdfast_protocol::disk::{DiskEvent, DiskOp, Record};
 use holdfast_protocol::message::{
-    HomeReply, HomeRequest, Inventory, RaftMessage, RepairMessage, ReplicaBody, StatePart,
+    HomeReply, HomeRequest, Inventory, RaftMessage, RepairMessage, ReplicaBody, StatePart, encode,
 };
 use holdfast_protocol::ops::Op;
-use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use rustc_hash::FxHasher;
+use serde::Serialize;
 
 use crate::{Micros, SECOND};
 
@@ -23,6 +25,7 @@ pub fn raft_kind(message: &RaftMessage) -> &'static str {
 #[derive(Default)]
 pub struct Trace {
     hasher: FxHasher,
+    encoded: Vec<u8>,
     /// The words so far, if anybody wants them.
     pub text: Option<String>,
 }
@@ -34,6 +37,24 @@ impl Trace {
 
     pub(crate) fn absorb(&mut self, what: impl Hash) {
         what.hash(&mut self.hasher);
+    }
+
+    /// By its encoding, which does not change when something is renamed.
+    pub(crate) fn absorb_encoded(&mut self, what: &impl Serialize) {
+        self.encoded.clear();
+        encode(what, &mut self.encoded);
+        self.encoded.hash(&mut self.hasher);
+    }
+
+    pub(crate) fn absorb_disk_op(&mut self, now: Micros, node: NodeId, op: &DiskOp) {
+        self.absorb((now, node, discriminant(op)));
+        match op {
+            DiskOp::Append { batch, records } => self.absorb_encoded(&(batch, records)),
+            DiskOp::Chunk { file, bytes } => self.absorb((file, bytes)),
+            DiskOp::Seal { file } | DiskOp::Discard { file } => self.absorb(file),
+            DiskOp::Read { group, from, most_bytes } => self.absorb((group, from, most_bytes)),
+            DiskOp::ForgetUnreadable => {}
+        }
     }
 
     pub(crate) fn say(&mut self, now: Micros, words: fmt::Arguments<'_>) {
