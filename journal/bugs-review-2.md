@@ -97,6 +97,22 @@ For the second, the root could keep every interval, but would lose them with its
 
 Left as it is: both copies' tries have one id, so a copy that reads the other's id from the space, and has a failed try of its own under it, is told of its own.
 
+### A fourth reading of outcomes and copies
+| what | why it was missed | fix |
+|---|---|---|
+| **A copy that asked about its own failed try five minutes later was told of the other copy's commit.** It had dropped the bit, counting on the witness to have forgotten by then. But the word that lets a witness forget is sent just once by an idle program, and may be lost. | The bit's life was tested by itself, and no copy asked late. | Where it drops a bit, the coordinator notes which tries have expired, and says "forgotten" itself. |
+
+Keeping the bits for longer would only move the fault. A bound on the serials would be smaller than the set of expired tries, but would forget a try that was open for long and has just committed.
+
+New tests ask about an id while its commit is under way, with and without a copy, and check that a question goes through the lane that made the try. They found nothing.
+
+Our first fix counted an ended epoch's two days from its oldest bit. After an outage of the root as long as that, a fence would have made it forget the epoch's last tries at once. They count from when the epoch was last live.
+
+We also read the packed ledgers, the times in beats, the order of a lane's notes and requests, repeated prepares of a copy, and the stages of a restore, and found no wrong answer.
+
+Left as it is: a Rust program that drops the future of a commit sees `Error::Unknown`, but the commit goes on, and is acknowledged if it ends in time. So that outcome is kept for 150 s, like any other. We staged 200 s of lost questions, and the program
+was told "forgotten". Keeping it would leave a gap for good for each cancelled commit whose id was taken and never asked about. The C interface cannot drop a call.
+
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.
 

@@ -102,6 +102,46 @@ fn any_compute_node_learns_an_outcome_and_asking_settles_it() {
     );
 }
 
+/// Only that lane can tell its try from a copy's, and let the witness forget one that was in doubt.
+#[test]
+fn a_question_about_a_try_goes_through_the_lane_that_made_it() {
+    const QUESTIONS: u64 = 300;
+    let cluster = Cluster::start(3, HOMES);
+    let mut options = holdfast::Options::default();
+    options.lanes = 3;
+    options.sections_per_lane = 1;
+    let space = Space::attach_with(cluster.cluster_file(), options).unwrap();
+    // A section begins on the first lane that is free, so these come to be on one lane each, in order.
+    let mut sections: Vec<Section> = Vec::new();
+    let began = std::time::Instant::now();
+    while sections.len() < 3 {
+        assert!(began.elapsed() < Duration::from_secs(60), "the lanes did not start");
+        let mut section = space.begin().unwrap();
+        let epoch = |section: &mut Section| section.id().0[..8].to_vec();
+        if sections.iter_mut().all(|other| epoch(other) != epoch(&mut section)) {
+            sections.push(section);
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
+    let mut tries = Vec::new();
+    for (lane, mut section) in sections.into_iter().enumerate() {
+        for commits in [false, true] {
+            section.retry().unwrap();
+            section.add(at(STRIPE), 1).unwrap();
+            tries.push((lane, section.id(), commits));
+        }
+        section.commit().unwrap();
+    }
+    for (lane, id, has_committed) in tries {
+        let sent = || space.traffic()[lane].messages_sent;
+        let before = sent();
+        (0..QUESTIONS).for_each(|_| assert_eq!(space.outcome(id), Ok(has_committed)));
+        // The counters lag by a round.
+        assert!(sent() - before > QUESTIONS / 2, "lane {lane} was not asked");
+    }
+    assert_eq!(current(&space, at(STRIPE)), 3);
+}
+
 #[test]
 fn a_waiting_section_wakes_when_what_it_read_changes() {
     let (_cluster, space) = start();

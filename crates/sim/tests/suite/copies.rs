@@ -198,6 +198,90 @@ fn a_copy_that_asks_about_its_own_lost_try_is_not_told_of_the_others_commit() {
     }
 }
 
+/// The witness may never have heard that it can forget the other's commit.
+#[test]
+fn a_copy_that_asks_long_after_its_lost_try_is_not_told_of_the_others_commit() {
+    let (mut world, _, _) = stage();
+    let id = Rc::new(RefCell::new(None));
+    let its_id = id.clone();
+    let original = world.attach_copyable(1, 1, async move |program, _| {
+        load::join(&program).await;
+        let mut attempt = program.begin(Mode::Writing);
+        its_id.replace(Some(attempt.id()));
+        program.sleep(5 * MILLI).await;
+        if program.copy() == 0 {
+            put(&mut attempt, words_of(0)[0], 1);
+            attempt.commit().await.unwrap();
+        }
+    });
+    assert!(world.run_until(SECOND, |_| id.borrow().is_some()));
+    let (id, snapshot) = (id.borrow().unwrap(), world.take_snapshot(original));
+    world.run_for(30 * MILLI);
+    world.kill(original, Death::PowerLoss);
+    world.intercept(|letter| {
+        matches!(&letter.message, Message::ToHome(_, HomeRequest::Acknowledge(acks)) if acks.expired.bound() > 0)
+    });
+    let copy = world.resume_copy(snapshot, MILLI);
+    world.run_for(320 * SECOND);
+    assert_eq!(world.epoch_of(copy), Some(id.epoch));
+    assert_eq!(read_words(&mut world, 0), [1, 0]);
+    let outcome = world.perform(copy, async move |program| load::outcome(&program, id).await);
+    assert_eq!(outcome, Some(Outcome::Forgotten));
+}
+
+/// Its coordinator tells its own try from a copy's by the tag, which the witness must still have.
+#[test]
+fn a_program_that_asks_while_its_commit_is_under_way_is_told_how_that_ends() {
+    for commits in [true, false] {
+        let (mut world, program, other) = stage();
+        let mut attempt = write_both(&mut world, program);
+        let id = attempt.id();
+        world.intercept(move |letter| if commits { is_yes(letter) } else { is_prepare(letter, 1) });
+        let commit = world.spawn(program, async move |_| attempt.commit().await);
+        world.run_for(10 * MILLI);
+        let ask = async move |program| load::outcome(&program, id).await;
+        let expected = Some(if commits { Outcome::Committed } else { Outcome::Aborted });
+        assert_eq!(world.perform(program, ask), expected);
+        assert!(!commit.is_done());
+        world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+        assert_eq!(world.finish(commit).is_ok(), commits);
+        assert_eq!([program, other].map(|asker| world.perform(asker, ask)), [expected; 2]);
+        assert_eq!(read(&mut world, other, [X, Y]), Ok([u64::from(commits); 2]));
+    }
+}
+
+#[test]
+fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
+    let (mut world, original, snapshot, results) = about_to_commit();
+    world.intercept(move |letter| match letter.message {
+        Message::ToHome(_, HomeRequest::Acknowledge(_)) => true,
+        Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::AskOutcome(..)) => letter.from != original,
+        // Or the fence might come before the copy's prepares.
+        Message::ToRoot(RootRequest::Beat(_)) => letter.from == original,
+        _ => false,
+    });
+    world.run_for(30 * MILLI);
+    assert_eq!(results.borrow()[&0], Ok(()));
+    let copy = world.resume_copy(snapshot, MILLI);
+    let question_in = |letter: &Letter| match letter.message {
+        Message::ToHome(_, HomeRequest::AskOutcome(request, id)) => Some((request, id)),
+        _ => None,
+    };
+    assert!(world.run_until(SECOND, |world| world.intercepted().iter().any(|it| question_in(it).is_some())));
+    // The coordinator's own question stays unanswered, so the commit stays under way.
+    let held = world.stop_intercepting();
+    let (request, id) = held.iter().find_map(question_in).unwrap();
+    world.intercept(move |letter| question_in(letter) == Some((request, id)));
+    let outcome = world.perform(copy, async move |program| load::outcome(&program, id).await);
+    assert_eq!(outcome, Some(Outcome::Aborted));
+    assert!(!results.borrow().contains_key(&number(copy)));
+    world.stop_intercepting();
+    held.iter().for_each(|letter| world.deliver(letter));
+    world.run_for(2 * SECOND);
+    assert!(results.borrow()[&number(copy)].is_err());
+    assert_eq!([read_words(&mut world, 0), read_words(&mut world, number(copy))], [[1, 1], [0, 0]]);
+}
+
 fn assert_apart(world: &mut World, copies: &[Peer]) {
     world.run_for(SECOND);
     let mut epochs: Vec<_> =

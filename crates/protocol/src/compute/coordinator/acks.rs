@@ -138,12 +138,16 @@ impl<T> Coordinator<T> {
         self.witnesses.marked_at = self.awake;
         let mut due = Vec::new();
         let root_heard_at = self.witnesses.root_heard_at;
-        self.losses.expire(self.membership.epoch, root_heard_at, self.awake);
         self.witnesses.accounts.retain(|&(epoch, witness), account| {
             let is_live = self.membership.epoch == Some(epoch);
             let is_recent = account.mark(self.awake, if is_live { root_heard_at } else { self.awake });
             due.extend(is_recent.then_some((epoch, witness)));
             is_recent || is_live || !account.ended.gaps().is_empty()
+        });
+        // After the marks, so that the tries whose bits are dropped have expired.
+        self.losses.expire(self.membership.epoch, root_heard_at, self.awake, |epoch, witness| {
+            let account = self.witnesses.accounts.get(&(epoch, witness));
+            account.map(|account| account.expired.clone()).unwrap_or_default()
         });
         for (epoch, witness) in due {
             self.send_acks(epoch, witness);

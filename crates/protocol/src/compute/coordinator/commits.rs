@@ -337,7 +337,13 @@ impl<T> Coordinator<T> {
         // The witness refuses a second try under the id.
         let mut unsent = unstamped.iter().chain(unrouted).chain(oversize);
         let is_unsent = self.tries.has_id(id) || unsent.any(|unsent| unsent.commit.id == id);
-        if is_unsent { Outcome::Aborted } else { answer }
+        if is_unsent {
+            Outcome::Aborted
+        } else if self.losses.has_expired(id) {
+            Outcome::Forgotten
+        } else {
+            answer
+        }
     }
 
     fn decide(&mut self, key: TryKey, decision: Decision, result: Result<Done, Failure>) {

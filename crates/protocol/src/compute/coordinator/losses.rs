@@ -1,12 +1,14 @@
 //! The ids of this process's tries that ended without committing.
 //!
 //! A [copy](crate::copies) of the program may have committed under the same ids, and the witness tells of that commit. A program
-//! that asks about its own try must not take it for its own.
+//! that asks about its own try must not take it for its own. The witness may keep that commit for any time, since
+//! acknowledgements can be lost. So where the bits have been dropped, the coordinator itself says that the outcome is forgotten.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ids::{Epoch, HomeId, TryId};
+use crate::serials::Serials;
 use crate::time::Now;
 
 /// Each is twice as long as a witness keeps an acknowledged outcome.
@@ -14,44 +16,89 @@ const KEEP_WHILE_LIVE: Duration = Duration::from_secs(300);
 const KEEP_ONCE_ENDED: Duration = Duration::from_secs(2 * 24 * 3600);
 const BLOCK_BITS: u64 = 512;
 
-type BlockKey = (Epoch, HomeId, u64);
+type BlockKey = (HomeId, u64);
 
 #[derive(Default)]
 pub struct Losses {
+    by_epoch: BTreeMap<Epoch, EpochLosses>,
+    /// The epochs below this one ended days ago.
+    expired_below: Epoch,
+}
+
+#[derive(Default)]
+struct EpochLosses {
     blocks: BTreeMap<BlockKey, Block>,
+    /// For each witness, tries whose outcomes need not be kept. They cover the bits that have been dropped.
+    expired: BTreeMap<HomeId, Serials>,
+    /// When the epoch was last seen to be live, or last lost a try. By the time spent awake, as are all times here.
+    active_at: Now,
 }
 
 /// One bit for each serial.
 #[derive(Default)]
 struct Block {
     words: [u64; 8],
-    /// By the time spent awake.
     changed_at: Now,
 }
 
 fn locate(id: TryId) -> (BlockKey, usize, u64) {
-    let key = (id.epoch, id.witness, id.serial / BLOCK_BITS);
+    let key = (id.witness, id.serial / BLOCK_BITS);
     (key, (id.serial % BLOCK_BITS / 64) as usize, 1 << (id.serial % 64))
 }
 
 impl Losses {
     pub fn insert(&mut self, id: TryId, awake: Now) {
         let (key, word, mask) = locate(id);
-        let block = self.blocks.entry(key).or_default();
+        let losses = self.by_epoch.entry(id.epoch).or_default();
+        losses.active_at = awake;
+        let block = losses.blocks.entry(key).or_default();
         block.words[word] |= mask;
         block.changed_at = awake;
     }
 
     pub fn contains(&self, id: TryId) -> bool {
         let (key, word, mask) = locate(id);
-        self.blocks.get(&key).is_some_and(|block| block.words[word] & mask != 0)
+        let block = self.by_epoch.get(&id.epoch).and_then(|losses| losses.blocks.get(&key));
+        block.is_some_and(|block| block.words[word] & mask != 0)
     }
 
-    /// The `live` epoch is known to have lasted only until the root was last heard.
-    pub fn expire(&mut self, live: Option<Epoch>, root_heard_at: Now, awake: Now) {
-        self.blocks.retain(|&(epoch, ..), block| match live == Some(epoch) {
-            true => root_heard_at < block.changed_at + KEEP_WHILE_LIVE,
-            false => awake < block.changed_at + KEEP_ONCE_ENDED,
+    /// If so, it can no longer be told whether the try was lost.
+    pub fn has_expired(&self, id: TryId) -> bool {
+        let expired = self.by_epoch.get(&id.epoch).and_then(|losses| losses.expired.get(&id.witness));
+        id.epoch < self.expired_below || expired.is_some_and(|serials| serials.contains(id.serial))
+    }
+
+    /// The `live` epoch is known to have lasted only until the root was last heard. `expired_at` gives its tries that a
+    /// witness may forget.
+    pub fn expire(
+        &mut self,
+        live: Option<Epoch>,
+        root_heard_at: Now,
+        awake: Now,
+        expired_at: impl Fn(Epoch, HomeId) -> Serials,
+    ) {
+        self.by_epoch.retain(|&epoch, losses| {
+            if live == Some(epoch) {
+                losses.active_at = awake;
+                losses.drop_old_blocks(root_heard_at, |witness| expired_at(epoch, witness));
+            }
+            let is_kept = awake < losses.active_at + KEEP_ONCE_ENDED;
+            if !is_kept {
+                self.expired_below = self.expired_below.max(epoch + 1);
+            }
+            is_kept
+        });
+    }
+}
+
+impl EpochLosses {
+    fn drop_old_blocks(&mut self, root_heard_at: Now, expired_at: impl Fn(HomeId) -> Serials) {
+        self.blocks.retain(|&(witness, _), block| {
+            let is_kept = root_heard_at < block.changed_at + KEEP_WHILE_LIVE;
+            if !is_kept {
+                self.expired.insert(witness, expired_at(witness));
+            }
+            is_kept
         });
     }
 }
@@ -59,6 +106,44 @@ impl Losses {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn day(nth: u64) -> Now {
+        Now::from_secs(nth * 24 * 3600)
+    }
+
+    fn expired_at(_: Epoch, _: HomeId) -> Serials {
+        Serials::below(800)
+    }
+
+    #[test]
+    fn a_loss_that_is_dropped_has_expired_for_good_and_no_recent_try_has() {
+        let id = |epoch, serial| TryId { epoch, witness: 3, serial };
+        let mut losses = Losses::default();
+        losses.insert(id(1, 700), Now::ZERO);
+        losses.insert(id(2, 700), Now::ZERO);
+        let ids = [id(1, 700), id(2, 700), id(2, 800), id(3, 0)];
+        for (live, nth, expected) in [
+            (2, 1, [false, true, false, false]),
+            (2, 5, [true, true, false, false]),
+            (3, 6, [true, true, false, false]),
+            (3, 7, [true, true, true, false]),
+        ] {
+            losses.expire(Some(live), day(nth), day(nth), expired_at);
+            assert_eq!(ids.map(|id| losses.has_expired(id)), expected, "day {nth}");
+        }
+        assert!(losses.by_epoch.is_empty());
+    }
+
+    /// The root was away for days, and the program committed between its return and a fence.
+    #[test]
+    fn an_old_loss_does_not_expire_the_last_tries_of_its_epoch() {
+        let id = |serial| TryId { epoch: 1, witness: 3, serial };
+        let mut losses = Losses::default();
+        losses.insert(id(700), Now::ZERO);
+        losses.expire(Some(1), Now::ZERO, day(3), expired_at);
+        losses.expire(None, day(3), day(4), expired_at);
+        assert!(losses.contains(id(700)) && !losses.has_expired(id(800)));
+    }
 
     #[test]
     fn a_loss_is_kept_for_minutes_or_past_a_fence_for_days_and_no_longer() {
@@ -68,11 +153,11 @@ mod tests {
         losses.insert(id(2, 700), Now::ZERO);
         assert!((0..2000).all(|serial| losses.contains(id(2, serial)) == (serial == 700)));
         let a_day = Now::from_secs(25 * 3600);
-        losses.expire(Some(2), Now::from_secs(200), a_day);
+        losses.expire(Some(2), Now::from_secs(200), a_day, expired_at);
         assert_eq!([1, 2].map(|epoch| losses.contains(id(epoch, 700))), [true, true]);
-        losses.expire(Some(2), a_day, a_day);
+        losses.expire(Some(2), a_day, a_day, expired_at);
         assert_eq!([1, 2].map(|epoch| losses.contains(id(epoch, 700))), [true, false]);
-        losses.expire(None, a_day, Now::ZERO + KEEP_ONCE_ENDED);
-        assert!(losses.blocks.is_empty());
+        losses.expire(None, a_day, Now::ZERO + KEEP_ONCE_ENDED, expired_at);
+        assert!(losses.by_epoch.values().all(|losses| losses.blocks.is_empty()));
     }
 }
