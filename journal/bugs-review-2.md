@@ -204,6 +204,23 @@ Left as it is: a `HOLDFAST_PURE` function, and so also the initialiser of a glob
 Two trials found nothing: 4,000 random calls of the stand-ins for strings, numbers and containers against the libraries' own, and 600 random
 sections that nest, throw, allocate and free, against a model and the heap's count of blocks.
 
+### A fourth reading
+| what | why it was missed | fix |
+|---|---|---|
+| **`delete` of an object with a virtual `HOLDFAST_PURE` destructor freed it in each try,** and the program crashed. GCC copies the mark to the variant of the destructor that also frees. | The tests' pure functions were all written by hand. | That variant gets a twin, which calls the pure destructor. |
+| **A program's own `malloc` was undone if it was an alias,** as allocators often make it, and so was its `memalign`. A restart wound back a heap that the runtime had used since, and the program crashed. | The test's allocator had only the names that we had listed, and defined each directly. | An allocator is known by any of its names, and the list has all that the C library lets a program replace. |
+| **With `#pragma GCC optimize("no-threadsafe-statics")`, a static was initialised in each try:** an id was 3, not 1. | The third reading checked the command line, not the code. | A twin that writes a static's guard stops the program. That also covers files that meet the pass only at the link. |
+| **A static's initialiser kept what a failed try had written,** if it read by an atomic load, a gather or an `asm` operand. | Reads that need no help elsewhere were left alone before initialisers came to mind them. | Twins declare these reads. |
+| **A jump to a label's address from an earlier call led from the twin into the original,** with the wrong frame, and crashed. GCC promises a `noclone` function one address for each label. | We relied on GCC's test for what cannot be copied, which knows only static tables. | The pass traces each computed goto's address. If it may come from outside the call, the function has no twin. |
+| **`lgamma` left a failed try's sign in `signgam`.** | We took every function of floats to change only `errno`. | Stand-ins. |
+
+When `across_files_and_libraries` first met LTO, its order of files changed. It thereby lost the case of a weak definition before the strong one, and nothing checked
+that the old order stops the program under LTO. Both are back, and both held.
+
+**Wrong guesses:** that an inherited constructor takes over its base's pure mark, and that `always_inline` overrides the mark.
+
+Not tried: an allocator that gives one address to `free` and to an aligned `operator delete`. Stand-ins are cached by address, so one could be taken for the other.
+
 ## Damaged disks
 The tests are in `crates/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
 

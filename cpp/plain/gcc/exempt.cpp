@@ -105,15 +105,21 @@ void exempt_thread_local_initialiser(cgraph_node *initialiser) {
   }
 }
 
+// Those that have no stand-in stop a section. Their twins would wind back a heap that others have used since.
+bool has_name_of_allocator(cgraph_node *function, void *) {
+  if (!TREE_PUBLIC(function->decl)) return false;
+  if (DECL_IS_REPLACEABLE_OPERATOR(function->decl)) return true;
+  for (const char *name : {"malloc", "calloc", "realloc", "reallocarray", "aligned_alloc", "posix_memalign", "memalign",
+                           "valloc", "pvalloc", "free", "cfree", "free_sized", "free_aligned_sized"}) {
+    if (strcmp(link_name(function->decl), name) == 0) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool is_allocator(tree function) {
-  if (!TREE_PUBLIC(function)) return false;
-  if (DECL_IS_REPLACEABLE_OPERATOR(function)) return true;
-  for (const char *name : {"malloc", "calloc", "realloc", "aligned_alloc", "posix_memalign", "free"}) {
-    if (strcmp(link_name(function), name) == 0) return true;
-  }
-  return false;
+  return cgraph_node::get(function)->call_for_symbol_and_aliases(has_name_of_allocator, nullptr, true);
 }
 
 void exempt_functions() {

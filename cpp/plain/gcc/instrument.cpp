@@ -111,6 +111,19 @@ bool is_changeable_global(tree operand) {
   return base && VAR_P(base) && is_global_var(base) && !TREE_READONLY(base) && !DECL_HARD_REGISTER(base);
 }
 
+// The base of a reference. Without the optimiser, even a known variable may be reached through a temporary pointer.
+tree variable_behind(tree reference) {
+  const tree base = get_base_address(reference);
+  if (TREE_CODE(base) != MEM_REF) return base;
+  tree pointer = TREE_OPERAND(base, 0);
+  while (TREE_CODE(pointer) == SSA_NAME) {
+    const gimple *const definition = SSA_NAME_DEF_STMT(pointer);
+    if (!gimple_assign_single_p(definition) && !gimple_assign_cast_p(definition)) break;
+    pointer = gimple_assign_rhs1(definition);
+  }
+  return TREE_CODE(pointer) == ADDR_EXPR ? TREE_OPERAND(pointer, 0) : base;
+}
+
 // The bits that a reference names.
 class Place {
  public:
@@ -231,6 +244,9 @@ void visit_assignment(gassign *assignment) {
   if (writes && is_thread_local_guard(get_base_address(to))) {
     return builder.refuse("making the thread-local variables of a file that was compiled with -flto but without the pass");
   }
+  if (writes && is_static_guard(variable_behind(to))) {
+    return builder.refuse("the initialiser of a static variable that was compiled with -fno-threadsafe-statics");
+  }
   if (writes && TREE_THIS_VOLATILE(to)) builder.call("before_volatile", void_type_node, {Place(to).address(builder)});
   if (!is_gimple_reg_type(TREE_TYPE(to)) && copy_in_place(builder, to, from)) return builder.remove();
   const tree value = reads ? load(builder, from) : from;
@@ -321,7 +337,20 @@ void require_private_pointers(gcall *call, const char *what) {
   }
 }
 
-// What only reads needs no help here or below: it is right on local memory, and faults on the space.
+// What only reads is right on local memory, and faults on the space. But a static variable's initialiser must not
+// read what the try has written, so the runtime hears of it.
+void declare_unseen_read(gimple *statement, const char *what) {
+  Builder(statement).call("before_unseen_read", void_type_node, {text_constant(what)});
+}
+
+void declare_atomic_load(gcall *call) {
+  const tree address = gimple_call_arg(call, 0);
+  // Each use of a static variable loads its guard, which no try writes.
+  if (TREE_CODE(address) == ADDR_EXPR && is_static_guard(TREE_OPERAND(address, 0))) return;
+  const tree len = size_constant(int_size_in_bytes(gimple_call_return_type(call)));
+  Builder(call).call("before_atomic_load", void_type_node, {address, len});
+}
+
 void visit_internal_call(gcall *call) {
   const char *const name = internal_fn_name(gimple_call_internal_fn(call));
   if (startswith(name, "ATOMIC_")) return require_private_pointers(call, "an atomic write");
@@ -329,7 +358,10 @@ void visit_internal_call(gcall *call) {
 }
 
 void visit_machine_intrinsic(gcall *call, const char *name) {
-  if (only_reads(call)) return;
+  if (only_reads(call)) {
+    if (any_argument(call, is_data_pointer)) declare_unseen_read(call, name);
+    return;
+  }
   if (strstr(name, "scatter")) return Builder(call).refuse(name);
   if (any_argument(call, is_data_pointer)) return require_private_pointers(call, name);
   const bool sets_machine_state = gimple_call_num_args(call) > 0 && VOID_TYPE_P(gimple_call_return_type(call));
@@ -361,12 +393,18 @@ bool visit_builtin(gcall *call, tree callee) {
     case BUILT_IN_ATOMIC_THREAD_FENCE:
     case BUILT_IN_ATOMIC_SIGNAL_FENCE:
     case BUILT_IN_SYNC_SYNCHRONIZE:
+      return true;
     case BUILT_IN_ATOMIC_LOAD_1:
     case BUILT_IN_ATOMIC_LOAD_2:
     case BUILT_IN_ATOMIC_LOAD_4:
     case BUILT_IN_ATOMIC_LOAD_8:
     case BUILT_IN_ATOMIC_LOAD_16:
+      declare_atomic_load(call);
       return true;
+    // These set `signgam`.
+    CASE_FLT_FN(BUILT_IN_LGAMMA):
+    CASE_FLT_FN(BUILT_IN_GAMMA):
+      return false;
     case BUILT_IN_VA_START:
     case BUILT_IN_VA_COPY:
       require_private_pointers(call, "setting up a va_list");
@@ -420,13 +458,16 @@ void visit_call(gcall *call) {
 
 // We cannot read assembly, so we go by what it declares. Harmless is a pure function of registers, or a barrier.
 void visit_assembly(gasm *assembly) {
-  bool touches_memory = false;
+  bool touches_memory = false, reads_global = false;
   for (unsigned nth = 0; nth < gimple_asm_noutputs(assembly); ++nth) {
     touches_memory |= may_be_older(TREE_VALUE(gimple_asm_output_op(assembly, nth)));
   }
   for (unsigned nth = 0; nth < gimple_asm_ninputs(assembly); ++nth) {
-    touches_memory |= is_indirect(TREE_VALUE(gimple_asm_input_op(assembly, nth)));
+    const tree input = TREE_VALUE(gimple_asm_input_op(assembly, nth));
+    touches_memory |= is_indirect(input);
+    reads_global |= is_changeable_global(input);
   }
+  if (reads_global) declare_unseen_read(assembly, "inline assembly");
   const bool has_effects = gimple_asm_volatile_p(assembly) || gimple_asm_clobbers_memory_p(assembly);
   if (!touches_memory && (!has_effects || !*gimple_asm_string(assembly))) return;
   Builder(assembly).refuse("inline assembly");

@@ -23,7 +23,13 @@ namespace holdfast::pass {
 
 // Behind HOLDFAST_PURE.
 inline constexpr char pure_attribute[] = "holdfast_pure";
-inline bool is_marked_pure(tree function) { return lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function)); }
+
+// A virtual destructor passes its mark on to the variant that `delete` calls, which also frees the object. That
+// must wait for the try, so this variant gets a twin, which calls the pure destructor.
+inline bool is_marked_pure(tree function) {
+  const bool also_frees = DECL_NAME(function) && id_equal(DECL_NAME(function), "__dt_del ");
+  return !also_frees && lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function));
+}
 
 inline void add_attribute(tree decl, const char *name) {
   DECL_ATTRIBUTES(decl) = tree_cons(get_identifier(name), NULL_TREE, DECL_ATTRIBUTES(decl));
@@ -37,7 +43,7 @@ inline const char *link_name(tree decl) {
 
 // ---- exempt.cpp ----
 
-// A program's own `operator new`, `malloc` or the like. It gets no twin, since the runtime stands in for it.
+// A program's own `operator new`, `malloc` or the like, by any of its names. It gets no twin, since the runtime stands in for it.
 bool is_allocator(tree function);
 void exempt_functions();
 // With -flto, a file may meet the pass only when it is linked, which is too late to exempt its functions. The first
@@ -53,6 +59,14 @@ bool calls_pure(const gcall *call);
 void examine_static_initialisers(cgraph_node *function);
 // Whether `call` begins an initialiser that may use the variables of its function.
 bool begins_dependent_initialiser(const gcall *call);
+// Whether it says that a function's static variable has been initialised. Only the C++ library writes one, unless the
+// initialiser takes no lock.
+bool is_static_guard(tree variable);
+
+// ---- labels.cpp ----
+
+// Whether a computed goto may use an address that an earlier call has left, which could be one in the original or the twin.
+bool may_jump_to_kept_label(function *body);
 
 // ---- twins.cpp ----
 

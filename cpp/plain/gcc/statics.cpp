@@ -155,4 +155,9 @@ bool begins_dependent_initialiser(const gcall *call) {
   return guard && !(VAR_P(guard) && lookup_attribute(self_contained_attribute, DECL_ATTRIBUTES(guard)));
 }
 
+bool is_static_guard(tree variable) {
+  if (!VAR_P(variable) || DECL_THREAD_LOCAL_P(variable)) return false;
+  return DECL_NAME(variable) && startswith(IDENTIFIER_POINTER(DECL_NAME(variable)), "_ZGVZ");
+}
+
 }  // namespace holdfast::pass

@@ -24,10 +24,11 @@ bool needs_twin(tree function) {
   return !is_main && !only_starts_up && !is_allocator(function);
 }
 
-// A section that calls any other function stops the program. A static table of labels would lead from the twin
-// back into the original.
+// A section that calls any other function stops the program. A static table of labels, or a label's address
+// that is kept between calls, would lead from the twin back into the original.
 bool can_have_twin(function *body) {
-  return !copy_forbidden(body) && !body->calls_setjmp && !lookup_attribute("naked", DECL_ATTRIBUTES(body->decl));
+  if (copy_forbidden(body) || may_jump_to_kept_label(body)) return false;
+  return !body->calls_setjmp && !lookup_attribute("naked", DECL_ATTRIBUTES(body->decl));
 }
 
 // A twin's accesses become calls, so vectors and unrolling would only make it larger. Without the vectoriser there

@@ -85,6 +85,12 @@ void holdfast_plain_before_result(void *at, std::size_t len) noexcept {
   if (!is_shared(at)) Block::current().before_local_write(at, nullptr, len);
 }
 
+void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept { Block::current().before_local_read(at, len); }
+
+void holdfast_plain_before_unseen_read(const char *what) noexcept {
+  if (Block::current().is_for_good()) Block::current().before_unseen_reads(what);
+}
+
 void holdfast_plain_before_dependent_initialiser() noexcept {
   // Within another initialiser, every variable is that one's own.
   if (Block::current().is_for_good()) return;

@@ -148,7 +148,7 @@ void *find_stand_in(void *function, const char *name) {
   const char *const readable = name && name[0] == '_' ? abi::__cxa_demangle(name, nullptr, nullptr, nullptr) : nullptr;
   stop({"a section called ", readable ? readable : name ? name : "a function through a pointer",
         ", which is not instrumented and so cannot be undone. Compile it with the flags of holdfast-plain (it may not use "
-        "setjmp or a static table of labels), or call it from a HOLDFAST_PURE function"});
+        "setjmp, a static table of labels or a label's address from an earlier call), or call it from a HOLDFAST_PURE function"});
 }
 
 // An initialiser is about to run code that is not instrumented.

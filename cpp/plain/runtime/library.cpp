@@ -134,6 +134,14 @@ Number divide_number(Number number, Number divisor, int *into) {
   return rest;
 }
 
+template <class Number, Number (*compute)(Number, int *)>
+Number log_gamma(Number number) {
+  int sign;
+  const Number result = uninstrumented([&] { return compute(number, &sign); });
+  signgam = sign;
+  return result;
+}
+
 char *read_environment(const char *name) {
   const std::string copy(name);
   return uninstrumented([&] { return std::getenv(copy.c_str()); });
@@ -337,6 +345,12 @@ StandIns library_stand_ins() {
       {"remquo", divide_number<double, ::remquo>},
       {"remquof", divide_number<float, ::remquof>},
       {"remquol", divide_number<long double, ::remquol>},
+      {"lgamma", log_gamma<double, ::lgamma_r>},
+      {"lgammaf", log_gamma<float, ::lgammaf_r>},
+      {"lgammal", log_gamma<long double, ::lgammal_r>},
+      {"gamma", log_gamma<double, ::lgamma_r>},
+      {"gammaf", log_gamma<float, ::lgammaf_r>},
+      {"gammal", log_gamma<long double, ::lgammal_r>},
       {"getenv", read_environment},
       {"_ZSt18_Rb_tree_increment*", step<true>},
       {"_ZSt18_Rb_tree_decrement*", step<false>},

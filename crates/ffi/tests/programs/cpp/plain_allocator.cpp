@@ -18,7 +18,9 @@ static void *carve(size_t alignment, size_t len) {
 }
 
 extern "C" {
-void *malloc(size_t len) noexcept { return carve(16, len); }
+void *arena_malloc(size_t len) noexcept { return carve(16, len); }
+void *malloc(size_t len) noexcept __attribute__((alias("arena_malloc")));
+void *memalign(size_t alignment, size_t len) noexcept { return carve(alignment, len); }
 void *calloc(size_t count, size_t len) noexcept { return carve(16, count * len); }
 void *aligned_alloc(size_t alignment, size_t len) noexcept { return carve(alignment, len); }
 void free(void *) noexcept {}
@@ -43,4 +45,12 @@ static void grow_a_block() {
   CHECK(strcmp(holdfast::plain::atomically([=] { return static_cast<char *>(realloc(name, 100)); }), "kept") == 0);
 }
 
-MAIN(CASE(grow_a_block))
+#ifdef KNOWS_SIZES
+static void allocate_by_an_alias() { CHECK(holdfast::plain::atomically([] { return malloc(100); })); }
+
+MAIN(CASE(grow_a_block), CASE(allocate_by_an_alias))
+#else
+static void allocate_with_no_stand_in() { CHECK(holdfast::plain::atomically([] { return memalign(64, 100); })); }
+
+MAIN(CASE(grow_a_block), CASE(allocate_with_no_stand_in))
+#endif

@@ -610,6 +610,54 @@ TEST(a_pure_functions_result_is_undone) {
   CHECK(old_len == 12 && name == "new");
 }
 
+static thread_local long logs_freed;
+struct Log {
+  HOLDFAST_PURE virtual ~Log() {}
+  static void operator delete(void *block) {
+    ++logs_freed;
+    ::operator delete(block);
+  }
+};
+
+TEST(a_pure_destructor_does_not_free_its_object) {
+  long *const one = make_shared_copy(1L);
+  Log *volatile const log = new Log;
+  restarts.force();
+  atomically([&] {
+    delete log;
+    ++*one;
+  });
+  CHECK(logs_freed == 1);
+}
+
+NOINLINE static long count_by_jumps(long *word) {
+  void *labels[2];
+  labels[0] = &&again;
+  labels[1] = &&done;
+again:
+  goto *labels[++*word >= 5];
+done:
+  return *word;
+}
+
+TEST(a_computed_goto_within_one_call) {
+  long *const one = make_shared_copy(1L);
+  restarts.force();
+  CHECK(atomically([=] { return count_by_jumps(one); }) == 5);
+}
+
+TEST(the_sign_of_gamma_is_undone) {
+  double *const number = make_shared_copy(-0.5);
+  signgam = 1;
+  restarts.force();
+  const int before = atomically([=] {
+    const int before = *static_cast<volatile int *>(&signgam);
+    *number = std::lgamma(*number);
+    return before;
+  });
+  CHECK(before == 1 && signgam == -1);
+}
+
 // The program's own allocator, which a section could not run.
 static thread_local long live_objects;
 static std::atomic<long> allocations;

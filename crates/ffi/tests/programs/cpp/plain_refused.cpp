@@ -77,6 +77,27 @@ done:
 }
 static void table_of_labels() { atomically(interpret); }
 
+// GCC 12 takes a label for a local variable.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdangling-pointer"
+__attribute__((noinline, noclone)) static void take_a_step(void **next) {
+  if (*next) goto **next;
+  *next = &&second;
+  return;
+second:
+  ++older[0];
+  *next = &&third;
+  return;
+third:
+  ++older[1];
+}
+#pragma GCC diagnostic pop
+static void kept_label() {
+  void *next = nullptr;
+  take_a_step(&next);
+  atomically([&] { take_a_step(&next); });
+}
+
 __attribute__((target_clones("avx2", "default"))) long increment_cloned(long *word) { return ++*word; }
 static void indirect_function() { atomically([] { return increment_cloned(older); }); }
 
@@ -138,6 +159,36 @@ static void static_from_a_global() {
     return first;
   });
 }
+
+template <long (*read)()>
+static void static_from_a_read() {
+  atomically([word = shared_word()] {
+    older[0] = *word;
+    static const long first = read();
+    return first;
+  });
+}
+static long read_atomically() { return __atomic_load_n(older, __ATOMIC_RELAXED); }
+static long read_by_assembly() {
+  long value;
+  asm("mov %1, %0" : "=r"(value) : "m"(older[0]));
+  return value;
+}
+__attribute__((target("avx2"))) static long read_by_intrinsic() {
+  return _mm_cvtsi128_si64(_mm_i64gather_epi64(reinterpret_cast<long long *>(older), __m128i{}, 8));
+}
+static void static_from_an_atomic_load() { static_from_a_read<read_atomically>(); }
+static void static_from_assembly() { static_from_a_read<read_by_assembly>(); }
+static void static_from_an_intrinsic() { static_from_a_read<read_by_intrinsic>(); }
+
+#pragma GCC push_options
+#pragma GCC optimize("no-threadsafe-statics")
+long unlocked_id() {
+  static const long id = ++older[0];
+  return id;
+}
+#pragma GCC pop_options
+static void static_without_a_lock() { atomically(unlocked_id); }
 
 static void static_from_a_copy() {
   atomically([word = shared_word()] {
@@ -238,4 +289,5 @@ MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_w
      CASE(static_sets_a_variable), CASE(static_from_a_global_pointer), CASE(static_writes_where_the_section_did),
      CASE(static_keeps_a_handed_block), CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older),
      CASE(static_error_from_text), CASE(static_error_from_a_string), CASE(exit_thread), CASE(exit_process),
-     CASE(exit_when_pure), CASE(exit_past_a_destructor))
+     CASE(exit_when_pure), CASE(exit_past_a_destructor), CASE(kept_label), CASE(static_from_an_atomic_load),
+     CASE(static_from_assembly), CASE(static_from_an_intrinsic), CASE(static_without_a_lock))

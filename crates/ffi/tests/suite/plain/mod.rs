@@ -90,6 +90,7 @@ fn what_cannot_be_undone_stops_the_program() {
         ("sets_a_jump", "setjmp"),
         ("jumps_out", "called longjmp"),
         ("table_of_labels", "table of labels"),
+        ("kept_label", "label's address from an earlier call"),
         ("indirect_function", "called increment_cloned(long*), which is not instrumented"),
         ("static_from_a_global_pointer", "static variable used the space"),
         ("static_writes_where_the_section_did", "static variable changed or kept memory"),
@@ -100,6 +101,9 @@ fn what_cannot_be_undone_stops_the_program() {
         ("static_from_a_branch", "uses its function's variables"),
         ("static_sets_a_variable", "uses its function's variables"),
         ("static_from_a_global", "static variable read memory"),
+        ("static_from_an_atomic_load", "static variable read memory"),
+        ("static_from_assembly", "static variable called inline assembly"),
+        ("static_without_a_lock", "compiled with -fno-threadsafe-statics"),
         ("static_from_a_copy", "static variable read memory"),
         ("static_from_a_library_call", "static variable called strtol"),
         ("static_from_a_reading_call", "static variable called strspn"),
@@ -123,6 +127,19 @@ fn what_cannot_be_undone_stops_the_program() {
         assert_eq!(other_fault.status.signal(), Some(libc::SIGSEGV));
         assert!(!String::from_utf8_lossy(&other_fault.stderr).contains("touched outside a section"));
     });
+}
+
+/// GCC knows that a gather only reads if the instruction set is on its command line.
+#[test]
+fn a_gather_in_an_initialiser_stops_the_program() {
+    let cluster = Cluster::start(1, 2);
+    let binary = build(&cluster, "-O2 -mavx2", &program("cpp/plain_refused.cpp"));
+    assert_stops(
+        &cluster,
+        &binary,
+        "static_from_an_intrinsic",
+        "static variable called __builtin_ia32_gather",
+    );
 }
 
 #[test]
@@ -166,6 +183,16 @@ fn across_files_and_libraries() {
                 "called add_in_foreign(long*), which is not instrumented",
             );
         }
+        // The weak definition comes before the strong one. With LTO the foreign copy of the inline function is kept.
+        let inputs = format!("foreign.o '{parts}/library.cpp' '{parts}/main.cpp'");
+        let binary = cluster.folder().join("linked");
+        shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
+        if options.contains("lto") {
+            assert_stops(cluster, &binary, "every_part", "add_inline(long*), which is not instrumented");
+            let inputs = format!("'{parts}/library.cpp' '{parts}/main.cpp' foreign.o");
+            shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
+        }
+        run(cluster, &binary, &["every_part"]);
     });
 }
 
@@ -176,6 +203,7 @@ fn with_an_allocator_of_its_own() {
         run(cluster, &build(cluster, &format!("-O2 {options} -DKNOWS_SIZES"), &source), &[]);
         let binary = build(cluster, &format!("-O2 {options}"), &source);
         assert_stops(cluster, &binary, "grow_a_block", "malloc_usable_size");
+        assert_stops(cluster, &binary, "allocate_with_no_stand_in", "called memalign");
     });
 }
 
@@ -187,11 +215,13 @@ fn with_lto_files_that_were_built_without_the_pass() {
     let parts = parts.display();
     let flags = "$(pkg-config --cflags --libs holdfast-plain)";
     shell(&cluster, &format!("g++ -O2 -flto -c '{parts}/counter.cpp' '{parts}/allocator.cpp'"));
-    let link = format!("g++ -O2 -flto '{parts}/main.cpp' counter.o {flags} -o late");
+    shell(&cluster, &format!("g++ -O2 -flto -fno-threadsafe-statics -c '{parts}/unlocked.cpp'"));
+    let link = format!("g++ -O2 -flto '{parts}/main.cpp' counter.o unlocked.o {flags} -o late");
     shell(&cluster, &link);
     let binary = cluster.folder().join("late");
     run(&cluster, &binary, &["made_before"]);
     assert_stops(&cluster, &binary, "made_inside", "thread-local variables");
+    assert_stops(&cluster, &binary, "static_without_a_lock", "compiled with -fno-threadsafe-statics");
     let said = shell(&cluster, &format!("! {link} allocator.o 2>&1"));
     assert!(said.contains("operator new") && said.contains("flags of holdfast-plain"), "{said}");
 }

@@ -6,6 +6,7 @@
 using holdfast::plain::atomically;
 
 long next_ticket();
+long first_id();
 
 static void made_before() {
   CHECK(next_ticket() == 1);
@@ -14,4 +15,6 @@ static void made_before() {
 
 static void made_inside() { atomically(next_ticket); }
 
-MAIN(CASE(made_before), CASE(made_inside))
+static void static_without_a_lock() { atomically(first_id); }
+
+MAIN(CASE(made_before), CASE(made_inside), CASE(static_without_a_lock))
