@@ -62,6 +62,12 @@ impl Tenures {
         first_run + runs_ahead < pages.end.div_ceil(PAGES_PER_RUN)
     }
 
+    /// For each slot that has pages in the range, the first of them.
+    pub fn first_of_each_slot(&self, pages: Range<PageNo>) -> impl Iterator<Item = PageNo> {
+        let runs = (pages.start / PAGES_PER_RUN..).take(self.slot_count());
+        runs.map(move |run| pages.start.max(run * PAGES_PER_RUN)).take_while(move |&page| page < pages.end)
+    }
+
     pub fn of_slot(&self, slot: SlotId) -> Tenure {
         match self.changed.get(&slot) {
             Some(&tenure) => tenure,
@@ -110,6 +116,9 @@ mod tests {
             for slot in 0..tenures.slot_count() as SlotId {
                 let expected = pages.clone().any(|page| tenures.slot_of(page) == slot);
                 assert_eq!(tenures.has_page_in(slot, &pages), expected, "slot {slot} in {pages:?}");
+                let is_in_slot = |&page: &PageNo| tenures.slot_of(page) == slot;
+                let firsts = tenures.first_of_each_slot(pages.clone()).filter(is_in_slot);
+                assert!(firsts.eq(pages.clone().find(is_in_slot)), "slot {slot} in {pages:?}");
             }
         }
     }

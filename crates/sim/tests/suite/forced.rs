@@ -16,6 +16,8 @@ use crate::stage::*;
 
 /// A word on home 2.
 const W: u64 = 2 * Y;
+/// Further than a forced root leaps by itself.
+const MISSED_TIME: Time = Time::of_stamp(1 << 33);
 
 /// [`Y`] is 1.
 fn stage_three_homes() -> (World, Peer) {
@@ -193,19 +195,39 @@ fn a_forced_root_issues_no_stamp_from_before_an_intact_homes_writes() {
     assert_eq!(read_after_forcing_a_stale_root(6), Ok(2));
 }
 
+/// The test above passes on low stamps too, since the home refuses them. A home that has just started could not.
+#[test]
+fn a_forced_root_starts_above_the_times_that_the_nodes_have_noted() {
+    let mut world = force_a_stale_root(6);
+    world.run_for(SECOND);
+    let newcomer = world.attach();
+    world.spawn(newcomer, async |program| {
+        holdfast_sim::load::join(&program).await;
+        run(&program, Mode::ReadOnly, async |attempt| get(attempt, W).await).await
+    });
+    let stamp_in = |letter: &Letter| match &letter.message {
+        Message::FromRoot(RootReply::Stamp { grant: Some(grant), .. }) => Some(grant.stamp.time()),
+        _ => None,
+    };
+    let granted = world.run_until_sent(5 * SECOND, move |it| it.to == newcomer && stamp_in(it).is_some());
+    let stamp = granted.as_ref().and_then(stamp_in).expect("the root serves");
+    assert!(stamp > MISSED_TIME, "{stamp:?}");
+}
+
 /// The operator reaches no node that knows how far the stamps had got.
 #[test]
 fn a_home_shows_no_old_value_at_the_low_stamps_of_a_forced_root() {
     assert_eq!(read_after_forcing_a_stale_root(3), Ok(2));
 }
 
-fn read_after_forcing_a_stale_root(reached: NodeId) -> Result<u64, Failure> {
+/// [`W`] became 2 after [`MISSED_TIME`]. Home 2 is asleep, and nobody hears home 1.
+fn force_a_stale_root(reached: NodeId) -> World {
     let (mut world, a) = stage_three_homes();
     write(&mut world, a, W, 1);
     world.kill(Peer::Node(2), Death::Killed);
-    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: Time::of_stamp(1 << 33) });
+    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: MISSED_TIME });
     world.run_for(SECOND);
-    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: Time::of_stamp(1 << 33) });
+    tell_root(&mut world, a, RootRequest::AskStamp { ask: 0, epoch: None, above: MISSED_TIME });
     world.run_for(SECOND);
     write(&mut world, a, W, 2);
     world.run_for(5 * MILLI);
@@ -216,6 +238,11 @@ fn read_after_forcing_a_stale_root(reached: NodeId) -> Result<u64, Failure> {
     }
     force_root_from_node_2(&mut world, reached);
     world.intercept(|letter| matches!((letter.from, letter.to), (Peer::Node(3..6), _)));
+    world
+}
+
+fn read_after_forcing_a_stale_root(reached: NodeId) -> Result<u64, Failure> {
+    let mut world = force_a_stale_root(reached);
     world.run_for(SECOND);
     let newcomer = world.attach();
     let reader = world.spawn(newcomer, async |program| {
@@ -351,4 +378,18 @@ fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {
     world.run_for(SECOND);
     world.stop_intercepting();
     assert_eq!(world.finish(section), Ok(2));
+}
+
+/// The home that serves the slot meanwhile has no page there, so it has nothing to erase.
+#[test]
+fn forcing_a_lost_home_takes_back_no_slot_that_was_zeroed_meanwhile() {
+    let mut world = stage_slot_at_a_lost_home();
+    let newcomer = world.attach();
+    let zeroed = world.perform(newcomer, async |program| {
+        run(&program, Mode::Writing, async |attempt| attempt.zero(0, 1)).await
+    });
+    assert_eq!(zeroed, Ok(()));
+    force_home_from(&mut world, 2, 8);
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, X), 0);
 }
