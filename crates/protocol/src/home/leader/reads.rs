@@ -26,7 +26,7 @@ const MAX_WAIT: Duration = Duration::from_secs(5);
 /// Adds can keep a line locked for ever, and give way only to a read that is in line.
 const MAX_WAIT_OUT_OF_LINE: Duration = Duration::from_millis(50);
 const MAX_WATCH: Duration = Duration::from_secs(1);
-const MAX_WAITING_REQUESTS: usize = 1 << 17;
+pub(super) const MAX_WAITING_REQUESTS: usize = 1 << 17;
 
 type PageList = SmallVec<[PageNo; 2]>;
 
@@ -51,6 +51,11 @@ pub(super) struct Waiting {
 impl Waiting {
     pub fn holds(&self, waiter: Waiter) -> bool {
         self.requests.contains_key(&waiter)
+    }
+
+    #[cfg(test)]
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.by_page.is_empty()
     }
 
     pub fn stir_all(&mut self) {

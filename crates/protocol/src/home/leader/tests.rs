@@ -1,5 +1,7 @@
 //! What no client can see, or only after a `force`: one leader, with its view set by hand.
 
+mod reads;
+
 use std::time::Duration;
 
 use super::*;

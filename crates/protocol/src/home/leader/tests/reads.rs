@@ -1,0 +1,297 @@
+//! Reads at their exact bounds, reads that no coordinator sends, and what is left of those that have waited.
+
+use std::time::Duration;
+
+use super::{Bench, START};
+use crate::home::leader::reads::MAX_WAITING_REQUESTS;
+use crate::home::locks::{Access, Mode};
+use crate::home::tenure::Tenure;
+use crate::ids::{Age, Peer};
+use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Message, Read, Refusal, When};
+use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use crate::time::{Span, Time};
+
+const READER: Peer = Peer::Compute(1);
+/// The first pages of slots 0 and 2.
+const P: PageNo = 0;
+const Q: PageNo = 2 * PAGES_PER_RUN;
+const CUT: Time = Time::of_stamp(200);
+const LATER: Time = Time::of_stamp(300);
+const AGE: Age = Age { born: START, tie_break: 0 };
+const SHORTLY: Duration = Duration::from_millis(10);
+
+fn word(page: PageNo) -> Extent {
+    Extent { page, start: 0, len: 8 }
+}
+
+fn read(when: When, pages: &[PageNo]) -> HomeRequest {
+    HomeRequest::Read(1, Read { when, extents: pages.iter().copied().map(word).collect(), subscribe: false })
+}
+
+fn latest(claim: Claim) -> When {
+    When::Latest { at_least: START, age: AGE, claim }
+}
+
+fn confirm(read_at: Time, at: Time) -> HomeRequest {
+    HomeRequest::Confirm { request: 1, read_at, at, lines: vec![word(P).into()] }
+}
+
+fn watch() -> HomeRequest {
+    HomeRequest::Watch { request: 1, read_at: START, at: LATER, lines: vec![word(P).into()] }
+}
+
+fn write_access() -> Access {
+    Access::Lines { lines: Lines::from(word(P)), mode: Mode::Write, validate: false }
+}
+
+fn span_of(answer: Option<HomeReply>) -> (Time, Time) {
+    let Some(HomeReply::Data { span, .. }) = answer else { panic!("no data: {answer:?}") };
+    let Span { from, until } = Span::from(span);
+    (from, until)
+}
+
+fn refused(refusal: Refusal) -> Option<HomeReply> {
+    Some(HomeReply::Failed(1, refusal))
+}
+
+impl Bench {
+    /// Its first ceiling is applied.
+    fn serving() -> Bench {
+        let mut bench = Bench::new(1);
+        bench.round();
+        bench
+    }
+
+    fn answer_after(&mut self, pause: Duration) -> Option<HomeReply> {
+        self.advance_and_apply(pause);
+        self.cx.messages.drain(..).find_map(|letter| match letter {
+            (READER, Message::FromHome(_, reply)) => Some(reply),
+            _ => None,
+        })
+    }
+
+    fn ask(&mut self, request: HomeRequest) -> Option<HomeReply> {
+        self.leader.receive(READER, request, &mut self.state, &mut self.cx);
+        self.answer_after(Duration::ZERO)
+    }
+
+    fn claim_for_an_older_section(&mut self) -> Age {
+        let older = Age { born: Time::ZERO, ..AGE };
+        self.leader.claims.place(word(P).into(), older, Claim::Exclusive, None, self.cx.now);
+        older
+    }
+
+    fn unlock(&mut self, proposal: Time) {
+        self.leader.locks.unlock(&write_access(), proposal);
+        self.leader.stir(write_access());
+    }
+}
+
+#[test]
+fn a_malformed_read_is_refused() {
+    let mut bench = Bench::serving();
+    let mut ask_for = |extents: Vec<Extent>| {
+        let read = Read { when: When::Snapshot(START), extents: extents.into(), subscribe: false };
+        bench.ask(HomeRequest::Read(1, read))
+    };
+    let most = vec![Extent::whole(P); MAX_READ_BYTES / PAGE_BYTES];
+    assert!(matches!(ask_for(most.clone()), Some(HomeReply::Data { .. })));
+    assert_eq!(ask_for([most, vec![word(P)]].concat()), refused(Refusal::Malformed));
+    bench.state.pages.write(P, 0, &[1], START);
+    let overhanging = Extent { page: P, start: PAGE_BYTES as u16, len: 200 };
+    let read = Read { when: When::Snapshot(START), extents: [overhanging][..].into(), subscribe: false };
+    assert_eq!(bench.ask(HomeRequest::Read(1, read)), refused(Refusal::Malformed));
+}
+
+#[test]
+fn a_read_waits_for_a_prepared_write_from_its_proposal_on() {
+    let mut bench = Bench::serving();
+    bench.leader.clock = LATER;
+    bench.leader.locks.lock(write_access(), CUT);
+    assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT.previous()), &[P]))).1, CUT.previous());
+    assert_eq!(bench.ask(read(When::Snapshot(CUT), &[P])), None);
+    bench.unlock(CUT);
+    assert_eq!(span_of(bench.answer_after(SHORTLY)).1, LATER);
+}
+
+#[test]
+fn a_write_is_seen_from_its_very_time() {
+    let mut bench = Bench::serving();
+    bench.state.pages.write(P, 0, &[1], CUT);
+    assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT), &[P]))), (CUT, CUT));
+    assert!(matches!(bench.ask(confirm(CUT, LATER)), Some(HomeReply::Confirmed { .. })));
+    assert_eq!(bench.ask(confirm(CUT.previous(), LATER)), refused(Refusal::Conflict(0)));
+}
+
+#[test]
+fn a_read_of_several_slots_holds_only_while_the_home_had_them_all() {
+    for pages in [[P, Q], [Q, P]] {
+        let mut bench = Bench::serving();
+        bench.leader.clock = LATER;
+        let given = Tenure::Given { by_move: 5, from: Time::ZERO, since: CUT, kept: true };
+        bench.state.books.tenures.set(0, given);
+        assert_eq!(span_of(bench.ask(read(When::Snapshot(START), &pages))).1, CUT.previous());
+        assert_eq!(bench.ask(read(When::Snapshot(CUT), &pages)), refused(Refusal::WrongHome));
+
+        bench.state.books.tenures.set(0, Tenure::Held { by_move: 6, since: CUT });
+        assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT), &pages))).0, CUT);
+        assert_eq!(bench.ask(read(When::Snapshot(CUT.previous()), &pages)), refused(Refusal::WrongHome));
+    }
+}
+
+#[test]
+fn a_try_that_began_before_a_slot_came_reads_it_as_of_then() {
+    let mut bench = Bench::serving();
+    bench.state.books.tenures.set(0, Tenure::Held { by_move: 6, since: CUT });
+    assert_eq!(span_of(bench.ask(read(latest(Claim::IfContended), &[P]))), (CUT, CUT));
+}
+
+/// The page may have been emptied at the old home, which leaves no trace here.
+#[test]
+fn nothing_is_confirmed_that_was_read_before_its_slot_came() {
+    let mut bench = Bench::serving();
+    bench.state.books.tenures.set(0, Tenure::Held { by_move: 6, since: CUT });
+    assert_eq!(bench.ask(confirm(CUT.previous(), LATER)), refused(Refusal::Stale));
+    assert!(matches!(bench.ask(confirm(CUT, LATER)), Some(HomeReply::Confirmed { .. })));
+}
+
+/// A commit's time may come from another home, and lie past this one's ceiling.
+#[test]
+fn the_latest_bytes_wait_for_a_ceiling_that_covers_their_write() {
+    let mut bench = Bench::serving();
+    let written_at = Time::of_stamp(bench.state.books.ceiling.time().stamp_count() + 1);
+    bench.state.pages.write(P, 0, &[1], written_at);
+    bench.leader.clock = written_at;
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
+    assert_eq!(span_of(bench.answer_after(SHORTLY)), (written_at, written_at));
+}
+
+#[test]
+fn a_home_whose_slot_is_contested_answers_for_no_page() {
+    let snapshot = read(When::Snapshot(START), &[P]);
+    for request in [snapshot, read(latest(Claim::IfContended), &[P]), confirm(START, LATER)] {
+        let mut bench = Bench::serving();
+        bench.cx.view.forcing.contested = Some((0, 1));
+        bench.round();
+        assert_eq!(bench.ask(request), None);
+        bench.cx.view.forcing.contested = None;
+        assert!(bench.answer_after(SHORTLY).is_some());
+    }
+}
+
+#[test]
+fn a_peek_shows_the_bytes_of_a_held_slot_whatever_is_locked() {
+    let mut bench = Bench::serving();
+    bench.state.pages.write(P, 0, &[7; 8], START);
+    bench.leader.locks.lock(write_access(), START);
+    let answer = bench.ask(read(When::Peek, &[P]));
+    assert!(matches!(&answer, Some(HomeReply::Data { bytes, .. }) if bytes[..] == [7; 8]), "{answer:?}");
+    assert_eq!(bench.ask(read(When::Peek, &[PAGES_PER_RUN])), refused(Refusal::WrongHome));
+}
+
+#[test]
+fn only_a_read_that_asks_for_it_subscribes() {
+    let answer = Bench::serving().ask(read(When::Snapshot(START), &[P]));
+    assert!(matches!(answer, Some(HomeReply::Data { cursor: None, .. })), "{answer:?}");
+}
+
+#[test]
+fn a_watch_is_answered_after_a_second_and_promises_nothing_new() {
+    let mut bench = Bench::serving();
+    assert_eq!(bench.ask(watch()), None);
+    assert_eq!(bench.answer_after(Duration::from_millis(999)), None);
+    let answer = bench.answer_after(Duration::from_millis(1));
+    assert!(
+        matches!(answer, Some(HomeReply::Confirmed { until, .. }) if until.time() == START),
+        "{answer:?}"
+    );
+}
+
+/// Adds take no turns, and give way only to a read that is in line.
+#[test]
+fn a_read_that_has_waited_out_of_line_for_a_while_gets_in_line() {
+    let mut bench = Bench::serving();
+    bench.leader.locks.lock(write_access(), CUT);
+    assert_eq!(bench.ask(read(latest(Claim::IfStarved), &[P])), None);
+    for (pause_ms, is_in_line) in [(10, false), (50, true)] {
+        bench.leader.stir(write_access());
+        assert_eq!(bench.answer_after(Duration::from_millis(pause_ms)), None);
+        assert_eq!(!bench.leader.claims.is_empty(), is_in_line);
+    }
+}
+
+#[test]
+fn a_read_stops_waiting_for_an_older_section_in_the_end() {
+    let mut bench = Bench::serving();
+    let older = bench.claim_for_an_older_section();
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
+    let answered_after = (1..100).find(|_| {
+        bench.leader.claims.renew(older, bench.cx.now);
+        bench.answer_after(Duration::from_millis(100)).is_some()
+    });
+    assert_eq!(answered_after, Some(50));
+}
+
+#[test]
+fn nothing_stays_of_a_read_that_was_answered_or_given_up() {
+    for is_answered in [true, false] {
+        let mut bench = Bench::serving();
+        bench.leader.locks.lock(write_access(), CUT);
+        assert_eq!(bench.ask(read(When::Snapshot(LATER), &[P])), None);
+        assert!(bench.leader.waiting.holds((READER, 1)));
+        if is_answered {
+            bench.unlock(CUT);
+        }
+        let pause = if is_answered { SHORTLY } else { Duration::from_secs(5) };
+        assert_eq!(bench.answer_after(pause).is_some(), is_answered);
+        assert!(!bench.leader.waiting.holds((READER, 1)));
+        assert!(bench.leader.waiting.is_empty());
+    }
+}
+
+#[test]
+fn only_so_many_requests_wait() {
+    let mut bench = Bench::serving();
+    bench.leader.locks.lock(write_access(), CUT);
+    let most = MAX_WAITING_REQUESTS as u64;
+    for id in 0..=most {
+        bench.leader.handle_read((READER, id), confirm(START, LATER), &bench.state, &mut bench.cx);
+    }
+    assert!(bench.leader.waiting.holds((READER, most - 1)));
+    assert!(!bench.leader.waiting.holds((READER, most)));
+}
+
+/// A coordinator takes "queued" as a sign that the wait will end.
+#[test]
+fn only_a_repeated_read_that_waits_behind_a_section_is_called_queued() {
+    let request = || read(latest(Claim::IfContended), &[P]);
+    let mut bench = Bench::serving();
+    bench.claim_for_an_older_section();
+    assert_eq!([bench.ask(request()), bench.ask(request())], [None, Some(HomeReply::Queued(1))]);
+
+    // The map says that the slot is here, and it has not arrived.
+    let mut bench = Bench::serving();
+    bench.state.books.tenures.set(0, Tenure::Never);
+    assert_eq!([bench.ask(request()), bench.ask(request())], [None, None]);
+}
+
+#[test]
+fn a_read_in_line_is_answered_in_the_round_that_frees_its_lines() {
+    let mut bench = Bench::serving();
+    bench.leader.locks.lock(write_access(), CUT);
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
+    assert_eq!(bench.answer_after(SHORTLY), None);
+    bench.unlock(CUT);
+    bench.leader.serve_waiting(&bench.state, &mut bench.cx);
+    assert!(bench.leader.waiting.is_empty());
+}
+
+#[test]
+fn a_read_whose_section_was_released_waits_for_no_claim_and_leaves_none() {
+    let mut bench = Bench::serving();
+    let older = bench.claim_for_an_older_section();
+    assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
+    assert!(matches!(bench.ask(HomeRequest::Release(AGE)), Some(HomeReply::Data { .. })));
+    bench.ask(HomeRequest::Release(older));
+    assert!(bench.leader.claims.is_empty());
+}
