@@ -43,7 +43,7 @@ struct Parked {
 pub(super) struct Waiting {
     requests: BTreeMap<Waiter, Parked>,
     /// Who waits for a lock on which page. Those who wait in line are in the claims instead.
-    by_page: BTreeSet<(PageNo, Waiter)>,
+    pub by_page: BTreeSet<(PageNo, Waiter)>,
     /// To be tried again in this round.
     stirred: Vec<Waiter>,
 }
@@ -51,11 +51,6 @@ pub(super) struct Waiting {
 impl Waiting {
     pub fn holds(&self, waiter: Waiter) -> bool {
         self.requests.contains_key(&waiter)
-    }
-
-    #[cfg(test)]
-    pub fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.by_page.is_empty()
     }
 
     pub fn stir_all(&mut self) {

@@ -18,6 +18,7 @@ const Q: PageNo = 2 * PAGES_PER_RUN;
 const CUT: Time = Time::of_stamp(200);
 const LATER: Time = Time::of_stamp(300);
 const AGE: Age = Age { born: START, tie_break: 0 };
+const OLDER: Age = Age { born: Time::ZERO, tie_break: 0 };
 const SHORTLY: Duration = Duration::from_millis(10);
 
 fn word(page: PageNo) -> Extent {
@@ -75,10 +76,8 @@ impl Bench {
         self.answer_after(Duration::ZERO)
     }
 
-    fn claim_for_an_older_section(&mut self) -> Age {
-        let older = Age { born: Time::ZERO, ..AGE };
-        self.leader.claims.place(word(P).into(), older, Claim::Exclusive, None, self.cx.now);
-        older
+    fn claim_for_an_older_section(&mut self) {
+        self.leader.claims.place(word(P).into(), OLDER, Claim::Exclusive, None, self.cx.now);
     }
 
     fn unlock(&mut self, proposal: Time) {
@@ -118,7 +117,8 @@ fn a_read_waits_for_a_prepared_write_from_its_proposal_on() {
 fn a_write_is_seen_from_its_very_time() {
     let mut bench = Bench::serving();
     bench.state.pages.write(P, 0, &[1], CUT);
-    assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT), &[P]))), (CUT, CUT));
+    bench.leader.clock = LATER;
+    assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT), &[P]))), (CUT, LATER));
     assert!(matches!(bench.ask(confirm(CUT, LATER)), Some(HomeReply::Confirmed { .. })));
     assert_eq!(bench.ask(confirm(CUT.previous(), LATER)), refused(Refusal::Conflict(0)));
 }
@@ -223,10 +223,10 @@ fn a_read_that_has_waited_out_of_line_for_a_while_gets_in_line() {
 #[test]
 fn a_read_stops_waiting_for_an_older_section_in_the_end() {
     let mut bench = Bench::serving();
-    let older = bench.claim_for_an_older_section();
+    bench.claim_for_an_older_section();
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
     let answered_after = (1..100).find(|_| {
-        bench.leader.claims.renew(older, bench.cx.now);
+        bench.leader.claims.renew(OLDER, bench.cx.now);
         bench.answer_after(Duration::from_millis(100)).is_some()
     });
     assert_eq!(answered_after, Some(50));
@@ -245,7 +245,7 @@ fn nothing_stays_of_a_read_that_was_answered_or_given_up() {
         let pause = if is_answered { SHORTLY } else { Duration::from_secs(5) };
         assert_eq!(bench.answer_after(pause).is_some(), is_answered);
         assert!(!bench.leader.waiting.holds((READER, 1)));
-        assert!(bench.leader.waiting.is_empty());
+        assert!(bench.leader.waiting.by_page.is_empty());
     }
 }
 
@@ -283,15 +283,56 @@ fn a_read_in_line_is_answered_in_the_round_that_frees_its_lines() {
     assert_eq!(bench.answer_after(SHORTLY), None);
     bench.unlock(CUT);
     bench.leader.serve_waiting(&bench.state, &mut bench.cx);
-    assert!(bench.leader.waiting.is_empty());
+    assert!(!bench.leader.waiting.holds((READER, 1)));
 }
 
 #[test]
 fn a_read_whose_section_was_released_waits_for_no_claim_and_leaves_none() {
     let mut bench = Bench::serving();
-    let older = bench.claim_for_an_older_section();
+    bench.claim_for_an_older_section();
     assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
     assert!(matches!(bench.ask(HomeRequest::Release(AGE)), Some(HomeReply::Data { .. })));
-    bench.ask(HomeRequest::Release(older));
+    bench.ask(HomeRequest::Release(OLDER));
+    assert!(bench.leader.claims.is_empty());
+}
+
+#[test]
+fn a_claim_keeps_its_place_in_line_when_it_is_looked_at_again() {
+    let mut bench = Bench::serving();
+    bench.claim_for_an_older_section();
+    assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
+    bench.leader.waiting.stir_all();
+    assert_eq!(bench.answer_after(SHORTLY), None);
+}
+
+/// Its prepare would only be refused for that lock.
+#[test]
+fn only_a_section_that_means_to_write_waits_for_a_read_lock() {
+    for (claim, waits) in [(Claim::Exclusive, true), (Claim::Shared, false)] {
+        let mut bench = Bench::serving();
+        bench
+            .leader
+            .locks
+            .lock(Access::Lines { lines: word(P).into(), mode: Mode::Read, validate: true }, CUT);
+        assert_eq!(bench.ask(read(latest(claim), &[P])).is_none(), waits);
+    }
+}
+
+#[test]
+fn a_turn_that_has_come_holds_up_even_an_older_section() {
+    let mut bench = Bench::serving();
+    bench.leader.locks.lock(write_access(), CUT);
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
+    bench.unlock(CUT);
+    assert!(bench.answer_after(SHORTLY).is_some());
+    assert!(bench.leader.claims.must_wait(word(P).into(), OLDER, Claim::IfContended));
+}
+
+#[test]
+fn the_claims_of_a_compute_node_go_with_its_connection() {
+    let mut bench = Bench::serving();
+    assert!(bench.ask(read(latest(Claim::Exclusive), &[P])).is_some());
+    bench.leader.claims.note_disconnected(READER, bench.cx.now);
+    bench.round();
     assert!(bench.leader.claims.is_empty());
 }
