@@ -80,6 +80,14 @@ impl Bench {
         self.leader.claims.place(word(P).into(), OLDER, Claim::Exclusive, None, self.cx.now);
     }
 
+    fn give_slot_0(&mut self) {
+        self.state
+            .books
+            .tenures
+            .set(0, Tenure::Given { by_move: 5, from: Time::ZERO, since: CUT, kept: true });
+        self.cx.view.slots[0] = 1;
+    }
+
     fn unlock(&mut self, proposal: Time) {
         self.leader.locks.unlock(&write_access(), proposal);
         self.leader.stir(write_access());
@@ -128,8 +136,7 @@ fn a_read_of_several_slots_holds_only_while_the_home_had_them_all() {
     for pages in [[P, Q], [Q, P]] {
         let mut bench = Bench::serving();
         bench.leader.clock = LATER;
-        let given = Tenure::Given { by_move: 5, from: Time::ZERO, since: CUT, kept: true };
-        bench.state.books.tenures.set(0, given);
+        bench.give_slot_0();
         assert_eq!(span_of(bench.ask(read(When::Snapshot(START), &pages))).1, CUT.previous());
         assert_eq!(bench.ask(read(When::Snapshot(CUT), &pages)), refused(Refusal::WrongHome));
 
@@ -335,4 +342,35 @@ fn the_claims_of_a_compute_node_go_with_its_connection() {
     bench.leader.claims.note_disconnected(READER, bench.cx.now);
     bench.round();
     assert!(bench.leader.claims.is_empty());
+}
+
+/// The feed would never list a write that is prepared already, nor one at the slot's new home.
+#[test]
+fn no_page_is_subscribed_that_is_locked_or_gone() {
+    let is_subscribed = |mut bench: Bench| {
+        let read = Read { when: When::Snapshot(START), extents: [word(P)][..].into(), subscribe: true };
+        let Some(HomeReply::Data { cursor, .. }) = bench.ask(HomeRequest::Read(1, read)) else {
+            panic!("no data")
+        };
+        cursor.is_some()
+    };
+    let [quiet, mut locked, mut gone] = [(); 3].map(|()| Bench::serving());
+    locked.leader.locks.lock(write_access(), CUT);
+    gone.give_slot_0();
+    assert_eq!([quiet, locked, gone].map(is_subscribed), [true, false, false]);
+}
+
+#[test]
+fn a_slot_that_is_gone_has_no_latest_bytes() {
+    let mut bench = Bench::serving();
+    bench.give_slot_0();
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), refused(Refusal::WrongHome));
+    assert_eq!(bench.ask(confirm(START, LATER)), refused(Refusal::WrongHome));
+}
+
+#[test]
+fn a_past_from_before_this_leader_is_refused() {
+    let mut bench = Bench::serving();
+    bench.state.pages.write(P, 0, &[1], START);
+    assert_eq!(bench.ask(read(When::Snapshot(START.previous()), &[P])), refused(Refusal::Stale));
 }
