@@ -161,6 +161,22 @@ It went over the second one's fixes, and the cache, in which it found nothing. T
 
 Left as it is, by reading: where the round trip between a program and a home stays above 2 s, no echo is ever young, so the program commits nothing there.
 
+## Time, fences and moves: a fourth reading
+It found nothing in the third one's fixes, and each of their two tests fails without its fix. One fault needs `force` of the root and of two homes.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **Forcing a lost home undid a committed zero.** The home that served the slot meanwhile had no page in the range, so the zero left no trace. It called the slot unwritten, and the lost home's bytes came back. | "Written since" goes by the pages' times, and the tests wrote words. Everywhere else, zeroing an absent page changes nothing. | A zero leaves the record of an emptied page in each slot that it covers. |
+| The test of a forced root's leap passed without the leap. | It judged by a read, and the second reading made homes refuse low stamps. | Another test looks at the stamp. |
+
+A time for each slot would have been neater than those records, but is a new disk format. Their price: a zero of memory that was never written can now cost a reader of that one page a retry, and
+make a backup list the page, as any other zero does.
+
+The older tests in `fences.rs`, which run without the homes' clocks, are as strict as they were: none of them has a prepare held, and every one that expects a refusal fails if leases are ignored.
+Four staged tests elsewhere do have a prepare held, each a live program's. We also [mutated the leader's reads](mutants.md#a-leaders-reads).
+
+Left as it is, by reading: once a home has swept away the record of any page that was zeroed since the root was forced, all its slots count as written. A lost home's copy is then given up without need. The new records count too.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

@@ -81,7 +81,7 @@ them by pattern and then read the result, which was needed: the patterns had tak
 ## The recovery code
 
 That is `replica/{admission,recovery,force,membership}.rs`, the handling of messages in `replica/mod.rs`, `node/{identity,hosting}.rs`, `forcing.rs`, `identity.rs`, `compute/allegiance.rs`,
-`placement/root.rs`, `lease.rs` and `ceiling.rs`. `home/leader/reads.rs` has not been tried.
+`placement/root.rs`, `lease.rs` and `ceiling.rs`.
 
 | mutants | caught | harmless | left |
 |---|---|---|---|
@@ -121,3 +121,19 @@ Six of the 271 were not harmless. Each has a test in `tests/suite/receipts.rs`.
 
 Two more were harmless for another reason than the one given, and four no longer matched the code's names. Our first test of the fenced program looked only at the
 final answer, and passed with the mutant in. It now looks at the message.
+
+## A leader's reads
+
+| `home/leader/reads.rs` | mutants | caught | of those, by seeds alone | harmless | left |
+|---|---|---|---|---|---|
+| at first, with 60 seeds and at most 8 for each | 168 | 97 | 5 | | 71 |
+| at the end, resumed | 168 | 152 | 0 | 16 | 0 |
+
+None showed a fault in the code. The tests are in `home/leader/tests/reads.rs`, and ask one leader directly. These would have broken a promise, or a node:
+
+- A read at the very time of a prepared write did not wait for it. The latest bytes were sent before the ceiling covered their write.
+- A read of several slots took its span from the last of them alone.
+- Lines that were read before their slot came were confirmed. A contested home answered a snapshot.
+- A read that was too long, or ran over its page, was not refused. Requests waited without limit, and left their entries behind.
+
+A peek had no test here at all. And nobody missed the step that wakes the reads in a line, probably because their coordinators ask again.
