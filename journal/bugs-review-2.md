@@ -58,6 +58,28 @@ with one replica of each home, the second node's absence would stop everything.
 
 For the note we weighed refusing to vote with a damaged one. A pair would then need `force` after a power loss and one bad block.
 
+## Identity: a fourth reading
+The tests are in the same file.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **One old disk and one partition made a second root, where the other of two nodes was being replaced.** It was cut off and never heard of the order. The lone root grew without its note, and the old disk asked nobody else. | The root waited for the nodes that *stay*, but an old disk asks those that stayed *then*. The storms gave no orders where homes had two replicas, just because the root could become lone. | Two nodes that both hold each home both hold the root. A root that is still lone waits for draining nodes too. The storms now give those orders. |
+
+That was the seventh of its family, so we took the lone root away wherever the data has a second copy. The price that the last reading feared
+is paid only with one replica of each home, and such a cluster keeps its lone root. A pair cannot take a third voter without the log of both, so Raft's own
+entries do what the notes did. It also bears an old or empty disk of either node, which used to cost a `force` or repeat stamps. If one of the two is gone for good,
+the root must now be forced on as well as the homes. The cluster's id seals the root's first place, so a file that was written earlier for two nodes and two replicas
+is refused as edited, and such a cluster moves by backup and restore.
+
+The rules for a lone root remain, for `--replicas 1` and for `force`. Their tests now have one replica of each home. We took out seven of those rules, alone and in
+combinations, and the same tests failed as with two replicas. That also showed two tests which had passed without their own fix since the third reading, because a later view gave the
+old disk away first. They now run a second time, with nodes that restart and so have no view.
+
+Reproduced and left: a disk from when its node was the only one makes a second root beside the grown one, with no partition. It has nobody to ask, and
+cannot wait for removed nodes, which may be gone. That takes `--replicas 1`. A lone root whose old disk has the same view as the other node goes on unnoticed too, and we got no wrong read from that.
+
+Read without a finding: the two files of the note, the bound on the view's version, and the wait of `force`. No crash in 120, at any moment of a change of view, left a lone root `LOST`.
+
 ## Outcomes, copies and restores
 The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

@@ -131,7 +131,7 @@ impl Layout {
 
     /// The root's first replicas.
     pub fn place_root(&self) -> Vec<NodeId> {
-        self.pick(&self.ring(), 0, root_size(self.nodes.len(), self.machine_count()))
+        self.pick(&self.ring(), 0, root_size(self.nodes.len(), self.machine_count(), self.replicas))
     }
 
     pub fn machine_count(&self) -> usize {
@@ -171,9 +171,11 @@ impl Layout {
 }
 
 /// How many replicas the root has: an odd number, on different machines if there are three or more.
-pub fn root_size(nodes: usize, machines: usize) -> usize {
+///
+/// Two nodes that both hold each home both hold the root. A single voter bears no old disk, and a home stops without either node anyway.
+pub fn root_size(nodes: usize, machines: usize, replicas: u32) -> usize {
     let room = if machines >= 3 { machines } else { nodes };
-    (room.min(ROOT_REPLICAS) - 1) | 1
+    if nodes == 2 && replicas > 1 { 2 } else { (room.min(ROOT_REPLICAS) - 1) | 1 }
 }
 
 /// How many of `others` share `node`'s machine, and how many its domain. Less is better, in that order.

@@ -382,9 +382,24 @@ fn the_line_without_an_id_starts_no_removed_node_until_it_is_added_again() {
 
 #[test]
 fn a_root_that_has_grown_is_not_revived_by_its_first_directory() {
-    let mut cluster = Cluster::start(2, 4);
+    grow_and_put_the_first_directory_back(&[0, 1]);
+}
+
+#[test]
+fn a_lone_root_that_has_grown_is_not_revived_by_its_first_directory() {
+    grow_and_put_the_first_directory_back(&[0]);
+}
+
+/// Each home has as many replicas as the root at first.
+fn grow_and_put_the_first_directory_back(root: &[NodeId]) {
+    let mut cluster = Cluster::start_with(2, 4, |layout| layout.replicas = root.len() as u32);
     let folder = &cluster.folder().to_owned();
-    assert_eq!(cluster.status().root.replicas, [0]);
+    assert_eq!(cluster.status().root.replicas, root);
+    // A home with one replica goes back with the directory.
+    let is_lone = root.len() == 1;
+    if is_lone {
+        put(&attach(folder), 20);
+    }
     cluster.kill(0);
     let copy = Command::new("cp").arg("-a").arg(cluster.dir(0)).arg(aside(&cluster, 0)).status();
     assert!(copy.unwrap().success());
@@ -393,7 +408,9 @@ fn a_root_that_has_grown_is_not_revived_by_its_first_directory() {
     fs::copy(cluster.cluster_file(), folder.join("first.toml")).unwrap();
     resize(&mut cluster, "add --nodes", free_addresses(2).unwrap());
     assert_eq!(cluster.status().root.replicas.len(), 3);
-    put(&attach(folder), 20);
+    if !is_lone {
+        put(&attach(folder), 20);
+    }
 
     // It reaches only node 1, and has a file that names no other.
     cluster.wipe(0);

@@ -40,12 +40,13 @@ pub struct Planner {
     founders: Vec<NodeId>,
     first_homes: Vec<Vec<NodeId>>,
     first_nodes: usize,
+    replicas: u32,
 }
 
 impl Planner {
     pub fn new(layout: &Layout) -> Planner {
         let (founders, first_homes) = (layout.place_root(), layout.place_homes());
-        Planner { founders, first_homes, first_nodes: layout.nodes.len() }
+        Planner { founders, first_homes, first_nodes: layout.nodes.len(), replicas: layout.replicas }
     }
 
     /// `presence` is indexed by [`NodeId`]. `is_whole`: the group's leader finds every replica fit and in step.
@@ -64,7 +65,7 @@ impl Planner {
         {
             return None;
         }
-        let plan = Plan::new(view, &self.founders, presence, is_whole);
+        let plan = Plan::new(view, self, presence, is_whole);
         // The first placement has the fewest replica sets, and is even enough to be left alone.
         let may_spread = !is_as_founded && !view.duties.values().any(|duty| duty.restarts());
         (plan.remove_drained().or_else(|| plan.tend_root()).or_else(|| plan.evacuate()))
@@ -76,6 +77,8 @@ impl Planner {
 struct Plan<'a> {
     view: &'a View,
     founders: &'a [NodeId],
+    /// Of each home.
+    replicas: u32,
     presence: &'a [Presence],
     is_whole: &'a dyn Fn(GroupId) -> bool,
     /// For each node, the homes that it is wanted for.
@@ -100,7 +103,7 @@ fn without(nodes: &[NodeId], left_out: NodeId) -> Vec<NodeId> {
 impl<'a> Plan<'a> {
     fn new(
         view: &'a View,
-        founders: &'a [NodeId],
+        planner: &'a Planner,
         presence: &'a [Presence],
         is_whole: &'a dyn Fn(GroupId) -> bool,
     ) -> Plan<'a> {
@@ -111,7 +114,9 @@ impl<'a> Plan<'a> {
         }
         let machines: BTreeSet<_> = view.staying().map(|node| view.nodes[node as usize].machine()).collect();
         let machines = machines.len();
-        let mut plan = Plan { view, founders, presence, is_whole, homes_on, sets, machines, moving: 0 };
+        let (founders, replicas) = (&planner.founders[..], planner.replicas);
+        let mut plan =
+            Plan { view, founders, replicas, presence, is_whole, homes_on, sets, machines, moving: 0 };
         plan.moving = view.groups().filter(|(_, group)| group.is_moving() && plan.is_led(group)).count();
         plan
     }

@@ -32,7 +32,7 @@ impl Plan<'_> {
 
     /// To the size that `init` would give it on the nodes that stay.
     fn resize_root(&self) -> Option<Vec<NodeId>> {
-        let size = root_size(self.view.staying().count().max(1), self.machines);
+        let size = root_size(self.view.staying().count().max(1), self.machines, self.replicas);
         let mut replicas = self.view.root.wanted.clone();
         while replicas.len() > size {
             let least_useful = replicas.iter().copied().max_by_key(|&node| {

@@ -90,7 +90,7 @@ impl Steward {
         self.presence(node, cx) < Presence::Up
     }
 
-    /// Whether the nodes that stay have noted the root's present members and the last order. A lone voter that comes back with
+    /// Whether all nodes, draining or not, have noted the root's present members and the last order. A lone voter that comes back with
     /// an older disk is then refused by whichever it asks. It cannot know a node after `newcomer` that has never run.
     pub fn is_noted_before(&self, newcomer: NodeId, view: &View) -> bool {
         let (changed_at, version) = self.root_changed;
@@ -99,7 +99,7 @@ impl Steward {
         // A root is forced on because nodes are gone, and must not be left with one voter for want of them.
         let is_given_up = |node| view.history.generation() > 0 && !self.noted_versions.contains_key(&node);
         changed_at == view.root.changed_at
-            && view.staying().all(|node| has_noted(node) || is_later(node) || is_given_up(node))
+            && view.node_ids().all(|node| has_noted(node) || is_later(node) || is_given_up(node))
     }
 
     fn health(&self, group: GroupId, cx: &Context) -> Option<&Health> {

@@ -198,13 +198,13 @@ pub fn two_empty_disks_and_one_that_was_behind_are_lost() {
 
 #[test]
 pub fn a_root_that_has_grown_is_not_revived_by_its_first_disk() {
-    // The root is on node 0 alone.
-    let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
+    // The root is on node 0 alone. So is X, of which the old disk has the only copy.
+    let (mut world, a, _) = stage_with(Setup::new(2, 2, 1));
     let old = world.drive(0).disk.copy();
     resize(&mut world, 2, &[]);
     let has_grown = |world: &World| world.view().unwrap().root.members.len() == 3 && world.is_whole();
     assert!(world.run_until(30 * SECOND, has_grown), "{}", world.describe());
-    write(&mut world, a, X, 1);
+    write(&mut world, a, Y, 1);
 
     kill(&mut world, [0]);
     give_disk(&mut world, 0, old);
@@ -215,7 +215,7 @@ pub fn a_root_that_has_grown_is_not_revived_by_its_first_disk() {
     assert!(!world.run_until(3 * SECOND, leads), "there are two roots");
     world.mend(&links);
     await_whole(&mut world);
-    assert_eq!(fresh_read(&mut world, X), Ok(1));
+    assert_eq!(fresh_read(&mut world, Y), Ok(1));
 }
 
 /// Home 2 goes from nodes 6, 7 and 8 to 6, 9 and 10 while node 7 is dead, and on to 6, 11 and 12 while node 8 is cut off.
@@ -651,7 +651,7 @@ fn two_twins_do_not_recover_with_a_log_that_admits_their_successors() {
 
 /// Two of four nodes are removed, which leaves the root on node 0 alone.
 fn stage_a_shrunk_root(leaving: [NodeId; 2]) -> (World, Peer) {
-    let (mut world, a, _) = stage_with(Setup::new(4, 2, 2));
+    let (mut world, a, _) = stage_with(Setup::new(4, 2, 1));
     resize(&mut world, 0, &leaving);
     await_removal(&mut world, &leaving);
     world.run_for(3 * SECOND);
@@ -662,7 +662,8 @@ fn stage_a_shrunk_root(leaving: [NodeId; 2]) -> (World, Peer) {
 
 #[test]
 fn a_root_that_has_grown_back_onto_removed_nodes_is_not_revived_by_its_lone_disk() {
-    for hears_the_order in [false, true] {
+    // A node that keeps running knows the old disk by its view, and one that restarts only by its note.
+    for (hears_the_order, restarts) in [(false, false), (true, false), (true, true)] {
         let (mut world, _) = stage_a_shrunk_root([1, 2]);
         // The removals reach the disk as committed with a later entry.
         world.attach();
@@ -689,6 +690,10 @@ fn a_root_that_has_grown_back_onto_removed_nodes_is_not_revived_by_its_lone_disk
         kill(&mut world, [0]);
         give_disk(&mut world, 0, old);
         let links = world.isolate(&[Peer::Node(1), Peer::Node(2)]);
+        if restarts {
+            kill(&mut world, [3]);
+            world.start(3);
+        }
         world.start(0);
         let leads = |world: &World| standing(world, GroupId::Root, 0).is_some_and(Standing::is_confirmed);
         assert!(!world.run_until(3 * SECOND, leads), "there are two roots");
@@ -720,7 +725,7 @@ fn a_lone_root_stands_again_if_a_former_member_has_forgotten_its_vote() {
 /// The root goes from nodes 0 to 2 to node 0 alone. Node 2 notes the order that lets it grow again, but not its own demotion.
 #[test]
 fn a_root_that_shrank_and_grew_is_not_revived_by_the_last_voter_to_leave() {
-    let (mut world, ..) = stage_with(Setup::new(3, 2, 2));
+    let (mut world, ..) = stage_with(Setup::new(3, 2, 1));
     let old = world.drive(0).disk.copy();
     let mut changes = BTreeSet::new();
     world.intercept(move |letter| {
@@ -751,7 +756,7 @@ fn a_root_that_shrank_and_grew_is_not_revived_by_the_last_voter_to_leave() {
 
 #[test]
 fn a_lone_root_does_not_grow_on_the_word_of_a_note_that_was_never_written() {
-    let (mut world, ..) = stage_with(Setup::new(2, 2, 2));
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 1));
     let old = world.drive(0).disk.copy();
     world.set_note_stuck(1, true);
     resize(&mut world, 2, &[]);
@@ -914,8 +919,8 @@ fn a_forced_root_that_nobody_heard_of_takes_over_late_but_loses_no_write() {
 #[test]
 fn a_root_that_was_sent_on_while_it_shrank_is_not_revived_by_the_last_voter_to_leave() {
     // The root's leader has one change under way at a time, so it depends on the homes whether it is free just then.
-    for (homes, replicas) in (1..=8).flat_map(|homes| [(homes, 1), (homes, 2)]) {
-        send_a_shrinking_root_on(Setup::new(4, homes, replicas));
+    for homes in 1..=8 {
+        send_a_shrinking_root_on(Setup::new(4, homes, 1));
     }
 }
 
@@ -998,7 +1003,13 @@ fn crosses(letter: &Letter, side: &[NodeId]) -> bool {
 /// The root is about to grow from node 0, when all the others are cut off. It is sent to two nodes that they never hear of.
 #[test]
 fn a_lone_root_that_was_sent_elsewhere_as_it_grew_is_not_revived_by_its_first_disk() {
-    let (mut world, ..) = stage_with(Setup::new(2, 2, 2));
+    send_a_growing_root_elsewhere(&[]);
+    // They forget their views, which alone would show that the disk is old.
+    send_a_growing_root_elsewhere(&[1, 2, 3]);
+}
+
+fn send_a_growing_root_elsewhere(restarting: &[NodeId]) {
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 1));
     let old = world.drive(0).disk.copy();
     resize(&mut world, 2, &[]);
     assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().root.wanted.len() == 3));
@@ -1017,6 +1028,8 @@ fn a_lone_root_that_was_sent_elsewhere_as_it_grew_is_not_revived_by_its_first_di
     kill(&mut world, [0]);
     give_disk(&mut world, 0, old);
     world.intercept(|letter| crosses(letter, &[4, 5]));
+    kill(&mut world, restarting.iter().copied());
+    start_all(&mut world, restarting.iter().copied());
     world.start(0);
     assert!(!world.run_until(5 * SECOND, has_two_roots), "there are two roots\n{}", world.describe());
 }
@@ -1024,7 +1037,7 @@ fn a_lone_root_that_was_sent_elsewhere_as_it_grew_is_not_revived_by_its_first_di
 /// The root is on node 0 alone, and node 1 has seen more of it than the disk that it comes back with.
 #[test]
 fn a_lone_root_does_not_go_back_to_a_disk_that_another_node_knows_to_be_old() {
-    let (mut world, ..) = stage_with(Setup::new(2, 2, 2));
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 1));
     world.run_for(SECOND);
     let old = world.drive(0).disk.copy();
     (1..=3).for_each(|value| fresh_write(&mut world, Y, value));
@@ -1053,4 +1066,100 @@ fn a_forced_root_grows_without_the_nodes_that_it_has_lost() {
         replicas.iter().any(|(_, it)| generation(it.term) == 1 && it.members.voters.len() == 2)
     };
     assert!(world.run_until(5 * SECOND, has_grown), "{}", world.describe());
+}
+
+/// Its view is sent out only once it is on the disk, so no crash leaves it behind the other node.
+#[test]
+fn a_lone_root_that_dies_while_its_view_changes_is_never_lost() {
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 1));
+    for round in 0..120 {
+        let joiner = world.attach();
+        world.spawn(joiner, async |program| holdfast_sim::load::join(&program).await);
+        world.run_for(round / 2 * MILLI / 4);
+        world.kill(Peer::Node(0), [Death::PowerLoss, Death::Killed][round as usize % 2]);
+        world.start(0);
+        if round % 3 == 0 {
+            world.run_for(round * MILLI / 2);
+            world.kill(Peer::Node(0), Death::PowerLoss);
+            world.start(0);
+        }
+        await_whole(&mut world);
+        world.kill(joiner, Death::Killed);
+    }
+}
+
+/// Node 0 comes back with `old`, and reaches only `side`.
+fn assert_not_revived(world: &mut World, old: MemoryDisk, side: &'static [NodeId]) {
+    kill(world, [0]);
+    give_disk(world, 0, old);
+    world.intercept(|letter| crosses(letter, side));
+    world.start(0);
+    assert!(!world.run_until(5 * SECOND, has_two_roots), "there are two roots\n{}", world.describe());
+}
+
+fn root_voters(world: &World) -> usize {
+    world.replicas()[&GroupId::Root].iter().map(|(_, it)| it.members.voters.len()).max().unwrap()
+}
+
+/// Node 1 is cut off, and the operator replaces it by two nodes. It holds a home, so it is not removed meanwhile.
+#[test]
+fn a_root_is_not_revived_by_a_node_that_never_heard_that_it_is_to_leave() {
+    for replicas in [1, 2] {
+        let (mut world, ..) = stage_with(Setup::new(2, 2, replicas));
+        world.run_for(SECOND);
+        let old = world.drive(0).disk.copy();
+        world.intercept(|letter| crosses(letter, &[1]));
+        resize(&mut world, 2, &[1]);
+        if !world.run_until(10 * SECOND, |world| root_voters(world) == 3) {
+            world.stop_intercepting();
+            assert!(world.run_until(20 * SECOND, |world| root_voters(world) == 3), "{}", world.describe());
+        }
+        world.run_for(SECOND);
+        assert_not_revived(&mut world, old, &[2, 3]);
+    }
+}
+
+#[test]
+fn a_root_that_has_grown_from_two_voters_is_not_revived_by_a_disk_of_the_pair() {
+    for side in [&[2, 3][..], &[0, 1, 2], &[0]] {
+        let (mut world, a, _) = stage_with(Setup::new(2, 2, 2));
+        let old = world.drive(0).disk.copy();
+        world.set_note_stuck(1, true);
+        resize(&mut world, 2, &[]);
+        let has_grown = |world: &World| root_voters(world) == 3 && world.is_whole();
+        assert!(world.run_until(30 * SECOND, has_grown), "{}", world.describe());
+        write(&mut world, a, X, 1);
+        kill(&mut world, [1]);
+        world.start(1);
+        assert_not_revived(&mut world, old, side);
+        world.stop_intercepting();
+        await_whole(&mut world);
+        assert_eq!(fresh_read(&mut world, X), Ok(1));
+    }
+}
+
+/// The other node restarts too, so nothing but its replica of the root remembers.
+#[test]
+fn two_nodes_that_both_hold_each_home_bear_an_old_or_empty_disk() {
+    for (node, is_empty) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut world, ..) = stage_with(Setup::new(2, 2, 2));
+        let old = world.drive(node).disk.copy();
+        (1..=3).for_each(|value| fresh_write(&mut world, Y, value));
+        let next_epoch = world.view().unwrap().next_epoch;
+        lose_all_power(&mut world);
+        give_disk(&mut world, node, if is_empty { MemoryDisk::new(1) } else { old });
+        start_all(&mut world, [0, 1]);
+        await_whole(&mut world);
+        assert!(world.view().unwrap().next_epoch >= next_epoch, "epochs will be given out twice");
+        assert_eq!(fresh_read(&mut world, Y), Ok(3));
+    }
+}
+
+#[test]
+fn a_root_shrinks_no_further_than_its_homes() {
+    let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+    resize(&mut world, 0, &[1, 2]);
+    await_removal(&mut world, &[1, 2]);
+    world.run_for(3 * SECOND);
+    assert_eq!(world.settled_voters().unwrap()[&GroupId::Root].len(), 2, "{}", world.describe());
 }

@@ -104,7 +104,7 @@ fn a_replica_that_has_left_is_dropped_from_memory_disk_and_admissions() {
 
 #[test]
 fn the_notes_name_a_lone_roots_member_and_the_nodes_that_left() {
-    let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+    let (mut world, ..) = stage_with(Setup::new(4, 2, 1));
     resize(&mut world, 0, &[1, 2]);
     await_removal(&mut world, &[1, 2]);
     world.run_for(3 * SECOND);
