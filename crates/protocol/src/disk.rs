@@ -21,6 +21,13 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// The place of the entry that follows in the same term.
+    pub fn next(self) -> Position {
+        Position { index: self.index.wrapping_add(1), ..self }
+    }
+}
+
 /// A group's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
@@ -117,6 +124,11 @@ pub enum Record {
     /// The replica goes on without logging, so what the disk holds of it must never again count as whole. It is kept until
     /// the next base, since peers may need parts of it. `is_wrong`: the state in it differs from theirs, and is of no use.
     Forfeit { group: GroupId, is_wrong: bool },
+    /// An entry that was intact in a last frame that was not, and that does not continue the log. It is no part of the log, but may
+    /// be the only copy of one that was acknowledged. Read back through [`Replay::loose_entry`].
+    Loose { group: GroupId, entry: Entry },
+    /// Whether the state came from another replica, and so may share its mistakes. After a base it has not, until this says so.
+    Origin { group: GroupId, is_borrowed: bool },
 }
 
 impl Record {
@@ -126,6 +138,8 @@ impl Record {
             | Record::State { group, .. }
             | Record::Entry { group, .. }
             | Record::Forfeit { group, .. }
+            | Record::Loose { group, .. }
+            | Record::Origin { group, .. }
             | Record::Drop { group } => group,
         }
     }
@@ -135,7 +149,7 @@ impl Record {
 pub enum DiskOp {
     /// Appends to the log and flushes, all of the records or none. Batches are numbered from 1 and become
     /// durable in order. A full disk delays a batch; it never fails one. Of a batch that is not durable, a start may
-    /// still find some entries, if they continue their group's log in the term of its last.
+    /// still find some entries, if they continue their group's log in the term of its last. Others may turn up as [`Record::Loose`].
     Append { batch: u64, records: Vec<Record> },
     /// Appends to a checkpoint file; the first chunk creates it. Read back with the same boundaries.
     Chunk { file: FileId, bytes: Bytes },
@@ -218,6 +232,8 @@ pub trait Replay {
     /// Said first, if at all: part of the log cannot be read, and may hold groups that go unmentioned.
     fn end_is_unknown(&mut self) {}
     fn record(&mut self, record: Record);
+    /// A [`Record::Loose`] since the group's base, even if earlier records are missing.
+    fn loose_entry(&mut self, _group: GroupId, _entry: Entry) {}
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
     /// In place of a damaged part of a chunk: the pages that it was about.
     fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>);

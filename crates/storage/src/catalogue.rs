@@ -111,6 +111,9 @@ impl Catalogue {
                 base.outline.commit = commit;
                 base.last_spot = place.spot;
             }
+            Record::Loose { group, .. } | Record::Origin { group, .. } => {
+                self.bases.get_mut(&group)?.last_spot = place.spot;
+            }
             Record::Forfeit { group, is_wrong } => {
                 *self.forfeits.entry(group).or_default() |= is_wrong;
                 self.set_aside(group);

@@ -157,7 +157,7 @@ impl Replay for Tally {
                 report.last = entry.at;
                 report.entry_bytes += entry.data.len() as u64;
             }
-            Record::Drop { .. } | Record::Forfeit { .. } => {}
+            Record::Drop { .. } | Record::Forfeit { .. } | Record::Loose { .. } | Record::Origin { .. } => {}
         }
     }
 

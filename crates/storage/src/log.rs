@@ -19,7 +19,7 @@ use crate::ledger::{Segment, SharedLedger, Waiting};
 use crate::names::{Directory, Name};
 
 /// A flush takes no further batch once it has this much.
-pub(crate) const FULL_FLUSH_BYTES: usize = 4 << 20;
+const FULL_FLUSH_BYTES: usize = 4 << 20;
 /// The keeper looks at the log at least this often for each segment.
 const TENDINGS_PER_SEGMENT: u64 = 4;
 /// After a flush this large the log is busy, and the next waits for the rest of this period. A flush costs the disk two or three
@@ -75,7 +75,8 @@ impl Frame {
     }
 
     fn put_record(&mut self, record: &Record) {
-        if matches!(record, Record::Entry { .. }) || !matches!(self.cells.last(), Some((Kind::Cell, _))) {
+        let is_entry = matches!(record, Record::Entry { .. } | Record::Loose { .. });
+        if is_entry || !matches!(self.cells.last(), Some((Kind::Cell, _))) {
             self.begin_cell(Kind::Cell);
         }
         self.put(record);
@@ -174,6 +175,20 @@ impl Log {
         self.queue.clear();
         self.ledger.lock().waiting = None;
         Ok(())
+    }
+
+    /// Flushes the records as bare cells at `from` or later, where the frame that they are about to get will not reach. They are no
+    /// part of the log, and only a [rescue](crate::rescue) finds them. On a full disk it does nothing.
+    pub(crate) fn back_up(&mut self, records: &[Record], from: u64) -> Result<()> {
+        self.begin_frame();
+        records.iter().for_each(|record| self.frame.put_record(record));
+        let head = self.head.as_mut().expect("the log has an end");
+        let block_bytes = self.directory.block_bytes();
+        let end = head.offset;
+        head.offset = from.max(end + self.frame.len() as u64).next_multiple_of(block_bytes);
+        let written = head.write_durably(&self.directory, Kind::Cell, &mut self.frame);
+        head.offset = end;
+        written.map(drop)
     }
 
     /// Queues a batch for [`Log::flush`].

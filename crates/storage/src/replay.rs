@@ -60,6 +60,11 @@ pub(crate) fn replay(
     let mut unfinished = readable;
     if let Some((_, oldest)) = catalogue.oldest() {
         scan::walk(directory, listing, oldest.place.spot.segment..SegmentNumber::MAX, |found| {
+            if let Found::Record(place, Record::Loose { group, entry }) = &found
+                && catalogue.bases.get(group).is_some_and(|base| *place > base.place)
+            {
+                into.loose_entry(*group, entry.clone());
+            }
             match found {
                 Found::Catalogue(_) => {}
                 Found::Hole { from, to } => {
@@ -78,7 +83,10 @@ pub(crate) fn replay(
                         if let Record::Entry { entry, .. } = &record {
                             base.logged_bytes += entry.data.len() as u64;
                         }
-                        if matches!(record, Record::Entry { .. } | Record::State { .. }) {
+                        if matches!(
+                            record,
+                            Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
+                        ) {
                             into.record(record);
                         }
                     }

@@ -3,19 +3,21 @@
 //! It may be torn, but it may as well have been flushed, acknowledged and then damaged. Nothing tells which. So each intact entry
 //! that continues its group's log is kept, as if it had come alone. That is right either way: a leader's entries of one term
 //! follow each other, so the log is still a beginning of that leader's.
+//!
+//! The other intact entries are kept as loose ones. Another replica may have the entries that lead up to them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{Position, Record};
+use holdfast_protocol::disk::{Entry, Position, Record};
 use parking_lot::Mutex;
 
 use crate::catalogue::{Catalogue, Spot};
 use crate::error::Result;
 use crate::frame::{Kind, Reader};
 use crate::ledger::{Ledger, Segment};
-use crate::log::{FULL_FLUSH_BYTES, Head, Log};
+use crate::log::{Head, Log};
 use crate::names::{Directory, Listing, Name};
 use crate::scan::take;
 
@@ -27,7 +29,9 @@ pub(crate) fn rescue(
     end: Spot,
 ) -> Result<bool> {
     let segment = Segment { number: end.segment, bytes: listing.segments[&end.segment] };
-    let entries = continuing_entries(directory, segment, end.offset, catalogue)?;
+    let remnants = Remnants::find(directory, segment, end.offset)?;
+    let reach = remnants.reach;
+    let entries = remnants.records(catalogue);
     if entries.is_empty() {
         return Ok(false);
     }
@@ -42,42 +46,61 @@ pub(crate) fn rescue(
     let ledger =
         Ledger { catalogue: catalogue.clone(), written, head_offset: end.offset, ..Ledger::default() };
     let mut log = Log::new(directory.clone(), Arc::new(Mutex::new(ledger)), Some(head), false);
+    // The new frame overwrites the entries, and may be torn in its turn.
+    log.back_up(&entries, reach)?;
     log.append(0, entries);
     log.flush()?;
     Ok(true)
 }
 
-fn continuing_entries(
-    directory: &Directory,
-    segment: Segment,
-    mut offset: u64,
-    catalogue: &Catalogue,
-) -> Result<Vec<Record>> {
-    let name = Name::Segment(segment.number);
-    let frame_bytes = match Reader::open(directory, name, segment.bytes)?.header(offset) {
+/// The intact entries behind the log's end.
+#[derive(Default)]
+struct Remnants {
+    entries: BTreeMap<(GroupId, Position), Entry>,
+    /// Where the last of them ends.
+    reach: u64,
+}
+
+impl Remnants {
+    /// It searches the rest of the segment: the frame's length may be lost, and so may the header of a frame that followed it.
+    fn find(directory: &Directory, segment: Segment, mut offset: u64) -> Result<Remnants> {
+        let mut remnants = Remnants::default();
+        let mut reader = Reader::open(directory, Name::Segment(segment.number), segment.bytes)?;
         // A frame that had been flushed would have overwritten it.
-        Some(header) if header.kind == Kind::Mark => return Ok(Vec::new()),
-        Some(header) => header.frame_bytes(),
-        None => FULL_FLUSH_BYTES as u64,
-    };
-    let mut reader = Reader::open(directory, name, segment.bytes.min(offset + frame_bytes))?;
-    let mut lasts: BTreeMap<GroupId, Position> =
-        catalogue.bases.iter().map(|(&group, base)| (group, base.outline.last)).collect();
-    let mut entries = Vec::new();
-    while let Some((start, header)) = reader.next_header(offset) {
-        offset = start + 1;
-        if header.kind == Kind::Cell
-            && let Some(mut payload) = reader.payload(start, header)
-        {
-            offset = start + header.frame_bytes();
-            if let Record::Entry { group, entry } = take(&mut payload, segment.number)?
-                && let Some(last) = lasts.get_mut(&group)
-                && (entry.at.term, entry.at.index) == (last.term, last.index.wrapping_add(1))
+        if reader.header(offset).is_some_and(|header| header.kind == Kind::Mark) {
+            return Ok(remnants);
+        }
+        while let Some((start, header)) = reader.next_header(offset) {
+            offset = start + 1;
+            if header.kind == Kind::Cell
+                && let Some(mut payload) = reader.payload(start, header)
             {
-                *last = entry.at;
-                entries.push(Record::Entry { group, entry });
+                offset = start + header.frame_bytes();
+                if let Record::Entry { group, entry } | Record::Loose { group, entry } =
+                    take(&mut payload, segment.number)?
+                {
+                    remnants.entries.insert((group, entry.at), entry);
+                    remnants.reach = offset;
+                }
             }
         }
+        Ok(remnants)
     }
-    Ok(entries)
+
+    /// Of those that are ahead of their group's log.
+    fn records(self, catalogue: &Catalogue) -> Vec<Record> {
+        let mut lasts: BTreeMap<GroupId, Position> =
+            catalogue.bases.iter().map(|(&group, base)| (group, base.outline.last)).collect();
+        let mut records = Vec::new();
+        for ((group, at), entry) in self.entries {
+            let Some(last) = lasts.get_mut(&group).filter(|last| at > **last) else { continue };
+            if at == last.next() {
+                *last = at;
+                records.push(Record::Entry { group, entry });
+            } else {
+                records.push(Record::Loose { group, entry });
+            }
+        }
+        records
+    }
 }

@@ -28,6 +28,11 @@ pub enum RepairMessage {
         part: u64,
         content: StatePart,
     },
+    /// From a replica whose log ends there, and that would stand in a recovery election: send the loose entries that continue it.
+    AskLoose {
+        after: Position,
+    },
+    Loose(Vec<Entry>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +70,17 @@ pub enum StatePart {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CompareMessage {
     /// From the leader: make a digest once you have applied exactly that entry.
-    Ask(Sample),
-    Answer(Sample, Digest),
+    Ask {
+        sample: Sample,
+        /// The sample before it, if all voters made the same digest.
+        agreed: Option<Sample>,
+    },
+    Answer {
+        sample: Sample,
+        digest: Digest,
+        /// The state came from another replica, and may share its mistakes.
+        is_borrowed: bool,
+    },
     /// From the leader: a majority of the voters agree on another digest than yours.
     Outvoted(Sample),
 }

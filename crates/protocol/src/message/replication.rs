@@ -110,6 +110,8 @@ pub struct Account {
     pub blank: bool,
     /// A commit that its damaged disk shows, and cannot supply. The group is lost unless another log has it.
     pub unsalvaged_commit: Position,
+    /// Its [loose entries](crate::disk::Record::Loose).
+    pub loose: Vec<Position>,
     /// The term in which it has voted for the asker, durably.
     pub voted_in: Option<Term>,
     /// The last change of members that its node has heard of.

@@ -6,10 +6,10 @@ use bytes::Bytes;
 
 use super::Node;
 use crate::context::{Config, Context};
-use crate::disk::{Record, Remains, Replay};
+use crate::disk::{Entry, Record, Remains, Replay};
 use crate::identity::Kinship;
 use crate::ids::GroupId;
-use crate::replica::{Replica, Stored};
+use crate::replica::{LooseEntries, Replica, Stored};
 use crate::space::PageNo;
 use crate::time::Now;
 
@@ -20,6 +20,7 @@ pub struct Restore {
     /// The groups of which nothing that was read is of use.
     spoilt: BTreeSet<GroupId>,
     lost_pages: BTreeMap<GroupId, BTreeSet<PageNo>>,
+    loose: BTreeMap<GroupId, LooseEntries>,
 }
 
 impl Restore {
@@ -29,6 +30,7 @@ impl Restore {
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
+            loose: BTreeMap::new(),
         }
     }
 
@@ -38,6 +40,9 @@ impl Restore {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
             self.cx.has_remains = true;
             self.groups.insert(group, Stored::senseless(group, &self.cx));
+        }
+        for (group, stored) in &mut self.groups {
+            stored.loose = self.loose.remove(group).unwrap_or_default();
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
@@ -65,15 +70,29 @@ impl Replay for Restore {
                 self.groups.insert(group, Stored::from_base(group, at, members, &self.cx));
                 true
             }
-            (Record::Entry { entry, .. }, Some(stored)) => stored.load_entry(entry),
+            (Record::Entry { entry, .. }, Some(stored)) => {
+                // As when it was logged.
+                if stored.begins_term(&entry) {
+                    self.loose.remove(&group);
+                }
+                stored.load_entry(entry)
+            }
             (Record::State { term, vote, commit, blank, .. }, Some(stored)) => {
                 stored.load_state(term, vote, commit, blank, &mut self.cx)
+            }
+            (Record::Origin { is_borrowed, .. }, Some(stored)) => {
+                stored.is_borrowed = is_borrowed;
+                true
             }
             _ => false,
         };
         if !fits {
             self.checkpoint_damaged(group);
         }
+    }
+
+    fn loose_entry(&mut self, group: GroupId, entry: Entry) {
+        self.loose.entry(group).or_default().insert(entry.at, entry);
     }
 
     fn chunk(&mut self, group: GroupId, bytes: Bytes) {

@@ -153,6 +153,10 @@ impl Replica {
         cx.records.push(Record::Base { group, file, at, members });
         cx.records
             .extend(self.log().after(at.index).map(|entry| Record::Entry { group, entry: entry.clone() }));
+        cx.records.extend(self.loose_entries().map(|entry| Record::Loose { group, entry: entry.clone() }));
+        if self.comparison.is_borrowed {
+            cx.records.push(Record::Origin { group, is_borrowed: true });
+        }
         self.write_state(cx);
     }
 }

@@ -6,12 +6,16 @@
 //!
 //! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
 //! right: nothing is touched, and the operator is told.
+//!
+//! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second witness. It stops being
+//! so once all voters have agreed on each of its pages, since no replica then knows better.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Replica;
 use crate::context::Context;
+use crate::disk::Record;
 use crate::ids::NodeId;
 use crate::message::{CompareMessage, Digest, Sample};
 use crate::space::PageNo;
@@ -28,13 +32,35 @@ pub(super) struct Comparison {
     from: PageNo,
     /// The digest that is to be made, and for whom.
     owed: Option<(Sample, NodeId)>,
-    answered: Option<Sample>,
+    answered: Option<(Sample, Digest)>,
+    pub is_borrowed: bool,
+    /// Since it was borrowed, all voters have agreed on the pages below this one.
+    agreed_below: PageNo,
     /// In a leader: the sample under way, and the digests so far.
-    round: Option<(Sample, BTreeMap<NodeId, Digest>)>,
+    round: Option<(Sample, BTreeMap<NodeId, Witness>)>,
     next_at: Option<Now>,
     /// For the next of Raft's messages to each peer.
     pub outbox: BTreeMap<NodeId, CompareMessage>,
     pub tally: Comparisons,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Witness {
+    digest: Digest,
+    is_borrowed: bool,
+}
+
+impl Comparison {
+    pub fn new(is_borrowed: bool) -> Comparison {
+        Comparison { is_borrowed, ..Comparison::default() }
+    }
+
+    /// What was said of the former state says nothing of this one.
+    pub fn borrow_state(&mut self) {
+        self.is_borrowed = true;
+        self.agreed_below = 0;
+        self.answered = None;
+    }
 }
 
 impl Replica {
@@ -49,7 +75,12 @@ impl Replica {
             return;
         }
         self.comparison.next_at = Some(cx.now + SAMPLE_EVERY);
+        let mut agreed = None;
         if let Some((sample, digests)) = self.comparison.round.take() {
+            let digest_of = |voter: &NodeId| digests.get(voter).map(|witness| witness.digest);
+            let own = digest_of(&cx.me());
+            let is_unanimous = own.is_some() && self.members.voters.iter().all(|it| digest_of(it) == own);
+            agreed = is_unanimous.then_some(sample);
             let outvoted = self.judge(sample, digests, cx);
             if outvoted.contains(&cx.me()) {
                 return self.give_up_state(cx);
@@ -65,7 +96,7 @@ impl Replica {
         let sample = Sample { at: self.last(), from: self.comparison.from };
         self.comparison.round = Some((sample, BTreeMap::new()));
         for voter in self.members.voters.clone() {
-            self.tell(voter, CompareMessage::Ask(sample), cx);
+            self.tell(voter, CompareMessage::Ask { sample, agreed }, cx);
         }
     }
 
@@ -73,15 +104,23 @@ impl Replica {
     fn judge(
         &mut self,
         sample: Sample,
-        mut digests: BTreeMap<NodeId, Digest>,
+        mut digests: BTreeMap<NodeId, Witness>,
         cx: &mut Context,
     ) -> Vec<NodeId> {
         digests.retain(|node, _| self.members.voters.contains(node));
-        let votes = |digest: &Digest| digests.values().filter(|other| *other == digest).count();
-        let Some(&commonest) = digests.values().max_by_key(|digest| votes(digest)) else { return Vec::new() };
-        let has_majority = votes(&commonest) > self.members.voters.len() / 2;
+        let votes = |digest: &Digest| digests.values().filter(|other| other.digest == *digest).count();
+        let Some(commonest) = digests.values().map(|it| it.digest).max_by_key(votes) else {
+            return Vec::new();
+        };
         let others: Vec<NodeId> =
-            digests.iter().filter(|(_, it)| **it != commonest).map(|(&node, _)| node).collect();
+            digests.iter().filter(|(_, it)| it.digest != commonest).map(|(&node, _)| node).collect();
+        // Borrowed states may all come from one replica, which need not be among these.
+        let origins = |agrees: bool| {
+            let side = digests.values().filter(|it| (it.digest == commonest) == agrees);
+            side.filter(|it| !it.is_borrowed).count().max(1)
+        };
+        let has_majority = votes(&commonest) > self.members.voters.len() / 2
+            && (others.is_empty() || origins(true) > origins(false));
         let Comparison { from, tally, .. } = &mut self.comparison;
         if !others.is_empty() {
             cx.has_met_contradiction = true;
@@ -109,23 +148,39 @@ impl Replica {
 
     pub(super) fn handle_comparison(&mut self, from: NodeId, message: CompareMessage, cx: &mut Context) {
         match message {
-            CompareMessage::Ask(sample) if self.is_confirmed() => {
+            CompareMessage::Ask { sample, agreed } if self.is_confirmed() => {
+                agreed.into_iter().for_each(|agreed| self.note_agreement(agreed, cx));
                 self.comparison.from = sample.from;
                 self.comparison.owed = Some((sample, from));
                 self.make_digest_if_due(cx);
             }
-            CompareMessage::Ask(_) => {}
-            CompareMessage::Answer(sample, digest) => {
+            CompareMessage::Ask { .. } => {}
+            CompareMessage::Answer { sample, digest, is_borrowed } => {
                 if let Some((_, digests)) =
                     self.comparison.round.as_mut().filter(|(asked, _)| *asked == sample)
                 {
-                    digests.insert(from, digest);
+                    digests.insert(from, Witness { digest, is_borrowed });
                 }
             }
-            CompareMessage::Outvoted(sample) if self.comparison.answered == Some(sample) => {
+            CompareMessage::Outvoted(sample)
+                if self.comparison.answered.is_some_and(|(it, _)| it == sample) =>
+            {
                 self.give_up_state(cx)
             }
             CompareMessage::Outvoted(_) => {}
+        }
+    }
+
+    fn note_agreement(&mut self, agreed: Sample, cx: &mut Context) {
+        let Comparison { answered, is_borrowed, agreed_below, .. } = &mut self.comparison;
+        let Some((_, digest)) = answered.filter(|(sample, _)| *sample == agreed) else { return };
+        if !*is_borrowed || agreed.from > *agreed_below {
+            return;
+        }
+        *agreed_below = digest.next.max(*agreed_below);
+        if digest.next == 0 {
+            *is_borrowed = false;
+            cx.records.push(Record::Origin { group: self.group, is_borrowed: false });
         }
     }
 
@@ -136,9 +191,10 @@ impl Replica {
         if let Some((sample, leader)) = self.comparison.owed.take_if(|(sample, _)| sample.at.index <= applied)
             && self.log().position(applied) == Some(sample.at)
         {
-            self.comparison.answered = Some(sample);
             let digest = self.machine.digest(sample.from);
-            self.tell(leader, CompareMessage::Answer(sample, digest), cx);
+            self.comparison.answered = Some((sample, digest));
+            let is_borrowed = self.comparison.is_borrowed;
+            self.tell(leader, CompareMessage::Answer { sample, digest, is_borrowed }, cx);
         }
     }
 }

@@ -320,6 +320,7 @@ impl Replica {
         cx.receiving.take_if(|group| *group == self.group);
         self.abandon_checkpoint(cx);
         self.machine = machine;
+        self.comparison.borrow_state();
         self.members = members.clone();
         self.pending_members = None;
         self.raft.mut_store().reset(at);

@@ -4,6 +4,7 @@
 //!
 //! - [`admission`]: which incarnation of each member counts, and how a leader admits one that has restarted
 //! - [`recovery`]: the unanimous election by which a group goes on when too few of those are left
+//! - [`loose`]: entries of a damaged last frame, which the winner of that election must take first
 //! - [`force`]: the operator's last resort
 //! - [`election`]: when to stand, when to step down, and whom to hand over to
 //! - [`membership`]: moving replicas to where the root wants them
@@ -21,6 +22,7 @@ mod copy;
 mod election;
 mod force;
 mod log;
+mod loose;
 mod machine;
 mod membership;
 mod recovery;
@@ -31,6 +33,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use checkpoint::Pace;
 pub use compare::DIFFERENCE;
+pub(crate) use loose::LooseEntries;
 pub(crate) use machine::{Batch, Machine, Seat, StreamId, Streamed};
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
@@ -93,6 +96,7 @@ pub(crate) struct Replica {
     /// The batch with the base that ended its last damage.
     healed_batch: u64,
     lender: Lender,
+    loose: LooseEntries,
     comparison: Comparison,
     /// The operator forced a group on without what this replica has, so its state belongs to another history.
     pub obsolete: bool,
@@ -168,7 +172,19 @@ fn start_raft(me: NodeId, log: Log, applied: u64) -> RawNode<Log> {
 
 impl Replica {
     pub fn start(stored: Stored, cx: &mut Context) -> Replica {
-        let Stored { group, machine, mut log, applied, members, state, blank, needs_base, damage } = stored;
+        let Stored {
+            group,
+            machine,
+            mut log,
+            applied,
+            members,
+            state,
+            blank,
+            needs_base,
+            damage,
+            loose,
+            is_borrowed,
+        } = stored;
         let written_vote = (state.term, state.vote);
         log.initial = (state, members.clone());
         let mut replica = Replica {
@@ -189,7 +205,8 @@ impl Replica {
             damage,
             healed_batch: 0,
             lender: Lender::default(),
-            comparison: Comparison::default(),
+            loose,
+            comparison: Comparison::new(is_borrowed),
             obsolete: false,
             peers: BTreeMap::new(),
             election: Election::default(),
@@ -515,6 +532,10 @@ impl Replica {
                 self.adopt_copy(cx);
             }
             for entry in ready.take_entries().into_iter().map(codec::entry) {
+                // It comes from a leader, whose log has all that was acknowledged.
+                if entry.at.term > self.log().last().term {
+                    self.loose.clear();
+                }
                 self.raft.mut_store().put(entry.clone());
                 self.note_entry(&entry);
                 if !self.needs_base {

@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::disk::{Members, Position};
 use crate::identity::{Admission, Incarnation, ProcessId, generation};
 use crate::ids::{GroupId, NodeId, Peer, Term};
-use crate::message::{Account, Candidacy, Condition, Message, ReplicaBody, ReplicaMessage};
+use crate::message::{Account, Candidacy, Condition, Message, RepairMessage, ReplicaBody, ReplicaMessage};
 use crate::planted::{Bug, planted};
 use crate::time::Now;
 
@@ -165,6 +165,7 @@ impl Replica {
             stands_in_vain: self.stands_in_vain(),
             blank: self.blank || !is_member,
             unsalvaged_commit: self.unsalvaged_commit(),
+            loose: self.loose_entries().map(|entry| entry.at).collect(),
             changed_at: self.last_change(cx),
             voted_in: vote.map(|vote| vote.term).filter(|&term| term == self.term()),
             ..absent_account(self.group, None, cx)
@@ -246,7 +247,7 @@ impl Replica {
         counting <= voters / 2 || counting < voters && self.stands_in_vain()
     }
 
-    fn needs_recovery(&self, cx: &Context) -> bool {
+    pub(super) fn needs_recovery(&self, cx: &Context) -> bool {
         if self.is_confirmed() {
             // A leader that has just won is still waiting for its voters to catch up.
             return self.lacks_a_quorum(cx) && !self.awaits_its_voters();
@@ -367,6 +368,18 @@ impl Replica {
         hosts.iter().all(|host| accounts.get(host).is_some_and(|account| account.last < last_change))
     }
 
+    /// Whether some member has a loose entry that continues this log. It is asked for that as often as it is probed.
+    fn awaits_loose_entry(&mut self, accounts: &Accounts, cx: &mut Context) -> bool {
+        let after = self.last();
+        let Some((&holder, _)) = accounts.iter().find(|(_, it)| it.loose.contains(&after.next())) else {
+            return false;
+        };
+        if cx.now >= self.recovery.probe_at {
+            self.send_repair(holder, RepairMessage::AskLoose { after }, cx);
+        }
+        true
+    }
+
     fn consider_standing(&mut self, cx: &mut Context) {
         let log = &self.raft.raft.raft_log;
         if log.persisted < log.last_index() || log.applied < log.committed {
@@ -384,6 +397,10 @@ impl Replica {
         // Condition 1.
         let needed = if planted(Bug::MajorityRecovers) { members.len() / 2 + 1 } else { members.len() };
         if accounts.len() < needed {
+            return;
+        }
+        if !can_elect(&accounts) && self.is_best(&accounts, cx) && self.awaits_loose_entry(&accounts, cx) {
+            self.recovery.campaign = None;
             return;
         }
         // Conditions 2 and 4.

@@ -7,7 +7,7 @@ use raft::eraftpb::HardState;
 use super::codec::raft_id;
 use super::log::Log;
 use super::repair::{Damage, Draft, Mending};
-use super::{Machine, membership};
+use super::{LooseEntries, Machine, membership};
 use crate::context::Context;
 use crate::disk::{Entry, Members, Position, Remains};
 use crate::identity::History;
@@ -25,6 +25,8 @@ pub(crate) struct Stored {
     /// The disk does not hold this state, or not readably.
     pub(super) needs_base: bool,
     pub(super) damage: Option<Damage>,
+    pub loose: LooseEntries,
+    pub is_borrowed: bool,
 }
 
 impl Stored {
@@ -75,7 +77,7 @@ impl Stored {
         tail.into_iter().for_each(|entry| stored.log.put(entry));
         stored.state.term = term.max(stored.log.last().term);
         stored.state.vote = vote.map_or(0, raft_id);
-        Stored { needs_base: true, damage: Some(damage), ..stored }
+        Stored { needs_base: true, damage: Some(damage), is_borrowed: true, ..stored }
     }
 
     pub fn from_base(group: GroupId, at: Position, members: Members, cx: &Context) -> Stored {
@@ -93,12 +95,18 @@ impl Stored {
             blank: true,
             needs_base: false,
             damage: None,
+            loose: LooseEntries::new(),
+            is_borrowed: false,
         }
     }
 
     /// Returns false if the chunk is malformed.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> bool {
         self.machine.load(chunk).is_ok()
+    }
+
+    pub fn begins_term(&self, entry: &Entry) -> bool {
+        entry.at.term > self.log.last().term
     }
 
     /// Returns false if the entry does not follow what was read before.

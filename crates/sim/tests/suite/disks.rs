@@ -868,3 +868,167 @@ fn intact_entries_of_a_damaged_last_frame_are_kept() {
     scene.restart_all();
     scene.assert_all_served();
 }
+
+impl Scene {
+    /// Three commits reach only nodes 0 and 1, in the last frame of each. The power fails before a mark follows.
+    fn with_three_commits_in_the_last_frames() -> (Scene, usize) {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        scene.world.kill(Peer::Node(2), Death::Killed);
+        scene.world.run_for(SECOND);
+        let first = scene.commits.len();
+        let until = scene.world.now() + 40 * MILLI;
+        (0..2).for_each(|node| scene.world.drive(node).stalled_until = until);
+        let mut jobs = Vec::new();
+        for page in 0..3 {
+            let number = scene.commits.len();
+            scene.commits.push(page);
+            jobs.push(scene.world.spawn(scene.peer, async move |program| {
+                program.sleep(5 * MILLI * page).await;
+                let body = async |attempt: &mut Try<Program>| {
+                    attempt.write(place(number, page), &label(number))?;
+                    attempt.add(page * PAGE_BYTES as u64 + COUNTER, 1)
+                };
+                run(&program, Mode::Writing, body).await
+            }));
+        }
+        scene.world.run_for(39 * MILLI);
+        let mut copies = [None, None];
+        while !jobs.iter().all(|job| job.is_done()) {
+            scene.world.run_for(50);
+            for node in (0..2).filter(|&node| !scene.find(node, "log", first + 2).is_empty()) {
+                copies[node as usize].get_or_insert_with(|| scene.world.disk(node).copy());
+            }
+        }
+        jobs.into_iter().for_each(|job| assert_eq!(scene.world.finish(job), Ok(())));
+        lose_all_power(&mut scene.world);
+        (0..).zip(copies).for_each(|(node, copy)| scene.world.drive(node).disk = copy.unwrap());
+        (scene, first)
+    }
+
+    fn flip_in_the_last_frame(&self, node: NodeId, commit: usize) {
+        self.flip(node, "log", commit);
+        assert!(self.is_sound(node), "node {node}: the damage was to look like a torn write");
+    }
+}
+
+/// Each commit is intact on one of the two disks that acknowledged it.
+#[test]
+fn last_frames_with_different_bad_entries_mend_each_other() {
+    for bad in [[&[0][..], &[1]], [&[1], &[0]], [&[0, 2], &[1]], [&[1], &[0, 2]], [&[0, 1], &[2]]] {
+        let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+        for (node, commits) in (0..).zip(bad) {
+            commits.iter().for_each(|commit| scene.flip_in_the_last_frame(node, first + commit));
+        }
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}
+
+#[test]
+fn entries_behind_a_bad_one_in_the_last_frame_outlast_checkpoints_and_restarts() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip_in_the_last_frame(0, first);
+    scene.flip_in_the_last_frame(1, first + 1);
+    // The home holds no election meanwhile.
+    scene.world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+    for has_checkpoint in [false, true] {
+        scene.restart_all();
+        scene.world.run_for(2 * SECOND);
+        if has_checkpoint {
+            scene.checkpoint(0);
+        }
+        lose_all_power(&mut scene.world);
+    }
+    scene.world.stop_intercepting();
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+#[test]
+fn a_replica_that_is_set_aside_keeps_the_entries_behind_a_bad_one_in_its_last_frame() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip_in_the_last_frame(0, first);
+    scene.flip_in_the_last_frame(1, first + 1);
+    scene.flip(0, "log", 3);
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+impl Scene {
+    /// Node 1 leads with a wrong page 0, and has sent that to node 0, whose disk was empty. Only node 2 is right. No comparison has
+    /// been heard of yet.
+    fn with_a_copy_of_a_wrong_leader() -> Scene {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        scene.commit_wrongly_at(&[1]);
+        scene.world.dismiss_oracle();
+        let cut = scene.world.isolate(&[Peer::Node(2)]);
+        scene.commit(1);
+        scene.world.kill(Peer::Node(0), Death::Killed);
+        scene.world.mend(&cut);
+        assert!(scene.world.run_until(5 * SECOND, |world| world.leader(HOME) == Some(1)));
+        scene.world.intercept(|letter| is_raft(letter, "take-over"));
+        scene.world.drive(0).disk = MemoryDisk::new(0);
+        scene.world.start(0);
+        scene.world.run_for(100 * MILLI);
+        let follows = |world: &World| replica_of(world, 0).standing == Standing::Following;
+        assert!(scene.world.run_until(5 * SECOND, follows));
+        scene
+    }
+
+    fn assert_disputed(&mut self) {
+        self.world.run_for(10 * SECOND);
+        assert_eq!(self.outvoted(), [0, 0, 0]);
+        assert!(self.replica(self.world.leader(HOME).unwrap()).comparisons.is_disputed);
+    }
+}
+
+#[test]
+fn a_wrong_leader_and_its_copy_do_not_outvote_the_replica_that_is_right() {
+    let mut scene = Scene::with_a_copy_of_a_wrong_leader();
+    scene.assert_disputed();
+    scene.world.stop_intercepting();
+    for has_checkpoint in [false, true] {
+        if has_checkpoint {
+            scene.checkpoint(0);
+        }
+        lose_all_power(&mut scene.world);
+        scene.restart_all();
+        scene.assert_disputed();
+    }
+}
+
+#[test]
+fn a_copy_that_has_agreed_with_all_on_every_page_outvotes_like_any_other() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.world.kill(Peer::Node(1), Death::Killed);
+    scene.world.drive(1).disk = MemoryDisk::new(0);
+    scene.world.start(1);
+    scene.world.run_for(6 * SECOND);
+    lose_all_power(&mut scene.world);
+    scene.restart_all();
+    await_whole(&mut scene.world);
+    scene.commit_to_all();
+    assert_eq!(scene.world.leader(HOME), Some(0));
+    scene.commit_wrongly_at(&[2]);
+    scene.world.run_for(6 * SECOND);
+    assert_eq!(scene.outvoted(), [0, 0, 1]);
+    scene.assert_all_served();
+}
+
+/// Node 0 knows which entry it lacks, since a mark follows its frame. Only node 1 has that entry, behind a bad one.
+#[test]
+fn an_entry_behind_a_bad_one_in_the_last_frame_mends_a_hole_in_another_log() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.world.start(0);
+    scene.world.run_for(SECOND);
+    scene.world.kill(Peer::Node(0), Death::PowerLoss);
+    scene.flip(0, "log", first + 1);
+    assert!(!scene.is_sound(0));
+    scene.flip_in_the_last_frame(1, first);
+    scene.flip_in_the_last_frame(1, first + 2);
+    scene.restart_all();
+    scene.assert_all_served();
+}

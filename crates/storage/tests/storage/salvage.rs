@@ -311,3 +311,36 @@ fn power_losses_leave_every_flushed_entry_and_then_a_beginning_of_the_others() {
     }
     assert!(partial > 20, "only {partial} starts kept part of a batch");
 }
+
+/// The frame was flushed, so its intact entries may have been acknowledged. The start writes them again in its place.
+#[test]
+fn a_power_loss_during_the_rescue_of_the_last_frame_costs_no_entry() {
+    for seed in 0..40 {
+        for changes in 0.. {
+            let disk = MemoryDisk::new(seed);
+            let (mut storage, _) = open(&disk);
+            let base =
+                Record::Base { group: GROUP, file: None, at: entry(1, 0).at, members: Members::default() };
+            let entries: Vec<Record> =
+                (1..=5).map(|index| Record::Entry { group: GROUP, entry: entry(1, index) }).collect();
+            for (batch, records) in [(1, vec![base]), (2, entries.clone())] {
+                storage.log.append(batch, records);
+                storage.run(Default::default()).unwrap();
+            }
+            let find = |bytes: &[u8]| bytes.windows(5).position(|it| it == b"<1/5>");
+            let (name, bytes) = all_files(&disk).into_iter().find(|(_, it)| find(it).is_some()).unwrap();
+            disk.tamper(&name, |damaged| damaged[find(&bytes).unwrap()] ^= 1);
+
+            disk.fail_after(changes);
+            let has_started =
+                Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut Collected::default()).is_ok();
+            disk.crash();
+            let (_, found) = open(&disk);
+            assert!(found.damaged.is_empty() && !found.end_is_unknown);
+            assert!(found.contents[&GROUP].records[1..] == entries[..4], "seed {seed}, {changes} changes");
+            if has_started {
+                break;
+            }
+        }
+    }
+}

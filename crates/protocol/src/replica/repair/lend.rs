@@ -73,6 +73,7 @@ impl Replica {
                 outline.as_ref().is_some_and(|it| generation(it.last.term) == generation(self.term())),
             ),
         };
+        let entries = if entries.is_empty() { &self.loose_entries_from(from, cx) } else { entries };
         while let Some((&reader, _)) = self.lender.readers.iter().find(|(_, index)| **index == from) {
             self.lender.readers.remove(&reader);
             let inventory = Inventory {

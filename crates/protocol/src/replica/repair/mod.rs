@@ -87,6 +87,10 @@ impl Replica {
         match (message, &mut self.damage) {
             (RepairMessage::Ask { from: index }, _) => self.lend_entries(from, index, cx),
             (RepairMessage::Fetch { stream, part, only }, _) => self.lend_state(from, stream, part, only, cx),
+            (RepairMessage::AskLoose { after }, _) => {
+                self.send_repair(from, RepairMessage::Loose(self.run_of_loose_entries(after.next(), cx)), cx)
+            }
+            (RepairMessage::Loose(entries), _) => self.take_loose_entries(entries, cx),
             (RepairMessage::Inventory(inventory), Some(Damage::Mending(mending))) => {
                 mending.handle_inventory(from, *inventory, cx)
             }
@@ -98,7 +102,7 @@ impl Replica {
     }
 
     /// A replica's own disk is one more source.
-    fn send_repair(&mut self, to: NodeId, message: RepairMessage, cx: &mut Context) {
+    pub(super) fn send_repair(&mut self, to: NodeId, message: RepairMessage, cx: &mut Context) {
         if to == cx.me() {
             self.handle_repair(to, message, cx);
         } else {
@@ -253,7 +257,8 @@ impl Replica {
 
     fn start_over(&mut self, stored: Stored, cx: &mut Context) {
         self.stop(cx);
-        *self = Replica::start(stored, cx);
+        let loose = std::mem::take(&mut self.loose);
+        *self = Replica::start(Stored { loose, ..stored }, cx);
     }
 
     /// Stands in for the records of a damaged replica. Once it takes entries again, it makes promises that its old
