@@ -309,6 +309,25 @@ It checked the second one's fixes, and found no wrong answer within the assumpti
 We staged two more, and left them as [limits](../docs/repair.md#limits). A bad first block in a spare segment on two disks, and a power loss, leave the root `LOST` with nothing lost: that is the price of the
 second reading's first fix. And a bad bit in a `NEXT` frame hides that the segment behind it has vanished. A gap in the segments' numbers would show that, but then a spare that vanishes would block the group too.
 
+## Damaged disks: a fourth reading
+It took up what the second had left. The tests are in `disks.rs` under `crates/sim/tests/suite`, and in storage's `salvage.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **Different bad entries in the last frames of two disks lost commits in silence,** though each was intact on one of them. A start kept nothing behind a group's first bad entry. So did a hole on one disk and a bad last frame on the other. | It was known, and counted as two old disks. So does `--rot`, which therefore never does it. | Such entries are kept as loose ones. Damaged peers borrow them, and the best log takes them before it stands. |
+| **A power loss while a start wrote the rescued entries lost them,** since it wrote over their only copy. | The test killed that start, but kept its unflushed writes. | A copy is flushed further on in the segment first. |
+| **A leader with a wrong page and its own copy outvoted the replica that was right,** which gave its state up. The wrong page is outside the assumptions, but the comparison destroyed the last right one. | Every test of the comparison had three replicas that had built their own states. | A copied or mended state is borrowed, and outvotes nobody until all have agreed on each page. The log remembers that. |
+
+We weighed setting a group aside whenever its last frame has a gap. That would cost a checkpoint after many an ordinary power loss. Loose entries cost nothing unless they are needed.
+The third fix has a price: for a pass after a copy, a third replica that goes wrong makes the group `DISPUTED`, where it used to be copied afresh.
+
+Left as [limits](../docs/repair.md#limits), and not staged:
+- A term's first entry is of no use from a damaged frame, since nothing says what it follows. No write of that term depends on it: a leader serves only once that entry is committed, so some disk of
+  each later quorum has it in an earlier frame. But it may be all that protects an earlier term's entry from a rival log. A second flush after each such entry would close that, and make every election slower.
+- An entry that is spoilt in a replica's memory spreads if that replica leads and sends it on. That needs a checksum which the entry's first leader makes.
+
+We found nothing in 192 runs that tore 839 last frames while a home changed its members. The models know nothing of loose entries.
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 
