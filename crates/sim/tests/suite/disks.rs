@@ -915,10 +915,12 @@ impl Scene {
 /// Each commit is intact on one of the two disks that acknowledged it.
 #[test]
 fn last_frames_with_different_bad_entries_mend_each_other() {
-    for bad in [[&[0][..], &[1]], [&[1], &[0]], [&[0, 2], &[1]], [&[1], &[0, 2]], [&[0, 1], &[2]]] {
+    for pattern in 0..27 {
         let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
-        for (node, commits) in (0..).zip(bad) {
-            commits.iter().for_each(|commit| scene.flip_in_the_last_frame(node, first + commit));
+        // The node on which each commit is bad. Node 2 has none of them.
+        let nodes = [pattern % 3, pattern / 3 % 3, pattern / 9];
+        for (commit, node) in (first..).zip(nodes).filter(|&(_, node)| node != 2) {
+            scene.flip_in_the_last_frame(node, commit);
         }
         scene.restart_all();
         scene.assert_all_served();
