@@ -132,8 +132,9 @@ Our first fix counted an ended epoch's two days from its oldest bit. After an ou
 
 We also read the packed ledgers, the times in beats, the order of a lane's notes and requests, repeated prepares of a copy, and the stages of a restore, and found no wrong answer.
 
-Left as it is: a Rust program that drops the future of a commit sees `Error::Unknown`, but the commit goes on, and is acknowledged if it ends in time. So that outcome is kept for 150 s, like any other. We staged 200 s of lost questions, and the program
-was told "forgotten". Keeping it would leave a gap for good for each cancelled commit whose id was taken and never asked about. The C interface cannot drop a call.
+It did find a wrongful "forgotten". A Rust program that drops the future of a commit sees `Error::Unknown`, but the commit went on, and was acknowledged if it ended in time.
+Every test of doubt had lost the answer in the network, never inside the process. Now a commit is acknowledged only once its try has received the result. The price is a gap,
+of a few bytes, for each cancelled commit whose id was taken and never asked about.
 
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.

@@ -244,6 +244,8 @@ pub(super) enum News {
     Named(Caller, TryId),
     /// The try's outcome is unknown, and the program has dropped it without taking its id.
     Unasked(TryId),
+    /// The try has received the result of its commit. One whose future was dropped never does.
+    Received(TryId),
     Ended {
         number: TryNo,
         urgent: bool,

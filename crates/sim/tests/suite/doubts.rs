@@ -78,6 +78,23 @@ pub fn an_outcome_outlasts_a_majority_that_is_away_for_minutes() {
 }
 
 #[test]
+fn the_outcome_of_a_commit_whose_future_was_dropped_is_kept_until_its_owner_has_asked() {
+    let (mut world, a, b) = stage();
+    let mut attempt = write_both(&mut world, a);
+    let id = attempt.id();
+    world.perform(a, async move |_| {
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(std::pin::pin!(attempt.commit()).poll(&mut context).is_pending());
+        assert_eq!(attempt.check(), Err(Failure::Unknown));
+    });
+    world.run_for(200 * SECOND);
+    commit_at_home_0(&mut world, a);
+    assert_eq!(ask(&mut world, a, id), Committed);
+    world.run_for(200 * SECOND);
+    assert_eq!(ask(&mut world, b, id), Forgotten, "once it is learnt, it is kept no longer than any other");
+}
+
+#[test]
 fn an_outcome_is_kept_until_its_owner_has_asked_and_for_two_minutes_more() {
     let (mut world, a, b) = stage();
     let id = leave_in_doubt_at_home_1(&mut world, a);

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::reading::{MAX_FETCH_BYTES, covering};
 use super::write_buffer::{Page, runs};
 use super::{Mode, State, TOO_LARGE, Try};
-use crate::compute::port::{Commit, Done, Failure, Port, Shares, Task};
+use crate::compute::port::{Commit, Done, Failure, News, Note, Port, Shares, Task};
 use crate::ids::HomeId;
 use crate::message::{Claim, MAX_TRY_BYTES};
 use crate::ops::{Op, OpsBuilder};
@@ -92,6 +92,7 @@ impl<P: Port> Try<P> {
                 Commit { id, read_at, shares, ops, map_version: self.this.chart.map_version },
             ))
             .await;
+        self.port.tell(Note(News::Received(id)));
         // The coordinator ends a try that it has begun to commit.
         (self.this.state, self.this.known) = (State::Open, matches!(result, Err(Failure::Overloaded)));
         if let Done::Committed(mut buffer) = result? {

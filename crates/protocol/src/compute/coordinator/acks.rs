@@ -3,9 +3,12 @@
 //! A witness cannot tell a dead program from one that is cut off and still wants its answer. So it keeps an outcome
 //! until the coordinator acknowledges that the program has it. A try that ends as unknown stays unacknowledged, across
 //! fences too, until the program has asked and been answered. It is a gap in a [`Serials`], and holds back no other try.
+//! A program that drops the future of a commit is in doubt too, however that commit ends.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 
 use super::Coordinator;
 use crate::ids::{Epoch, HomeId, TryId};
@@ -27,6 +30,8 @@ pub struct Witnesses {
     accounts: BTreeMap<(Epoch, HomeId), Account>,
     /// The accounts with news, and perhaps some whose news has been sent since.
     with_news: Vec<(Epoch, HomeId)>,
+    /// The commits whose results have not reached their tries, each with whether it is to be acknowledged then.
+    unreceived: FxHashMap<TryId, bool>,
     /// By the time spent awake, as are all times here.
     marked_at: Now,
     /// When the root last answered a beat. The epoch may have been fenced since, unknown to the witnesses too, and the tries of
@@ -34,10 +39,14 @@ pub struct Witnesses {
     pub root_heard_at: Now,
 }
 
-#[cfg(test)]
 impl Witnesses {
+    pub fn await_receipt(&mut self, id: TryId) {
+        self.unreceived.insert(id, false);
+    }
+
+    #[cfg(test)]
     pub fn is_empty(&self) -> bool {
-        self.accounts.is_empty()
+        self.accounts.is_empty() && self.unreceived.is_empty()
     }
 }
 
@@ -94,6 +103,10 @@ impl<T> Coordinator<T> {
 
     /// The try has ended, and the program is not in doubt about how.
     pub(super) fn acknowledge(&mut self, id: TryId) {
+        if let Some(is_due) = self.witnesses.unreceived.get_mut(&id) {
+            *is_due = true;
+            return;
+        }
         let Some(account) = self.account(id) else { return };
         account.ended.insert(id.serial);
         account.has_changed_since_mark = true;
@@ -112,8 +125,18 @@ impl<T> Coordinator<T> {
         self.acknowledge(id);
     }
 
+    pub(super) fn note_received(&mut self, id: TryId) {
+        if self.witnesses.unreceived.remove(&id) == Some(true) {
+            self.acknowledge(id);
+            if self.commits.is_light() {
+                self.flush_acks();
+            }
+        }
+    }
+
     /// The program has asked about this try and is being answered, or can never ask.
     pub(super) fn end_doubt(&mut self, id: TryId) {
+        self.note_received(id);
         if self.commits.doubted.remove(&id).is_some() {
             self.acknowledge(id);
             self.flush_acks();

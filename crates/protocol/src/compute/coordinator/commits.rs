@@ -104,6 +104,10 @@ impl<T> Commits<T> {
             && self.sent.is_empty()
     }
 
+    pub fn is_light(&self) -> bool {
+        self.sent.len() < LIGHT_LOAD
+    }
+
     fn has_room_for(&self, bytes: usize) -> bool {
         let in_flight = || self.large.iter().map(|&(_, bytes, _)| bytes).sum::<usize>();
         bytes < LARGE_BYTES
@@ -192,7 +196,7 @@ impl<T> Coordinator<T> {
         self.commits.large.extend((len_bytes >= LARGE_BYTES).then_some((key, len_bytes, self.now)));
         let direct = match self.config.direct {
             // Through cells, followers seldom know the way to a compute node.
-            Direct::WhenLight => self.uplink.is_none() && self.commits.sent.len() < LIGHT_LOAD,
+            Direct::WhenLight => self.uplink.is_none() && self.commits.is_light(),
             forced => forced == Direct::Always,
         };
         let read_at = read_at.unwrap_or(stamp);
@@ -375,9 +379,6 @@ impl<T> Coordinator<T> {
         }
         if !self.commits.doubted.contains_key(&id) || planted(Bug::DoubtAcknowledged) {
             self.acknowledge(id);
-        }
-        if self.commits.sent.len() < LIGHT_LOAD {
-            self.flush_acks();
         }
         if let Some(open) = self.tries.get_mut(caller.number) {
             open.committing = false;

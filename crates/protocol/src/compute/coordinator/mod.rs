@@ -168,6 +168,7 @@ impl<T> Coordinator<T> {
     pub fn submit(&mut self, now: Now, ticket: T, request: Request) {
         self.set_clock(now);
         if let Task::Commit(caller, commit) = &request.task {
+            self.witnesses.await_receipt(commit.id);
             self.name(*caller, commit.id);
         }
         match request.task {
@@ -195,6 +196,7 @@ impl<T> Coordinator<T> {
         match note.0 {
             News::Named(caller, id) => self.name(caller, id),
             News::Unasked(id) => self.end_doubt(id),
+            News::Received(id) => self.note_received(id),
             News::Ended { number, .. } => self.end_try(number),
             News::StandsAside(number) => self.stand_aside(number),
         }
