@@ -98,6 +98,7 @@ def keep_an_orphans_locks(record, faults):
     for t in record.tries.values():
         if fault["begin"] < t.begin < fault["begin"] + 5 * SECOND:
             t.reads.pop(next(iter(orphan.writes)), None)
+            t.counters = []
 
 
 def stall_a_section(record, faults):
