@@ -3,6 +3,7 @@
 #ifndef HOLDFAST_HPP
 #define HOLDFAST_HPP
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <cstddef>
@@ -147,17 +148,31 @@ class Loan {
     std::memcpy(before_, now_.bytes, sizeof(T));
   }
   Loan(const Loan &) = delete;
-  // Only changed bytes, so two loans of one object in one expression keep each other's changes to different
+  // Only changed bits, so two loans of one object in one expression keep each other's changes to different
   // fields. A write that fails also fails the try, and so is not lost by being ignored here.
   ~Loan() {
     for (std::size_t from = 0, to; from < sizeof(T); from = to + 1) {
       for (to = from; to < sizeof(T) && before_[to] != now_.bytes[to];) ++to;
-      if (to > from) hf_write(section_, addr_ + from, now_.bytes + from, to - from);
+      if (to > from) write_back(from, to);
     }
   }
   T *operator->() { return &now_.value; }
 
  private:
+  // Bit-fields share bytes, so the bits that we left alone come from the space, where another loan may have changed them.
+  void write_back(std::size_t from, std::size_t to) {
+    unsigned char part[64];
+    for (std::size_t len; from < to; from += len) {
+      len = std::min(to - from, sizeof part);
+      if (hf_read(section_, addr_ + from, part, len) != HF_OK) return;
+      for (std::size_t nth = 0; nth < len; ++nth) {
+        const unsigned char now = now_.bytes[from + nth], changed = now ^ before_[from + nth];
+        part[nth] = static_cast<unsigned char>((part[nth] & ~changed) | (now & changed));
+      }
+      hf_write(section_, addr_ + from, part, len);
+    }
+  }
+
   hf_section *section_;
   hf_addr addr_;
   Copy<T> now_;
@@ -171,7 +186,7 @@ class Ref {
   explicit Ref(hf_addr addr) : addr_(addr) {}
   Ref(const Ref &) = delete;
   operator T() && { return load<T>(current_section(), addr_); }
-  void operator=(const T &value) && { check(hf_write(current_section(), addr_, &value, sizeof(T))); }
+  void operator=(const T &value) && { check(hf_write(current_section(), addr_, &value, sizeof(Copy<T>))); }
   void operator=(Ref &&other) && { std::move(*this) = load<T>(current_section(), other.addr_); }
 
  private:

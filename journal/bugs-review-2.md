@@ -260,6 +260,24 @@ that the old order stops the program under LTO. Both are back, and both held.
 
 Not tried: an allocator that gives one address to `free` and to an aligned `operator delete`. Stand-ins are cached by address, so one could be taken for the other.
 
+### A fifth reading
+It took up what the fourth had left, and read the other headers and the C functions for the heap, the space and the collections. Two rules replace what had been special cases.
+The tests are in `what_cannot_work_stops_the_build`, `plain_pool.cpp` and `typed.cpp`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A pure destructor left its object with the base's virtual table, so the next try called the wrong method and committed its answer** (at `-O0`). **A pure constructor reset an older object's members for good,** with the same result. A pure destructor freed its members' memory twice, and a pure coroutine's frame was gone in the second try. | The mark is a promise about the code that its author sees, and the compiler adds more. The fourth reading mended one such addition. | The build refuses the mark on all three kinds of function. The special case for `delete` is gone. |
+| A section that called an allocator's inner function wound its heap back over blocks that the runtime had taken since, and crashed. | It was known, and left. Allocators were known by their functions, which inlining dissolves. | The pass marks the variables that an allocator can reach. A twin that names one stops the program, unless it only reads a number. |
+| `free` crashed if it shared its address with an aligned `operator delete`. That one's stand-in took a stray register for the alignment. | It was suspected, and not tried. | The stand-in is right for any number. |
+| **`p->loaded = 1, p->late = 1` lost one of the two if they were bit-fields of one byte,** with `holdfast::Ptr`. | Each copy wrote back its changed *bytes*. No test had a bit-field behind a `Ptr`. | It writes back its changed bits. That costs a read of a line that the try already holds; we did not measure it. |
+
+`*p = value` also lacked the check that the type is trivially copyable, which every other way to store has.
+
+For destructors we weighed refusing only those whose members own memory. That would have left the virtual table, and the constructors.
+
+Left as it is: an allocator's heap that a section reaches from another file, or through a pointer from outside. And a pure function that frees or shares the section's memory in its own words.
+One rule could close both: keep what each logged byte was last set to, and stop if anything else has changed it. That adds work to every local store, and was not tried.
+
 ## Damaged disks
 The tests are in `crates/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
 

@@ -15,6 +15,7 @@
 #include <new>
 
 // A section calls such a function as it is: it may do anything but touch the space, and it is not undone.
+// Not for constructors, destructors or coroutines.
 #define HOLDFAST_PURE __attribute__((holdfast_pure, noipa))
 
 namespace holdfast::plain {

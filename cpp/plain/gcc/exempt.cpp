@@ -11,6 +11,7 @@ namespace holdfast::pass {
 namespace {
 
 constexpr char exempted_attribute[] = "holdfast exempted";
+constexpr char allocator_state_attribute[] = "holdfast allocator state";
 
 // As `__attribute__((noipa))` does.
 void hide_from_callers(tree function) {
@@ -116,7 +117,43 @@ bool has_name_of_allocator(cgraph_node *function, void *) {
   return false;
 }
 
+// A number that an allocator only reads is a setting. Through anything else it may change its heap.
+bool may_be_state(const ipa_ref *reference) {
+  const tree used = reference->referred->decl;
+  if (!VAR_P(used) || TREE_READONLY(used) || DECL_ARTIFICIAL(used)) return false;
+  return reference->use != IPA_REF_LOAD || !is_number(TREE_TYPE(used));
+}
+
+// An allocator's inner functions have twins, or are inlined into twins. So we mark the variables that it can reach, and
+// twins refuse those. By then it does not matter which function a statement came from.
+void mark_state_of_allocator(cgraph_node *allocator) {
+  std::set<symtab_node *> seen;
+  for (std::vector<symtab_node *> pending{allocator}; !pending.empty();) {
+    symtab_node *const node = pending.back();
+    pending.pop_back();
+    // That function names all the thread-local variables of the file, whoever uses them.
+    if (!seen.insert(node).second || is_named(node->decl, "__tls_init")) continue;
+    ipa_ref *reference;
+    for (unsigned nth = 0; node->iterate_reference(nth, reference); ++nth) {
+      const tree used = reference->referred->decl;
+      if (may_be_state(reference) && !belongs_to_allocator(used)) add_attribute(used, allocator_state_attribute);
+      pending.push_back(reference->referred);
+    }
+    const auto *const function = dyn_cast<cgraph_node *>(node);
+    for (cgraph_edge *call = function ? function->callees : nullptr; call; call = call->next_callee) pending.push_back(call->callee);
+  }
+}
+
 }  // namespace
+
+bool belongs_to_allocator(tree variable) {
+  return VAR_P(variable) && lookup_attribute(allocator_state_attribute, DECL_ATTRIBUTES(variable));
+}
+
+void refuse_pure_mark(tree function, const char *kind) {
+  error_at(DECL_SOURCE_LOCATION(function), "holdfast: a %s cannot be HOLDFAST_PURE, since the code that the compiler adds to it "
+           "must be undone; let it call a HOLDFAST_PURE function", kind);
+}
 
 bool is_allocator(tree function) {
   return cgraph_node::get(function)->call_for_symbol_and_aliases(has_name_of_allocator, nullptr, true);
@@ -127,9 +164,13 @@ void exempt_functions() {
   if (in_lto_p) return;
   cgraph_node *node;
   FOR_EACH_DEFINED_FUNCTION(node) {
-    if (is_allocator(node->decl)) hide_from_callers(node->decl);
+    if (is_allocator(node->decl)) {
+      hide_from_callers(node->decl);
+      mark_state_of_allocator(node);
+    }
     if (is_named(node->decl, "__tls_init")) exempt_thread_local_initialiser(node);
     if (!node->has_gimple_body_p()) continue;
+    if (is_marked_pure(node->decl) && node->get_fun()->coroutine_component) refuse_pure_mark(node->decl, "coroutine");
     if (is_marked_pure(node->decl)) keep_from_folding(node->decl);
     if (flag_generate_lto) pin_pure_calls(node);
     examine_static_initialisers(node);

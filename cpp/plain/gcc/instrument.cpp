@@ -6,6 +6,7 @@
 #include <calls.h>
 #include <fold-const.h>
 #include <gimple-iterator.h>
+#include <gimple-walk.h>
 #include <gimplify-me.h>
 #include <gimplify.h>
 #include <internal-fn.h>
@@ -476,6 +477,39 @@ void visit_assembly(gasm *assembly) {
   update_stmt(assembly);
 }
 
+// ---- A program's own allocator ----
+
+tree find_allocator_state(tree *operand, int *, void *) { return belongs_to_allocator(*operand) ? *operand : NULL_TREE; }
+
+// Reading a number, such as a count of blocks, changes nothing and leads nowhere.
+bool uses_allocator_state(gimple *statement) {
+  if (is_gimple_debug(statement)) return false;
+  if (gimple_assign_load_p(statement) && is_number(TREE_TYPE(gimple_assign_lhs(statement)))) return false;
+  if (auto *const phi = dyn_cast<gphi *>(statement)) {
+    for (unsigned nth = 0; nth < gimple_phi_num_args(phi); ++nth) {
+      if (walk_tree(gimple_phi_arg_def_ptr(phi, nth), find_allocator_state, nullptr, nullptr)) return true;
+    }
+    return false;
+  }
+  return walk_gimple_op(statement, find_allocator_state, nullptr);
+}
+
+// Undoing a change to its heap would hand out again what the runtime and pure functions have taken from it since.
+void refuse_allocator_state(basic_block block) {
+  constexpr char what[] = "a direct use of the variables of the program's own allocator";
+  for (gphi_iterator phi = gsi_start_phis(block); !gsi_end_p(phi); gsi_next(&phi)) {
+    if (!uses_allocator_state(phi.phi())) continue;
+    // The block may have no statement to put the refusal in front of.
+    gimple *const start = gimple_build_nop();
+    gimple_stmt_iterator at = gsi_after_labels(block);
+    gsi_insert_before(&at, start, GSI_SAME_STMT);
+    return Builder(start).refuse(what);
+  }
+  for (gimple_stmt_iterator at = gsi_start_bb(block); !gsi_end_p(at); gsi_next(&at)) {
+    if (uses_allocator_state(gsi_stmt(at))) return Builder(gsi_stmt(at)).refuse(what);
+  }
+}
+
 }  // namespace
 
 void register_gc_roots(const char *plugin) {
@@ -495,6 +529,7 @@ void instrument(function *twin) {
   basic_block block;
   FOR_EACH_BB_FN(block, twin) {
     for (gimple_stmt_iterator at = gsi_start_bb(block); !gsi_end_p(at); gsi_next(&at)) statements.safe_push(gsi_stmt(at));
+    refuse_allocator_state(block);
   }
   for (gimple *const statement : statements) {
     if (auto *const assignment = dyn_cast<gassign *>(statement)) {

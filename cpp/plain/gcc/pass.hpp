@@ -23,17 +23,13 @@ namespace holdfast::pass {
 
 // Behind HOLDFAST_PURE.
 inline constexpr char pure_attribute[] = "holdfast_pure";
-
-// A virtual destructor passes its mark on to the variant that `delete` calls, which also frees the object. That
-// must wait for the try, so this variant gets a twin, which calls the pure destructor.
-inline bool is_marked_pure(tree function) {
-  const bool also_frees = DECL_NAME(function) && id_equal(DECL_NAME(function), "__dt_del ");
-  return !also_frees && lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function));
-}
+inline bool is_marked_pure(tree function) { return lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function)); }
 
 inline void add_attribute(tree decl, const char *name) {
   DECL_ATTRIBUTES(decl) = tree_cons(get_identifier(name), NULL_TREE, DECL_ATTRIBUTES(decl));
 }
+
+inline bool is_number(tree type) { return INTEGRAL_TYPE_P(type) || FLOAT_TYPE_P(type); }
 
 // A leading star only tells GCC that the name is final.
 inline const char *link_name(tree decl) {
@@ -45,6 +41,10 @@ inline const char *link_name(tree decl) {
 
 // A program's own `operator new`, `malloc` or the like, by any of its names. It gets no twin, since the runtime stands in for it.
 bool is_allocator(tree function);
+// Whether such a function, or one that it calls in its own file, keeps its state there.
+bool belongs_to_allocator(tree variable);
+// A pure function must hold only what its author wrote. To these the compiler adds code that frees, and that rewrites objects.
+void refuse_pure_mark(tree function, const char *kind);
 void exempt_functions();
 // With -flto, a file may meet the pass only when it is linked, which is too late to exempt its functions. The first
 // stops the build if that has befallen an allocator. No twin writes what the second looks for, unless it has befallen

@@ -57,7 +57,8 @@ auto release_aligned(bool is_array, std::align_val_t alignment, std::index_seque
   using Release = void (*)(void *);
   static constexpr Release objects[] = {[](void *at) { ::operator delete(at, std::align_val_t{size_t{1} << Powers}); }...};
   static constexpr Release arrays[] = {[](void *at) { ::operator delete[](at, std::align_val_t{size_t{1} << Powers}); }...};
-  return (is_array ? arrays : objects)[__builtin_ctzl(static_cast<size_t>(alignment))];
+  // Stand-ins go by address. If an allocator gives `free` the same one, any number may come here, even 0, and it ignores that.
+  return (is_array ? arrays : objects)[__builtin_ctzl(static_cast<size_t>(alignment) | size_t{1} << 63)];
 }
 auto release_aligned(bool is_array, std::align_val_t alignment) {
   return release_aligned(is_array, alignment, std::make_index_sequence<64>());

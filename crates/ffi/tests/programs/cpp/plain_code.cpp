@@ -612,14 +612,15 @@ TEST(a_pure_functions_result_is_undone) {
 
 static thread_local long logs_freed;
 struct Log {
-  HOLDFAST_PURE virtual ~Log() {}
+  HOLDFAST_PURE static void close() {}
+  virtual ~Log() { close(); }
   static void operator delete(void *block) {
     ++logs_freed;
     ::operator delete(block);
   }
 };
 
-TEST(a_pure_destructor_does_not_free_its_object) {
+TEST(an_object_whose_destructor_calls_a_pure_function_is_freed_once) {
   long *const one = make_shared_copy(1L);
   Log *volatile const log = new Log;
   restarts.force();

@@ -246,7 +246,8 @@ static void exit_when_pure() { atomically(leave_thread); }
 // No destructor may run, since a try that failed there would start again and bring the thread back to life.
 static void exit_past_a_destructor() {
   struct Witness {
-    HOLDFAST_PURE ~Witness() { _exit(1); }
+    HOLDFAST_PURE static void fail() { _exit(1); }
+    ~Witness() { fail(); }
   };
   atomically([] {
     const Witness witness;

@@ -124,6 +124,19 @@ static void a_time_that_is_past_or_far_off_does_not_wrap() {
   alarm(0);
 }
 
+static void bit_fields_of_one_byte_change_in_one_expression() {
+  struct Flags {
+    unsigned loaded : 1, late : 1, axles : 4;
+    char notes[200];
+  };
+  const Ptr<Flags> flags(fresh(sizeof(Flags)));
+  ours().run([&](Section &) { flags->axles = 5; });
+  ours().run([&](Section &) { flags->loaded = 1, flags->late = 1, flags->axles = 3, std::memset(flags->notes, 'n', 199); });
+  const Flags saved = ours().run([&](Section &section) { return section.load(flags); });
+  CHECK(saved.loaded && saved.late && saved.axles == 3 && saved.notes == std::string(199, 'n'));
+}
+
 MAIN(CASE(an_array_is_stored_and_not_its_address), CASE(a_field_may_be_of_an_object_larger_than_the_stack),
      CASE(a_time_that_is_past_or_far_off_does_not_wrap), CASE(a_section_commits_or_vanishes), CASE(pointers_follow_the_running_section),
-     CASE(an_exception_drops_the_writes_and_is_never_stale), CASE(each_failure_has_its_exception))
+     CASE(an_exception_drops_the_writes_and_is_never_stale), CASE(each_failure_has_its_exception),
+     CASE(bit_fields_of_one_byte_change_in_one_expression))

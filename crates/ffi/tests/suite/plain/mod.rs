@@ -142,6 +142,16 @@ fn a_gather_in_an_initialiser_stops_the_program() {
     );
 }
 
+const PURE_COROUTINE: &str = "
+    struct Task {
+      struct promise_type {
+        Task get_return_object();
+        std::suspend_always initial_suspend(), final_suspend() noexcept;
+        void return_void(), unhandled_exception();
+      };
+    };
+    HOLDFAST_PURE Task task() { co_return; }";
+
 #[test]
 fn what_cannot_work_stops_the_build() {
     let cluster = Cluster::start(1, 1);
@@ -151,6 +161,27 @@ fn what_cannot_work_stops_the_build() {
         (&format!("{with_pass} -fsanitize=address"), "", "do not mix with the address and thread sanitizers"),
         (&format!("{with_pass} -fno-threadsafe-statics"), "", "do not mix with"),
         (with_pass, "struct alignas(64) Line {}; auto line = new (holdfast::plain::shared) Line;", "deleted"),
+        (with_pass, "struct Log { HOLDFAST_PURE Log(); };", "a constructor cannot be HOLDFAST_PURE"),
+        (
+            with_pass,
+            "struct Log { HOLDFAST_PURE virtual ~Log() {} };",
+            "a destructor cannot be HOLDFAST_PURE",
+        ),
+        (
+            with_pass,
+            "struct Log { ~Log(); }; HOLDFAST_PURE Log::~Log() {}",
+            "a destructor cannot be HOLDFAST_PURE",
+        ),
+        (
+            with_pass,
+            "template <class> struct Log { HOLDFAST_PURE ~Log() {} };",
+            "a destructor cannot be HOLDFAST_PURE",
+        ),
+        (
+            &format!("{with_pass} -std=c++20 -include coroutine"),
+            PURE_COROUTINE,
+            "a coroutine cannot be HOLDFAST_PURE",
+        ),
     ] {
         let compiler = format!("g++ {options} -include holdfast/plain.hpp -xc++ -c - -o refused.o");
         let said = shell(&cluster, &format!("! echo '{code}' | {compiler} 2>&1"));
@@ -204,6 +235,19 @@ fn with_an_allocator_of_its_own() {
         let binary = build(cluster, &format!("-O2 {options}"), &source);
         assert_stops(cluster, &binary, "grow_a_block", "malloc_usable_size");
         assert_stops(cluster, &binary, "allocate_with_no_stand_in", "called memalign");
+    });
+}
+
+#[test]
+fn with_a_pool_behind_operator_new() {
+    for_each(&["-O0", "-O2 -g", "-O2 -flto"], |cluster, options| {
+        let binary =
+            build(cluster, &format!("{options} -rdynamic {FORCE_RESTARTS}"), &program("cpp/plain_pool.cpp"));
+        for case in ["by_an_inner_function", "by_the_pools_name", "by_a_choice_of_pools"] {
+            assert_stops(cluster, &binary, case, "variables of the program's own allocator");
+        }
+        run(cluster, &binary, &["from_another_pool"]);
+        run(cluster, &binary, &["free_by_another_name"]);
     });
 }
 

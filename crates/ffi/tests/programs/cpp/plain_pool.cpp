@@ -1,0 +1,89 @@
+// A program whose `operator new` takes from a pool that its other code can reach too, and whose `free` has other names.
+#include <holdfast/plain.hpp>
+
+#include "check.hpp"
+#include "restarts.hpp"
+
+using holdfast::plain::atomically;
+
+struct Pool {
+  alignas(64) char bytes[1 << 24];
+  size_t used;
+
+  __attribute__((noinline)) void *take(size_t len) { return bytes + std::exchange(used, used + (len + 63) / 64 * 64); }
+};
+static Pool pool, spare_pool;
+static long objects;
+
+static void *take_from_pool(size_t len) { return pool.take(len); }
+
+void *operator new(size_t len) {
+  ++objects;
+  return take_from_pool(len);
+}
+void operator delete(void *) noexcept {}
+void operator delete(void *, size_t) noexcept {}
+
+static thread_local void *watched;
+
+extern "C" {
+void __libc_free(void *);
+void free(void *block) noexcept {
+  if (block == watched) watched = nullptr;
+  __libc_free(block);
+}
+}
+#pragma GCC diagnostic ignored "-Wattribute-alias"
+#pragma GCC diagnostic ignored "-Wmissing-attributes"
+void operator delete(void *, std::align_val_t) noexcept __attribute__((alias("free")));
+
+static long *shared_word() {
+  holdfast::plain::use(ours());
+  return reinterpret_cast<long *>(fresh(8));
+}
+
+// Winding the pool back would hand out again what the runtime and this function have taken from it since.
+static long *kept;
+HOLDFAST_PURE static void keep_a_number() {
+  if (!kept) kept = new long(7);
+}
+
+template <class Take>
+static void take_in_a_section(Take take) {
+  long *const word = shared_word();
+  restarts.force();
+  atomically([=] {
+    memset(take(restarts.count ? 4096 : 8), 0, restarts.count ? 4096 : 8);
+    keep_a_number();
+    ++*word;
+  });
+  CHECK(*kept == 7);
+}
+
+static void by_an_inner_function() { take_in_a_section([](size_t len) { return take_from_pool(len); }); }
+static void by_the_pools_name() { take_in_a_section([](size_t len) { return pool.take(len); }); }
+
+static void by_a_choice_of_pools() {
+  take_in_a_section([](size_t len) { return (len % 8 ? spare_pool : pool).take(len); });
+}
+
+static void from_another_pool() {
+  take_in_a_section([](size_t len) { return spare_pool.take(len); });
+  CHECK(spare_pool.used == 4096);
+  CHECK(atomically([] { return objects; }) > 0);
+}
+
+// The runtime knows a function by its address, so one name's stand-in serves them all.
+static void free_by_another_name() {
+  void *volatile const aligned = aligned_alloc(64, 64), *volatile const plain = malloc(8);
+  // `free` takes one argument, and the register of a second may hold anything.
+  void (*volatile const free_with_zero)(void *, size_t) = reinterpret_cast<void (*)(void *, size_t)>(reinterpret_cast<void *>(free));
+  watched = plain;
+  atomically([&] {
+    ::operator delete(aligned, std::align_val_t{64});
+    free_with_zero(plain, 0);
+  });
+  CHECK(!watched);
+}
+
+MAIN(CASE(by_an_inner_function), CASE(by_the_pools_name), CASE(by_a_choice_of_pools), CASE(from_another_pool), CASE(free_by_another_name))
