@@ -21,7 +21,7 @@ use crate::layout::{Layout, overlap};
 use crate::orders::{Duty, Step};
 use crate::view::{Change, GroupView, View};
 
-/// One group in this many may be on the move at a time, and always two.
+/// One group in this many may be copying at a time, and always two.
 const GROUPS_PER_MOVE: usize = 16;
 
 /// How a node has been heard from.
@@ -49,7 +49,7 @@ impl Planner {
         Planner { founders, first_homes, first_nodes: layout.nodes.len(), replicas: layout.replicas }
     }
 
-    /// `presence` is indexed by [`NodeId`]. `is_whole`: the group's leader finds every replica fit and in step.
+    /// `presence` is indexed by [`NodeId`]. `is_whole`: the group's leader finds every wanted replica that it has fit and in step.
     pub fn next_step(
         &self,
         view: &View,
@@ -88,6 +88,8 @@ struct Plan<'a> {
     /// Of the nodes that stay.
     machines: usize,
     moving: usize,
+    /// Of those that are moving.
+    copying: usize,
 }
 
 fn sorted(nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
@@ -115,9 +117,21 @@ impl<'a> Plan<'a> {
         let machines: BTreeSet<_> = view.staying().map(|node| view.nodes[node as usize].machine()).collect();
         let machines = machines.len();
         let (founders, replicas) = (&planner.founders[..], planner.replicas);
-        let mut plan =
-            Plan { view, founders, replicas, presence, is_whole, homes_on, sets, machines, moving: 0 };
+        let mut plan = Plan {
+            view,
+            founders,
+            replicas,
+            presence,
+            is_whole,
+            homes_on,
+            sets,
+            machines,
+            moving: 0,
+            copying: 0,
+        };
         plan.moving = view.groups().filter(|(_, group)| group.is_moving() && plan.is_led(group)).count();
+        plan.copying =
+            view.groups().filter(|&(id, group)| plan.is_copying(id, group) && plan.is_led(group)).count();
         plan
     }
 
@@ -130,8 +144,15 @@ impl<'a> Plan<'a> {
         group.leader.is_some_and(|(leader, _)| self.presence(leader) >= Presence::Up)
     }
 
+    /// The second half of a move only drops the old replicas. It takes as many entries as the first, but loads no disk or link.
+    fn is_copying(&self, id: GroupId, group: &GroupView) -> bool {
+        let has_arrived =
+            || group.wanted.iter().all(|node| group.members.contains(node)) && (self.is_whole)(id);
+        group.is_moving() && !has_arrived()
+    }
+
     fn may_start(&self) -> bool {
-        self.moving < (self.view.homes.len() / GROUPS_PER_MOVE).max(2)
+        self.copying < (self.view.homes.len() / GROUPS_PER_MOVE).max(2)
     }
 
     fn load(&self, node: NodeId) -> usize {
@@ -169,8 +190,8 @@ impl<'a> Plan<'a> {
     fn evacuate(&self) -> Option<Change> {
         let must_go = |node| !self.view.duty(node).stays() || self.presence(node) == Presence::Gone;
         let groups = self.view.groups();
-        let groups =
-            groups.filter(|(_, group)| self.is_led(group) && (self.may_start() || group.is_moving()));
+        let groups = groups
+            .filter(|&(id, group)| self.is_led(group) && (self.may_start() || self.is_copying(id, group)));
         let leavers = groups.flat_map(|(id, group)| group.wanted.iter().map(move |&node| (id, group, node)));
         let mut leavers: Vec<_> = leavers.filter(|&(.., node)| must_go(node)).collect();
         leavers.sort_by_key(|&(.., node)| self.presence(node) >= Presence::Up);

@@ -262,14 +262,21 @@ impl Replica {
         let stays = ailment.is_none() && wanted.contains(&cx.me());
         let probation = match ailment {
             Some(_) => cx.failover(),
+            // The lead cannot swing back to a replica that is leaving, and other groups wait for this move to end.
+            None if !stays => cx.failover(),
             // A hand-over loses the old versions, and with them the read-only tries that need them.
-            None if stays && self.machine.read_since().is_some_and(|since| cx.now >= since + LONG_READER) => {
+            None if self.machine.read_since().is_some_and(|since| cx.now >= since + LONG_READER) => {
                 READERS_PROBATION
             }
             None => PROBATION,
         };
-        let candidates =
-            || self.able_followers(cx).filter(|(node, _)| !stays || wanted.first() == Some(node));
+        // The root replaces a group's leavers one by one, and each hand-over among them would only hold up the move.
+        let is_lasting = |node: &NodeId| cx.view.duty(*node).stays();
+        let is_worth_it = |node: &NodeId| match stays {
+            true => wanted.first() == Some(node),
+            false => ailment.is_some() || is_lasting(node) || !wanted.iter().any(is_lasting),
+        };
+        let candidates = || self.able_followers(cx).filter(|(node, _)| is_worth_it(node));
         let has_lasted = |since: Option<Now>| since.is_some_and(|since| cx.now >= since + probation);
         let well = candidates().find(|(_, peer)| has_lasted(peer.well_since));
         let tolerable = || {

@@ -124,7 +124,10 @@ impl Steward {
             _ => self.presence(node, cx).min(Presence::Up),
         };
         let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(presence).collect();
-        let is_whole = |group| self.health(group, cx).is_some_and(|health| health.behind.is_empty());
+        let is_whole = |id| {
+            let (Some(health), Some(group)) = (self.health(id, cx), view.group(id)) else { return false };
+            health.behind.iter().all(|node| !group.wanted.contains(node))
+        };
         let change = self
             .planner
             .next_step(view, &presence, &is_whole)
