@@ -229,6 +229,7 @@ mod tests {
     use crate::disk::Members;
     use crate::identity::first_term_of;
     use crate::layout::Layout;
+    use crate::restores::RestoreMark;
     use crate::status::Standing;
     use crate::view::Change;
 
@@ -333,6 +334,55 @@ mod tests {
         let mut view = view();
         view.note_forced(0, 1);
         assert_eq!(view.vouched_outcome(0, view.next_epoch - 1, Outcome::Committed), Outcome::Committed);
+    }
+
+    #[test]
+    fn a_forced_witness_denies_only_the_tries_of_later_epochs() {
+        let mut view = view();
+        view.note_forced(0, 1);
+        let told = |witness, epoch| view.vouched_outcome(witness, epoch, Outcome::Aborted);
+        assert_eq!(told(0, view.next_epoch - 1), Outcome::Forgotten);
+        assert_eq!(told(0, view.next_epoch), Outcome::Aborted);
+        assert_eq!(told(1, view.next_epoch - 1), Outcome::Aborted);
+    }
+
+    #[test]
+    fn a_move_from_before_the_root_was_forced_is_not_called_off_by_a_new_map() {
+        let mut view = view();
+        view.slots[0] = 1;
+        view.apply(&Change::MoveBegan { slot: 0, to: 0 });
+        view.history = view.history.branch(2);
+        assert_eq!([FORCED_LEAP - 1, FORCED_LEAP].map(|it| view.is_of_this_history(it)), [false, true]);
+        let map_version = view.map_version;
+        view.note_forced(0, 1);
+        assert!(view.moves.is_empty() && view.moved.is_empty());
+        assert_eq!(view.map_version, map_version);
+    }
+
+    #[test]
+    fn the_map_is_in_doubt_while_a_slot_is_contested() {
+        let mut forcing = Forcing::default();
+        assert!(!forcing.is_map_in_doubt());
+        forcing.contested = Some((0, 1));
+        assert!(forcing.is_map_in_doubt());
+    }
+
+    #[test]
+    fn a_forced_root_takes_the_latest_mark_and_time_that_any_node_has_noted() {
+        let noted = |as_of| NodeStatus {
+            restore_mark: RestoreMark { restoring: Some(as_of), as_of },
+            milestone: Time::of_stamp(as_of),
+            ..NodeStatus::default()
+        };
+        let mut salvaged = view();
+        salvaged.salvage([noted(3), noted(9), noted(5)].iter());
+        assert_eq!(salvaged.restore_mark(), noted(9).restore_mark);
+        assert_eq!(salvaged.forcing.salvaged_time, Time::of_stamp(9));
+
+        let mut own = view();
+        own.version += 1;
+        own.take_in(&salvaged);
+        assert_eq!(own.restore_mark(), noted(9).restore_mark);
     }
 
     #[test]

@@ -35,3 +35,14 @@ impl Lease {
         if is_covered { own.max(self.until.time()) } else { own }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_extends_only_one_that_ends_after_its_start_and_shortens_none() {
+        let lease = Lease { since: Time(10), until: Promised::forged(Time(20)) };
+        assert_eq!([9, 10, 11, 21].map(|own| lease.extend(Time(own))), [9, 10, 20, 21].map(Time));
+    }
+}

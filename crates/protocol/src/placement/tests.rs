@@ -4,6 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::identity::{ProcessId, Registration};
 use crate::layout::NodeInfo;
 
 /// A cluster whose groups do at once what the planner wants.
@@ -210,4 +211,47 @@ fn a_root_is_not_resized_in_mid_move() {
     assert!(resizes(&cluster));
     cluster.view.root.members.pop();
     assert!(!resizes(&cluster));
+}
+
+#[test]
+fn a_move_holds_up_the_next_only_until_its_newcomers_have_caught_up() {
+    let mut cluster = Cluster::new(&names("a", 0..12), 48);
+    cluster.catch_up();
+    cluster.order(Step::Assign(11, Duty::Draining));
+    while let Some(step) = cluster.next_step() {
+        cluster.view.apply(&step);
+    }
+    assert_eq!(cluster.view.groups().filter(|(_, group)| group.is_moving()).count(), 3);
+
+    for group in cluster.view.homes.iter_mut().chain([&mut cluster.view.root]) {
+        group.members = group.hosts().collect::<BTreeSet<_>>().into_iter().collect();
+    }
+    let presence = [Presence::Steady; 12];
+    for have_caught_up in [false, true] {
+        let step = cluster.planner.next_step(&cluster.view, &presence, &|_| have_caught_up);
+        assert_eq!(step.is_some(), have_caught_up);
+    }
+}
+
+/// A former voter that had not noted the root's last change could stand with the lone voter's old disk.
+#[test]
+fn a_lone_root_grows_only_once_it_has_shrunk_and_every_node_that_may_have_run_has_noted_that() {
+    let may_grow = |change: fn(&mut View, &mut [Presence])| {
+        let mut cluster = Cluster::new("a1 b2 c3 d4", 1);
+        cluster.view.root.wanted = vec![0];
+        cluster.catch_up();
+        let mut presence = [Presence::Steady; 4];
+        change(&mut cluster.view, &mut presence);
+        Plan::new(&cluster.view, &[0], &presence, &|_| true).root_may_move_to(&[0, 2])
+    };
+    assert!(may_grow(|_, _| {}));
+    assert!(!may_grow(|_, presence| presence[1] = Presence::Up));
+    assert!(may_grow(|_, presence| presence[2..].fill(Presence::Up)));
+    assert!(!may_grow(|view, presence| {
+        presence[3] = Presence::Up;
+        view.processes.insert(3, Registration { process: ProcessId(1), version: 1 });
+    }));
+    assert!(!may_grow(|view, _| view.root.members.push(1)));
+    // This one is on its way from node 0 to node 1.
+    assert!(may_grow(|view, _| view.root.wanted = vec![1]));
 }

@@ -438,7 +438,8 @@ impl Replica {
         if let Machine::Root(root) = &self.machine {
             // Every view comes from committed entries, so one that this log does not lead to shows that all the disks are old.
             let commands = self.log().after(self.applied()).filter(|entry| !entry.reconfigures);
-            self.recovery.is_lost = newest_view > root.version_after(commands.map(|entry| &entry.data[..]));
+            let logged_view = root.version_after(commands.map(|entry| &entry.data[..]));
+            self.recovery.is_lost = newest_view > logged_view;
             if !self.recovery.is_lost {
                 self.win(&voters, cx);
             }

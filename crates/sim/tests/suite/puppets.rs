@@ -9,11 +9,12 @@ use holdfast_protocol::disk::{Entry, Members, Position};
 use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of, generation};
 use holdfast_protocol::message::{
-    Account, Candidacy, RaftMessage, ReplicaBody, ReplicaMessage, Report, RootReply, RootRequest, decode,
-    encode,
+    Account, Candidacy, HomeReply, RaftMessage, ReplicaBody, ReplicaMessage, Report, RootReply, RootRequest,
+    decode, encode,
 };
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
+use holdfast_protocol::view::Change;
 use holdfast_protocol::{GroupId, Message, NodeId, Peer, Term, View};
 use holdfast_sim::world::{Death, Letter, raft_kind};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
@@ -77,7 +78,9 @@ impl Puppets {
         let letters = &self.world.intercepted()[self.heard..];
         self.heard += letters.len();
         let open = |letter: &Letter| match (letter.to, &letter.message) {
-            (Peer::Node(to), Message::Replica(message)) => Some((to, (**message).clone())),
+            (Peer::Node(to), Message::Replica(message)) if message.group == HOME => {
+                Some((to, (**message).clone()))
+            }
             _ => None,
         };
         let sent: Vec<_> =
@@ -699,6 +702,16 @@ fn a_group_is_not_called_lost_once_a_leader_is_heard() {
 }
 
 #[test]
+fn a_group_is_not_called_lost_again_when_the_leader_that_was_heard_falls_silent() {
+    let mut it = Puppets::around_restarted(1);
+    it.stands_among(|_| Some(Account { blank: true, ..Account::default() }));
+    assert_eq!(it.status().standing, Standing::Lost);
+    it.say(0, ping(it.term));
+    it.listen(2 * SECOND);
+    assert_eq!(it.status().standing, Standing::Probing);
+}
+
+#[test]
 fn a_removed_replica_answers_as_an_empty_disk_that_knows_of_its_removal() {
     let mut it = Puppets::around(1);
     it.commit_members(&it.changed_to(&[0, 2], &[1]));
@@ -1233,4 +1246,122 @@ fn a_group_that_can_elect_a_leader_is_not_lost_whatever_a_damaged_disk_shows() {
     let admissions = [0, 1, 2].map(|node| it.admission(node));
     it.stands_among(|node| Some(Account { admitted_at: admissions[node as usize], ..account.clone() }));
     assert_eq!(it.status().standing, Standing::Probing);
+}
+
+#[test]
+fn an_order_to_force_that_was_withdrawn_does_nothing() {
+    let mut it = Puppets::around_leaderless(1);
+    let survivor = Survivor::new(&it.world.node(1).unwrap().status(false), &it.status());
+    let term = it.term;
+    it.change_view(|view| {
+        view.forcing.pending.insert(0, (survivor, 1));
+        view.apply(&Change::ForceWithdrawn { home: 0, term, generation: 1 });
+    });
+    it.listen(SECOND);
+    assert_eq!((generation(it.status().term), it.status().last), (0, it.last));
+}
+
+/// It is dropped only at the end of the round.
+#[test]
+fn a_replica_that_has_just_been_voided_gives_no_vote() {
+    for is_voided in [false, true] {
+        for is_recovery in [false, true] {
+            let mut it = Puppets::around_leaderless(1);
+            let (term, last) = (it.term + 1, it.last);
+            it.in_one_round(|it| {
+                if is_voided {
+                    it.deliver(0, it.message(0, ping(first_term_of(1))));
+                }
+                let ask = match is_recovery {
+                    true => probe(Some(Candidacy { term, last })),
+                    false => ReplicaBody::Raft(raft("ask-vote", term, last)),
+                };
+                it.deliver(2, it.message(2, ask));
+                it.deliver(0, it.message(0, probe(None)));
+            });
+            let has_stepped = |letter: &Letter| {
+                matches!(&letter.message, Message::Replica(it)
+                    if matches!(&it.body, ReplicaBody::Account { account, .. } if account.term == term))
+            };
+            assert_eq!(it.world.intercepted().iter().any(has_stepped), !is_voided);
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_is_forced_on_is_a_new_incarnation() {
+    let mut it = Puppets::around_leaderless(1);
+    it.order_force(1);
+    it.listen(20 * MILLI);
+    let members = it.status().members;
+    assert_eq!(members.voters, [1]);
+    assert_ne!(members.admission_of(1).unwrap().incarnation, it.members.admission_of(1).unwrap().incarnation);
+}
+
+#[test]
+fn a_leader_admits_no_process_that_has_no_replica() {
+    for (serial, admissions) in [(0, 0), (1, 1)] {
+        let mut it = Puppets::around(0);
+        it.change_view(|view| view.processes.get_mut(&2).unwrap().process = STRANGER.process);
+        let from = Incarnation { serial, ..STRANGER };
+        it.deliver(2, ReplicaMessage { from, admitted_at: None, ..it.message(2, ReplicaBody::Hello) });
+        let entries = entries_in(&it.listen(20 * MILLI));
+        assert_eq!(entries.values().filter(|entry| entry.reconfigures).count(), admissions);
+    }
+}
+
+/// A coordinator takes a quorum of reports for a durable yes.
+#[test]
+fn a_replica_reports_a_yes_only_once_it_is_flushed_and_only_while_it_is_admitted() {
+    let is_report = |letter: &Letter| {
+        letter.from == Peer::Node(1) && matches!(letter.message, Message::FromHome(0, HomeReply::Held { .. }))
+    };
+    for is_admitted in [true, false] {
+        let mut it = Puppets::around(0);
+        let writer = it.world.computes()[0];
+        it.world.spawn(writer, async |program| {
+            run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(X, &[2])).await
+        });
+        let entries = entries_in(&it.listen(20 * MILLI)).into_values().collect();
+        it.subject = 1;
+        if !is_admitted {
+            it.world.kill(Peer::Node(1), Death::Killed);
+            it.world.start(1);
+            it.listen(200 * MILLI);
+        }
+        it.say(0, probe(None));
+        it.world.drive(1).stalled_until = it.world.now() + 50 * MILLI;
+        let append = ReplicaBody::Raft(RaftMessage { entries, ..raft("append", it.term, it.last) });
+        it.deliver(0, it.message(0, append));
+        assert!(it.world.run_until_sent(40 * MILLI, is_report).is_none());
+        assert_eq!(it.world.run_until_sent(40 * MILLI, is_report).is_some(), is_admitted);
+        assert!(it.status().last > it.last);
+    }
+}
+
+#[test]
+fn only_a_heartbeat_is_answered_before_the_disk_has_flushed() {
+    let mut it = Puppets::around_leaderless(1);
+    it.world.drive(1).stalled_until = it.world.now() + 100 * MILLI;
+    let term = it.term + 1;
+    assert!(!has_raft(&it.say(0, ReplicaBody::Raft(raft("ask-vote", term, it.last))), "vote"));
+    assert!(!has_raft(&it.say(0, append(term, it.last, None)), "appended"));
+    assert!(has_raft(&it.say(0, ping(term)), "pong"));
+    let sent = it.listen(100 * MILLI);
+    assert!(has_raft(&sent, "vote") && has_raft(&sent, "appended"));
+}
+
+/// After a power loss it could win the same term again, and put other entries in the same places.
+#[test]
+fn a_winner_sends_no_entry_before_its_own_vote_is_flushed() {
+    let mut it = Puppets::around_restarted(0);
+    it.world.drive(0).stalled_until = it.world.now() + 2 * SECOND;
+    assert!(it.stands_among(|_| Some(Account::default())));
+    let term = it.status().term;
+    for node in [1, 2] {
+        it.answer(node, u64::MAX, Account { term, voted_in: Some(term), ..Account::default() });
+    }
+    assert!(entries_in(&it.listen(100 * MILLI)).is_empty());
+    assert_eq!(it.status().last.term, term, "it has won");
+    assert!(!entries_in(&it.listen(SECOND)).is_empty());
 }

@@ -224,6 +224,22 @@ fn a_home_whose_majority_is_away_is_not_reported_lost() {
     assert!(world.run_until_sent(3 * SECOND, tells_of_a_loss).is_none());
 }
 
+/// The driver lets in the peers of the note's history, and a root must not serve those of another.
+#[test]
+fn a_root_leads_only_under_a_note_of_its_own_history() {
+    for (mut world, names) in [(World::new(Setup::new(3, 1, 3), 1), 1), (stage_a_survivor(), 2)] {
+        if names == 2 {
+            world.force(GroupId::Root);
+        }
+        let serves = |world: &World| world.leader(GroupId::Root).is_some();
+        assert!(world.run_until(5 * SECOND, serves));
+        let node = world.node(world.leader(GroupId::Root).unwrap()).unwrap();
+        assert_eq!(node.note().history, node.status(true).view.unwrap().history);
+        assert!(node.note().history.is_founded());
+        assert_eq!(node.note().history.generation(), names - 1);
+    }
+}
+
 /// The driver lets in the peers of the note's history. A view would change the note too, but only once the root serves.
 #[test]
 fn a_forced_root_has_left_the_former_history_before_it_is_elected() {
@@ -408,4 +424,36 @@ fn a_replica_that_the_root_has_left_stops_probing() {
             && matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Probe { .. }))
     };
     assert!(world.run_until_sent(SECOND, is_probe).is_none());
+}
+
+/// A root that is forced on from an old copy learns it from there.
+#[test]
+fn a_node_notes_that_a_restore_has_begun() {
+    let node = node_told_of(&Note::default(), |view, _| {
+        view.restoring = Some(7);
+        view.restoring_as_of = 4;
+    });
+    assert_eq!((node.note().restore_mark.restoring, node.note().restore_mark.as_of), (Some(7), 4));
+}
+
+/// The first voter could come back with an older disk, ask only nodes that know of no second, and go on alone.
+#[test]
+fn a_lone_root_takes_no_second_voter_until_every_node_has_noted_its_learners() {
+    let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+    resize(&mut world, 0, &[1, 2]);
+    await_removal(&mut world, &[1, 2]);
+    world.run_for(3 * SECOND);
+    resize(&mut world, 1, &[]);
+    assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().root.wanted.len() > 1));
+    world.intercept(|letter| {
+        letter.from == Peer::Node(3) && matches!(letter.message, Message::ToRoot(RootRequest::Report(_)))
+    });
+    world.run_for(SECOND);
+    let members = replica(&world, 0, GroupId::Root).unwrap().members;
+    assert_eq!((members.voters.len(), members.learners.len()), (1, 2));
+    world.stop_intercepting();
+    assert!(
+        world.run_until(5 * SECOND, |world| replica(world, 0, GroupId::Root).unwrap().members.voters.len()
+            == 3)
+    );
 }
