@@ -1034,3 +1034,42 @@ fn an_entry_behind_a_bad_one_in_the_last_frame_mends_a_hole_in_another_log() {
     scene.restart_all();
     scene.assert_all_served();
 }
+
+/// A blank answer would let the others go on without what only its disk has.
+#[test]
+fn a_replica_that_is_still_mending_neither_answers_nor_sends_a_probe() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    scene.checkpoint(1);
+    lose_all_power(&mut scene.world);
+    scene.flip(1, "", first);
+    scene.world.intercept(
+        |letter| matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Repair(_))),
+    );
+    scene.restart_all();
+    let takes_part = |letter: &Letter| {
+        letter.from == Peer::Node(1)
+            && matches!(&letter.message, Message::Replica(it)
+                if it.group == HOME && matches!(it.body, ReplicaBody::Probe { .. } | ReplicaBody::Account { .. }))
+    };
+    assert!(scene.world.run_until_sent(SECOND, takes_part).is_none());
+    scene.world.stop_intercepting();
+    scene.assert_all_served();
+}
+
+/// No replica has then applied the entry of a sample by the time that it is asked for it.
+#[test]
+fn a_follower_that_differs_is_found_while_commits_never_cease() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.commit_wrongly_at(&[2]);
+    for thread in 0..4 {
+        let word = (PAGES + thread) * PAGE_BYTES as u64;
+        scene.world.spawn(scene.peer, async move |program| {
+            while run(&program, Mode::Writing, async |attempt| attempt.add(word, 1)).await.is_ok() {}
+        });
+    }
+    assert!(
+        scene.world.run_until(6 * SECOND, |world| world.node(2).unwrap().status(false).replicas_outvoted > 0)
+    );
+}

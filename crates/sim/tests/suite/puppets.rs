@@ -1268,7 +1268,7 @@ fn a_replica_that_has_just_been_voided_gives_no_vote() {
         for is_recovery in [false, true] {
             let mut it = Puppets::around_leaderless(1);
             let (term, last) = (it.term + 1, it.last);
-            it.in_one_round(|it| {
+            let sent = it.in_one_round(|it| {
                 if is_voided {
                     it.deliver(0, it.message(0, ping(first_term_of(1))));
                 }
@@ -1279,11 +1279,8 @@ fn a_replica_that_has_just_been_voided_gives_no_vote() {
                 it.deliver(2, it.message(2, ask));
                 it.deliver(0, it.message(0, probe(None)));
             });
-            let has_stepped = |letter: &Letter| {
-                matches!(&letter.message, Message::Replica(it)
-                    if matches!(&it.body, ReplicaBody::Account { account, .. } if account.term == term))
-            };
-            assert_eq!(it.world.intercepted().iter().any(has_stepped), !is_voided);
+            let told = accounts_in(&sent).last().unwrap().term;
+            assert_eq!(told, if is_voided { it.term } else { term });
         }
     }
 }
@@ -1364,4 +1361,63 @@ fn a_winner_sends_no_entry_before_its_own_vote_is_flushed() {
     assert!(entries_in(&it.listen(100 * MILLI)).is_empty());
     assert_eq!(it.status().last.term, term, "it has won");
     assert!(!entries_in(&it.listen(SECOND)).is_empty());
+}
+
+#[test]
+fn a_learner_that_is_elected_passes_its_log_on_and_steps_down() {
+    let mut it = Puppets::around(1);
+    it.commit_members(&it.changed_to(&[0, 2], &[1]));
+    let has_committed = (0..1000).any(|_| {
+        it.follow(5 * MILLI);
+        it.status().applied > it.last.index
+    });
+    assert!(has_committed && !it.leads());
+}
+
+/// Otherwise it could win with a twin that only the newer view tells from its successor.
+#[test]
+fn a_candidate_waits_for_the_view_that_its_own_log_names() {
+    let mut it = Puppets::around_restarted(1);
+    let view_version = it.world.node(1).unwrap().view().version + 1000;
+    it.commit_members(&Members { view_version, ..it.members.clone() });
+    it.listen(SECOND);
+    assert!(!it.elect(|_, _| {}));
+    it.change_view(|_| {});
+    assert!(it.elect(|_, _| {}));
+}
+
+#[test]
+fn a_candidate_does_not_win_without_a_commit_that_a_damaged_disk_shows() {
+    let last = Puppets::around(0).last;
+    assert!(Puppets::around_restarted(0).elect(|_, account| account.unsalvaged_commit = last));
+    assert!(!Puppets::around_restarted(0).elect(|_, account| account.unsalvaged_commit = after(last)));
+}
+
+/// It would otherwise wait for a member that was removed because it is dead.
+#[test]
+fn a_change_of_members_that_was_applied_is_still_applied_after_a_power_loss() {
+    let mut it = Puppets::around(1);
+    it.commit_members(&it.changed_to(&[0, 1], &[2]));
+    it.world.kill(Peer::Node(1), Death::PowerLoss);
+    it.world.start(1);
+    it.listen(SECOND);
+    assert_eq!(it.status().members.voters, [0, 1]);
+}
+
+/// Every view comes from committed entries, so all the disks are old.
+#[test]
+fn the_roots_candidate_does_not_win_if_its_own_view_is_beyond_its_log() {
+    for ahead in [0, 1000] {
+        let (mut world, ..) = stage();
+        world.run_for(SECOND);
+        let mut view = world.view().unwrap().clone();
+        view.version += ahead;
+        lose_all_power(&mut world);
+        start_all(&mut world, 0..5);
+        for node in 0..5 {
+            let message = Message::FromRoot(RootReply::Hearsay(Box::new(view.clone())));
+            world.deliver(&Letter { from: Peer::Node((node + 1) % 5), to: Peer::Node(node), message });
+        }
+        assert_eq!(elects_a_root(&mut world, |account| account.view_version = 0), ahead == 0);
+    }
 }

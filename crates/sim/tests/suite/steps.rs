@@ -457,3 +457,36 @@ fn a_lone_root_takes_no_second_voter_until_every_node_has_noted_its_learners() {
             == 3)
     );
 }
+
+/// The root may have grown onto that node since this disk was copied.
+#[test]
+fn a_lone_root_waits_for_a_removed_node_that_a_later_note_has_back() {
+    let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+    resize(&mut world, 0, &[1, 2]);
+    await_removal(&mut world, &[1, 2]);
+    world.run_for(3 * SECOND);
+    lose_all_power(&mut world);
+    let leavers = Leavers { as_of: u64::MAX, nodes: vec![2] };
+    world.set_note(3, Note { leavers, ..world.note(3).clone() });
+    start_all(&mut world, [0, 3]);
+    let has_a_root = |world: &World| world.leader(GroupId::Root).is_some();
+    assert!(!world.run_until(5 * SECOND, has_a_root));
+    world.start(1);
+    assert!(world.run_until(5 * SECOND, has_a_root));
+}
+
+/// No disk says yet that the entry behind that view is committed.
+#[test]
+fn a_root_is_not_lost_by_a_view_that_the_end_of_its_log_leads_to() {
+    let (mut world, ..) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    world.run_for(SECOND);
+    let before = world.view().unwrap().version;
+    resize(&mut world, 0, &[5]);
+    assert!(world.run_until(SECOND, |world| world.view().unwrap().version > before));
+    let view = Box::new(world.view().unwrap().clone());
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    let message = Message::FromRoot(RootReply::Hearsay(view));
+    world.deliver(&Letter { from: Peer::Node(4), to: Peer::Node(0), message });
+    assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+}
