@@ -486,6 +486,36 @@ fn a_replica_that_logs_nothing_helps_to_commit_nothing() {
     assert_eq!(scene.world.finish(job), Ok(()));
 }
 
+/// The entries that came while it logged nothing reach the disk only with its new base.
+#[test]
+fn a_replica_that_logs_again_helps_to_commit_nothing_before_its_base_is_flushed() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.kill_all_in_a_lull();
+    scene.hide_log_end(1);
+    scene.restart_all();
+    scene.world.drive(1).latency = 300 * MILLI;
+    let checkpoints = scene.world.coverage[Seen::Checkpoint];
+    let has_joined = |world: &World| {
+        let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
+        leader.standing == Standing::Leading && damaged.last == leader.last
+    };
+    assert!(scene.world.run_until(10 * SECOND, has_joined));
+    scene.commit(0);
+
+    scene.world.intercept(|letter| letter.to == Peer::Node(2) && is_raft(letter, "append"));
+    let job = scene.world.spawn(scene.peer, async move |program| {
+        run(&program, Mode::Writing, async |attempt| attempt.add(COUNTER, 1)).await
+    });
+    scene.world.run_for(50 * MILLI);
+    assert_eq!(scene.world.coverage[Seen::Checkpoint], checkpoints);
+    let ReplicaStatus { last, applied, .. } = scene.replica(0);
+    assert!(applied < last.index);
+    assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 0).applied > applied));
+    assert!(scene.replica(1).repair.is_none(), "an entry was committed that one disk has");
+    assert_eq!(scene.world.finish(job), Ok(()));
+}
+
 /// The leader can commit nothing without the damaged replica, and has more than one append of entries that are not committed.
 #[test]
 fn a_pair_goes_on_once_its_damaged_replica_logs_again() {

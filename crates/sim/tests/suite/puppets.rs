@@ -9,8 +9,8 @@ use holdfast_protocol::disk::{Entry, Members, Position};
 use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of, generation};
 use holdfast_protocol::message::{
-    Account, Candidacy, HomeReply, RaftMessage, ReplicaBody, ReplicaMessage, Report, RootReply, RootRequest,
-    decode, encode,
+    Account, Candidacy, Decision, HomeReply, HomeRequest, RaftMessage, ReplicaBody, ReplicaMessage, Report,
+    RootReply, RootRequest, decode, encode,
 };
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
@@ -1419,5 +1419,46 @@ fn the_roots_candidate_does_not_win_if_its_own_view_is_beyond_its_log() {
             world.deliver(&Letter { from: Peer::Node((node + 1) % 5), to: Peer::Node(node), message });
         }
         assert_eq!(elects_a_root(&mut world, |account| account.view_version = 0), ahead == 0);
+    }
+}
+
+/// The leader has enacted a try's decision, and has logged it alone. Returns that entry.
+fn stage_an_early_decision(commits: bool) -> (Puppets, Entry) {
+    let is_decision = |letter: &Letter| matches!(letter.message, Message::ToHome(0, HomeRequest::Decide(..)));
+    let mut it = Puppets::around(0);
+    let writer = it.world.computes()[0];
+    let mut attempt = write_both(&mut it.world, writer);
+    it.world.intercept(move |letter| {
+        is_decision(letter) || matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+    });
+    it.world.spawn(writer, async move |_| attempt.commit().await);
+    it.follow(30 * MILLI);
+    it.last = it.status().last;
+    let mut letter = it.world.intercepted().iter().find(|letter| is_decision(letter)).unwrap().clone();
+    if let (Message::ToHome(_, HomeRequest::Decide(_, decision)), false) = (&mut letter.message, commits) {
+        *decision = Decision::Abort;
+    }
+    it.world.tolerate_differences();
+    it.world.dismiss_oracle();
+    it.world.deliver(&letter);
+    let entry = entries_in(&it.listen(100 * MILLI)).remove(&after(it.last)).unwrap();
+    (it, entry)
+}
+
+/// A forced home may have lost the first decision. Writes that were enacted cannot be taken back.
+#[test]
+fn a_replica_that_enacted_a_commit_gives_up_its_state_if_the_log_aborts_it() {
+    for log_commits in [true, false] {
+        let (mut it, _) = stage_an_early_decision(true);
+        let (_, entry) = stage_an_early_decision(log_commits);
+        let at = Position { term: it.term + 1, ..entry.at };
+        let entries = vec![Entry { at, ..entry }];
+        it.say(1, ReplicaBody::Raft(RaftMessage { entries, commit: at, ..raft("append", at.term, it.last) }));
+        // A follower applies entries at leisure, and all of them before it leads.
+        it.deliver(1, it.message(1, ReplicaBody::Raft(raft("take-over", at.term, at))));
+        it.follow(50 * MILLI);
+        assert_eq!(it.world.node(0).unwrap().has_met_contradiction(), !log_commits);
+        assert_eq!(it.leads(), log_commits);
+        assert_eq!(it.status().last.index == 0, !log_commits);
     }
 }
