@@ -495,7 +495,6 @@ fn a_replica_that_logs_again_helps_to_commit_nothing_before_its_base_is_flushed(
     scene.hide_log_end(1);
     scene.restart_all();
     scene.world.drive(1).latency = 300 * MILLI;
-    let checkpoints = scene.world.coverage[Seen::Checkpoint];
     let has_joined = |world: &World| {
         let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
         leader.standing == Standing::Leading && damaged.last == leader.last
@@ -503,17 +502,26 @@ fn a_replica_that_logs_again_helps_to_commit_nothing_before_its_base_is_flushed(
     assert!(scene.world.run_until(10 * SECOND, has_joined));
     scene.commit(0);
 
-    scene.world.intercept(|letter| letter.to == Peer::Node(2) && is_raft(letter, "append"));
-    let job = scene.world.spawn(scene.peer, async move |program| {
+    // Only one append arrives, again and again: the answer to a new entry would wait for that entry's own flush.
+    scene.world.intercept(|letter| is_of_home(letter) && is_raft(letter, "append"));
+    scene.world.spawn(scene.peer, async move |program| {
         run(&program, Mode::Writing, async |attempt| attempt.add(COUNTER, 1)).await
     });
+    let is_for_node_1 = |letter: &Letter| {
+        letter.to == Peer::Node(1)
+            && matches!(&letter.message, Message::Replica(it) if it.group == HOME
+                && matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty()))
+    };
     scene.world.run_for(50 * MILLI);
-    assert_eq!(scene.world.coverage[Seen::Checkpoint], checkpoints);
-    let ReplicaStatus { last, applied, .. } = scene.replica(0);
-    assert!(applied < last.index);
-    assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 0).applied > applied));
+    let append = scene.world.intercepted().iter().find(|letter| is_for_node_1(letter)).unwrap().clone();
+    let applied = scene.replica(0).applied;
+    assert!(scene.replica(1).repair.is_some());
+    assert!((0..500).any(|_| {
+        scene.world.deliver(&append);
+        scene.world.run_for(10 * MILLI);
+        scene.replica(0).applied > applied
+    }));
     assert!(scene.replica(1).repair.is_none(), "an entry was committed that one disk has");
-    assert_eq!(scene.world.finish(job), Ok(()));
 }
 
 /// The leader can commit nothing without the damaged replica, and has more than one append of entries that are not committed.
