@@ -83,13 +83,15 @@ them by pattern and then read the result, which was needed: the patterns had tak
 That is `replica/{admission,recovery,force,membership}.rs`, the handling of messages in `replica/mod.rs`, `node/{identity,hosting}.rs`, `forcing.rs`, `identity.rs`, `compute/allegiance.rs`,
 `placement/root.rs`, `lease.rs` and `ceiling.rs`.
 
-| mutants | caught | harmless | left |
-|---|---|---|---|
-| 934 | 651 | 44 | 239 |
+| | mutants | caught | listed as harmless | left |
+|---|---|---|---|---|
+| at first | 934 | 651 | 44 | 239 |
+| now, with all of `replica/mod.rs` | 1,129 | 968 | 44 | 117 |
 
-**This run is not finished.** Nearly every test starts a cluster, so nearly every test meets these mutants, and a survivor had to pass 300 of them. On a crowded machine that
-got through a dozen survivors a minute. So we added `--tests`, and tried those in `replica/` only against the tests of identity, members, disks, rules and votes, the new ones, and at most one seed each:
-716 mutants in two minutes. The counts are summed over resumed runs, while the code changed. So some of the 239 are caught by other tests or by seeds, and a fresh run may show others.
+**No survivor has met every test.** Nearly every test starts a cluster, so nearly every test meets these mutants, and a survivor would have to pass 400. So we added `--tests`.
+The second count began afresh, and is summed over resumed runs. Every survivor met `puppets.rs`, `steps.rs` and the unit tests. Those that looked like safety checks also met the
+tests of identity, members, `force`, disks and votes, and those about timing and memory met `grey.rs`, `regressions.rs` and six seeds. The others met no seed. What had been caught was not tried
+again after other changes came in, nor were the 44. So some of the 117 are caught by `make test`, and a fresh run may show others.
 
 *Why they survived.* Both ends of a message check the rules, and a whole cluster is well behaved at one end at least. So `tests/suite/puppets.rs` runs one replica and plays its peers. `steps.rs` stops
 a change of members, or a `force`, halfway. These had gone unnoticed by the tests that they met, and now each fails one:
@@ -102,13 +104,42 @@ a change of members, or a `force`, halfway. These had gone unnoticed by the test
 - A replica that had moved away was never dropped. A process that a forced root had forgotten never registered again.
 - A program followed a view of another history. A forced root kept the older of two views.
 
-None showed a fault in the code itself. Of those that are left, many only choose when to probe or stand, or where the root goes. These still deserve a test:
+The second pass staged these:
 
-- a node whose number a forced root has given to another (`process_to_register`), and `follow_own_root`, which no test misses at all;
-- `has_lost_its_members`, and the account of a replica that has been removed (`is_member`);
-- a leader that applies its own removal, or changes members under a view that does not name it;
-- a learner that is promoted though it lags, or though it is unfit: each check hides the other;
-- late answers to probes (`round`), and most of `can_elect` and `lacks_a_quorum`.
+- A follower answered before its flush, a winner sent entries before its own vote was flushed, and a damaged replica acknowledged entries before its new base was.
+- A replica that was still mending answered probes. One lent another group's log. One that had just been voided voted.
+- A withdrawn order to force took effect. A forced witness denied commits that it may have lost. A forced root forgot a restore, or the time.
+- A lone root took a second voter before the nodes had noted it, or did not wait for a node that had been added back.
+- A candidate won though its own view showed its log to be old. An elected learner went on leading. A replica whose state contradicted its log was kept.
+- A lease was extended across the root's failover. Replicas were never compared under load. A stuck disk filled the memory.
+
+None showed a fault in the code itself. But one test could not fail: `a_forced_replica_does_not_answer_the_former_generation` took the incarnation to address from
+any group's messages, so what it sent was turned away before the check.
+
+**The 117 that are left,** by our reading, which nobody has checked. They are not in `harmless.txt`, so the tool still lists them.
+
+| why | which |
+|---|---|
+| Equivalent | Ties, and state that the same round sets anyway: `pending_members`, `campaign = None`, a second `process_ready` or `write_state`, `led != term`, `node != me`. |
+| Checked twice | `heeds` of a replica that cannot be leader or candidate; the vote that `vote_for` records, since no other candidate can win that term; `is_member` and `is_spoilt`'s count before standing; `forget_follower`, whose messages name the former incarnation; a root's `shares_history_with`, behind the driver's check of histories; `offer_nothing`, behind a timeout. |
+| Time only | When to stand, probe, greet, hand over or retry a copy: most of `handle_raft`, `lacks_a_quorum`, `wait_for_election`, `lead_transferee`, `refute_force`. |
+| Memory, files and placement | `trim_log`, whose two trims cover for each other; streams that are abandoned later; what the note keeps; which node the root goes to. No test bounds these. |
+| Wording | `status`, and when exactly a group is called `LOST`. |
+
+**Not settled.** These may be safety checks, and we have not seen a test fail without them:
+
+- `!self.needs_base` in `handle_disk` (a mending replica writes no checkpoint) and in `account` (it does not offer to stand). Each has a test in `disks.rs`, whose last form has not met its mutant.
+- The bound in `may_hold_strays`, and `generation() > 0` in `forgotten_nodes`.
+- Eleven in the code for loose entries (`awaits_loose_entry`, `process_ready`), which came in during the last run and did not meet their own tests.
+
+**Tests that had been replaced,** read again by somebody who wrote neither form:
+
+| the former test | its replacement | now |
+|---|---|---|
+| `a_fence_that_only_the_owner_has_heard_of_lets_nothing_be_forgotten` | looked at the message, and no longer at the answer | both are there |
+| `a_root_leads_only_under_a_note_of_its_own_history` | looked earlier, but left out the founding and the whole name | both are there |
+| `a_group_is_not_called_lost_once_a_leader_is_heard` | no longer let the leader fall silent again | that is a test of its own |
+| `a_candidate_makes_a_node_host_the_root_but_not_a_home` | follows a rule that was changed on purpose, and has one case more | as strict |
 
 ## A second reading of the harmless ones
 

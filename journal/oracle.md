@@ -40,8 +40,17 @@ with cells. A thousand take about 165 s of one core on a busy machine. They foun
 in the first leases: they have no program that leaves behind a copy, no root with a huge backlog, and no bound on time.
 
 ## Where the simulator itself was wrong
-- **Large clusters had too little time to recover.** With 24 nodes, 6 storms in 100 were "not whole" after 30 s. In the four that we read, the operator had replaced most nodes, and the root was
-  still moving homes, two at a time and without a stall. Once there has been an order, each eight homes now get 30 s. Up to eight homes, or with no order, the limit is as it was. That also let a stall pass, so 30 s in which no group's members change now fail the run.
+- **We thought that large clusters had too little time to recover, and were wrong.** With 24 nodes, 6 storms in 100 were "not whole" after 30 s. The operator had replaced most nodes, and the root was
+  still moving homes, two at a time. So for a while each eight homes got 30 s. But the moves were mostly idle, and the limit is 30 s for all again. With `--nodes 24 --regime storm`:
+
+  | | seeds that failed |
+  |---|---|
+  | as it was | 2 of 60 |
+  | a leader that is leaving waits one failover time for its successor, not the 2 s that keep a preferred leader from swinging back | 2 of 200 |
+  | a group that only drops its old replicas does not hold up the next move | 1 of 200 |
+  | a leader that is leaving does not hand over to another leaver | 0 of 400 |
+
+  The time still grows with the homes, and with their data. Replacing every node under 24 homes of five replicas on the slowest machines leaves only seconds to spare, so some seed of a larger cluster may miss the limit.
 - **`--upheavals --nodes N` spoiled the only copy of a disk.** It skipped the step that gives every group a second replica. 3 seeds in 60 failed by it, one with a fractured read.
 - **The plot that lets minutes pass did not.** A compute node counts a jump of its clock as a pause of one second at most, so its witnesses never forgot. Once outcomes were [kept until
   acknowledged](outcomes-in-doubt.md), "forgotten" was answered 7 times in 2,000 seeds, and the test of coverage failed. The clock now jumps a second at a time: 3,744 times in 1,000 seeds.

@@ -242,7 +242,7 @@ fn a_lone_root_grows_only_once_it_has_shrunk_and_every_node_that_may_have_run_ha
         cluster.catch_up();
         let mut presence = [Presence::Steady; 4];
         change(&mut cluster.view, &mut presence);
-        Plan::new(&cluster.view, &[0], &presence, &|_| true).root_may_move_to(&[0, 2])
+        Plan::new(&cluster.view, &cluster.planner, &presence, &|_| true).root_may_move_to(&[0, 2])
     };
     assert!(may_grow(|_, _| {}));
     assert!(!may_grow(|_, presence| presence[1] = Presence::Up));

@@ -1111,3 +1111,50 @@ fn a_follower_that_differs_is_found_while_commits_never_cease() {
         scene.world.run_until(6 * SECOND, |world| world.node(2).unwrap().status(false).replicas_outvoted > 0)
     );
 }
+
+/// It would save an empty state, and the files that it is mending from would go.
+#[test]
+fn a_replica_that_is_still_mending_writes_no_checkpoint_when_asked() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    scene.checkpoint(1);
+    lose_all_power(&mut scene.world);
+    scene.flip(1, "", first);
+    scene.world.start(1);
+    scene.world.run_for(SECOND);
+    let kept = scene.kept(1);
+    let checkpoints = scene.world.coverage[Seen::Checkpoint];
+    scene.world.ask_for_checkpoint(1, HOME);
+    scene.world.run_for(2 * SECOND);
+    assert_eq!(scene.world.coverage[Seen::Checkpoint], checkpoints);
+    assert!(kept > 0 && scene.replica(1).repair.is_some());
+    assert_eq!(scene.kept(1), kept);
+}
+
+/// As a leader it would count its own copy of each entry, which no disk has.
+#[test]
+fn a_replica_that_logs_nothing_does_not_offer_to_stand() {
+    let mut scene = Scene::new();
+    scene.commit_to_all();
+    scene.kill_all_in_a_lull();
+    scene.hide_log_end(1);
+    scene.restart_all();
+    scene.world.stall_checkpoints(1);
+    let has_joined = |world: &World| {
+        let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
+        leader.standing == Standing::Leading && damaged.last == leader.last
+    };
+    assert!(scene.world.run_until(5 * SECOND, has_joined));
+    scene.world.kill(Peer::Node(0), Death::Killed);
+    scene.world.start(0);
+    let account_in = |letter: &Letter| match &letter.message {
+        Message::Replica(it) if it.group == HOME && letter.from == Peer::Node(1) => match &it.body {
+            ReplicaBody::Account { account, .. } => Some(account.clone()),
+            _ => None,
+        },
+        _ => None,
+    };
+    let letter = scene.world.run_until_sent(5 * SECOND, move |letter| account_in(letter).is_some());
+    let account = account_in(&letter.unwrap()).unwrap();
+    assert!(account.last.index > 0 && account.voters.is_empty(), "{account:?}");
+}

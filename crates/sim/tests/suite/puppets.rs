@@ -9,8 +9,8 @@ use holdfast_protocol::disk::{Entry, Members, Position};
 use holdfast_protocol::forcing::Survivor;
 use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of, generation};
 use holdfast_protocol::message::{
-    Account, Candidacy, Decision, HomeReply, HomeRequest, RaftMessage, ReplicaBody, ReplicaMessage, Report,
-    RootReply, RootRequest, decode, encode,
+    Account, Candidacy, Decision, HomeReply, HomeRequest, RaftMessage, RepairMessage, ReplicaBody,
+    ReplicaMessage, Report, RootReply, RootRequest, decode, encode,
 };
 use holdfast_protocol::node::Ending;
 use holdfast_protocol::status::{ReplicaStatus, Standing};
@@ -1461,4 +1461,35 @@ fn a_replica_that_enacted_a_commit_gives_up_its_state_if_the_log_aborts_it() {
         assert_eq!(it.leads(), log_commits);
         assert_eq!(it.status().last.index == 0, !log_commits);
     }
+}
+
+/// Every replica of a node hears of every read that its disk has done.
+#[test]
+fn a_replica_lends_no_log_but_its_own() {
+    let mut it = Puppets::around(2);
+    let ask = it.message(0, ReplicaBody::Repair(RepairMessage::Ask { from: 0 }));
+    let sent = it.in_one_round(|it| {
+        it.deliver(0, ReplicaMessage { group: GroupId::Root, ..ask.clone() });
+        it.deliver(0, ask);
+    });
+    let lent = sent.iter().find_map(|(_, message)| match &message.body {
+        ReplicaBody::Repair(RepairMessage::Inventory(inventory)) => inventory.outline.clone(),
+        _ => None,
+    });
+    assert_eq!(lent.unwrap().last, it.last);
+}
+
+#[test]
+fn a_replica_that_has_applied_its_own_removal_is_dropped_when_the_view_shows_that() {
+    let mut it = Puppets::around(1);
+    it.commit_members(&it.changed_to(&[0, 2], &[1]));
+    it.commit_members(&it.changed_to(&[0, 2], &[]));
+    let changed_at = it.last;
+    it.change_view(|view| {
+        view.homes[0].wanted = vec![0, 2];
+        view.homes[0].members = vec![0, 2];
+        view.homes[0].changed_at = changed_at;
+    });
+    it.listen(20 * MILLI);
+    assert!(it.world.node(1).unwrap().status(false).replicas.iter().all(|replica| replica.group != HOME));
 }

@@ -399,7 +399,7 @@ fn a_root_of_several_voters_recovers_without_the_other_nodes() {
 #[test]
 fn a_lone_root_recovers_without_the_nodes_that_no_later_note_has_back() {
     for (as_of, nodes) in [(0, Vec::new()), (u64::MAX, vec![1, 2])] {
-        let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+        let (mut world, ..) = stage_with(Setup::new(4, 2, 1));
         resize(&mut world, 0, &[1, 2]);
         await_removal(&mut world, &[1, 2]);
         world.run_for(3 * SECOND);
@@ -439,7 +439,7 @@ fn a_node_notes_that_a_restore_has_begun() {
 /// The first voter could come back with an older disk, ask only nodes that know of no second, and go on alone.
 #[test]
 fn a_lone_root_takes_no_second_voter_until_every_node_has_noted_its_learners() {
-    let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+    let (mut world, ..) = stage_with(Setup::new(4, 2, 1));
     resize(&mut world, 0, &[1, 2]);
     await_removal(&mut world, &[1, 2]);
     world.run_for(3 * SECOND);
@@ -461,7 +461,7 @@ fn a_lone_root_takes_no_second_voter_until_every_node_has_noted_its_learners() {
 /// The root may have grown onto that node since this disk was copied.
 #[test]
 fn a_lone_root_waits_for_a_removed_node_that_a_later_note_has_back() {
-    let (mut world, ..) = stage_with(Setup::new(4, 2, 2));
+    let (mut world, ..) = stage_with(Setup::new(4, 2, 1));
     resize(&mut world, 0, &[1, 2]);
     await_removal(&mut world, &[1, 2]);
     world.run_for(3 * SECOND);
@@ -489,4 +489,26 @@ fn a_root_is_not_lost_by_a_view_that_the_end_of_its_log_leads_to() {
     let message = Message::FromRoot(RootReply::Hearsay(view));
     world.deliver(&Letter { from: Peer::Node(4), to: Peer::Node(0), message });
     assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
+}
+
+/// What waits for a stuck disk would otherwise fill the memory.
+#[test]
+fn a_follower_whose_disk_is_far_behind_takes_no_more_entries_and_a_leader_applies_none() {
+    for stuck in [1, 0] {
+        let (mut world, a, _) =
+            stage_with(Setup { max_unflushed_bytes: Some(8 << 10), ..Setup::new(3, 1, 3) });
+        world.drive(stuck).stalled_until = world.now() + SECOND;
+        for page in 0..10 {
+            world.spawn(a, async move |program| {
+                let mode = holdfast_protocol::compute::Mode::Writing;
+                run(&program, mode, async |it| it.write(page << 12, &[1; 4096])).await
+            });
+            world.run_for(10 * MILLI);
+        }
+        let [stuck_one, sound] = [stuck, 2].map(|node| replica(&world, node, HOME).unwrap());
+        match stuck {
+            0 => assert!(stuck_one.applied < sound.applied),
+            _ => assert!(stuck_one.last < sound.last),
+        }
+    }
 }
