@@ -32,18 +32,17 @@ pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 
 impl ClusterId {
     /// Covers all that decides where data lies. Timings and addresses may be edited, as long as the first placement stays.
-    fn seal(random: [u8; 8], layout: &Layout) -> ClusterId {
+    fn seal(random: [u8; 8], layout: &Layout, root: &[NodeId]) -> ClusterId {
         let Layout { nodes, homes, replicas, space_bytes, cells, timing: _ } = layout;
-        let shape =
-            (nodes.len(), homes, replicas, space_bytes, cells, layout.place_root(), layout.place_homes());
+        let shape = (nodes.len(), homes, replicas, space_bytes, cells, root, layout.place_homes());
         let mut bytes = random.to_vec();
         message::encode(&shape, &mut bytes);
         let seal = xxh3_64(&bytes).to_le_bytes();
         ClusterId(std::array::from_fn(|at| if at < 8 { random[at] } else { seal[at - 8] }))
     }
 
-    fn fits(self, layout: &Layout) -> bool {
-        ClusterId::seal(std::array::from_fn(|at| self.0[at]), layout) == self
+    fn fits(self, layout: &Layout, root: &[NodeId]) -> bool {
+        ClusterId::seal(std::array::from_fn(|at| self.0[at]), layout, root) == self
     }
 }
 
@@ -96,6 +95,12 @@ pub enum ClusterFileError {
     )]
     Edited(PathBuf),
     #[error(
+        "the cluster file {0} is from an earlier release, which kept the root of two nodes with two replicas on one node. \
+         This release keeps it on both. Use the release that the cluster runs; to upgrade, take a backup with that, \
+         and restore it into a new cluster"
+    )]
+    LoneRoot(PathBuf),
+    #[error(
         "the cluster file {0} has version {1}, and this program reads version {FILE_VERSION}. \
          Use the release of Holdfast that the cluster runs"
     )]
@@ -111,7 +116,8 @@ impl ClusterFile {
     /// A new cluster, with an id and a secret of its own.
     pub fn create(layout: Layout) -> Result<ClusterFile, InvalidLayout> {
         check_layout(&layout)?;
-        let (id, secret) = (ClusterId::seal(rand::random(), &layout), Secret(rand::random()));
+        let id = ClusterId::seal(rand::random(), &layout, &layout.place_root());
+        let secret = Secret(rand::random());
         Ok(ClusterFile { version: FILE_VERSION, id, secret, layout, added: Vec::new(), removed: Vec::new() })
     }
 
@@ -145,7 +151,12 @@ impl ClusterFile {
         }
         let file: ClusterFile = toml::from_str(text).map_err(unparsed)?;
         check_layout(&file.layout).map_err(|why| broken(why.0))?;
-        if !file.id.fits(&file.layout) {
+        let root = file.layout.place_root();
+        // Such a cluster's disks hold a root that was founded on one node, which this release would found on both.
+        if root.len() == 2 && file.id.fits(&file.layout, &root[..1]) {
+            return Err(ClusterFileError::LoneRoot(path.into()));
+        }
+        if !file.id.fits(&file.layout, &root) {
             return Err(ClusterFileError::Edited(path.into()));
         }
         for node in &file.added {

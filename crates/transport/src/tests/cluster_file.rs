@@ -56,3 +56,32 @@ fn a_broken_file_says_what_to_do_and_keeps_the_secret() {
         assert!(error.contains(advice) && !error.contains(&secret[..32]), "{error}");
     }
 }
+
+/// As `init` wrote it while the root of two nodes was on the first alone.
+const LONE_ROOTS_FILE: &str = r#"
+version = 2
+id = "c8e74248466a8abeb652f2c2f32433d8"
+secret = "0000000000000000000000000000000000000000000000000000000000000000"
+
+[layout]
+nodes = [{ address = "10.0.0.1:7000", domain = "" }, { address = "10.0.0.2:7000", domain = "" }]
+homes = 4
+replicas = 2
+space_bytes = 1073741824
+"#;
+
+#[test]
+fn a_file_of_an_earlier_release_is_called_edited_only_if_it_was() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    for (text, reason) in [
+        (LONE_ROOTS_FILE.into(), "from an earlier release"),
+        (LONE_ROOTS_FILE.replace("version = 2", "version = 1"), "has version 1"),
+        (LONE_ROOTS_FILE.replace("homes = 4", "homes = 5"), "was edited"),
+        (LONE_ROOTS_FILE.replace("replicas = 2", "replicas = 1"), "was edited"),
+    ] {
+        fs::write(&path, text).unwrap();
+        let error = ClusterFile::load(&path).unwrap_err().to_string();
+        assert!(error.contains(reason), "{error}");
+    }
+}
