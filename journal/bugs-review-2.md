@@ -69,7 +69,7 @@ That was the seventh of its family, so we took the lone root away wherever the d
 is paid only with one replica of each home, and such a cluster keeps its lone root. A pair cannot take a third voter without the log of both, so Raft's own
 entries do what the notes did. It also bears an old or empty disk of either node, which used to cost a `force` or repeat stamps. If one of the two is gone for good,
 the root must now be forced on as well as the homes. The cluster's id seals the root's first place, so a file that was written earlier for two nodes and two replicas
-is refused as edited, and such a cluster moves by backup and restore.
+is refused, and such a cluster moves by backup and restore.
 
 The rules for a lone root remain, for `--replicas 1` and for `force`. Their tests now have one replica of each home. We took out seven of those rules, alone and in
 combinations, and the same tests failed as with two replicas. That also showed two tests which had passed without their own fix since the third reading, because a later view gave the
@@ -79,6 +79,26 @@ Reproduced and left: a disk from when its node was the only one makes a second r
 cannot wait for removed nodes, which may be gone. That takes `--replicas 1`. A lone root whose old disk has the same view as the other node goes on unnoticed too, and we got no wrong read from that.
 
 Read without a finding: the two files of the note, the bound on the view's version, and the wait of `force`. No crash in 120, at any moment of a change of view, left a lone root `LOST`.
+
+## Identity: a fifth reading
+The tests are in the same file, and in the transport's `cluster_file.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **One old disk and one partition made a second root, in a cluster of two nodes and one replica whose root had once been forced on.** After a restart, the lone root took a node that it had not yet heard from for one that the `force` had given up, and grew without its note. | The exception looked at the history, which stays forced for good. No test restarted a forced root before it grew. | It holds only in the term that `force` won. |
+| A file written for two nodes and two replicas before their root became a pair was refused as *edited*. One of version 1 was always refused for its version. | It was known. | The former seal is recognised, and the message says how to upgrade. |
+
+The price of the first: a forced root that restarts before it has a second voter waits for dead draining nodes, as any lone root does, until their homes are forced on and they are removed.
+
+Reproduced and left: a node that holds nothing is removed while it is cut off, the lone root grows, and its old disk asks only that node. Waiting for a removed node's note would keep the root
+lone for good if the node is dead. It takes `--replicas 1`, and the third assumption of `docs/promises.md` excludes it. `docs/recovery.md` now lists it.
+
+A draining node can miss the view in which it would note that removed nodes are back. That does no harm, because the root waits for its note of the members. Only a direct
+assertion had guarded that part of the note, and a staged test now does.
+
+The fourth reading's tests were checked against the ones that they replaced, with 13 rules taken out in 24 ways. Whatever failed an old test failed its successor, and some
+mutants failed only a successor. On real processes the lone root's test still fails when the voter asks nobody. Its value is now written before the root grows, so only
+the pair's test, and the simulator's, show that a later write survives.
 
 ## Outcomes, copies and restores
 The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.

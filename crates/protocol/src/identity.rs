@@ -109,6 +109,11 @@ pub fn first_term_of(generation: u64) -> Term {
     generation << GENERATION_SHIFT
 }
 
+/// A survivor enters its generation at the first term, and elects itself for the next.
+pub(crate) fn is_won_by_force(term: Term) -> bool {
+    generation(term) > 0 && term == first_term_of(generation(term)) + 1
+}
+
 /// What a node must remember of the cluster even if it holds no replica. The driver keeps it on the disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::cells::Grid;
 use crate::context::Context;
 use crate::disk::Position;
+use crate::identity::is_won_by_force;
 use crate::ids::{GroupId, NodeId};
 use crate::message::BEAT_INTERVAL;
 use crate::orders::{Duty, Step};
@@ -97,7 +98,9 @@ impl Steward {
         let has_noted = |node| self.noted_versions.get(&node) >= Some(&version.max(view.ordered_at));
         let is_later = |node| node > newcomer && view.registered_at(node).is_none();
         // A root is forced on because nodes are gone, and must not be left with one voter for want of them.
-        let is_given_up = |node| view.history.generation() > 0 && !self.noted_versions.contains_key(&node);
+        // That holds only for the leader that `force` made. A later one has yet to hear from nodes that were never gone.
+        let is_forced_on = view.root.leader.is_some_and(|(_, term)| is_won_by_force(term));
+        let is_given_up = |node| is_forced_on && !self.noted_versions.contains_key(&node);
         changed_at == view.root.changed_at
             && view.node_ids().all(|node| has_noted(node) || is_later(node) || is_given_up(node))
     }

@@ -1163,3 +1163,55 @@ fn a_root_shrinks_no_further_than_its_homes() {
     world.run_for(3 * SECOND);
     assert_eq!(world.settled_voters().unwrap()[&GroupId::Root].len(), 2, "{}", world.describe());
 }
+
+/// The root was forced on long ago, and node 1 has served under it. It votes at a restart, and is cut off before it can report.
+#[test]
+fn a_root_that_was_once_forced_is_not_revived_by_a_node_that_it_has_not_lost() {
+    let (mut world, ..) = stage_with(Setup::new(2, 2, 1));
+    kill(&mut world, [0]);
+    wipe(&mut world, [0]);
+    world.start(0);
+    force_all(&mut world);
+    await_whole(&mut world);
+    assert_eq!(world.view().unwrap().history.generation(), 1);
+    fresh_write(&mut world, Y, 1);
+    world.run_for(SECOND);
+    let old = world.drive(0).disk.copy();
+
+    world.intercept(|letter| crosses(letter, &[1]) && !matches!(letter.message, Message::Replica(_)));
+    kill(&mut world, [0]);
+    world.start(0);
+    world.run_for(SECOND);
+    world.intercept(|letter| crosses(letter, &[1]));
+    resize(&mut world, 2, &[1]);
+    if !world.run_until(10 * SECOND, |world| root_voters(world) == 3) {
+        world.stop_intercepting();
+        assert!(world.run_until(20 * SECOND, |world| root_voters(world) == 3), "{}", world.describe());
+    }
+    world.run_for(SECOND);
+    assert_not_revived(&mut world, old, &[2, 3]);
+}
+
+/// Node 3 hears of the order only when the root has begun to grow, so its note still has nodes 1 and 2 as removed.
+#[test]
+fn a_lone_root_is_not_revived_by_a_removed_node_that_never_noted_who_came_back() {
+    let (mut world, _) = stage_a_shrunk_root([1, 2]);
+    world.attach();
+    world.run_for(SECOND);
+    let old = world.drive(0).disk.copy();
+    let view = world.view().unwrap().clone();
+    world.intercept(|letter| is_from_root_to(letter, 3));
+    world.order(&view, view.resize(1, &view.nodes[1..3], &[3]).unwrap());
+    assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().root.members.len() == 3));
+    world.stop_intercepting();
+    await_removal(&mut world, &[3]);
+    assert!(world.run_until(10 * SECOND, |world| root_voters(world) == 3), "{}", world.describe());
+    world.run_for(SECOND);
+
+    // It forgets its view, which alone would show that the disk is old.
+    world.intercept(|letter| crosses(letter, &[1, 2]));
+    kill(&mut world, [0, 3]);
+    give_disk(&mut world, 0, old);
+    start_all(&mut world, [0, 3]);
+    assert!(!world.run_until(5 * SECOND, has_two_roots), "there are two roots\n{}", world.describe());
+}
