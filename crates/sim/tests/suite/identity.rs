@@ -1215,3 +1215,30 @@ fn a_lone_root_is_not_revived_by_a_removed_node_that_never_noted_who_came_back()
     start_all(&mut world, [0, 3]);
     assert!(!world.run_until(5 * SECOND, has_two_roots), "there are two roots\n{}", world.describe());
 }
+
+/// Its new leader waits for the notes of the dead nodes, but only until they hold nothing.
+#[test]
+fn a_forced_root_that_restarts_grows_once_its_dead_nodes_are_replaced() {
+    let (mut world, ..) = stage_with(Setup::new(3, 1, 3));
+    // By node 0, since an empty replica lists the three voters of `init`.
+    let voters = |world: &World| world.replicas()[&GroupId::Root][0].1.members.voters.len();
+    kill(&mut world, [1, 2]);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    world.run_for(2 * SECOND);
+    world.intercept(|letter| crosses(letter, &[3, 4]) && matches!(letter.message, Message::Replica(_)));
+    resize(&mut world, 2, &[1, 2]);
+    // A recovery election waits for learners, so the dead ones must be out first.
+    let has_new_learners =
+        |world: &World| world.view().unwrap().root.members.iter().all(|it| ![1, 2].contains(it));
+    assert!(world.run_until(10 * SECOND, has_new_learners), "{}", world.describe());
+    world.run_for(SECOND);
+    assert_eq!(voters(&world), 1);
+    kill(&mut world, [0]);
+    world.stop_intercepting();
+    world.start(0);
+    world.run_for(5 * SECOND);
+    world.force(HOME);
+    await_removal(&mut world, &[1, 2]);
+    assert!(world.run_until(10 * SECOND, |world| voters(world) == 3), "{}", world.describe());
+}
