@@ -86,12 +86,12 @@ That is `replica/{admission,recovery,force,membership}.rs`, the handling of mess
 | | mutants | caught | listed as harmless | left |
 |---|---|---|---|---|
 | at first | 934 | 651 | 44 | 239 |
-| now, with all of `replica/mod.rs` | 1,129 | 968 | 44 | 117 |
+| now, with all of `replica/mod.rs` | 1,129 | 976 | 44 | 109 |
 
 **No survivor has met every test.** Nearly every test starts a cluster, so nearly every test meets these mutants, and a survivor would have to pass 400. So we added `--tests`.
 The second count began afresh, and is summed over resumed runs. Every survivor met `puppets.rs`, `steps.rs` and the unit tests. Those that looked like safety checks also met the
 tests of identity, members, `force`, disks and votes, and those about timing and memory met `grey.rs`, `regressions.rs` and six seeds. The others met no seed. What had been caught was not tried
-again after other changes came in, nor were the 44. So some of the 117 are caught by `make test`, and a fresh run may show others.
+again after other changes came in, nor were the 44. So some of the 109 are caught by `make test`, and a fresh run may show others.
 
 *Why they survived.* Both ends of a message check the rules, and a whole cluster is well behaved at one end at least. So `tests/suite/puppets.rs` runs one replica and plays its peers. `steps.rs` stops
 a change of members, or a `force`, halfway. These had gone unnoticed by the tests that they met, and now each fails one:
@@ -107,7 +107,7 @@ a change of members, or a `force`, halfway. These had gone unnoticed by the test
 The second pass staged these:
 
 - A follower answered before its flush, a winner sent entries before its own vote was flushed, and a damaged replica acknowledged entries before its new base was.
-- A replica that was still mending answered probes. One lent another group's log. One that had just been voided voted.
+- A replica that was still mending answered probes, or saved an empty checkpoint. One that logged nothing offered to stand. One lent another group's log. One that had just been voided voted.
 - A withdrawn order to force took effect. A forced witness denied commits that it may have lost. A forced root forgot a restore, or the time.
 - A lone root took a second voter before the nodes had noted it, or did not wait for a node that had been added back.
 - A candidate won though its own view showed its log to be old. An elected learner went on leading. A replica whose state contradicted its log was kept.
@@ -116,7 +116,7 @@ The second pass staged these:
 None showed a fault in the code itself. But one test could not fail: `a_forced_replica_does_not_answer_the_former_generation` took the incarnation to address from
 any group's messages, so what it sent was turned away before the check.
 
-**The 117 that are left,** by our reading, which nobody has checked. They are not in `harmless.txt`, so the tool still lists them.
+**The 109 that are left,** by our reading, which nobody has checked. They are not in `harmless.txt`, so the tool still lists them.
 
 | why | which |
 |---|---|
@@ -128,9 +128,8 @@ any group's messages, so what it sent was turned away before the check.
 
 **Not settled.** These may be safety checks, and we have not seen a test fail without them:
 
-- `!self.needs_base` in `handle_disk` (a mending replica writes no checkpoint) and in `account` (it does not offer to stand). Each has a test in `disks.rs`, whose last form has not met its mutant.
 - The bound in `may_hold_strays`, and `generation() > 0` in `forgotten_nodes`.
-- Eleven in the code for loose entries (`awaits_loose_entry`, `process_ready`), which came in during the last run and did not meet their own tests.
+- Two that keep loose entries after a later term has begun (`self.loose.clear()` in `process_ready`). That code came in during the last run; its three other survivors cost only time.
 
 **Tests that had been replaced,** read again by somebody who wrote neither form:
 

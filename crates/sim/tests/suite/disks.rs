@@ -1120,7 +1120,8 @@ fn a_replica_that_is_still_mending_writes_no_checkpoint_when_asked() {
     scene.checkpoint(1);
     lose_all_power(&mut scene.world);
     scene.flip(1, "", first);
-    scene.world.start(1);
+    scene.world.intercept(is_of_home);
+    scene.restart_all();
     scene.world.run_for(SECOND);
     let kept = scene.kept(1);
     let checkpoints = scene.world.coverage[Seen::Checkpoint];
