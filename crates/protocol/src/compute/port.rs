@@ -134,11 +134,13 @@ pub(super) struct Sheet {
     pub expected_bytes: usize,
     /// Running out of time behind another section is a conflict.
     pub may_lose: bool,
+    /// The answer is an outcome that need be kept no longer than any other, once the program has it.
+    pub ends_doubt: bool,
 }
 
 impl Sheet {
     pub fn new(questions: Vec<Question>) -> Sheet {
-        Sheet { questions, gathered: None, expected_bytes: 0, may_lose: false }
+        Sheet { questions, gathered: None, expected_bytes: 0, may_lose: false, ends_doubt: false }
     }
 
     /// The answers are about to be written.
@@ -246,6 +248,8 @@ pub(super) enum News {
     Unasked(TryId),
     /// The try has received the result of its commit. One whose future was dropped never does.
     Received(TryId),
+    /// The program has the answer to its question about the try. The future of that may be dropped too.
+    Learnt(TryId),
     Ended {
         number: TryNo,
         urgent: bool,
@@ -296,6 +300,9 @@ pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure
     let Done::Answers(mut answers) = call(port, deadline(port), task).await? else {
         unreachable!("questions are answered with answers")
     };
+    if answers.ends_doubt {
+        port.tell(Note(News::Learnt(id)));
+    }
     match answers.questions.pop().and_then(|question| question.answer) {
         Some(HomeReply::Outcome(_, outcome, _)) => Ok(outcome),
         Some(HomeReply::Failed(_, Refusal::Malformed)) => {

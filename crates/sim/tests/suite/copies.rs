@@ -2,14 +2,16 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::{Context, Waker};
 
-use holdfast_protocol::compute::{Failure, Mode};
+use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::ids::TryId;
 use holdfast_protocol::message::{HomeRequest, Outcome, Prepare, RootRequest};
 use holdfast_protocol::space::PAGE_BYTES;
 use holdfast_protocol::{Message, Peer};
-use holdfast_sim::world::{Death, Letter, Snapshot};
+use holdfast_sim::world::{Death, Letter, Program, Snapshot};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 
 use crate::stage::*;
@@ -227,6 +229,46 @@ fn a_copy_that_asks_long_after_its_lost_try_is_not_told_of_the_others_commit() {
     assert_eq!(read_words(&mut world, 0), [1, 0]);
     let outcome = world.perform(copy, async move |program| load::outcome(&program, id).await);
     assert_eq!(outcome, Some(Outcome::Forgotten));
+}
+
+/// A try is not acknowledged until it has its result, so it does not expire when the bit of its loss does.
+#[test]
+fn a_copy_that_is_slow_to_look_at_its_failed_commit_is_not_told_of_the_others() {
+    for awaits_result in [false, true] {
+        let (mut world, _, _) = stage();
+        let id = Rc::new(RefCell::new(None));
+        let its_id = id.clone();
+        let original = world.attach_copyable(1, 1, async move |program, _| {
+            load::join(&program).await;
+            let mut attempt = program.begin(Mode::Writing);
+            its_id.replace(Some(attempt.id()));
+            program.sleep(5 * MILLI).await;
+            if program.copy() == 0 {
+                put(&mut attempt, words_of(0)[0], 1);
+                return attempt.commit().await.unwrap();
+            }
+            // A commit that is no later than the other's would be taken for a repeat, and not refused.
+            let body = async |attempt: &mut Try<Program>| attempt.write(Z, &[1]);
+            run(&program, Mode::Writing, body).await.unwrap();
+            put(&mut attempt, words_of(program.copy())[0], 1);
+            let mut commit = pin!(attempt.commit());
+            assert!(commit.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            program.sleep(320 * SECOND).await;
+            if awaits_result {
+                assert!(matches!(commit.await, Err(Failure::Conflict(_))));
+            }
+        });
+        assert!(world.run_until(SECOND, |_| id.borrow().is_some()));
+        let (id, snapshot) = (id.borrow().unwrap(), world.take_snapshot(original));
+        world.run_for(30 * MILLI);
+        world.kill(original, Death::PowerLoss);
+        let copy = world.resume_copy(snapshot, MILLI);
+        world.run_for(325 * SECOND);
+        assert_eq!(world.epoch_of(copy), Some(id.epoch));
+        assert_eq!([read_words(&mut world, 0), read_words(&mut world, number(copy))], [[1, 0], [0, 0]]);
+        let outcome = world.perform(copy, async move |program| load::outcome(&program, id).await);
+        assert_eq!(outcome, Some(Outcome::Aborted), "awaits its result: {awaits_result}");
+    }
 }
 
 /// Its coordinator tells its own try from a copy's by the tag, which the witness must still have.

@@ -95,6 +95,22 @@ fn the_outcome_of_a_commit_whose_future_was_dropped_is_kept_until_its_owner_has_
 }
 
 #[test]
+fn a_question_whose_future_was_dropped_ends_no_doubt() {
+    let (mut world, a, b) = stage();
+    let id = leave_in_doubt_at_home_1(&mut world, a);
+    start_all(&mut world, [3, 4]);
+    await_whole(&mut world);
+    world.perform(a, async move |program| {
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(std::pin::pin!(load::outcome(&program, id)).poll(&mut context).is_pending());
+    });
+    world.run_for(200 * SECOND);
+    assert_eq!(ask(&mut world, a, id), Committed);
+    world.run_for(200 * SECOND);
+    assert_eq!(ask(&mut world, b, id), Forgotten, "once it is learnt, it is kept no longer than any other");
+}
+
+#[test]
 fn an_outcome_is_kept_until_its_owner_has_asked_and_for_two_minutes_more() {
     let (mut world, a, b) = stage();
     let id = leave_in_doubt_at_home_1(&mut world, a);

@@ -331,6 +331,41 @@ fn forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile() {
     assert_eq!(fresh_read(&mut world, X), 20);
 }
 
+/// Home 1 serves [`Y`] for the lost home 2. When it is asked whether that was written, it has given the slot on, unknown to the root.
+#[test]
+fn forcing_a_lost_home_takes_back_no_written_slot_that_is_moving_on() {
+    let (mut world, a) = stage_three_homes();
+    [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    lose_all_power(&mut world);
+    [3, 4, 6, 7].into_iter().for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    force_home_from(&mut world, 1, 5);
+    world.run_for(3 * SECOND);
+    let writer = world.attach();
+    write(&mut world, writer, Y, 20);
+    world.intercept(|letter| match &letter.message {
+        Message::ToRoot(RootRequest::Report(report)) => {
+            report.led.iter().any(|led| !led.given.is_empty() && led.contested.is_none())
+        }
+        _ => false,
+    });
+    tell_root(&mut world, writer, RootRequest::MoveSlot { slot: 1, to: 0 });
+    assert!(world.run_until(2 * SECOND, |world| !world.intercepted().is_empty()));
+    force_home_from(&mut world, 2, 8);
+    let answers_contest = |letter: &Letter| match &letter.message {
+        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| led.contested.is_some()),
+        _ => false,
+    };
+    assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
 /// Nodes 2 and 5 missed the move of [`Y`] to home 2, which is lost. The reader has the page from home 1, and neither hears that it went back.
 #[test]
 fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {

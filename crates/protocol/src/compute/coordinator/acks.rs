@@ -30,8 +30,8 @@ pub struct Witnesses {
     accounts: BTreeMap<(Epoch, HomeId), Account>,
     /// The accounts with news, and perhaps some whose news has been sent since.
     with_news: Vec<(Epoch, HomeId)>,
-    /// The commits whose results have not reached their tries, each with whether it is to be acknowledged then.
-    unreceived: FxHashMap<TryId, bool>,
+    /// The commits whose results have not reached their tries.
+    unreceived: FxHashMap<TryId, Unreceived>,
     /// By the time spent awake, as are all times here.
     marked_at: Now,
     /// When the root last answered a beat. The epoch may have been fenced since, unknown to the witnesses too, and the tries of
@@ -39,9 +39,20 @@ pub struct Witnesses {
     pub root_heard_at: Now,
 }
 
+/// What is put off until a try has its result. A loss must wait with the acknowledgement, since the two expire together.
+#[derive(Clone, Copy, Default)]
+pub struct Unreceived {
+    pub is_lost: bool,
+    is_acknowledged: bool,
+}
+
 impl Witnesses {
     pub fn await_receipt(&mut self, id: TryId) {
-        self.unreceived.insert(id, false);
+        self.unreceived.insert(id, Unreceived::default());
+    }
+
+    pub fn unreceived(&self, id: TryId) -> Option<Unreceived> {
+        self.unreceived.get(&id).copied()
     }
 
     #[cfg(test)]
@@ -103,8 +114,8 @@ impl<T> Coordinator<T> {
 
     /// The try has ended, and the program is not in doubt about how.
     pub(super) fn acknowledge(&mut self, id: TryId) {
-        if let Some(is_due) = self.witnesses.unreceived.get_mut(&id) {
-            *is_due = true;
+        if let Some(unreceived) = self.witnesses.unreceived.get_mut(&id) {
+            unreceived.is_acknowledged = true;
             return;
         }
         let Some(account) = self.account(id) else { return };
@@ -121,12 +132,23 @@ impl<T> Coordinator<T> {
 
     /// The try has ended, and never commits.
     pub(super) fn acknowledge_loss(&mut self, id: TryId) {
-        self.losses.insert(id, self.awake);
+        self.note_loss(id);
         self.acknowledge(id);
     }
 
+    pub(super) fn note_loss(&mut self, id: TryId) {
+        match self.witnesses.unreceived.get_mut(&id) {
+            Some(unreceived) => unreceived.is_lost = true,
+            None => self.losses.insert(id, self.awake),
+        }
+    }
+
     pub(super) fn note_received(&mut self, id: TryId) {
-        if self.witnesses.unreceived.remove(&id) == Some(true) {
+        let Some(unreceived) = self.witnesses.unreceived.remove(&id) else { return };
+        if unreceived.is_lost {
+            self.note_loss(id);
+        }
+        if unreceived.is_acknowledged {
             self.acknowledge(id);
             if self.commits.is_light() {
                 self.flush_acks();
@@ -134,7 +156,7 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// The program has asked about this try and is being answered, or can never ask.
+    /// The program has learnt this try's outcome, or can never ask.
     pub(super) fn end_doubt(&mut self, id: TryId) {
         self.note_received(id);
         if self.commits.doubted.remove(&id).is_some() {

@@ -331,7 +331,8 @@ impl<T> Coordinator<T> {
             return answer;
         }
         let Commits { unstamped, unrouted, oversize, sent, doubted, .. } = &self.commits;
-        if self.losses.contains(id) {
+        let unreceived = self.witnesses.unreceived(id);
+        if self.losses.contains(id) || unreceived.is_some_and(|it| it.is_lost) {
             return Outcome::Aborted;
         }
         let under_way = || sent.iter().find(|(_, sent)| sent.id == id).map(|(key, _)| key.tag);
@@ -343,7 +344,7 @@ impl<T> Coordinator<T> {
         let is_unsent = self.tries.has_id(id) || unsent.any(|unsent| unsent.commit.id == id);
         if is_unsent {
             Outcome::Aborted
-        } else if self.losses.has_expired(id) {
+        } else if unreceived.is_none() && self.losses.has_expired(id) {
             Outcome::Forgotten
         } else {
             answer
@@ -375,7 +376,7 @@ impl<T> Coordinator<T> {
 
     fn end_commit(&mut self, ticket: T, caller: Caller, id: TryId, result: Result<Done, Failure>) {
         if result.as_ref().is_err_and(|&failure| failure != Failure::Unknown) {
-            self.losses.insert(id, self.awake);
+            self.note_loss(id);
         }
         if !self.commits.doubted.contains_key(&id) || planted(Bug::DoubtAcknowledged) {
             self.acknowledge(id);

@@ -195,7 +195,7 @@ impl<T> Coordinator<T> {
         self.set_clock(now);
         match note.0 {
             News::Named(caller, id) => self.name(caller, id),
-            News::Unasked(id) => self.end_doubt(id),
+            News::Unasked(id) | News::Learnt(id) => self.end_doubt(id),
             News::Received(id) => self.note_received(id),
             News::Ended { number, .. } => self.end_try(number),
             News::StandsAside(number) => self.stand_aside(number),

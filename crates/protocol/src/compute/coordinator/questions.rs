@@ -80,7 +80,7 @@ impl<T> Coordinator<T> {
             self.beat_now();
         }
         let place = request % MAX_QUESTIONS as u64;
-        let mut learnt = None;
+        let mut ends_doubt = false;
         if let HomeReply::Outcome(_, outcome, tag) = &mut answer
             && let Some(round) = self.questions.get(&(request - place))
             && let Some(&Question { query: Query::Outcome(id), .. }) =
@@ -89,7 +89,7 @@ impl<T> Coordinator<T> {
             let told = *outcome;
             *outcome = self.outcome_here(id, told, *tag);
             // If a copy of the program has used the id, later answers must be put right as well.
-            learnt = Some(id).filter(|_| *outcome == told);
+            ends_doubt = *outcome == told;
         }
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
         if round.unanswered == round.sheet.questions.len() {
@@ -109,14 +109,12 @@ impl<T> Coordinator<T> {
             question.gathered = Some(start as u32..gathered.len() as u32);
         }
         question.answer = Some(answer);
+        round.sheet.ends_doubt = ends_doubt;
         round.unanswered -= 1;
         if (settles_it || round.unanswered == 0)
             && let Some(round) = self.questions.remove(&(request - place))
         {
             self.complete(round.ticket, Ok(Done::Answers(round.sheet)));
-        }
-        if let Some(id) = learnt {
-            self.end_doubt(id);
         }
     }
 

@@ -12,7 +12,7 @@ use crate::compute::{Mode, Port, Try};
 use crate::ids::TryKey;
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
-use crate::message::{Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
+use crate::message::{Grant, HomeRequest, Outcome, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
 use crate::ops::Op;
 use crate::serials::Serials;
 use crate::space::RUN_BYTES;
@@ -236,6 +236,22 @@ fn a_try_in_doubt_is_kept_only_while_the_program_can_ask_about_it() {
     drop((named, dropped));
     bench.wait(600);
     assert_eq!(bench.forgettable(), [2]);
+}
+
+#[test]
+fn a_commit_whose_future_was_dropped_does_not_expire_with_the_losses_of_its_epoch() {
+    let bench = Bench::new();
+    bench.begin_writing(&[0]).id();
+    let mut attempt = bench.begin_writing(&[0]);
+    let id = attempt.id();
+    assert!(pin!(attempt.commit()).poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    bench.wait(1);
+    bench.0.borrow_mut().coordinator.fence();
+    bench.0.borrow_mut().coordinator.awake += Duration::from_secs(3 * 24 * 3600);
+    bench.wait(1);
+    let coordinator = &bench.0.borrow().coordinator;
+    assert!(coordinator.losses.has_expired(id));
+    assert_eq!(coordinator.outcome_here(id, Outcome::Committed, None), Outcome::Committed);
 }
 
 #[test]
