@@ -156,6 +156,17 @@ It did find a wrongful "forgotten". A Rust program that drops the future of a co
 Every test of doubt had lost the answer in the network, never inside the process. Now a commit is acknowledged only once its try has received the result. The price is a gap,
 of a few bytes, for each cancelled commit whose id was taken and never asked about.
 
+### A fifth reading of outcomes and copies
+It went over the fourth one's two fixes. Each was right by itself, and the second broke what the first relied on. All three faults need a Rust future that is dropped, or not polled for minutes, or a thread that stands still as long.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A copy whose commit had failed, and which had not looked at the result for five minutes, was told of the other copy's commit.** The bit of its loss was dropped on time. But the try was not acknowledged, so it had not expired either. | A loss and its acknowledgement had always come together. No test had both a copy and a dropped future. | The loss waits for the try's receipt too, and counts meanwhile. |
+| A commit whose future was dropped became "forgotten" to its owner two days after a fence, with the losses of its epoch. | The same: only tries that had ended as unknown were spared. | So are those that have not had their results. |
+| A program in doubt that dropped the future of its *question* was told "forgotten" 150 s later. | The doubt ended when the coordinator had the answer. | It ends when the program has it. |
+
+Left as it is, by reading: a receipt does not wake its lane, so a program that exits without detaching just after a commit now leaves that try unacknowledged for good, as a crash does.
+
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.
 
@@ -219,6 +230,13 @@ The older tests in `fences.rs`, which run without the homes' clocks, are as stri
 Four staged tests elsewhere do have a prepare held, each a live program's. We also [mutated the leader's reads](mutants.md#a-leaders-reads).
 
 Left as it is, by reading: once a home has swept away the record of any page that was zeroed since the root was forced, all its slots count as written. A lost home's copy is then given up without need. The new records count too.
+
+## Time, fences and moves: a fifth reading
+It found no fault. We followed a zero's new records through checkpoints, moves, sweeps, backups and old versions. The tests of the forced root's leap, of the homes' horizon and of the zero fail once those fixes are taken out.
+
+A new test contests a written slot that its present home has just given to a third. That home calls the slot unwritten, since it no longer holds it. The write survives because the same report ends the move, which ends the contest.
+
+Still possible, by reading and not staged: the root puts off ending a move whose cut lies above its ceiling, and would then believe that answer. It keeps its ceiling eight steps ahead, and a cut lies a sixteenth of a step past a home's clock.
 
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.

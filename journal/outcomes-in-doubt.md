@@ -23,8 +23,8 @@ The coordinator keeps, for each epoch and witness, the set of tries whose progra
 the same set as it was 150 s ago. The witness forgets the older set at once, and the newer a day after the epoch ends. Sets only grow, so messages may be lost or reordered.
 
 - A gap closes when the program has asked and been answered, or when it drops the section without ever having taken the id.
-- Under load a message goes for every 32 tries of a witness, or for as many as there are gaps. With fewer than four commits under way it goes with each
-  decision, so a program that exits without detaching leaves nothing unacknowledged. The leader logs what has come once a second.
+- Under load a message goes for every 32 tries of a witness, or for as many as there are gaps. With fewer than four commits under way it goes in the lane's
+  next round after each result is received, so a program that exits without detaching leaves only its last tries unacknowledged. The leader logs what has come once a second.
 - A crash leaves its tries in flight, and the last few dozen at each witness, as bits that are never forgotten. The cluster cannot tell those from tries in doubt.
 - Prepares lost a field. And a try may now be open for over an hour with its id taken: it used to fall behind the mark, and could never commit.
 - A compute node may not hear of its fence. So it counts the 150 s only up to the root's last answer, and the witness also ignores a fenced epoch's older set.
