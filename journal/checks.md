@@ -1,11 +1,10 @@
 # Checks of the promises
 Later checks are data, in [bench/results/checks](../bench/results/checks). This entry has those from before, and the reviews of changed fault tests.
 
-## A limit that was raised
-Since `59ff892`, one limit has been loosened. After an operator's order, the simulator gives a cluster 30 s to be whole for each eight homes, where it gave 30 s in all (`2116000`).
-[Storms of 24 nodes had failed](oracle.md#where-the-simulator-itself-was-wrong) while homes were still being moved. `5b29a02` then made 30 s with no change of members fail again.
-Someone who wrote neither read both. The test is as strict as it was with up to eight homes, with no order, and about stalls. It is **not** as strict about slow moves of more homes:
-an order that takes 80 s on 24 homes used to fail, and passes now. No promise bounds that time.
+## A limit that was raised, and put back
+`2116000` gave a simulated cluster 30 s for each eight homes to be whole after an operator's order, where it had 30 s in all, because
+[storms of 24 nodes had failed](oracle.md#where-the-simulator-itself-was-wrong) while homes were still being moved. `5b29a02` made a stall fail again, but slow moves still passed, so the test was not as strict.
+`82c0beb` made the moves quicker and put the old limit back. Someone who wrote none of the three read them, and found the limit as it was on `59ff892`.
 
 ## The check before that
 The last of them was made on `59ff892` by someone who wrote none of the code. Each run was made once.
