@@ -167,6 +167,15 @@ It went over the fourth one's two fixes. Each was right by itself, and the secon
 
 Left as it is, by reading: a receipt does not wake its lane, so a program that exits without detaching just after a commit now leaves that try unacknowledged for good, as a crash does.
 
+### A sixth reading of outcomes and copies
+| what | why it was missed | fix |
+|---|---|---|
+| **A copy in doubt was told of the other copy's commit,** if two of its threads asked, one just before the witness forgot and one just after, and the answers crossed. "Forgotten" had ended the doubt, and with it went the tag that tells the two tries apart. | No test asked two questions about one id at once. | Only "committed" or "aborted" ends a doubt. A try in doubt that is forgotten, which takes a copy or a `force`, stays a gap for as long as its process lives. |
+
+We followed a dropped commit through the admission queue, a fence, `retry` and the end of its try, and a late receipt through the expiry of losses, and found nothing there. Restores were not read again.
+
+Left as it is, by reading: if a commit's future and its try are dropped with the id never taken, and the commit then ends as unknown, the try stays a gap though nobody can ask about it. That costs a few bytes, and no answer.
+
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.
 

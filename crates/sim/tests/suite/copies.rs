@@ -8,12 +8,13 @@ use std::task::{Context, Waker};
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::{HomeRequest, Outcome, Prepare, RootRequest};
+use holdfast_protocol::message::{HomeReply, HomeRequest, Outcome, Prepare, RootRequest};
 use holdfast_protocol::space::PAGE_BYTES;
 use holdfast_protocol::{Message, Peer};
 use holdfast_sim::world::{Death, Letter, Program, Snapshot};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 
+use crate::doubts::{QUICK_DAY, stage_with_quick_days};
 use crate::stage::*;
 
 /// How each copy's commit ended. The original is copy 0.
@@ -26,7 +27,10 @@ fn words_of(copy: u64) -> [u64; 2] {
 
 /// A program with an open try, which has its stamp and its id. A moment later it writes its words, and commits.
 fn about_to_commit() -> (World, Peer, Snapshot, Results) {
-    let (mut world, _, _) = stage();
+    about_to_commit_in(stage().0)
+}
+
+fn about_to_commit_in(mut world: World) -> (World, Peer, Snapshot, Results) {
     let (results, is_ready) = (Results::default(), Rc::new(RefCell::new(false)));
     let (its_results, its_readiness) = (results.clone(), is_ready.clone());
     let original = world.attach_copyable(1, 1, async move |program, _| {
@@ -151,6 +155,39 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
         }
         assert_eq!([read_words(&mut world, 0), read_words(&mut world, copy)], [[1, 1], [0, 0]]);
     }
+}
+
+/// Two of its threads ask, one just before the witness forgets and one just after, and the answers cross.
+#[test]
+fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
+    fn answer_in(letter: &Letter) -> Option<(u64, Outcome)> {
+        let Message::FromHome(_, HomeReply::Outcome(request, outcome, _)) = letter.message else {
+            return None;
+        };
+        Some((request, outcome))
+    }
+    let (mut world, original, snapshot, results) = about_to_commit_in(stage_with_quick_days().0);
+    let id = TryId { epoch: world.epoch_of(original).unwrap(), witness: 0, serial: 0 };
+    world.run_for(2 * SECOND);
+    let copy = world.resume_copy(snapshot, 50 * MILLI);
+    world.run_for(QUICK_DAY * 3 / 4);
+    assert_eq!([0, number(copy)].map(|copy| results.borrow()[&copy]), [Ok(()), Err(Failure::Unknown)]);
+
+    world.intercept(move |letter| letter.to == copy && answer_in(letter).is_some());
+    let first = world.spawn(copy, async move |program| load::outcome(&program, id).await);
+    let says_forgotten = |letter: &Letter| matches!(answer_in(letter), Some((_, Outcome::Forgotten)));
+    assert!(world.run_until(QUICK_DAY / 2, |world| world.intercepted().iter().any(says_forgotten)));
+    let late = world.stop_intercepting().remove(0);
+    let (request, told) = answer_in(&late).unwrap();
+    assert_eq!(told, Outcome::Committed);
+
+    world.intercept(move |letter| answer_in(letter).is_some_and(|(answered, _)| answered == request));
+    let second = world.perform(copy, async move |program| load::outcome(&program, id).await);
+    assert_eq!(second, Some(Outcome::Forgotten));
+    world.run_for(10 * MILLI);
+    world.deliver(&late);
+    assert_eq!(world.finish(first), Some(Outcome::Forgotten));
+    assert_eq!(read_words(&mut world, number(copy)), [0, 0]);
 }
 
 /// A program may well ask after any commit that did not return success, or to settle a try that is open.

@@ -13,9 +13,9 @@ use crate::stage::*;
 
 /// A witness counts a day in 150 steps.
 const QUICK_AGE_STEP: Duration = Duration::from_millis(100);
-const QUICK_DAY: Micros = 16 * SECOND;
+pub const QUICK_DAY: Micros = 16 * SECOND;
 
-fn stage_with_quick_days() -> (World, Peer, Peer) {
+pub fn stage_with_quick_days() -> (World, Peer, Peer) {
     stage_with(Setup { age_step: Some(QUICK_AGE_STEP), ..Setup::new(5, 2, 3) })
 }
 

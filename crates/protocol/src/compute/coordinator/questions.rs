@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::Coordinator;
 use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
 use crate::ids::{GroupId, HomeId};
-use crate::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
+use crate::message::{Claim, HomeReply, Outcome, Read, Refusal, RequestId, When};
 use crate::time::Now;
 
 const LONGEST_RESEND: Duration = Duration::from_secs(2);
@@ -88,8 +88,9 @@ impl<T> Coordinator<T> {
         {
             let told = *outcome;
             *outcome = self.outcome_here(id, told, *tag);
-            // If a copy of the program has used the id, later answers must be put right as well.
-            ends_doubt = *outcome == told;
+            // If a copy of the program has used the id, later answers must be put right as well. "Forgotten" does not rule
+            // that out, and may have overtaken the answer to an earlier question.
+            ends_doubt = *outcome == told && told != Outcome::Forgotten;
         }
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
         if round.unanswered == round.sheet.questions.len() {
