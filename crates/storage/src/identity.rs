@@ -15,7 +15,7 @@ use crate::names::{Directory, Listing};
 use crate::scan;
 
 /// The version of everything in `docs/disk-format.md`.
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Identity {

@@ -23,7 +23,7 @@ use crate::time::Reading;
 use crate::view::View;
 
 /// Raised whenever the encoding of a message changes.
-pub const WIRE_VERSION: u32 = 6;
+pub const WIRE_VERSION: u32 = 7;
 /// The most that one try may write, in bytes of packed ops over all its homes.
 pub const MAX_TRY_BYTES: usize = 60 << 20;
 /// No encoded message is longer.

@@ -25,6 +25,9 @@ fn somebody_elses_directory_is_refused() {
     assert!(matches!(refusal(&disk, Identity { node: 2, ..IDENTITY }), Error::OtherNode { .. }));
     disk.rename(&names(&disk, "holdfast")[0], "holdfast-format-1-anything").unwrap();
     assert!(matches!(refusal(&disk, IDENTITY), Error::OtherFormat(1)));
+    let former = format!("holdfast-format-2-cluster-{:032x}-node-{}", IDENTITY.cluster, IDENTITY.node);
+    disk.rename(&names(&disk, "holdfast")[0], &former).unwrap();
+    assert!(matches!(refusal(&disk, IDENTITY), Error::OtherFormat(2)));
 }
 
 #[test]
