@@ -232,7 +232,7 @@ pub trait Replay {
     /// Said first, if at all: part of the log cannot be read, and may hold groups that go unmentioned.
     fn end_is_unknown(&mut self) {}
     fn record(&mut self, record: Record);
-    /// A [`Record::Loose`] since the group's base, even if earlier records are missing.
+    /// A [`Record::Loose`] since the group's base, even if earlier records are missing. Or such an entry that lies in a damaged frame still.
     fn loose_entry(&mut self, _group: GroupId, _entry: Entry) {}
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
     /// In place of a damaged part of a chunk: the pages that it was about.

@@ -122,6 +122,12 @@ impl Catalogue {
         None
     }
 
+    /// Whether the record is an entry of a later term than its group's log has.
+    pub fn begins_term(&self, record: &Record) -> bool {
+        let Record::Entry { group, entry } = record else { return false };
+        self.bases.get(group).is_some_and(|base| entry.at.term > base.outline.last.term)
+    }
+
     /// Forgets the group. Returns its checkpoint.
     fn void(&mut self, group: GroupId) -> Option<FileId> {
         self.forfeits.remove(&group);

@@ -2,6 +2,9 @@
 //!
 //! A frame starts on a block of its own, so a torn write cannot harm an earlier one. And none is written
 //! until the one before it is flushed, so any later header proves that an unreadable frame was not merely torn.
+//!
+//! A term's first entry is never reported from the last frame. If that frame were damaged, a start could not [keep](crate::rescue)
+//! the entry, since nothing says what it follows. Yet it may be all that protects earlier entries from a rival log.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -99,6 +102,14 @@ impl Frame {
         self.bytes[..HEADER_BYTES].copy_from_slice(&header.encode(directory.seed, name, offset));
         self.bytes.pad(directory.block_bytes());
     }
+}
+
+/// A frame that has been flushed.
+struct Written {
+    /// The last one in it.
+    batch: u64,
+    /// It holds the first entry of some group's term.
+    begins_term: bool,
 }
 
 /// The segment that is being filled. Its last block is kept for the frame that ends it.
@@ -218,7 +229,7 @@ impl Log {
         Duration::from_nanos(self.frame.len() as u64 * 1_000_000_000 / rate.max(1)).min(LONGEST_BRAKE)
     }
 
-    /// Makes one group flush. `None`: nothing is queued, or the batches must wait for the keeper or for room.
+    /// Makes one group flush, and another if a term begins in it. `None`: nothing is queued, or the batches must wait for the keeper or for room.
     pub fn flush(&mut self) -> Result<Option<DiskEvent>> {
         while !self.is_idle() {
             if self.head.is_none() && !self.start_segment()? {
@@ -241,7 +252,13 @@ impl Log {
             }
             if batches > 0 {
                 self.begins_anew = false;
-                return Ok(Some(self.account(batches, payload_end)));
+                let Written { batch, begins_term } = self.account(batches, payload_end);
+                if !begins_term {
+                    return Ok(Some(DiskEvent::Flushed { batch }));
+                }
+                // The batch ends with the next frame. A mark would not do, since a torn write can destroy it.
+                self.queue.push_front((batch, Vec::new()));
+                continue;
             }
             self.ledger.lock().mean_flush_bytes = head.offset / head.flushes.max(1);
             self.head = None;
@@ -350,7 +367,7 @@ impl Log {
     }
 
     /// Enters a flushed frame in the ledger.
-    fn account(&mut self, batches: usize, payload_end: usize) -> DiskEvent {
+    fn account(&mut self, batches: usize, payload_end: usize) -> Written {
         let head = self.head.as_mut().expect("a frame was written");
         let spot = Spot { segment: head.segment.number, offset: head.offset };
         let mut place = Place { spot, index: 0 };
@@ -363,7 +380,9 @@ impl Log {
         };
 
         let mut ledger = self.ledger.lock();
+        let mut begins_term = false;
         for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {
+            begins_term |= ledger.catalogue.begins_term(record);
             let obsolete = ledger.catalogue.note(place, record);
             ledger.obsolete.extend(obsolete);
             ledger.untended |= matches!(record, Record::Base { .. } | Record::Drop { .. });
@@ -379,6 +398,6 @@ impl Log {
         drop(ledger);
 
         let (batch, _) = self.queue.drain(..batches).next_back().expect("a frame has a batch");
-        DiskEvent::Flushed { batch }
+        Written { batch, begins_term }
     }
 }

@@ -13,6 +13,7 @@ use crate::catalogue::{Catalogue, Doubt, Spot};
 use crate::checkpoint::{self, Salvage};
 use crate::error::Result;
 use crate::names::{Directory, Listing, Name, SegmentNumber};
+use crate::rescue::loose_entries_in;
 use crate::scan::{self, Found, Tail};
 
 pub(crate) struct Replayed {
@@ -55,46 +56,57 @@ pub(crate) fn replay(
     }
 
     let mut holes = Vec::new();
+    let mut skipped = Vec::new();
     let mut unbroken = readable.clone();
     // Each group leaves this at its last record.
     let mut unfinished = readable;
     if let Some((_, oldest)) = catalogue.oldest() {
-        scan::walk(directory, listing, oldest.place.spot.segment..SegmentNumber::MAX, |found| {
-            if let Found::Record(place, Record::Loose { group, entry }) = &found
-                && catalogue.bases.get(group).is_some_and(|base| *place > base.place)
-            {
-                into.loose_entry(*group, entry.clone());
-            }
-            match found {
-                Found::Catalogue(_) => {}
-                Found::Hole { from, to } => {
-                    holes.push((Name::Segment(from.segment).to_string(), from.offset));
-                    unbroken.retain(|group| !catalogue.bases[group].reaches_into(from..to));
-                    // The others would have it among their records as soon as they log another.
-                    catalogue.bases.values_mut().for_each(|base| base.is_rotten |= base.place.spot < to);
+        let walked =
+            scan::walk(directory, listing, oldest.place.spot.segment..SegmentNumber::MAX, |found| {
+                if let Found::Record(place, Record::Loose { group, entry }) = &found
+                    && catalogue.bases.get(group).is_some_and(|base| *place > base.place)
+                {
+                    into.loose_entry(*group, entry.clone());
                 }
-                Found::Record(place, record) if unbroken.contains(&record.group()) => {
-                    let group = record.group();
-                    let base = catalogue.bases.get_mut(&group).expect("it is readable");
-                    if place.spot == base.last_spot {
-                        unfinished.remove(&group);
+                match found {
+                    Found::Catalogue(_) => {}
+                    Found::Hole { from, to } => {
+                        holes.push((Name::Segment(from.segment).to_string(), from.offset));
+                        skipped.push(from..to);
+                        unbroken.retain(|group| !catalogue.bases[group].reaches_into(from..to));
+                        // The others would have it among their records as soon as they log another.
+                        catalogue.bases.values_mut().for_each(|base| base.is_rotten |= base.place.spot < to);
                     }
-                    if place > base.place && place.spot <= base.last_spot {
-                        if let Record::Entry { entry, .. } = &record {
-                            base.logged_bytes += entry.data.len() as u64;
+                    Found::Record(place, record) if unbroken.contains(&record.group()) => {
+                        let group = record.group();
+                        let base = catalogue.bases.get_mut(&group).expect("it is readable");
+                        if place.spot == base.last_spot {
+                            unfinished.remove(&group);
                         }
-                        if matches!(
-                            record,
-                            Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
-                        ) {
-                            into.record(record);
+                        if place > base.place && place.spot <= base.last_spot {
+                            if let Record::Entry { entry, .. } = &record {
+                                base.logged_bytes += entry.data.len() as u64;
+                            }
+                            if matches!(
+                                record,
+                                Record::Entry { .. } | Record::State { .. } | Record::Origin { .. }
+                            ) {
+                                into.record(record);
+                            }
                         }
                     }
+                    Found::Record(..) => {}
                 }
-                Found::Record(..) => {}
-            }
-            Ok(())
-        })?;
+                Ok(())
+            })?;
+        if let Tail::Unknown(from) = walked {
+            skipped.push(from..Spot { segment: SegmentNumber::MAX, offset: 0 });
+        }
+    }
+    for stretch in skipped {
+        for (group, entry) in loose_entries_in(directory, listing, &catalogue, stretch)? {
+            into.loose_entry(group, entry);
+        }
     }
     damaged.append(&mut unfinished);
 

@@ -7,6 +7,7 @@
 //! The other intact entries are kept as loose ones. Another replica may have the entries that lead up to them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use holdfast_protocol::GroupId;
@@ -29,7 +30,7 @@ pub(crate) fn rescue(
     end: Spot,
 ) -> Result<bool> {
     let segment = Segment { number: end.segment, bytes: listing.segments[&end.segment] };
-    let remnants = Remnants::find(directory, segment, end.offset)?;
+    let remnants = Remnants::find(directory, segment, end.offset..segment.bytes)?;
     let reach = remnants.reach;
     let entries = remnants.records(catalogue);
     if entries.is_empty() {
@@ -53,7 +54,32 @@ pub(crate) fn rescue(
     Ok(true)
 }
 
-/// The intact entries behind the log's end.
+/// The intact entries in a stretch that cannot be replayed, if they are ahead of their group's log.
+///
+/// That is the last frame of a log whose end is unknown, or was when a new log began. It is never overwritten, so each start
+/// finds them anew.
+pub(crate) fn loose_entries_in(
+    directory: &Directory,
+    listing: &Listing,
+    catalogue: &Catalogue,
+    stretch: Range<Spot>,
+) -> Result<Vec<(GroupId, Entry)>> {
+    let Range { start, end } = stretch;
+    let mut loose = Vec::new();
+    for (&number, &bytes) in listing.segments.range(start.segment..=end.segment) {
+        let from = if number == start.segment { start.offset } else { 0 };
+        let to = if number == end.segment { end.offset } else { bytes };
+        for ((group, at), entry) in Remnants::find(directory, Segment { number, bytes }, from..to)?.entries {
+            if catalogue.bases.get(&group).is_some_and(|base| base.place.spot < end && at > base.outline.last)
+            {
+                loose.push((group, entry));
+            }
+        }
+    }
+    Ok(loose)
+}
+
+/// The intact entries of damaged frames.
 #[derive(Default)]
 struct Remnants {
     entries: BTreeMap<(GroupId, Position), Entry>,
@@ -62,15 +88,17 @@ struct Remnants {
 }
 
 impl Remnants {
-    /// It searches the rest of the segment: the frame's length may be lost, and so may the header of a frame that followed it.
-    fn find(directory: &Directory, segment: Segment, mut offset: u64) -> Result<Remnants> {
+    /// It searches all of `within`: the frame's length may be lost, and so may the header of a frame that followed it.
+    fn find(directory: &Directory, segment: Segment, within: Range<u64>) -> Result<Remnants> {
+        let mut offset = within.start;
         let mut remnants = Remnants::default();
         let mut reader = Reader::open(directory, Name::Segment(segment.number), segment.bytes)?;
         // A frame that had been flushed would have overwritten it.
         if reader.header(offset).is_some_and(|header| header.kind == Kind::Mark) {
             return Ok(remnants);
         }
-        while let Some((start, header)) = reader.next_header(offset) {
+        while let Some((start, header)) = reader.next_header(offset).filter(|&(start, _)| start < within.end)
+        {
             offset = start + 1;
             if header.kind == Kind::Cell
                 && let Some(mut payload) = reader.payload(start, header)

@@ -1159,3 +1159,112 @@ fn a_replica_that_logs_nothing_does_not_offer_to_stand() {
     let account = account_in(&letter.unwrap()).unwrap();
     assert!(account.last.index > 0 && account.voters.is_empty(), "{account:?}");
 }
+
+impl Scene {
+    /// As in figure 8 of Raft's paper. Node 0 logs a commit alone, a rival logs the first entry of a later term alone, and node 0 leads
+    /// again. Only the first entry of that last term makes its log better than the rival's: the disks stall once it is committed.
+    /// The power fails when the commit is acknowledged. Returns the two nodes that have it.
+    fn with_a_commit_that_a_later_term_carried() -> (Scene, [NodeId; 2]) {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        let is_cut_off = |letter: &Letter, node| {
+            matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+                && [letter.from, letter.to].contains(&Peer::Node(node))
+        };
+        scene.world.intercept(move |letter| is_cut_off(letter, 0) || is_raft(letter, "append"));
+        let number = scene.commits.len();
+        scene.commits.push(0);
+        let job = scene.world.spawn(scene.peer, async move |program| {
+            let body = async |attempt: &mut Try<Program>| {
+                attempt.write(place(number, 0), &label(number))?;
+                attempt.add(COUNTER, 1)
+            };
+            run(&program, Mode::Writing, body).await
+        });
+        let term = scene.replica(0).term;
+        let rival = |world: &World| (1..3).find(|&node| replica_of(world, node).last.term > term);
+        assert!(scene.world.run_until(5 * SECOND, |world| rival(world).is_some()));
+        let rival = rival(&scene.world).unwrap();
+        scene.world.stop_intercepting();
+        scene.world.intercept(move |letter| is_cut_off(letter, rival));
+        let has_committed = |it: ReplicaStatus| it.last.term > term && it.applied == it.last.index;
+        let deadline = scene.world.now() + 5 * SECOND;
+        while !has_committed(scene.replica(0)) {
+            assert!(scene.world.now() < deadline);
+            scene.world.run_for(20);
+        }
+        let holders = [0, 3 - rival];
+        let until = scene.world.now() + 5 * SECOND;
+        holders.into_iter().for_each(|node| scene.world.drive(node).stalled_until = until);
+        let copies = holders.map(|node| scene.world.disk(node).copy());
+        assert!(scene.world.run_until(SECOND, |_| job.is_done()));
+        assert_eq!(scene.world.finish(job), Ok(()));
+        lose_all_power(&mut scene.world);
+        for (node, copy) in holders.into_iter().zip(copies) {
+            scene.world.drive(node).disk = copy;
+            scene.world.drive(node).stalled_until = 0;
+        }
+        scene.world.stop_intercepting();
+        (scene, holders)
+    }
+
+    /// Flips a bit in the catalogue of a frame, counted from the log's end. A mark is not flushed at once, so it is lost.
+    fn flip_catalogue(&self, node: NodeId, from_end: usize) {
+        let (name, _) = self.find(node, "log", self.commits.len() - 1).pop().unwrap();
+        self.world.disk(node).tamper(&name, |bytes| {
+            let starts = |tag: &[u8]| (0..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
+            let [frames, marks]: [Vec<usize>; 2] = [starts(b"RECS"), starts(b"MARK")];
+            marks.into_iter().for_each(|mark| bytes[mark] = 0);
+            bytes[frames[frames.len() - 1 - from_end] + 54] ^= 1;
+        });
+    }
+}
+
+#[test]
+fn a_bad_bit_beside_a_terms_first_entry_lets_no_rival_log_win() {
+    for from_end in [[0, 0], [0, 1], [1, 0], [1, 1]] {
+        let (mut scene, holders) = Scene::with_a_commit_that_a_later_term_carried();
+        holders.into_iter().zip(from_end).for_each(|(node, frame)| scene.flip_catalogue(node, frame));
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}
+
+#[test]
+fn a_replica_that_stays_set_aside_keeps_its_loose_entries_through_restarts() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip_in_the_last_frame(0, first);
+    scene.flip_in_the_last_frame(1, first + 1);
+    scene.flip(0, "log", 3);
+    for _ in 0..2 {
+        scene.world.start(0);
+        scene.world.run_for(2 * SECOND);
+        scene.world.kill(Peer::Node(0), Death::PowerLoss);
+    }
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+/// Node 0 cannot tell where its log ends. The commit that is bad on node 1 is intact in its last frame, behind a refused block.
+#[test]
+fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
+    for restarts in 0..4 {
+        let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+        scene.flip_in_the_last_frame(1, first + 2);
+        let (name, at) = scene.find(0, "log", first).remove(0);
+        scene.flip(0, "log", first);
+        scene.world.disk(0).refuse_block(&name, at);
+        for restart in 0..restarts {
+            scene.world.start(0);
+            assert_eq!(scene.replica(0).repair.is_some(), restart < 2);
+            scene.world.run_for(if restart < 2 { SECOND } else { 0 });
+            scene.world.kill(Peer::Node(0), Death::PowerLoss);
+            // From now on the end is known, but the frame is still damaged, and a new log has begun behind it.
+            if restart == 1 {
+                scene.world.disk(0).read_well();
+            }
+        }
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}

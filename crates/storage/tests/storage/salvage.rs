@@ -96,7 +96,10 @@ fn a_bad_bit_in_the_last_frame_costs_no_entry_before_it_and_none_of_another_grou
     // The entry of term 4 may follow one that has replaced entry 50.
     let rest = [record(others[0], 3, 51), record(others[1], 4, 50), record(others[1], 4, 51)];
     storage.log.append(2, [&own[..], &rest].concat());
-    storage.run(Default::default()).unwrap();
+    // The node stops after one write and one flush, before the frame that a new term calls for.
+    original.fail_after(2);
+    assert!(storage.log.flush().is_err());
+    original.mend();
     let earlier = open(&original.copy()).1.contents[&GROUP].records.len() - own.len();
 
     let find = |bytes: &[u8], part: &[u8]| bytes.windows(part.len()).position(|it| it == part);
@@ -128,6 +131,35 @@ fn a_bad_bit_in_the_last_frame_costs_no_entry_before_it_and_none_of_another_grou
             }
         }
     }
+}
+
+/// The catalogue names the entry, whether the bad bit is in its frame or in the next.
+#[test]
+fn a_terms_first_entry_that_was_reported_as_flushed_never_passes_for_torn() {
+    let (original, _) = logged();
+    let (mut storage, _) = open(&original);
+    let before = all_files(&original);
+    let first = entry(4, 40);
+    storage.log.append(1, vec![Record::Entry { group: GROUP, entry: first.clone() }]);
+    assert!(storage.run(Default::default()).unwrap().contains(&DiskEvent::Flushed { batch: 1 }));
+    let mut set_aside = 0;
+    for (name, bytes) in all_files(&original) {
+        let old = |at: usize| before.get(&name).and_then(|it| it.get(at)).copied().unwrap_or(0);
+        for at in (0..bytes.len()).filter(|&at| bytes[at] != old(at)) {
+            let disk = original.copy();
+            disk.tamper(&name, |bytes| bytes[at] ^= 1);
+            let (_, found) = open(&disk);
+            assert!(!found.end_is_unknown);
+            if let Some(remains) = found.remains.get(&GROUP) {
+                assert_eq!(remains.outline.last, first.at, "{name} at {at}");
+                set_aside += 1;
+            } else {
+                let expected = Record::Entry { group: GROUP, entry: first.clone() };
+                assert_eq!(found.contents[&GROUP].records.last(), Some(&expected), "{name} at {at}");
+            }
+        }
+    }
+    assert!(set_aside > 50, "only {set_aside} flips hit the entry's frame");
 }
 
 #[test]
