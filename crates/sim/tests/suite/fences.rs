@@ -289,15 +289,27 @@ fn an_idle_home_that_has_not_heard_the_root_for_days_still_serves() {
 fn programs_that_die_all_the_time_are_fenced_in_batches() {
     let (mut world, ..) = stage();
     let mut first_seen_at = BTreeMap::new();
+    // Looking once for each program would be late by up to 31 ms, and so make the next gap seem that much shorter.
+    let mut watch = |world: &World| {
+        first_seen_at.entry(world.view().unwrap().ended_epochs()).or_insert(world.now());
+    };
     for _ in 0..200 {
         let peer = world.attach();
-        world.perform(peer, async |program| load::join(&program).await);
+        let job = world.spawn(peer, async |program| load::join(&program).await);
+        assert!(world.run_until(SECOND, |world| {
+            watch(world);
+            job.is_done()
+        }));
         world.kill(peer, Death::Killed);
-        world.run_for(25 * MILLI);
-        first_seen_at.entry(world.view().unwrap().ended_epochs()).or_insert(world.now());
+        for _ in 0..25 {
+            world.run_for(MILLI);
+            watch(&world);
+        }
     }
     let batches: Vec<Micros> = first_seen_at.into_values().skip(1).collect();
     assert!(batches.len() > 2 && batches.windows(2).all(|it| it[1] - it[0] > 200 * MILLI), "{batches:?}");
+    let mean_gap = (batches[batches.len() - 1] - batches[0]) / (batches.len() as Micros - 1);
+    assert!(mean_gap > 240 * MILLI, "{batches:?}");
     assert!(world.run_until(P3_BOUND, |world| world.view().unwrap().computes.len() == 2));
 }
 
