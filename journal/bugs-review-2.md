@@ -394,6 +394,28 @@ Left as [limits](../docs/repair.md#limits), and not staged:
 
 We found nothing in 192 runs that tore 839 last frames while a home changed its members. The models know nothing of loose entries.
 
+## Damaged disks: a fifth reading
+It staged what the fourth had left, and read its fixes. The tests are in the same two files.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **One bad bit in the last frame of two disks let a rival log replace an acknowledged commit,** though every entry was intact. The frames held the first entry of the term that had committed it. | It was known, but not staged. A new leader logs more at once, so the disks must stall just then; it can still answer from its state. | Such an entry counts as flushed only once another frame is flushed behind it. |
+| **A refused block in one last frame and a bad bit in another lost a commit in silence,** though it was intact on the first disk. Only a log whose end is known was searched for loose entries. | The tests of loose entries had bad bits only. | Each start also searches all that lies behind an unknown end. And it searches holes, since such an end becomes one once a new log has begun. |
+
+The first fix costs each replica one more flush in each election. A mark would not do for the second frame: the next write overwrites it, and may be torn.
+We weighed logging with the entry what it follows. That needs no flush, but a recovery election would have to try loose entries against the middle of every log,
+and a bad bit in the entry itself would still go unnoticed.
+
+One test of storage, `a_bad_bit_in_the_last_frame_costs_no_entry_before_it_and_none_of_another_group`, had a new term in its last frame, which a whole flush no longer leaves. Its node now stops
+before the second frame. So it damages the same bytes, and demands the same. A new test flips a bit in every byte of both frames.
+
+The change shifted the run of `programs_that_die_all_the_time_are_fenced_in_batches`, which then read a gap of 199 ms against its limit of 200. The gap was 223 ms: the test
+looked only every 28 to 31 ms. It now looks every millisecond, in the same run and with the same limit, and also bounds the mean gap.
+
+A replica that stays set aside keeps its loose entries through restarts; that passed at once. We found nothing by reading the rules for borrowed states.
+
+The disk format is now 3 and the wire version 7. Both encodings had changed under their old numbers, so format 2 names no one encoding, and is refused as format 1 is.
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 
