@@ -100,6 +100,22 @@ The fourth reading's tests were checked against the ones that they replaced, wit
 mutants failed only a successor. On real processes the lone root's test still fails when the voter asks nobody. Its value is now written before the root grows, so only
 the pair's test, and the simulator's, show that a later write survives.
 
+## Identity: a sixth reading
+The tests are in the same file.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **Twins that slept through `force --root` replaced their successors, and a home that was never forced on lost a write.** A process forgot its registration when it took a later history. It registered as if it had just started, so each twin became an old disk. | No test had both a twin and a forced root. | A process remembers its last registration in any history, and ends when a view shows another process after that. |
+| **Such a twin voted in the root's recovery election as an empty disk,** though the others knew its successor. With one old disk, the root forgot an epoch. | The same. | Its account carries that registration too. |
+
+A forced root's versions leap, so those of both histories are in one order. But it may register the same process again, so a later version alone no longer shows a successor.
+The transport's greeting still carries only a registration in the present history. It lets such a twin in, and the first view ends it.
+
+Left: if a forced root has forgotten both processes of a node, nothing orders them. The first to report now stays, where it was the last. A twin is more often the one that comes late.
+
+Read without a finding, and not staged: the fifth reading's fix; a pair that grows to three voters and shrinks again, with an old or empty disk at each step; admissions among
+four and five voters; a node that is removed and added again without a restart; two orders to force one home. Cells were not read.
+
 ## Outcomes, copies and restores
 The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

@@ -111,6 +111,8 @@ pub(crate) struct Context {
     pub process: ProcessId,
     /// The version of the view that registered this process, once this node has seen that. Its view is then newer than its start.
     pub registered_at: Option<u64>,
+    /// The same in any history. A forced root may have forgotten this process, but versions still put it before its successors.
+    pub last_registered_at: Option<u64>,
     pub note: Note,
     pub ending: Option<Ending>,
     incarnations: u64,
@@ -167,6 +169,7 @@ impl Context {
             view: View::knowing(&config.layout, added),
             process: ProcessId(rng.random()),
             registered_at: None,
+            last_registered_at: None,
             note: config.note.clone(),
             ending: None,
             incarnations: 0,

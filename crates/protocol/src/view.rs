@@ -300,9 +300,11 @@ impl View {
         self.processes.get(&node).map(|registration| registration.version)
     }
 
-    /// Whether a later process has been registered as `node` than the one that was at this version.
-    pub fn has_replaced(&self, node: NodeId, registered_at: Option<u64>) -> bool {
-        registered_at.is_some() && self.registered_at(node) > registered_at
+    /// Whether a later process has been registered as `node` than this one, which was at that version. A forced root
+    /// may have registered the same one again.
+    pub fn has_replaced(&self, node: NodeId, process: ProcessId, registered_at: Option<u64>) -> bool {
+        let latest = self.processes.get(&node).zip(registered_at);
+        latest.is_some_and(|(latest, version)| latest.version > version && latest.process != process)
     }
 
     /// An epoch too new for this copy is not fenced.

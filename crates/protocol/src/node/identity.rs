@@ -67,7 +67,8 @@ impl Node {
         let own = place.and_then(|place| config.added.get(place));
         let is_anothers =
             own.zip(view.nodes.get(config.id as usize)).is_some_and(|(own, it)| own.address != it.address);
-        (!self.cx.is_registered() && !is_anothers).then_some(self.cx.process)
+        // A twin may report once more before its driver stops it.
+        (!self.cx.is_registered() && !is_anothers && self.cx.ending.is_none()).then_some(self.cx.process)
     }
 
     pub(super) fn forgotten_nodes(&self) -> Vec<NodeInfo> {
@@ -96,13 +97,13 @@ impl Node {
         if cx.view.restoring_as_of > cx.note.restore_mark.as_of {
             cx.note.restore_mark = cx.view.restore_mark();
         }
-        if cx.view.history != cx.note.history {
-            return;
-        }
-        if cx.view.has_replaced(cx.me(), cx.registered_at) {
+        if cx.view.has_replaced(cx.me(), cx.process, cx.last_registered_at) {
             cx.ending = Some(Ending::Replaced);
-        } else if let Some(own) = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.process) {
+        } else if cx.view.history == cx.note.history
+            && let Some(own) = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.process)
+        {
             cx.registered_at = Some(own.version);
+            cx.last_registered_at = cx.registered_at;
         }
     }
 }

@@ -22,6 +22,7 @@ use crate::ids::{GroupId, NodeId, Peer, Term};
 use crate::message::{Account, Candidacy, Condition, Message, RepairMessage, ReplicaBody, ReplicaMessage};
 use crate::planted::{Bug, planted};
 use crate::time::Now;
+use crate::view::View;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -79,7 +80,7 @@ fn absent_account(group: GroupId, candidacy: Option<Candidacy>, cx: &Context) ->
         nodes: cx.view.nodes.len() as u32,
         leavers: cx.note.leavers.clone(),
         view_version: cx.view.version,
-        registered_at: cx.registered_at,
+        registered_at: cx.last_registered_at,
         voted_in: candidacy.filter(agrees).map(|candidacy| candidacy.term),
         ..Account::default()
     }
@@ -318,8 +319,10 @@ impl Replica {
 
     /// Whether a member's answer comes from a twin that has woken up. Its disk is old, though it looks like any other.
     fn is_replaced(&self, node: NodeId, account: &Account, cx: &Context) -> bool {
-        let by_log = matches!(&self.machine, Machine::Root(root) if root.view().has_replaced(node, account.registered_at));
-        (by_log || cx.view.has_replaced(node, account.registered_at)) && !planted(Bug::TwinRecovers)
+        let process = self.recovery.answers.get(&node).map_or(cx.process, |answer| answer.from.process);
+        let shows_it = |view: &View| view.has_replaced(node, process, account.registered_at);
+        let by_log = matches!(&self.machine, Machine::Root(root) if shows_it(root.view()));
+        (by_log || shows_it(&cx.view)) && !planted(Bug::TwinRecovers)
     }
 
     /// The members' accounts that are recent or are votes, this replica's among them.

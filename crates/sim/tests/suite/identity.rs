@@ -649,6 +649,83 @@ fn two_twins_do_not_recover_with_a_log_that_admits_their_successors() {
     assert_eq!(fresh_read(&mut world, Y), Ok(2));
 }
 
+/// Home 1 is on nodes 5 to 7, and is never forced on. Two of its machines hang, and wake up in the history of a forced root.
+#[test]
+fn twins_that_slept_through_a_force_of_the_root_do_not_replace_their_successors() {
+    let force_the_root = |world: &mut World| {
+        kill(world, 2..5);
+        wipe(world, 2..5);
+        start_all(world, 2..5);
+        world.run_for(2 * SECOND);
+        world.force(GroupId::Root);
+        world.run_for(2 * SECOND);
+        await_whole(world);
+    };
+    for (forces_before, forces_after) in [(0, 1), (1, 1), (0, 2)] {
+        let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
+        write(&mut world, a, Y, 1);
+        (0..forces_before).for_each(|_| force_the_root(&mut world));
+        for node in [5, 6] {
+            replace(&mut world, node);
+            world.run_for(SECOND);
+            await_whole(&mut world);
+        }
+        (0..forces_after).for_each(|_| force_the_root(&mut world));
+        assert_eq!(world.view().unwrap().history.generation(), forces_before + forces_after);
+        world.intercept(|letter| {
+            letter.to == Peer::Node(7)
+                && matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(1))
+        });
+        fresh_write(&mut world, Y, 2);
+
+        [5, 6].into_iter().for_each(|node| world.swap_twins(node));
+        world.stop_intercepting();
+        world.run_for(5 * SECOND);
+        assert_ne!(fresh_read(&mut world, Y), Ok(1));
+        for node in [5, 6] {
+            assert!(!world.is_up(Peer::Node(node)), "the twin runs on");
+            world.swap_twins(node);
+        }
+        await_whole(&mut world);
+        assert_eq!(fresh_read(&mut world, Y), Ok(2));
+    }
+}
+
+/// No root is there to show the twin its successor. It would vote as an empty disk, beside an old one and one that was behind.
+#[test]
+fn a_twin_that_slept_through_a_force_of_the_root_does_not_vote_in_its_recovery() {
+    let (mut world, ..) = stage_with(Setup::new(3, 2, 3));
+    replace(&mut world, 2);
+    world.run_for(SECOND);
+    await_whole(&mut world);
+    kill(&mut world, [1, 2]);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    start_all(&mut world, [1, 2]);
+    world.run_for(2 * SECOND);
+    await_whole(&mut world);
+    let old = world.drive(0).disk.copy();
+    world.intercept(|letter| crosses(letter, &[1]));
+    let next_epoch = |world: &World| world.view().unwrap().next_epoch;
+    let epoch = next_epoch(&world);
+    let program = world.attach();
+    write(&mut world, program, X, 1);
+    world.run_for(SECOND);
+    assert!(next_epoch(&world) > epoch);
+    world.kill(program, Death::Killed);
+
+    kill(&mut world, [0]);
+    give_disk(&mut world, 0, old);
+    world.swap_twins(2);
+    world.stop_intercepting();
+    world.start(0);
+    world.run_for(3 * SECOND);
+    assert!(world.leader(GroupId::Root).is_none() || next_epoch(&world) > epoch, "an epoch is free again");
+    world.swap_twins(2);
+    await_whole(&mut world);
+    assert!(next_epoch(&world) > epoch);
+}
+
 /// Two of four nodes are removed, which leaves the root on node 0 alone.
 fn stage_a_shrunk_root(leaving: [NodeId; 2]) -> (World, Peer) {
     let (mut world, a, _) = stage_with(Setup::new(4, 2, 1));
