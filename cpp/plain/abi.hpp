@@ -32,7 +32,7 @@ void holdfast_plain_before_dependent_initialiser() noexcept;
 void holdfast_plain_before_atomic_load(const void *at, std::size_t len) noexcept;
 void holdfast_plain_before_unseen_read(const char *what) noexcept;
 
-// An entry of that section. A HOLDFAST_PURE function is its own twin.
+// An entry of that section. A HOLDFAST_PURE function is its own twin, unless it is a constructor or a destructor.
 struct holdfast_plain_pair {
   void *original, *twin;
 };
@@ -57,7 +57,7 @@ void holdfast_plain_store_bits(void *to, std::size_t first_bit, std::size_t bits
 // The ranges may overlap.
 void holdfast_plain_copy(void *to, const void *from, std::size_t len) noexcept;
 void holdfast_plain_clear(void *to, std::size_t len) noexcept;
-// Comes before a call that makes its result in place.
+// Comes before a call that makes its result in place, and before a HOLDFAST_PURE constructor or destructor.
 void holdfast_plain_before_result(void *at, std::size_t len) noexcept;
 
 // These come before what cannot be undone, and stop the program with `what` in the message. The second lets a

@@ -15,7 +15,7 @@
 #include <new>
 
 // A section calls such a function as it is: it may do anything but touch the space, and it is not undone.
-// Not for constructors, destructors or coroutines.
+// Only a constructor's or a destructor's own object is put back. The build stops where that would not be enough.
 #define HOLDFAST_PURE __attribute__((holdfast_pure, noipa))
 
 namespace holdfast::plain {

@@ -42,6 +42,9 @@ void pin_pure_call(gcall *call) {
   gsi_insert_before(&at, gimple_build_asm_vec("", operand("0", address), operand("=r", hidden), nullptr, nullptr), GSI_SAME_STMT);
   const tree type = build_variant_type_copy(gimple_call_fntype(call));
   TYPE_ATTRIBUTES(type) = tree_cons(get_identifier(pure_attribute), NULL_TREE, TYPE_ATTRIBUTES(type));
+  if (const tree object = lookup_attribute(object_attribute, DECL_ATTRIBUTES(gimple_call_fndecl(call)))) {
+    TYPE_ATTRIBUTES(type) = tree_cons(TREE_PURPOSE(object), TREE_VALUE(object), TYPE_ATTRIBUTES(type));
+  }
   gimple_call_set_nothrow(call, gimple_call_nothrow_p(call));
   gimple_call_set_fntype(call, type);
   gimple_call_set_fn(call, hidden);
@@ -144,15 +147,15 @@ void mark_state_of_allocator(cgraph_node *allocator) {
   }
 }
 
+void refuse_pure_coroutine(tree function) {
+  error_at(DECL_SOURCE_LOCATION(function), "holdfast: a coroutine cannot be pure, since the code that the compiler adds to it "
+           "must be undone; let it call a pure function");
+}
+
 }  // namespace
 
 bool belongs_to_allocator(tree variable) {
   return VAR_P(variable) && lookup_attribute(allocator_state_attribute, DECL_ATTRIBUTES(variable));
-}
-
-void refuse_pure_mark(tree function, const char *kind) {
-  error_at(DECL_SOURCE_LOCATION(function), "holdfast: a %s cannot be HOLDFAST_PURE, since the code that the compiler adds to it "
-           "must be undone; let it call a HOLDFAST_PURE function", kind);
 }
 
 bool is_allocator(tree function) {
@@ -163,6 +166,9 @@ void exempt_functions() {
   // That was done when each file was compiled, and the bodies are not loaded now.
   if (in_lto_p) return;
   cgraph_node *node;
+  FOR_EACH_FUNCTION(node) {
+    if (is_pure_with_object(node->decl)) examine_pure_object(node->decl);
+  }
   FOR_EACH_DEFINED_FUNCTION(node) {
     if (is_allocator(node->decl)) {
       hide_from_callers(node->decl);
@@ -170,7 +176,7 @@ void exempt_functions() {
     }
     if (is_named(node->decl, "__tls_init")) exempt_thread_local_initialiser(node);
     if (!node->has_gimple_body_p()) continue;
-    if (is_marked_pure(node->decl) && node->get_fun()->coroutine_component) refuse_pure_mark(node->decl, "coroutine");
+    if (is_marked_pure(node->decl) && node->get_fun()->coroutine_component) refuse_pure_coroutine(node->decl);
     if (is_marked_pure(node->decl)) keep_from_folding(node->decl);
     if (flag_generate_lto) pin_pure_calls(node);
     examine_static_initialisers(node);
@@ -187,6 +193,8 @@ bool is_thread_local_guard(tree variable) { return VAR_P(variable) && is_named(v
 
 bool calls_pure(const gcall *call) {
   const tree callee = gimple_call_fndecl(call);
+  // The optimiser has made a virtual call direct, to a destructor that we have not examined. Its own file has.
+  if (callee && is_pure_with_object(callee) && !object_bytes(DECL_ATTRIBUTES(callee))) return false;
   return (callee && is_marked_pure(callee)) || lookup_attribute(pure_attribute, TYPE_ATTRIBUTES(gimple_call_fntype(call)));
 }
 

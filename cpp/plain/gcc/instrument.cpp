@@ -12,6 +12,7 @@
 #include <internal-fn.h>
 #include <tree-cfg.h>
 #include <tree-cfgcleanup.h>
+#include <tree-dfa.h>
 #include <tree-eh.h>
 #include <tree-into-ssa.h>
 #include <tree-pass.h>
@@ -435,9 +436,20 @@ void look_up_callee(gcall *call, tree callee) {
   gimple_call_set_fn(call, builder.convert(build_pointer_type(gimple_call_fntype(call)), twin));
 }
 
+void log_object(gimple *before, tree object, tree bytes) {
+  if (!integer_zerop(bytes)) Builder(before).call("before_result", void_type_node, {object, bytes});
+}
+
+void visit_pure_call(gcall *call) {
+  const tree callee = gimple_call_fndecl(call);
+  tree bytes = object_bytes(TYPE_ATTRIBUTES(gimple_call_fntype(call)));
+  if (!bytes && callee) bytes = object_bytes(DECL_ATTRIBUTES(callee));
+  if (bytes) log_object(call, gimple_call_arg(call, 0), bytes);
+}
+
 void redirect(gcall *call) {
   if (gimple_call_internal_p(call)) return visit_internal_call(call);
-  if (calls_pure(call)) return;
+  if (calls_pure(call)) return visit_pure_call(call);
   const tree callee = gimple_call_fndecl(call);
   if (!callee) return look_up_callee(call, NULL_TREE);
   if (begins_dependent_initialiser(call)) Builder(call).call("before_dependent_initialiser", void_type_node, {});
@@ -510,21 +522,9 @@ void refuse_allocator_state(basic_block block) {
   }
 }
 
-}  // namespace
+// ---- Whole functions ----
 
-void register_gc_roots(const char *plugin) {
-  static const ggc_root_tab roots[] = {
-      {&runtime_functions, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node},
-      {&personality, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node},
-      LAST_GGC_ROOT_TAB};
-  register_callback(plugin, PLUGIN_REGISTER_GGC_ROOTS, nullptr, const_cast<ggc_root_tab *>(roots));
-}
-
-void instrument(function *twin) {
-  if (!personality) personality = build_personality_function(HOLDFAST_PERSONALITY);
-  DECL_FUNCTION_PERSONALITY(twin->decl) = personality;
-  free_dominance_info(CDI_DOMINATORS);
-  free_dominance_info(CDI_POST_DOMINATORS);
+void visit_statements(function *twin) {
   auto_vec<gimple *> statements;
   basic_block block;
   FOR_EACH_BB_FN(block, twin) {
@@ -540,11 +540,42 @@ void instrument(function *twin) {
       visit_assembly(assembly);
     }
   }
+}
+
+// This is all that the twin of a pure constructor or destructor adds.
+void log_object_on_entry(function *twin, tree bytes) {
+  gimple *const start = gimple_build_nop();
+  gsi_insert_on_edge_immediate(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(twin)), start);
+  const tree self = DECL_ARGUMENTS(twin->decl);
+  log_object(start, is_gimple_reg(self) ? get_or_create_ssa_default_def(twin, self) : self, bytes);
+}
+
+}  // namespace
+
+void register_gc_roots(const char *plugin) {
+  static const ggc_root_tab roots[] = {
+      {&runtime_functions, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node},
+      {&personality, 1, sizeof(tree), gt_ggc_mx_tree_node, gt_pch_nx_tree_node},
+      LAST_GGC_ROOT_TAB};
+  register_callback(plugin, PLUGIN_REGISTER_GGC_ROOTS, nullptr, const_cast<ggc_root_tab *>(roots));
+}
+
+void instrument(function *twin) {
+  if (!personality) personality = build_personality_function(HOLDFAST_PERSONALITY);
+  DECL_FUNCTION_PERSONALITY(twin->decl) = personality;
+  free_dominance_info(CDI_DOMINATORS);
+  free_dominance_info(CDI_POST_DOMINATORS);
+  if (const tree bytes = object_bytes(DECL_ATTRIBUTES(twin->decl))) {
+    log_object_on_entry(twin, bytes);
+  } else {
+    visit_statements(twin);
+  }
   mark_virtual_operands_for_renaming(twin);
   update_ssa(TODO_update_ssa_only_virtuals);
 
   // With -fnon-call-exceptions, an access that is now a call had an edge to a handler.
   bool lost_edges = false;
+  basic_block block;
   FOR_EACH_BB_FN(block, twin) lost_edges |= gimple_purge_dead_eh_edges(block);
   if (lost_edges) {
     cleanup_tree_cfg();

@@ -23,7 +23,13 @@ namespace holdfast::pass {
 
 // Behind HOLDFAST_PURE.
 inline constexpr char pure_attribute[] = "holdfast_pure";
-inline bool is_marked_pure(tree function) { return lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function)); }
+
+// A virtual destructor passes its mark on to the variant that `delete` calls, which also frees the object. That
+// must wait for the try, so this variant gets an ordinary twin, which calls the pure destructor.
+inline bool is_marked_pure(tree function) {
+  const bool also_frees = DECL_NAME(function) && id_equal(DECL_NAME(function), "__dt_del ");
+  return !also_frees && lookup_attribute(pure_attribute, DECL_ATTRIBUTES(function));
+}
 
 inline void add_attribute(tree decl, const char *name) {
   DECL_ATTRIBUTES(decl) = tree_cons(get_identifier(name), NULL_TREE, DECL_ATTRIBUTES(decl));
@@ -43,8 +49,6 @@ inline const char *link_name(tree decl) {
 bool is_allocator(tree function);
 // Whether such a function, or one that it calls in its own file, keeps its state there.
 bool belongs_to_allocator(tree variable);
-// A pure function must hold only what its author wrote. To these the compiler adds code that frees, and that rewrites objects.
-void refuse_pure_mark(tree function, const char *kind);
 void exempt_functions();
 // With -flto, a file may meet the pass only when it is linked, which is too late to exempt its functions. The first
 // stops the build if that has befallen an allocator. No twin writes what the second looks for, unless it has befallen
@@ -53,6 +57,22 @@ void require_exempted(tree function);
 bool is_thread_local_guard(tree variable);
 // Whether the callee is HOLDFAST_PURE, or was so declared in the caller's file.
 bool calls_pure(const gcall *call);
+
+// ---- objects.cpp ----
+
+// A failed try must put back the object of a pure constructor or destructor. A caller that sees the mark logs it. Any
+// other finds a twin, which logs it and is otherwise the same as the original.
+inline bool is_pure_with_object(tree function) {
+  return is_marked_pure(function) && (DECL_CXX_CONSTRUCTOR_P(function) || DECL_CXX_DESTRUCTOR_P(function));
+}
+// Stops the build, or gives the function this attribute, which says how many bytes to log.
+void examine_pure_object(tree function);
+inline constexpr char object_attribute[] = "holdfast object";
+// Null if that is not among them.
+inline tree object_bytes(tree attributes) {
+  const tree found = lookup_attribute(object_attribute, attributes);
+  return found ? TREE_VALUE(TREE_VALUE(found)) : NULL_TREE;
+}
 
 // ---- statics.cpp ----
 

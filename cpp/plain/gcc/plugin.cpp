@@ -24,15 +24,8 @@ struct InstrumentTwins : gimple_opt_pass {
   }
 };
 
-tree check_pure_mark(tree *marked, tree, tree, int, bool *) {
-  if (TREE_CODE(*marked) != FUNCTION_DECL) return NULL_TREE;
-  if (DECL_CXX_CONSTRUCTOR_P(*marked)) refuse_pure_mark(*marked, "constructor");
-  if (DECL_CXX_DESTRUCTOR_P(*marked)) refuse_pure_mark(*marked, "destructor");
-  return NULL_TREE;
-}
-
 void register_attributes(void *, void *) {
-  static const attribute_spec pure = {pure_attribute, 0, 0, true, false, false, false, check_pure_mark, nullptr};
+  static const attribute_spec pure = {pure_attribute, 0, 0, true, false, false, false, nullptr, nullptr};
   register_attribute(&pure);
 }
 

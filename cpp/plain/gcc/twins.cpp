@@ -18,6 +18,8 @@ std::set<unsigned> twin_uids;
 // The table's entries, in assembly.
 std::string table;
 
+bool is_own_twin(tree function) { return is_marked_pure(function) && !is_pure_with_object(function); }
+
 bool needs_twin(tree function) {
   const bool is_main = TREE_PUBLIC(function) && strcmp(link_name(function), "main") == 0;
   const bool only_starts_up = DECL_ARTIFICIAL(function) && (DECL_STATIC_CONSTRUCTOR(function) || DECL_STATIC_DESTRUCTOR(function));
@@ -143,7 +145,7 @@ void list_in_table(cgraph_node *original, tree twin) {
 
 void make_twin(tree original) {
   cgraph_node *const node = cgraph_node::get(original);
-  if (is_marked_pure(original)) return list_in_table(node, NULL_TREE);
+  if (is_own_twin(original)) return list_in_table(node, NULL_TREE);
   if (!needs_twin(original) || !can_have_twin(cfun)) return;
 
   cgraph_node *const copy = copy_function(node);
@@ -165,7 +167,7 @@ tree local_twin(tree callee) {
   if (!node || leads_to_indirect_function(node) || node->weakref) return NULL_TREE;
   if (TREE_PUBLIC(callee) && !DECL_COMDAT(callee) && !decl_binds_to_current_def_p(callee)) return NULL_TREE;
   const tree target = node->ultimate_alias_target()->decl;
-  if (is_marked_pure(target)) return callee;
+  if (is_own_twin(target)) return callee;
   const auto found = twin_by_original.find(DECL_UID(target));
   return found == twin_by_original.end() ? NULL_TREE : found->second;
 }

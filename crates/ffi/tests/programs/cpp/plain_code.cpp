@@ -612,15 +612,14 @@ TEST(a_pure_functions_result_is_undone) {
 
 static thread_local long logs_freed;
 struct Log {
-  HOLDFAST_PURE static void close() {}
-  virtual ~Log() { close(); }
+  HOLDFAST_PURE virtual ~Log() {}
   static void operator delete(void *block) {
     ++logs_freed;
     ::operator delete(block);
   }
 };
 
-TEST(an_object_whose_destructor_calls_a_pure_function_is_freed_once) {
+TEST(a_pure_destructor_does_not_free_its_object) {
   long *const one = make_shared_copy(1L);
   Log *volatile const log = new Log;
   restarts.force();
@@ -629,6 +628,27 @@ TEST(an_object_whose_destructor_calls_a_pure_function_is_freed_once) {
     ++*one;
   });
   CHECK(logs_freed == 1);
+}
+
+static thread_local long journals_freed;
+struct Journal {
+  HOLDFAST_PURE static void close() {}
+  virtual ~Journal() { close(); }
+  static void operator delete(void *block) {
+    ++journals_freed;
+    ::operator delete(block);
+  }
+};
+
+TEST(an_object_whose_destructor_calls_a_pure_function_is_freed_once) {
+  long *const one = make_shared_copy(1L);
+  Journal *volatile const journal = new Journal;
+  restarts.force();
+  atomically([&] {
+    delete journal;
+    ++*one;
+  });
+  CHECK(journals_freed == 1);
 }
 
 NOINLINE static long count_by_jumps(long *word) {

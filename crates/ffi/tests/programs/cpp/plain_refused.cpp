@@ -246,6 +246,16 @@ static void exit_when_pure() { atomically(leave_thread); }
 // No destructor may run, since a try that failed there would start again and bring the thread back to life.
 static void exit_past_a_destructor() {
   struct Witness {
+    HOLDFAST_PURE ~Witness() { _exit(1); }
+  };
+  atomically([] {
+    const Witness witness;
+    leave_thread();
+  });
+}
+
+static void exit_past_an_instrumented_destructor() {
+  struct Witness {
     HOLDFAST_PURE static void fail() { _exit(1); }
     ~Witness() { fail(); }
   };
@@ -290,5 +300,5 @@ MAIN(CASE(touch_outside), CASE(touch_null), CASE(allocate_outside), CASE(touch_w
      CASE(static_sets_a_variable), CASE(static_from_a_global_pointer), CASE(static_writes_where_the_section_did),
      CASE(static_keeps_a_handed_block), CASE(static_from_the_environment), CASE(space_is_gone), CASE(rethrow_older),
      CASE(static_error_from_text), CASE(static_error_from_a_string), CASE(exit_thread), CASE(exit_process),
-     CASE(exit_when_pure), CASE(exit_past_a_destructor), CASE(kept_label), CASE(static_from_an_atomic_load),
+     CASE(exit_when_pure), CASE(exit_past_a_destructor), CASE(exit_past_an_instrumented_destructor), CASE(kept_label), CASE(static_from_an_atomic_load),
      CASE(static_from_assembly), CASE(static_from_an_intrinsic), CASE(static_without_a_lock))

@@ -113,6 +113,7 @@ fn what_cannot_be_undone_stops_the_program() {
         ("exit_thread", "called pthread_exit"),
         ("exit_when_pure", "a thread cannot exit in a section"),
         ("exit_past_a_destructor", "a thread cannot exit in a section"),
+        ("exit_past_an_instrumented_destructor", "a thread cannot exit in a section"),
         ("exit_process", "called exit"),
         ("space_is_gone", "let that Space outlive every section"),
         ("rethrow_older", "cannot rethrow"),
@@ -161,27 +162,52 @@ fn what_cannot_work_stops_the_build() {
         (&format!("{with_pass} -fsanitize=address"), "", "do not mix with the address and thread sanitizers"),
         (&format!("{with_pass} -fno-threadsafe-statics"), "", "do not mix with"),
         (with_pass, "struct alignas(64) Line {}; auto line = new (holdfast::plain::shared) Line;", "deleted"),
-        (with_pass, "struct Log { HOLDFAST_PURE Log(); };", "a constructor cannot be HOLDFAST_PURE"),
         (
             with_pass,
-            "struct Log { HOLDFAST_PURE virtual ~Log() {} };",
-            "a destructor cannot be HOLDFAST_PURE",
-        ),
-        (
-            with_pass,
-            "struct Log { ~Log(); }; HOLDFAST_PURE Log::~Log() {}",
-            "a destructor cannot be HOLDFAST_PURE",
+            "struct Id { Id(); }; struct Log { Id ids[2]; HOLDFAST_PURE Log(); } one;",
+            "constructor cannot be pure",
         ),
         (
             with_pass,
-            "template <class> struct Log { HOLDFAST_PURE ~Log() {} };",
-            "a destructor cannot be HOLDFAST_PURE",
+            "struct Id { Id(int = 0); }; struct Log : Id { HOLDFAST_PURE Log() {} } one;",
+            "constructor cannot be pure",
         ),
         (
-            &format!("{with_pass} -std=c++20 -include coroutine"),
-            PURE_COROUTINE,
-            "a coroutine cannot be HOLDFAST_PURE",
+            with_pass,
+            "int next(); struct Id { int id = next(); }; struct Log { Id id; HOLDFAST_PURE Log() {} } one;",
+            "constructor cannot be pure",
         ),
+        (
+            with_pass,
+            "struct Id { Id(); }; struct Log { std::pair<Id, int> id; HOLDFAST_PURE Log() {} } one;",
+            "constructor cannot be pure",
+        ),
+        (
+            with_pass,
+            "struct Id {}; struct Log : virtual Id { HOLDFAST_PURE Log() {} } one;",
+            "constructor cannot be pure",
+        ),
+        (
+            with_pass,
+            "struct Log { std::string name; HOLDFAST_PURE virtual ~Log() {} } one;",
+            "destructor cannot be pure",
+        ),
+        (
+            with_pass,
+            "struct Log { std::unique_ptr<int> id; ~Log(); }; HOLDFAST_PURE Log::~Log() {}",
+            "destructor cannot be pure",
+        ),
+        (
+            with_pass,
+            "struct Log { std::optional<std::string> name; HOLDFAST_PURE ~Log(); } one;",
+            "destructor cannot be pure",
+        ),
+        (
+            with_pass,
+            "template <class T> struct Log : T { HOLDFAST_PURE ~Log() {} }; Log<std::string> one;",
+            "destructor cannot be pure",
+        ),
+        (&format!("{with_pass} -std=c++20 -include coroutine"), PURE_COROUTINE, "a coroutine cannot be pure"),
     ] {
         let compiler = format!("g++ {options} -include holdfast/plain.hpp -xc++ -c - -o refused.o");
         let said = shell(&cluster, &format!("! echo '{code}' | {compiler} 2>&1"));
@@ -224,6 +250,19 @@ fn across_files_and_libraries() {
             shell(cluster, &format!("g++ {options} -rdynamic {inputs} {flags} -o linked"));
         }
         run(cluster, &binary, &["every_part"]);
+    });
+}
+
+#[test]
+fn pure_constructors_and_destructors() {
+    for_each(&["-O0", "-O2", "-Os", "-O2 -flto"], |cluster, options| {
+        let parts = program("cpp/plain_objects");
+        let parts = parts.display();
+        let flags = "$(pkg-config --cflags --libs holdfast-plain)";
+        shell(cluster, &format!("g++ {options} -c '{parts}/foreign.cpp'"));
+        let inputs = format!("'{parts}/main.cpp' '{parts}/marked.cpp' foreign.o");
+        shell(cluster, &format!("g++ -fchecking {options} {FORCE_RESTARTS} {inputs} {flags} -o objects"));
+        run(cluster, &cluster.folder().join("objects"), &[]);
     });
 }
 

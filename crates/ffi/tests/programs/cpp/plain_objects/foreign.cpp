@@ -1,0 +1,4 @@
+#include "parts.hpp"
+
+Foreign::Foreign(long value) : value(value) { ++made; }
+Foreign::~Foreign() { ++destroyed; }
