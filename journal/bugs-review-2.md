@@ -341,6 +341,29 @@ For destructors we weighed refusing only those whose members own memory. That wo
 Left as it is: an allocator's heap that a section reaches from another file, or through a pointer from outside. And a pure function that frees or shares the section's memory in its own words.
 One rule could close both: keep what each logged byte was last set to, and stop if anything else has changed it. That adds work to every local store, and was not tried.
 
+### A sixth reading
+**The fifth reading's refusal was too wide.** It stopped the build of any pure constructor or destructor, even a guard's that only counts. Those had always built, and `HOLDFAST_PURE` must
+keep its meaning. No test objected, because the two that had such a destructor were rewritten to suit. Of those, `exit_past_a_destructor` stayed as strict. The other no longer
+had a pure destructor, and so could not fail for the fault that it was written for. Both are back, beside their new forms.
+
+What the compiler adds to such a function is of three kinds, and only the last needs refusing.
+
+| what it adds | now |
+|---|---|
+| Stores to the object: its virtual table, and its members' first values | The object is logged first. A caller that sees the mark does that. A virtual call, or a caller that sees no mark, reaches a twin that only adds this. |
+| Freeing the object, for `delete` | That variant has an ordinary twin again. |
+| The constructors and destructors of bases and members | The build stops, unless they are trivial, pure, or known to touch only the object. So does a virtual base, a generated copy that is not trivial, and a coroutine. |
+
+We did not let the original log its own object. It cannot tell a section from a pure function that calls it, and that may free the object before the undo. The tests are in `plain_objects`.
+
+**A wrong guess:** that `constexpr` on a member's constructor shows that it has no effects. GCC gives it to an implicit one even for `int id = next();`, so the pass reads the body too.
+
+**The fresh pass found no wrong answer.** It read the pass and the runtime, but for `labels.cpp` and `guard.cpp`. It tried these with forced restarts, at `-O0`, `-O2`, `-Os -fPIC` and `-O3 -flto`: pure methods behind
+thunks, covariant returns and pointers to members; an override without the mark; pure lambdas, templates and specialisations; pure constructors that delegate, are inherited, throw or are marked after
+their first use; such objects as exceptions, statics, thread-locals, arrays and unions; and `variant`, `any`, `deque` and a map's node handles.
+
+Left as it is: an `operator delete` with the mark frees in each try. That is a pure function that frees the section's memory, which the guide forbids.
+
 ## Damaged disks
 The tests are in `crates/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
 

@@ -4,6 +4,7 @@
 
 // Only for its macros: the plugin is also loaded into compilers that lack the C++ front end's functions.
 #include <cp/cp-tree.h>
+#include <calls.h>
 #include <diagnostic.h>
 
 namespace holdfast::pass {
@@ -16,16 +17,39 @@ bool needs_no_arguments(tree method) {
   return !first || first == void_list_node || TREE_PURPOSE(first);
 }
 
+// GCC makes variants of each constructor and destructor, and only those have bodies.
+tree as_written(tree function) { return DECL_ORIGIN(function); }
+
 bool does(tree function, Work work) {
-  if (TREE_CODE(function) != FUNCTION_DECL || DECL_CLONED_FUNCTION_P(function)) return false;
+  if (TREE_CODE(function) != FUNCTION_DECL) return false;
+  if (work == Work::destruction) return DECL_CXX_DESTRUCTOR_P(function);
   // Any other constructor runs only because the author calls it.
-  return work == Work::construction ? DECL_CXX_CONSTRUCTOR_P(function) && needs_no_arguments(function) : DECL_CXX_DESTRUCTOR_P(function);
+  return DECL_CXX_CONSTRUCTOR_P(function) && needs_no_arguments(as_written(function));
 }
 
-// Whether its own body, leaving aside its bases and members, can be run in each try.
+// GCC takes an implicit constructor for `constexpr` whatever its members' initialisers do, so we look at the bodies too.
+bool only_computes(tree function, std::set<tree> &seen) {
+  if (!seen.insert(function).second || is_marked_pure(function) || fndecl_built_in_p(function, BUILT_IN_MEMSET)) return true;
+  if (!DECL_DECLARED_CONSTEXPR_P(function) && !(flags_from_decl_or_type(function) & ECF_CONST)) return false;
+  cgraph_node *node = cgraph_node::get(function);
+  if (!node) return true;
+  node = node->ultimate_alias_target();
+  ipa_ref *reference;
+  for (unsigned nth = 0; node->iterate_reference(nth, reference); ++nth) {
+    if (VAR_P(reference->referred->decl) && !TREE_READONLY(reference->referred->decl)) return false;
+  }
+  for (const cgraph_edge *call = node->callees; call; call = call->next_callee) {
+    if (!only_computes(call->callee->decl, seen)) return false;
+  }
+  return !node->indirect_calls;
+}
+
+// Whether its own body can be run in each try.
 bool is_harmless(tree function, Work work) {
-  if (is_marked_pure(function)) return true;
-  return work == Work::construction ? DECL_DECLARED_CONSTEXPR_P(function) : DECL_DEFAULTED_IN_CLASS_P(function);
+  if (is_marked_pure(as_written(function))) return true;
+  if (work == Work::destruction) return DECL_DEFAULTED_IN_CLASS_P(as_written(function));
+  std::set<tree> seen;
+  return only_computes(function, seen);
 }
 
 bool has_harmless_parts(tree type, Work work);
@@ -76,6 +100,10 @@ void examine_pure_object(tree function) {
   const tree type = DECL_CONTEXT(function);
   // Only the whole object knows where those lie.
   if (CLASSTYPE_VBASECLASSES(type)) return refuse(function, "its class has a virtual base");
+  const bool is_generated_copy = DECL_CXX_CONSTRUCTOR_P(function) && DECL_DEFAULTED_FN(as_written(function)) && !does(function, Work::construction);
+  if (is_generated_copy && (TYPE_HAS_COMPLEX_COPY_CTOR(type) || TYPE_HAS_COMPLEX_MOVE_CTOR(type))) {
+    return refuse(function, "the compiler copies or moves its members, which must be undone");
+  }
   if (!has_harmless_parts(type, DECL_CXX_CONSTRUCTOR_P(function) ? Work::construction : Work::destruction)) {
     return refuse(function, "it also runs that of a base or a member, which must be undone");
   }

@@ -207,6 +207,11 @@ fn what_cannot_work_stops_the_build() {
             "template <class T> struct Log : T { HOLDFAST_PURE ~Log() {} }; Log<std::string> one;",
             "destructor cannot be pure",
         ),
+        (
+            with_pass,
+            "struct Log { std::shared_ptr<int> id; HOLDFAST_PURE Log(const Log &) = default; } a(a), b(a);",
+            "constructor cannot be pure",
+        ),
         (&format!("{with_pass} -std=c++20 -include coroutine"), PURE_COROUTINE, "a coroutine cannot be pure"),
     ] {
         let compiler = format!("g++ {options} -include holdfast/plain.hpp -xc++ -c - -o refused.o");
