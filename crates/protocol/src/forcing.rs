@@ -437,4 +437,22 @@ mod tests {
         own.take_in(&salvaged);
         assert_eq!(own, salvaged);
     }
+
+    /// One that was not forced on knows of its moves, and must not wait for homes that are away.
+    #[test]
+    fn only_a_home_that_was_forced_on_after_the_root_may_hold_strays() {
+        let mut view = view();
+        let next_order = |view: &mut View| {
+            view.order_force(0, SURVIVOR);
+            first_term_of(view.forcing.pending[&0].1)
+        };
+        let before = next_order(&mut view);
+        view.history = view.history.branch(2);
+        // The root's copy is from before any order, so the next has the lowest generation that it can give.
+        view.forcing = Forcing { map_doubted_since: Some(view.history.generation()), ..Forcing::default() };
+        let after = next_order(&mut view);
+        assert_eq!([1, before, after].map(|term| view.may_hold_strays(0, term)), [false, false, true]);
+        view.apply(&Change::AllFound);
+        assert!(!view.may_hold_strays(0, after));
+    }
 }

@@ -965,6 +965,37 @@ fn last_frames_with_different_bad_entries_mend_each_other() {
     }
 }
 
+/// The frame may have held the only record of their term. If that term is used again, they would pass for its entries.
+#[test]
+fn loose_entries_are_given_up_once_a_later_term_begins() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip_in_the_last_frame(0, first);
+    scene.flip_in_the_last_frame(1, first + 1);
+    scene.restart_all();
+    let repair_in = |letter: &Letter| match &letter.message {
+        Message::Replica(it) if it.group == HOME => match &it.body {
+            ReplicaBody::Repair(repair) => Some(repair.clone()),
+            _ => None,
+        },
+        _ => None,
+    };
+    let is_ask = move |letter: &Letter| matches!(repair_in(letter), Some(RepairMessage::AskLoose { .. }));
+    let is_answer = move |letter: &Letter| matches!(repair_in(letter), Some(RepairMessage::Loose(_)));
+    let ask = scene.world.run_until_sent(5 * SECOND, is_ask).unwrap();
+    let count_lent = |world: &mut World| {
+        world.intercept(is_answer);
+        world.deliver(&ask);
+        world.run_for(20 * MILLI);
+        let answer = world.intercepted().last().and_then(repair_in);
+        world.stop_intercepting();
+        let Some(RepairMessage::Loose(entries)) = answer else { panic!("no answer") };
+        entries.len()
+    };
+    assert!(count_lent(&mut scene.world) > 0);
+    scene.assert_all_served();
+    assert_eq!(count_lent(&mut scene.world), 0);
+}
+
 #[test]
 fn entries_behind_a_bad_one_in_the_last_frame_outlast_checkpoints_and_restarts() {
     let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();

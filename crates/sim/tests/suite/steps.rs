@@ -403,6 +403,7 @@ fn a_lone_root_recovers_without_the_nodes_that_no_later_note_has_back() {
         resize(&mut world, 0, &[1, 2]);
         await_removal(&mut world, &[1, 2]);
         world.run_for(3 * SECOND);
+        assert_eq!(replica(&world, 0, GroupId::Root).unwrap().members.voters, [0]);
         lose_all_power(&mut world);
         world.set_note(3, Note { leavers: Leavers { as_of, nodes }, ..world.note(3).clone() });
         start_all(&mut world, [0, 3]);
@@ -511,4 +512,19 @@ fn a_follower_whose_disk_is_far_behind_takes_no_more_entries_and_a_leader_applie
             _ => assert!(stuck_one.last < sound.last),
         }
     }
+}
+
+/// Node 2 is the only one of the home's first replicas that stays. Without it, the leader must wait for a newcomer.
+#[test]
+fn a_leader_that_is_leaving_passes_over_another_leaver_even_if_the_node_that_stays_is_down() {
+    let (mut world, a, _) = stage_with(Setup::new(7, 7, 3));
+    assert_eq!(world.view().unwrap().homes[0].wanted, [0, 1, 2]);
+    world.kill(Peer::Node(2), Death::PowerLoss);
+    world.run_for(SECOND);
+    write(&mut world, a, X, 1);
+    resize(&mut world, 0, &[0, 1]);
+    assert!(world.run_until(20 * SECOND, |world| world.leader(HOME).is_some_and(|node| node != 0)));
+    assert_ne!(world.leader(HOME), Some(1));
+    await_removal(&mut world, &[0, 1]);
+    assert_eq!(read(&mut world, a, [X]), Ok([1]));
 }
