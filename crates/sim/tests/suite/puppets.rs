@@ -1224,6 +1224,8 @@ fn a_forced_replica_does_not_answer_the_former_generation() {
     it.world.intercept(|letter| letter.from == Peer::Node(1));
     it.listen(SECOND);
     assert!(it.leads());
+    // Otherwise the messages would be turned away before their term is looked at.
+    assert_eq!(it.incarnation, it.status().members.admission_of(1).unwrap().incarnation);
     assert!(!has_raft(&it.say(0, ping(it.term)), "appended"));
     assert!(!has_raft(&it.say(2, ReplicaBody::Raft(raft("ask-pre-vote", it.term + 1, it.last))), "pre-vote"));
 }
