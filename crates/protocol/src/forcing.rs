@@ -145,8 +145,18 @@ impl View {
 
     /// Whether the home's leader of `term` may hold a slot that is yet to be found elsewhere: both it and the root may have lost the move.
     pub(crate) fn may_hold_strays(&self, home: HomeId, term: Term) -> bool {
-        self.forcing.map_doubted_since.is_some_and(|since| generation(term) >= since << ORDER_BITS)
+        self.forcing.map_doubted_since.is_some_and(|since| self.is_forced_since(home, term, since))
             || self.contest_at(home).is_some()
+    }
+
+    /// Whether the home's forcing is news to the root since that generation of the history began. The order itself may be older:
+    /// a home can be forced on just before the root is lost, and lose power before it has logged what the map said.
+    fn is_forced_since(&self, home: HomeId, term: Term, since: u64) -> bool {
+        let has_ordered = generation(term) >= since << ORDER_BITS;
+        let is_yet_to_hear = generation(term) > self.generation_of(GroupId::Home(home));
+        // Epochs leap when the root is forced on, so they tell when it heard.
+        let has_heard = self.forcing.lost_below.get(&home).is_some_and(|&epoch| epoch >= FORCED_LEAP * since);
+        has_ordered || is_yet_to_hear || has_heard
     }
 
     pub(crate) fn contest_at(&self, home: HomeId) -> Option<(SlotId, u64)> {
@@ -438,21 +448,21 @@ mod tests {
         assert_eq!(own, salvaged);
     }
 
-    /// One that was not forced on knows of its moves, and must not wait for homes that are away.
+    /// One that was not forced on knows of its moves, and must not wait for homes that are away. So does one whose forcing the root's
+    /// copy knows of: that copy has the moves from before, and the home those from after.
     #[test]
-    fn only_a_home_that_was_forced_on_after_the_root_may_hold_strays() {
+    fn only_a_home_whose_forcing_is_news_to_a_forced_root_may_hold_strays() {
         let mut view = view();
-        let next_order = |view: &mut View| {
-            view.order_force(0, SURVIVOR);
-            first_term_of(view.forcing.pending[&0].1)
-        };
-        let before = next_order(&mut view);
+        lead(&mut view, 1);
         view.history = view.history.branch(2);
-        // The root's copy is from before any order, so the next has the lowest generation that it can give.
-        view.forcing = Forcing { map_doubted_since: Some(view.history.generation()), ..Forcing::default() };
-        let after = next_order(&mut view);
-        assert_eq!([1, before, after].map(|term| view.may_hold_strays(0, term)), [false, false, true]);
+        view.next_epoch = FORCED_LEAP;
+        view.forcing.map_doubted_since = Some(view.history.generation());
+        assert!(!view.may_hold_strays(1, 1));
+        assert!(!view.may_hold_strays(0, first_term_of(1)));
+        assert!(view.may_hold_strays(0, first_term_of(2)));
+        lead(&mut view, 2);
+        assert!(view.may_hold_strays(0, first_term_of(2)));
         view.apply(&Change::AllFound);
-        assert!(!view.may_hold_strays(0, after));
+        assert!(!view.may_hold_strays(0, first_term_of(2)));
     }
 }

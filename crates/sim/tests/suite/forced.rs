@@ -4,6 +4,7 @@
 
 use holdfast_protocol::compute::{Failure, Mode, Try};
 use holdfast_protocol::forcing::Survivor;
+use holdfast_protocol::identity::generation;
 use holdfast_protocol::message::{HomeRequest, RootReply, RootRequest};
 use holdfast_protocol::orders::Step;
 use holdfast_protocol::time::Time;
@@ -427,4 +428,56 @@ fn forcing_a_lost_home_takes_back_no_slot_that_was_zeroed_meanwhile() {
     force_home_from(&mut world, 2, 8);
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, X), 0);
+}
+
+/// Nodes 2 and 5 missed the move of [`Y`] to home 2. Home 1 is forced on first, and the power fails before it has logged what the map
+/// says. So its generation is from before the root was forced on, and yet both have lost the move. Home 2 is away for a while.
+#[test]
+fn a_home_that_was_forced_on_just_before_the_root_serves_no_slot_that_may_be_elsewhere() {
+    for phase in (0..3 * MILLI).step_by(250) {
+        let (mut world, a) = stage_three_homes();
+        [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+        order_y_moved(&mut world, a);
+        assert!(world.run_until(2 * SECOND, has_y_moved));
+        write(&mut world, a, Y, 2);
+        for node in [3, 4] {
+            world.kill(Peer::Node(node), Death::PowerLoss);
+            world.drive(node).disk = MemoryDisk::new(1);
+        }
+        world.start(5);
+        world.run_for(2 * SECOND);
+        force_home_from(&mut world, 1, 5);
+        let replica_generation = |world: &World| {
+            let replicas = world.node(5).unwrap().status(false).replicas;
+            generation(replicas.iter().find(|it| it.group == GroupId::Home(1)).unwrap().term)
+        };
+        assert!((0..20_000).any(|_| {
+            world.run_for(100);
+            replica_generation(&world) > 0
+        }));
+        world.run_for(phase);
+        lose_all_power(&mut world);
+        force_root_from_node_2(&mut world, 6);
+        force_home_0(&mut world);
+        if replica_generation(&world) == 0 {
+            // The order had not reached the disk.
+            force_home_from(&mut world, 1, 5);
+            world.run_for(SECOND);
+        }
+
+        let writer = world.attach();
+        let section = world.spawn(writer, async |program| {
+            holdfast_sim::load::join(&program).await;
+            let body = async |attempt: &mut Try<Program>| {
+                put(attempt, Y, 20);
+                Ok(())
+            };
+            run(&program, Mode::Writing, body).await
+        });
+        world.run_for(2 * SECOND);
+        start_all(&mut world, 6..9);
+        assert_eq!(world.finish(section), Ok(()), "{phase} µs after the order");
+        world.run_for(3 * SECOND);
+        assert_eq!(fresh_read(&mut world, Y), 20, "{phase} µs after the order");
+    }
 }
