@@ -273,7 +273,7 @@ impl Replica {
         // The root replaces a group's leavers one by one, and each hand-over among them would only hold up the move.
         let is_lasting = |node: &NodeId| cx.view.duty(*node).stays();
         let is_worth_it = |node: &NodeId| match stays {
-            true => wanted.first() == Some(node),
+            true => wanted.first() == Some(node) && is_lasting(node),
             false => ailment.is_some() || is_lasting(node) || !wanted.iter().any(is_lasting),
         };
         let candidates = || self.able_followers(cx).filter(|(node, _)| is_worth_it(node));

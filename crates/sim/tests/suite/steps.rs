@@ -514,17 +514,20 @@ fn a_follower_whose_disk_is_far_behind_takes_no_more_entries_and_a_leader_applie
     }
 }
 
-/// Node 2 is the only one of the home's first replicas that stays. Without it, the leader must wait for a newcomer.
+/// Without node 4 nobody can take node 1's place, so it is still wanted. Without node 2, no first replica of the home can lead for good.
 #[test]
-fn a_leader_that_is_leaving_passes_over_another_leaver_even_if_the_node_that_stays_is_down() {
-    let (mut world, a, _) = stage_with(Setup::new(7, 7, 3));
-    assert_eq!(world.view().unwrap().homes[0].wanted, [0, 1, 2]);
-    world.kill(Peer::Node(2), Death::PowerLoss);
-    world.run_for(SECOND);
-    write(&mut world, a, X, 1);
-    resize(&mut world, 0, &[0, 1]);
-    assert!(world.run_until(20 * SECOND, |world| world.leader(HOME).is_some_and(|node| node != 0)));
-    assert_ne!(world.leader(HOME), Some(1));
-    await_removal(&mut world, &[0, 1]);
-    assert_eq!(read(&mut world, a, [X]), Ok([1]));
+fn a_leader_that_is_leaving_passes_over_another_leaver() {
+    for down in [4, 2] {
+        let (mut world, a, _) = stage();
+        assert_eq!(world.view().unwrap().homes[0].wanted, [0, 1, 2]);
+        world.kill(Peer::Node(down), Death::PowerLoss);
+        world.run_for(3 * SECOND);
+        write(&mut world, a, X, 1);
+        resize(&mut world, 0, &[0, 1]);
+        assert!(world.run_until(20 * SECOND, |world| world.leader(HOME).is_some_and(|node| node != 0)));
+        assert_ne!(world.leader(HOME), Some(1), "with node {down} down");
+        world.start(down);
+        await_removal(&mut world, &[0, 1]);
+        assert_eq!(read(&mut world, a, [X]), Ok([1]));
+    }
 }
