@@ -116,7 +116,7 @@ The second pass staged these:
 None showed a fault in the code itself. But one test could not fail: `a_forced_replica_does_not_answer_the_former_generation` took the incarnation to address from
 any group's messages, so what it sent was turned away before the check.
 
-**The 109 that are left,** by our reading, which nobody has checked. They are not in `harmless.txt`, so the tool still lists them.
+**The 109 that are left,** by our reading. A second reader has read the reasons, but not each mutant. They are not in `harmless.txt`, so the tool still lists them.
 
 | why | which |
 |---|---|
@@ -126,10 +126,19 @@ any group's messages, so what it sent was turned away before the check.
 | Memory, files and placement | `trim_log`, whose two trims cover for each other; streams that are abandoned later; what the note keeps; which node the root goes to. No test bounds these. |
 | Wording | `status`, and when exactly a group is called `LOST`. |
 
-**Not settled.** These may be safety checks, and we have not seen a test fail without them:
+**Three that might have been safety checks:**
 
-- The bound in `may_hold_strays`, and `generation() > 0` in `forgotten_nodes`.
-- Two that keep loose entries after a later term has begun (`self.loose.clear()` in `process_ready`). That code came in during the last run; its three other survivors cost only time.
+- *`self.loose.clear()` in `process_ready`* is one, though remote. A damaged frame may hold the only record of its entries' term. If that term is used again, they would pass for
+  its entries. The test shows only that they are given up; we have not staged the second use of a term.
+- *`generation() > 0` in `forgotten_nodes`* is checked twice. The root's `recall` checks the same, by the view that counts, and that has a test.
+- *`>` for `>=` in `may_hold_strays`* is equivalent, since orders are counted from one. **But the bound itself was wrong.** It took a home for safe if it had been forced on before
+  the root was. Such a home learns of its lost moves from the map, and may lose power before it has logged them. If the root is then forced on from a copy that lacks a move too,
+  the home served the slot at once, and a confirmed write went when the slot was found elsewhere. What counts now is whether the root's copy knew of the forcing.
+  It takes two orders and a power loss within one flush. We found it by asking what the bound was for.
+
+A second reader ran the mutants of `forget_follower` and `take_note_of_view` again, and found no safety check among their survivors. But two reasons in the table are not quite right.
+What `forget_follower` would leave in Raft's queue is addressed only later, and to nobody until the admission is committed. And `is_spoilt`'s count stands alone if a late loose entry
+adds a member during a campaign. That has no test.
 
 **Tests that had been replaced,** read again by somebody who wrote neither form:
 
@@ -139,6 +148,8 @@ any group's messages, so what it sent was turned away before the check.
 | `a_root_leads_only_under_a_note_of_its_own_history` | looked earlier, but left out the founding and the whole name | both are there |
 | `a_group_is_not_called_lost_once_a_leader_is_heard` | no longer let the leader fall silent again | that is a test of its own |
 | `a_candidate_makes_a_node_host_the_root_but_not_a_home` | follows a rule that was changed on purpose, and has one case more | as strict |
+| `a_lone_root_recovers_without_the_nodes_that_no_later_note_has_back` | has one replica of each home, since with two a pair's root is no longer lone | as strict, and asserts that the root is lone |
+| `a_forced_replica_does_not_answer_the_former_generation` | hears only the home's messages | stricter: it fails without its check, and asserts whom it addresses |
 
 ## A second reading of the harmless ones
 

@@ -50,6 +50,7 @@ in the first leases: they have no program that leaves behind a copy, no root wit
   | a group that only drops its old replicas does not hold up the next move | 1 of 200 |
   | a leader that is leaving does not hand over to another leaver | 0 of 400 |
 
+  The last rule had no staged test. One showed that the lead still went to a leaver that was the root's first choice, which is now ruled out too.
   The time still grows with the homes, and with their data. Replacing every node under 24 homes of five replicas on the slowest machines leaves only seconds to spare, so some seed of a larger cluster may miss the limit.
 - **`--upheavals --nodes N` spoiled the only copy of a disk.** It skipped the step that gives every group a second replica. 3 seeds in 60 failed by it, one with a fractured read.
 - **The plot that lets minutes pass did not.** A compute node counts a jump of its clock as a pause of one second at most, so its witnesses never forgot. Once outcomes were [kept until
