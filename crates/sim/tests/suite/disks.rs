@@ -1276,6 +1276,25 @@ fn a_replica_that_stays_set_aside_keeps_its_loose_entries_through_restarts() {
     scene.assert_all_served();
 }
 
+/// The root has gone on in a new log by then, so the damaged frame is no longer the last.
+#[test]
+fn intact_entries_of_an_old_last_frame_are_found_when_its_read_errors_have_passed() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip_in_the_last_frame(1, first + 2);
+    let (name, at) = scene.find(0, "log", first).remove(0);
+    scene.flip(0, "log", first);
+    scene.world.disk(0).refuse_block(&name, at);
+    // The home holds no election meanwhile.
+    scene.world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+    scene.restart_all();
+    scene.world.run_for(3 * SECOND);
+    lose_all_power(&mut scene.world);
+    scene.world.stop_intercepting();
+    scene.world.disk(0).read_well();
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
 /// Node 0 cannot tell where its log ends. The commit that is bad on node 1 is intact in its last frame, behind a refused block.
 #[test]
 fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
@@ -1290,7 +1309,7 @@ fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
             assert_eq!(scene.replica(0).repair.is_some(), restart < 2);
             scene.world.run_for(if restart < 2 { SECOND } else { 0 });
             scene.world.kill(Peer::Node(0), Death::PowerLoss);
-            // From now on the end is known, but the frame is still damaged, and a new log has begun behind it.
+            // From now on the end is known, but the frame is still damaged.
             if restart == 1 {
                 scene.world.disk(0).read_well();
             }
