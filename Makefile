@@ -12,7 +12,7 @@ build:
 # The command, the library, the headers, a CMake package and pkg-config files. Takes PREFIX and DESTDIR.
 install: build
 	@scripts/need c++
-	$(MAKE) -C cpp install
+	$(MAKE) -C bindings/cpp install
 
 demo: build
 	target/release/freight demo

@@ -58,6 +58,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [simulator](simulator.md): a simulator that runs the real code
 - [oracle](oracle.md): checking every claim about time, and the wider storms
 - [mutants](mutants.md): taking each check out, to see whether a test notices
+- [layout](layout.md): splitting the protocol into crates with no circle, and showing that nothing changed
 - [checker](checker.md): checking millions of sections for one order
 - [checks](checks.md): earlier checks of the promises, what they found, and the fault tests that were changed
 - [bench-verification](bench-verification.md): showing that each update is there exactly once

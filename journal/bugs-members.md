@@ -3,7 +3,7 @@
 **The problem.** Most bugs that lost data had the same three parts: replicas moved, somebody missed it, and a disk went back in time. The simulator
 met them once in 100,000 seeds, and each fix had covered the one seed. So we went through the argument in [protocol.md](../docs/protocol.md#restarting)
 again, for each size of group and each step of a move, and wrote a scripted test for every doubt. Six failed. They are in
-`crates/sim/tests/suite/members.rs`.
+`testing/sim/tests/suite/members.rs`.
 
 ## What the scripts found
 

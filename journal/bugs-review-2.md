@@ -3,7 +3,7 @@
 Each area was read in order to break it. Every fault below was staged in a test before it was fixed.
 
 ## Identity, membership and `force`
-The tests are in `crates/sim/tests/suite/identity.rs`.
+The tests are in `testing/sim/tests/suite/identity.rs`.
 
 | what | why it was missed | fix |
 |---|---|---|
@@ -117,7 +117,7 @@ Read without a finding, and not staged: the fifth reading's fix; a pair that gro
 four and five voters; a node that is removed and added again without a restart; two orders to force one home. Cells were not read.
 
 ## Outcomes, copies and restores
-The tests are in `crates/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
+The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 
 | what | why it was missed | fix |
 |---|---|---|
@@ -143,7 +143,7 @@ Left as they are: a forced root still opens a half-restored cluster if no node t
 The bounds of ended epochs still add up. [We measured them](outcomes-in-doubt.md#what-cannot-be-had), and found no bounded form that keeps the promise.
 
 ### A third reading of outcomes and copies
-The tests are in `crates/sim/tests/suite/copies.rs`.
+The tests are in `testing/sim/tests/suite/copies.rs`.
 
 | what | why it was missed | fix |
 |---|---|---|
@@ -193,7 +193,7 @@ We followed a dropped commit through the admission queue, a fence, `retry` and t
 Left as it is, by reading: if a commit's future and its try are dropped with the id never taken, and the commit then ends as unknown, the try stays a gap though nobody can ask about it. That costs a few bytes, and no answer.
 
 ## Time, fences and moves
-The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `crates/sim/tests/suite`.
+The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `testing/sim/tests/suite`.
 
 | what | why it was missed | fix |
 |---|---|---|
@@ -365,7 +365,7 @@ their first use; such objects as exceptions, statics, thread-locals, arrays and 
 Left as it is: an `operator delete` with the mark frees in each try. That is a pure function that frees the section's memory, which the guide forbids.
 
 ## Damaged disks
-The tests are in `crates/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
+The tests are in `testing/sim/tests/suite/disks.rs`. The first four lie where repair meets recovery: a damaged replica shows Raft an empty log, and so passed for an empty disk.
 
 | what | why it was missed | fix |
 |---|---|---|
@@ -381,7 +381,7 @@ waited for its admission, further on, before it would make a checkpoint. It now 
 We found nothing with 400 directories put together from files of different times and lives, nor on real processes with a directory that was copied under load, removed under its node, or read-only.
 
 ## Damaged disks: a second reading
-The tests are in `disks.rs` and `identity.rs` under `crates/sim/tests/suite`, and in storage's `salvage.rs`.
+The tests are in `disks.rs` and `identity.rs` under `testing/sim/tests/suite`, and in storage's `salvage.rs`.
 
 | what | why it was missed | fix |
 |---|---|---|
@@ -415,7 +415,7 @@ We staged two more, and left them as [limits](../docs/repair.md#limits). A bad f
 second reading's first fix. And a bad bit in a `NEXT` frame hides that the segment behind it has vanished. A gap in the segments' numbers would show that, but then a spare that vanishes would block the group too.
 
 ## Damaged disks: a fourth reading
-It took up what the second had left. The tests are in `disks.rs` under `crates/sim/tests/suite`, and in storage's `salvage.rs`.
+It took up what the second had left. The tests are in `disks.rs` under `testing/sim/tests/suite`, and in storage's `salvage.rs`.
 
 | what | why it was missed | fix |
 |---|---|---|

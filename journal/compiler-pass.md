@@ -50,7 +50,7 @@ benchmark aligns them.
 
 **Finding a twin.** A call within one file goes straight to the twin. Any other looks the callee's address up in a hash table, which each
 executable and library fills from an ELF section. The trial marked the bytes before each function instead. With a table, an inline
-function has a twin even when the linker keeps the copy from a file that was built without the pass. `cpp/plain/abi.hpp` is all that a pass
+function has a twin even when the linker keeps the copy from a file that was built without the pass. `bindings/cpp/plain/abi.hpp` is all that a pass
 for another compiler has to produce.
 
 **Refusals come at run time.** Every function gets a twin, and the pass cannot know which of them a section will reach. So what cannot be undone

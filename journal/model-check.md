@@ -5,7 +5,7 @@ never logged, a leader enacts a decision before it is durable, and participants 
 on paper only.
 
 **Options, weighed on paper.** TLA+ would need a second toolchain in `make test`. Stateright's actor framework would
-have put a real network and a real Raft in the state space, and Raft is not what was in doubt. So `crates/model` is a plain
+have put a real network and a real Raft in the state space, and Raft is not what was in doubt. So `testing/model` is a plain
 Stateright model. A home is a log with a leader; an election keeps any prefix of the uncommitted tail; a deposed leader
 answers for ever; a message that was sent may arrive anywhere, at any time, any number of times.
 

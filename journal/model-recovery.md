@@ -6,7 +6,7 @@ all passed: `twin`, `grown-root` and `stale-signpost`. The [model of commit](mod
 so it assumed exactly what these break. The rule for voting again was being replaced by one built on admissions, and it
 needed a check that does not depend on somebody thinking of the case.
 
-`crates/model/src/recovery` models one group. It has both designs: the former, by accounts and floors, and the present.
+`testing/model/src/recovery` models one group. It has both designs: the former, by accounts and floors, and the present.
 
 ## Making it small enough
 A model with a network of messages and stored snapshots was not tried. Even this one has 350,000 states for three voters,

@@ -23,7 +23,7 @@ Twenty planted bugs are twenty mistakes that we had thought of. The rest needs a
    any test has run. And its mutants are not the mistakes in question. It turns `a || b` into `a && b`, which breaks both checks and is noticed at once, where the dangerous
    change drops `b` alone. It leaves out no single statement and takes no `max` away. None of its mutants in `check_lines` or `testify` is the check above, simply gone.
 2. *Its list, compiled into one build.* It gives the place of an operator and not of the operands, so we would have had to parse the code anyway.
-3. **Chosen: a small tool of our own** (`crates/mutants`, run by `scripts/mutants FILE...`). It forces each condition, drops each operand of `&&` and `||`, leaves out each statement, moves each
+3. **Chosen: a small tool of our own** (`testing/mutants`, run by `scripts/mutants FILE...`). It forces each condition, drops each operand of `&&` and `||`, leaves out each statement, moves each
    bound by one, and takes either side of each `min` and `max`. All mutants are in one build, chosen by a variable ("mutant schemata": Untch, Offutt and Harrold, 1993). Every test and
    seed first runs once and notes which mutants would have changed a value. The simulator is deterministic, so no other mutant need meet that test. Of the first 414 survivors, 75 had to meet none.
 
@@ -68,7 +68,7 @@ Commits were never forgotten, epochs never aged, and a slot's pages were never f
 **Faults in the code itself,** found while writing the tests. A leader worked out lines from a prepare's ops before it had checked them, which overflows on a malformed one, and stops a build that has overflow checks. A large try
 that ran out of time waiting for room blamed the root, if its stamp had just grown old. A waiting try updated a time with itself, which was dead code.
 
-**The harmless ones** are in `crates/mutants/harmless.txt`, each under its reason: 90 are equivalent, 13 are checked twice, and 168 cost only time. Those are judgements from reading. We sorted
+**The harmless ones** are in `testing/mutants/harmless.txt`, each under its reason: 90 are equivalent, 13 are checked twice, and 168 cost only time. Those are judgements from reading. We sorted
 them by pattern and then read the result, which was needed: the patterns had taken in five mutants that matter. Trying 100 of the listed ones again
 (`--harmless`; we stopped before the end) showed four more that a test catches, and those are off the list. So it deserves a second reader. None has met all the seeds of `make test`.
 

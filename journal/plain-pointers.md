@@ -13,7 +13,7 @@ store, per thread, and must be able to start again.
 | A smart pointer | Built, as `holdfast::Ptr`, for any compiler. Every struct and every signature has to change. |
 | GCC's `-fgnu-tm`, with our own runtime in place of libitm | Built. `examples/queue` ports by changing its locks and its `new`. |
 
-The runtime (`cpp/plain`) is C++ over the public C interface rather than part of `libholdfast.so`. It needs the C++
+The runtime (`bindings/cpp/plain`) is C++ over the public C interface rather than part of `libholdfast.so`. It needs the C++
 exception ABI, and a C program should not have `_ITM_*` symbols put in its way. It needed one new call, `hf_finish`, which
 is one turn of `hf_run`: a block is not a function that we could call again.
 

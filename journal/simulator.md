@@ -5,7 +5,7 @@ real processes tries a handful of orders a minute, and cannot repeat one.
 
 ## Design
 
-`crates/sim` runs the real `Node`, `Coordinator`, `Try`, cache and storage code in one thread, on simulated time. Messages
+`testing/sim` runs the real `Node`, `Coordinator`, `Try`, cache and storage code in one thread, on simulated time. Messages
 pass through the real codec, and state through the real log and checkpoint files, on a disk in memory that tears what was not flushed.
 Only sockets, threads and clocks are replaced.
 
@@ -57,7 +57,7 @@ then one of its disks goes back in time and the rest are taken away", with every
 
 Plots for stale writers and for a dead node's last words came after these figures; the ignored test `how_many_seeds_catch_each_bug` measures
 again. The lesson stands: some bugs are caught only by a scripted trap, so both are kept, and `make test` demands that all twenty are caught.
-Each bug is one `planted(Bug::…)` in the real code, and constant `false` in a release build (`crates/protocol/src/planted.rs`).
+Each bug is one `planted(Bug::…)` in the real code, and constant `false` in a release build (`testing/planted/src/lib.rs`).
 
 ## The long run
 

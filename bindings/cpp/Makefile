@@ -4,12 +4,12 @@
 
 PREFIX ?= /usr/local
 # Where cargo left holdfast and libholdfast.so, and where this file's own products go.
-BUILT ?= ../target/release
+BUILT ?= ../../target/release
 OUT ?= $(BUILT)/plain
 
 CXXFLAGS ?= -O2 -g -Wall -Wextra
-VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../Cargo.toml)
-HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) ../include/holdfast.h ../include/holdfast.hpp ../include/holdfast/plain.hpp
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../../Cargo.toml)
+HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) ../../include/holdfast.h ../../include/holdfast.hpp ../../include/holdfast/plain.hpp
 objects_in = $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/$(1)/*.cpp))
 # A plugin fits one build of GCC: this one. It is made again when that changes.
 GXX ?= g++
@@ -22,7 +22,7 @@ TO := $(abspath $(DESTDIR)$(PREFIX))
 install: $(if $(filter x86_64,$(shell uname -m)),install-plain)
 	install -D -t "$(TO)/bin" "$(BUILT)/holdfast"
 	install -D -t "$(TO)/lib" "$(BUILT)/libholdfast.so"
-	cd .. && for file in $$(find include -type f); do install -D -m 644 $$file "$(TO)/$$file" || exit; done
+	cd ../.. && for file in $$(find include -type f); do install -D -m 644 $$file "$(TO)/$$file" || exit; done
 	install -d "$(TO)/lib/pkgconfig" "$(TO)/lib/cmake/Holdfast"
 	for file in package/*; do \
 	  case $$file in *.pc) folder=pkgconfig ;; *) folder=cmake/Holdfast ;; esac; \
@@ -52,7 +52,7 @@ $(OUT)/libholdfast_plain.a: $(call objects_in,runtime)
 # Never with LTO, which would let the pass at the runtime itself. Nor with a section for each function: a linker could
 # then fold those with the same code, and stand-ins go by address.
 $(OUT)/runtime/%.o: plain/runtime/%.cpp $(HEADERS) $(OUT)/compiler
-	$(GXX) -std=c++17 -fPIC -fno-semantic-interposition -I../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -fno-function-sections -c $< -o $@
+	$(GXX) -std=c++17 -fPIC -fno-semantic-interposition -I../../include $(CXXFLAGS) $(WITH_PASS) -fno-lto -fno-function-sections -c $< -o $@
 
 $(OUT)/runtime/library.o: $(PASS)
 $(OUT)/runtime/library.o: private WITH_PASS = -fplugin=$(PASS) -fno-builtin -fno-tree-loop-distribute-patterns

@@ -8,10 +8,12 @@ pub mod local;
 mod operator;
 mod status;
 mod survey;
+mod surveyor;
 #[cfg(test)]
 mod tests;
 mod text;
 
 pub use operator::{Operator, OrderError};
 pub use status::{Behind, Compute, Group, GroupState, Home, Node, NodeState, Status};
-pub use survey::{Answer, Survey, SurveyError, Surveyor};
+pub use survey::{Answer, Survey};
+pub use surveyor::{SurveyError, Surveyor};

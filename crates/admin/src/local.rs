@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -14,10 +13,10 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{Sender, channel};
-use std::thread;
+use std::{io, thread};
 
-use holdfast_protocol::NodeId;
-use holdfast_protocol::layout::NodeInfo;
+use holdfast_wire::NodeId;
+use holdfast_wire::layout::NodeInfo;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, getpid, getppid, kill_process, set_parent_process_death_signal};

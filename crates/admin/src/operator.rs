@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::message::RootRequest;
-use holdfast_protocol::orders::{Order, Step};
-use holdfast_protocol::placement::{Planner, Presence};
-use holdfast_protocol::{Layout, Message, NodeId, View};
+use holdfast_server::placement::{Planner, Presence};
 use holdfast_transport::{ClusterFile, EndpointError};
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::view::orders::{Order, Step};
+use holdfast_wire::{Layout, Message, NodeId, View};
 
 use crate::{Status, Survey, SurveyError, Surveyor};
 

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::disk::Scrub;
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::orders::Duty;
-use holdfast_protocol::space::PAGE_BYTES;
-use holdfast_protocol::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
-use holdfast_protocol::view::GroupView;
-use holdfast_protocol::{Epoch, GroupId, HomeId, Layout, NodeId, Term};
+use holdfast_wire::disk::Scrub;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
+use holdfast_wire::view::GroupView;
+use holdfast_wire::view::orders::Duty;
+use holdfast_wire::{Epoch, GroupId, HomeId, Layout, NodeId, Term};
 use serde::Serialize;
 
 use crate::{Answer, Survey};

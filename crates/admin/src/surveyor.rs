@@ -2,13 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::identity::{History, Kinship};
-use holdfast_protocol::orders::Duty;
-use holdfast_protocol::status::NodeStatus;
-use holdfast_protocol::{Layout, Message, NodeId, Peer, View};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Refusal};
+use holdfast_wire::identity::{History, Kinship};
+use holdfast_wire::view::orders::Duty;
+use holdfast_wire::{Layout, Message, NodeId, Peer, View};
 
-use crate::Status;
+use crate::{Answer, Status, Survey};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// Beyond this many nodes the handshakes alone can take seconds on a small machine, so each one more adds some time.
@@ -21,37 +20,6 @@ const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 /// A view is large. It is asked of the root's replicas and, in case they are down, of about this many others.
 /// If none of those answers, it is asked of as many of the nodes that have.
 const SPARE_VIEWS: usize = 8;
-
-#[derive(Clone, Debug)]
-pub enum Answer {
-    Status(Box<NodeStatus>),
-    /// Its machine says that nothing listens on the port.
-    NotRunning,
-    Denied(Refusal),
-    Silent,
-}
-
-/// What the nodes said.
-#[derive(Clone, Debug)]
-pub struct Survey {
-    /// The newest that any node has shown.
-    pub view: View,
-    /// Indexed by [`NodeId`].
-    pub answers: Vec<Answer>,
-}
-
-impl Survey {
-    pub fn status_of(&self, node: NodeId) -> Option<&NodeStatus> {
-        match self.answers.get(node as usize)? {
-            Answer::Status(status) => Some(status),
-            _ => None,
-        }
-    }
-
-    pub fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
-        self.view.node_ids().filter_map(|node| self.status_of(node))
-    }
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum SurveyError {

@@ -1,10 +1,10 @@
 //! Verdicts on made-up surveys.
 
-use holdfast_protocol::disk::Members;
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
-use holdfast_protocol::view::{Change, ComputeView};
-use holdfast_protocol::{GroupId, Layout, NodeId, View};
+use holdfast_wire::disk::Members;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
+use holdfast_wire::view::{Change, ComputeView};
+use holdfast_wire::{GroupId, Layout, NodeId, View};
 
 use crate::{Answer, GroupState, Status, Survey};
 

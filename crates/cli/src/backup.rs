@@ -11,8 +11,8 @@ use bytesize::ByteSize;
 use holdfast::Space;
 use holdfast::backup::{self, Backup, BackupError, Summary, Turn};
 use holdfast_admin::{Operator, Survey};
-use holdfast_protocol::View;
-use holdfast_protocol::orders::Step;
+use holdfast_wire::View;
+use holdfast_wire::view::orders::Step;
 use rustix::fs::{FlockOperation, flock};
 use tempfile::NamedTempFile;
 

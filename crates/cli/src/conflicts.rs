@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use holdfast::{Addr, SPACE_BASE, Section, Space};
 use holdfast_admin::Surveyor;
-use holdfast_protocol::space::{LINE_BYTES, MAX_SPACE_BYTES};
+use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES};
 
 use crate::options::ClusterOption;
 

@@ -8,10 +8,10 @@ use std::{fmt, thread};
 
 use anyhow::{bail, ensure};
 use holdfast_admin::{Operator, Status, Survey, Surveyor};
-use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::orders::Step;
-use holdfast_protocol::status::{ReplicaStatus, Standing};
-use holdfast_protocol::{GroupId, HomeId, Layout, Message, NodeId};
+use holdfast_wire::status::{ReplicaStatus, Standing};
+use holdfast_wire::view::forcing::Survivor;
+use holdfast_wire::view::orders::Step;
+use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId};
 
 use crate::options::ClusterOption;
 

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use holdfast_admin::local::PORTS_PER_NODE;
-use holdfast_protocol::Layout;
-use holdfast_protocol::layout::Timing;
 use holdfast_transport::{ClusterFile, split_address};
+use holdfast_wire::Layout;
+use holdfast_wire::layout::Timing;
 
 use crate::options::{describe_nodes, parse_size};
 

@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use holdfast_admin::local::tie_to_starter;
 use holdfast_node::Ending;
-use holdfast_protocol::NodeId;
+use holdfast_wire::NodeId;
 
 use crate::options::{ClusterOption, parse_size};
 

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::space::PAGE_BYTES;
 use holdfast_transport::ClusterFile;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::space::PAGE_BYTES;
 
 /// Where `holdfast up` keeps its cluster unless told otherwise.
 pub const LOCAL_FOLDER: &str = "holdfast-local";

@@ -2,9 +2,9 @@
 
 use anyhow::ensure;
 use holdfast_admin::{Operator, Status, Survey};
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::orders::Duty;
-use holdfast_protocol::{NodeId, View};
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::view::orders::Duty;
+use holdfast_wire::{NodeId, View};
 
 use crate::options::{ClusterOption, describe_nodes};
 use crate::progress::{Watching, hindrance};

@@ -1,8 +1,8 @@
 //! `holdfast restart`: has the root restart the nodes in turn.
 
 use holdfast_admin::{NodeState, Operator, Status};
-use holdfast_protocol::orders::{Duty, Step};
-use holdfast_protocol::{NodeId, View};
+use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::{NodeId, View};
 
 use crate::options::ClusterOption;
 use crate::progress::{Watching, hindrance};

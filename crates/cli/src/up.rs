@@ -16,8 +16,8 @@ use std::{env, thread};
 use anyhow::{Context, bail, ensure};
 use holdfast_admin::Surveyor;
 use holdfast_admin::local::{self, LocalNodes, PORTS_PER_NODE};
-use holdfast_protocol::{Layout, NodeId};
 use holdfast_transport::ClusterFile;
+use holdfast_wire::{Layout, NodeId};
 use rustix::fs::{FlockOperation, flock};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 

@@ -5,7 +5,7 @@ use std::fmt;
 /// The address of the space's first byte. No process's own memory lies near it.
 pub const SPACE_BASE: u64 = 0x2000_0000_0000;
 /// The unit of placement and caching.
-pub const PAGE_BYTES: usize = holdfast_protocol::space::PAGE_BYTES;
+pub const PAGE_BYTES: usize = holdfast_wire::space::PAGE_BYTES;
 
 /// An address in the space: the same on every machine and after every restart.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use crate::lane::lock;
+use crate::lock::lock;
 
 /// So few are soon all awake, and help would only make the lane's packets thinner.
 const FEW_CORES: usize = 4;

@@ -1,7 +1,7 @@
 //! The name of a try, as programs store it: epoch, serial and witness, then a check that ties them to the cluster.
 
-use holdfast_protocol::ids::TryId;
 use holdfast_transport::ClusterId;
+use holdfast_wire::ids::TryId;
 use xxhash_rust::xxh3::xxh3_128;
 
 const NAME_BYTES: usize = 20;

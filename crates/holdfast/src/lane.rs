@@ -10,19 +10,20 @@ use std::future::poll_fn;
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::compute::{
+use holdfast_client::{
     Cache, Completion, Config, Coordinator, Failure, Note, Port, Request, Scratch, Shared,
 };
-use holdfast_protocol::prefetch::prefetch_to_write;
-use holdfast_protocol::{NodeId, Now};
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal, spawn_without_signals};
+use holdfast_wire::prefetch::prefetch_to_write;
+use holdfast_wire::{NodeId, Now};
 
 use crate::bell::Bell;
+use crate::lock::lock;
 use crate::options::cores;
 use crate::wait::expect_many_sleepers;
 use crate::{Error, Process, Result};
@@ -76,11 +77,6 @@ type Mailbox = Mutex<Delivery>;
 struct Delivery {
     completion: Option<Completion>,
     waker: Option<Waker>,
-}
-
-/// Nothing that these locks guard can be left half changed.
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Lane {

@@ -5,7 +5,6 @@
 //! [`AsyncSection`] is the same thing as futures, for a thread that keeps many sections in flight.
 
 mod addr;
-mod async_section;
 pub mod backup;
 mod bell;
 mod chance;
@@ -15,25 +14,24 @@ mod forks;
 mod heap;
 mod id;
 mod lane;
+mod lock;
 mod options;
-mod section;
-mod siblings;
 mod space;
 mod typed;
 mod wait;
 
-pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
-pub use async_section::AsyncSection;
 pub use bytemuck;
+
+pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use error::{Error, Result};
 #[doc(hidden)]
 pub use forks::Process;
-pub use heap::{Allocation, Foresight};
-pub use holdfast_protocol::compute::Footprint;
+pub use holdfast_client::Footprint;
 pub use holdfast_transport::Counters;
+pub use space::{Allocation, AsyncSection, Foresight, Section};
+
 pub use id::SectionId;
 pub use options::{Direct, Options};
-pub use section::Section;
 pub use space::Space;
 pub use typed::{Plain, Ptr, fingerprint, is_gapless};
 pub use wait::block_on;

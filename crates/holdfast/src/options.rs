@@ -3,8 +3,8 @@
 use std::env;
 use std::str::FromStr;
 
-pub use holdfast_protocol::compute::Direct;
-use holdfast_protocol::restores::Purpose;
+pub use holdfast_client::Direct;
+use holdfast_wire::view::restores::Purpose;
 
 use crate::{Error, Result};
 

@@ -8,10 +8,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Record};
 use holdfast_storage::{Checkpoints, Keeper, Log, Recall, Result, Scrubber, Storage};
 use holdfast_transport::Waker;
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{DiskEvent, DiskOp, Record};
 
 use crate::Error;
 use crate::metrics::Metrics;

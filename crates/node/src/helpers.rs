@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 
-use holdfast_protocol::node::Chore;
+use holdfast_server::node::Chore;
 
 use crate::Error;
 

@@ -16,8 +16,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use holdfast_protocol::NodeId;
 use holdfast_transport::{ClusterFileError, EndpointError};
+use holdfast_wire::NodeId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use metrics::{Counters, Metrics};

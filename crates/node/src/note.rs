@@ -7,8 +7,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use holdfast_protocol::identity::Note;
-use holdfast_protocol::{Now, message};
+use holdfast_wire::note::Note;
+use holdfast_wire::{Now, message};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Each attempt makes the round wait for the disk.

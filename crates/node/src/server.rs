@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::node::{self, Config, LinkSample, Node, Restore};
-use holdfast_protocol::{NodeId, Now};
+use holdfast_server::node::{self, Config, Node, Restore};
 use holdfast_storage::{Identity, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
+use holdfast_wire::links::LinkSample;
+use holdfast_wire::{NodeId, Now};
 
 use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Instant, SystemTime};
 
 use holdfast_admin::{Status, Survey};
-use holdfast_protocol::activity::Activity;
-use holdfast_protocol::{Layout, NodeId};
+use holdfast_wire::activity::Activity;
+use holdfast_wire::{Layout, NodeId};
 use serde::Serialize;
 
 use crate::timeline::Timeline;

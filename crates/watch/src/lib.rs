@@ -9,15 +9,14 @@ mod http;
 mod metrics;
 mod timeline;
 
-use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use holdfast_admin::Surveyor;
-use holdfast_protocol::NodeId;
 use holdfast_transport::{ClusterFile, EndpointError};
+use holdfast_wire::NodeId;
 use parking_lot::Mutex;
 
 use crate::history::History;

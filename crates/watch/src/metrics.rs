@@ -4,9 +4,9 @@ use std::fmt;
 
 use holdfast_admin::{GroupState, NodeState};
 use holdfast_node::Counters;
-use holdfast_protocol::GroupId;
-use holdfast_protocol::activity::Activity;
-use holdfast_protocol::status::{NodeStatus, ReplicaStatus, Standing};
+use holdfast_wire::GroupId;
+use holdfast_wire::activity::Activity;
+use holdfast_wire::status::{NodeStatus, ReplicaStatus, Standing};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use holdfast_admin::{Group, GroupState, NodeState, Status};
-use holdfast_protocol::GroupId;
+use holdfast_wire::GroupId;
 use serde::Serialize;
 
 const MAX_EVENTS: usize = 200;

@@ -13,6 +13,8 @@ use crate::roads::{Point, Roads};
 
 /// The root that holds the [`World`].
 pub const ROOT: &str = "freight";
+/// The root under which the parts of a benchmark's run meet.
+pub const BENCH_ROOT: &str = "freight/bench";
 pub const MAX_VISITS: usize = 14;
 pub const OFFERS: usize = 4;
 /// How many edges a shipment books: the streets in which its truck pulls up.

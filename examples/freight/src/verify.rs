@@ -11,9 +11,9 @@ use holdfast::collections::Array;
 use holdfast::{Addr, Allocation, Plain, Ptr, Section, Space};
 use holdfast_bench::runner::look;
 
-use crate::model::{Edge, ROOT, Shipment, Stop, Truck, World};
+use crate::cvrp;
+use crate::model::{BENCH_ROOT, Edge, ROOT, Shipment, Stop, Truck, World};
 use crate::roads::Roads;
-use crate::{bench, cvrp};
 
 /// A check that fails in many places reports this many.
 const MAX_EXAMPLES: usize = 5;
@@ -78,7 +78,7 @@ impl Snapshot {
             reachable.push(addr);
             if name.starts_with(cvrp::ROOT_PREFIX.as_bytes()) {
                 reachable.extend(section.load(Ptr::<cvrp::Plan>::at(addr))?.allocations(section)?);
-            } else if name == bench::ROOT.as_bytes() {
+            } else if name == BENCH_ROOT.as_bytes() {
                 reachable.extend(holdfast_bench::team::Directory::allocations(section, addr)?);
             } else if name != ROOT.as_bytes() {
                 reachable.pop();

@@ -6,15 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use holdfast_checker::Anomaly;
-use holdfast_protocol::node::{CONTRADICTION, DIFFERENCE};
+use holdfast_server::node::{CONTRADICTION, DIFFERENCE};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 
 use crate::history_file::{self, Writer};
-use crate::lab::{Host, Lab, RECORDS};
-use crate::record::Load;
+use crate::lab::{self, Host, Lab, RECORDS};
 use crate::scenario::{Scenario, Trial, live_another_history};
 use crate::verdict;
 
@@ -30,24 +29,8 @@ pub struct Args {
     /// Go through them again and again for this long, in place of once
     #[arg(long)]
     seconds: Option<u64>,
-    /// Decides the load, the order of the faults and whom they strike
-    #[arg(long, default_value_t = 1)]
-    pub seed: u64,
-    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..))]
-    pub nodes: u8,
-    #[arg(long, default_value_t = 12)]
-    pub homes: u32,
-    /// Send messages through this many cells, as large clusters do. Try --nodes 9 --cells 3
-    #[arg(long, default_value_t = 0)]
-    pub cells: u8,
-    /// Recording compute nodes
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(2..))]
-    pub computes: u8,
-    /// Rebuild a node's replicas after this long. At a few seconds, most faults also move replicas
-    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u64).range(1..=3600))]
-    repair_after_s: u64,
     #[command(flatten)]
-    pub load: Load,
+    lab: lab::Args,
     /// Keep the records and logs in this new directory [default: a temporary one, kept only after a failure]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -55,25 +38,21 @@ pub struct Args {
     pub sandboxed_in: Option<PathBuf>,
 }
 
-impl Args {
-    pub fn repair_after(&self) -> Duration {
-        Duration::from_secs(self.repair_after_s)
-    }
-}
-
 pub fn main(args: &Args, dir: &Path) -> Result<()> {
     // The next steps replace /run and the firewall's rules, which must never be the machine's own.
     ensure!(std::process::id() == 1, "--sandboxed-in is not for use by hand");
-    args.faults.iter().try_for_each(|scenario| scenario.fits(args))?;
-    let mut lab = Lab::create(args, dir)?;
+    args.faults.iter().try_for_each(|scenario| scenario.fits(&args.lab))?;
+    let mut lab = Lab::create(&args.lab, dir)?;
     let records = dir.join(RECORDS);
-    let faults =
-        Writer::create(&records.join("faults").with_extension(history_file::EXTENSION), args.load.shape())?;
+    let faults = Writer::create(
+        &records.join("faults").with_extension(history_file::EXTENSION),
+        args.lab.load.shape(),
+    )?;
     println!(
         "{} nodes, {} cells, {} homes, {} compute nodes, seed {}",
-        args.nodes, args.cells, args.homes, args.computes, args.seed
+        args.lab.nodes, args.lab.cells, args.lab.homes, args.lab.computes, args.lab.seed
     );
-    start(&mut lab).context("the cluster did not start")?;
+    start(args, &mut lab).context("the cluster did not start")?;
 
     std::thread::sleep(WARM_UP);
 
@@ -98,8 +77,8 @@ pub fn main(args: &Args, dir: &Path) -> Result<()> {
     verdict::announce(&report)
 }
 
-fn start(lab: &mut Lab) -> Result<()> {
-    if lab.args.faults.is_empty() || lab.args.faults.contains(&Scenario::OtherHistory) {
+fn start(args: &Args, lab: &mut Lab) -> Result<()> {
+    if args.faults.is_empty() || args.faults.contains(&Scenario::OtherHistory) {
         live_another_history(lab)?;
     }
     lab.nodes().into_iter().try_for_each(|node| lab.start(node))?;
@@ -111,13 +90,17 @@ fn start(lab: &mut Lab) -> Result<()> {
 }
 
 fn inflict(args: &Args, lab: &mut Lab, faults: &Writer, findings: &mut Vec<(Anomaly, String)>) -> Result<()> {
-    let mut rng = SmallRng::seed_from_u64(args.seed);
+    let mut rng = SmallRng::seed_from_u64(args.lab.seed);
     let started = Instant::now();
     let time_is_up = || args.seconds.is_some_and(|seconds| started.elapsed() > Duration::from_secs(seconds));
     loop {
         let mut round = args.faults.clone();
         if round.is_empty() {
-            round = Scenario::value_variants().iter().copied().filter(|one| one.fits(args).is_ok()).collect();
+            round = Scenario::value_variants()
+                .iter()
+                .copied()
+                .filter(|one| one.fits(&args.lab).is_ok())
+                .collect();
             let shuffled = round.iter().take_while(|&&one| one != Scenario::FIRST_UNSHUFFLED).count();
             round[..shuffled].shuffle(&mut rng);
         }

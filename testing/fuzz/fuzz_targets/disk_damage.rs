@@ -6,9 +6,10 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record, Remains, Replay};
 use holdfast_storage::{Config, Disk, Identity, MemoryDisk, Storage};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record, Remains, Replay};
+use holdfast_wire::ids::Position;
 
 const IDENTITY: Identity = Identity { cluster: 1, node: 0 };
 const GROUP: GroupId = GroupId::Root;

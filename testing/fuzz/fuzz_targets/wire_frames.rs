@@ -2,11 +2,11 @@
 
 #![no_main]
 
-use holdfast_protocol::Peer;
-use holdfast_protocol::message::WIRE_VERSION;
 use holdfast_transport::frames::{self, FrameError, Splitter};
 use holdfast_transport::greeting::{Hello, Mark, Verdict};
 use holdfast_transport::{ClusterId, Excerpt};
+use holdfast_wire::Peer;
+use holdfast_wire::message::WIRE_VERSION;
 
 fn split(stream: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
     let (mut splitter, mut bodies) = (Splitter::default(), Vec::new());

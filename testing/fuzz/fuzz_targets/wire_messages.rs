@@ -2,9 +2,9 @@
 
 #![no_main]
 
-use holdfast_protocol::Message;
-use holdfast_protocol::ops::Ops;
 use holdfast_transport::frames;
+use holdfast_wire::Message;
+use holdfast_wire::ops::Ops;
 
 libfuzzer_sys::fuzz_target!(|body: &[u8]| {
     if let Ok(message) = frames::decode::<Message>(body) {

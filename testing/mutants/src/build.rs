@@ -10,7 +10,8 @@ use serde_json::Value;
 
 use crate::sites::{self, Mutant, Site};
 
-const PROTOCOL_ROOT: &str = "crates/protocol/src/lib.rs";
+/// Every crate that the simulator runs depends on this one, so the switch goes there.
+const WIRE_ROOT: &str = "crates/core/wire/src/lib.rs";
 
 pub struct Build {
     pub tree: PathBuf,
@@ -52,14 +53,14 @@ fn copy_tree(tree: &Path, except: &[String]) -> Result<()> {
     let listing =
         Command::new("git").args(["ls-files", "--cached", "--others", "--exclude-standard"]).output()?;
     ensure!(listing.status.success(), "git cannot list the files");
-    let switch = tree.join(PROTOCOL_ROOT).with_file_name("switch.rs");
+    let switch = tree.join(WIRE_ROOT).with_file_name("switch.rs");
     write_if_changed(&switch, include_bytes!("switch.rs"))?;
     let mut kept = BTreeSet::from([switch]);
     for file in String::from_utf8(listing.stdout)?.lines().filter(|file| Path::new(file).is_file()) {
         kept.insert(tree.join(file));
         let mut bytes = std::fs::read(file)?;
-        if file == PROTOCOL_ROOT {
-            bytes.extend(b"extern crate self as holdfast_protocol;\npub mod switch;\n");
+        if file == WIRE_ROOT {
+            bytes.extend(b"extern crate self as holdfast_wire;\npub mod switch;\n");
         }
         if !except.iter().any(|other| other == file) {
             write_if_changed(&tree.join(file), &bytes)?;
@@ -76,11 +77,13 @@ pub fn build(files: &[String], work: &Path, jobs: usize) -> Result<Build> {
     let mut mutated = BTreeMap::new();
     let mut next_number = 0;
     for file in files {
-        let parts = file.strip_prefix("crates/").and_then(|rest| rest.split_once("/src/"));
-        let (package, name) = parts.with_context(|| format!("{file} is not in crates/*/src"))?;
+        let (folder, path) =
+            file.split_once("/src/").with_context(|| format!("{file} is in no crate's src"))?;
+        let package = folder.rsplit_once('/').map_or(folder, |(_, last)| last);
         packages.insert(format!("holdfast-{package}"));
         let source = std::fs::read_to_string(file).with_context(|| format!("cannot read {file}"))?;
-        let sites = sites::find(name, &source, &mut next_number).with_context(|| file.clone())?;
+        let sites = sites::find(&format!("{package}/{path}"), &source, &mut next_number)
+            .with_context(|| file.clone())?;
         mutated.insert(file.as_str(), Mutated { source, sites, ranges: Vec::new() });
     }
     // Types are not known when the sites are chosen, so the compiler has to say which ones make no sense.

@@ -26,13 +26,13 @@ use self::sites::Mutant;
 use self::trials::Baseline;
 
 const WORK: &str = "target/mutants";
-const HARMLESS: &str = "crates/mutants/harmless.txt";
+const HARMLESS: &str = "testing/mutants/harmless.txt";
 
 /// Breaks the given files in one small way at a time, and lists the breaks that no test notices.
 #[derive(Parser)]
 #[command(name = "scripts/mutants")]
 struct Args {
-    /// From the repository's root, such as crates/protocol/src/home/locks.rs
+    /// From the repository's root, such as crates/core/server/src/home/locks.rs
     #[arg(required = true)]
     files: Vec<String>,
     /// Try only the mutants whose name contains this, or any of these

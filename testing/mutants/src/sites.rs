@@ -10,7 +10,7 @@ use syn::spanned::Spanned;
 use syn::visit::{self, Visit};
 use syn::{BinOp, Block, Expr, ReturnType, Stmt, UnOp};
 
-const SWITCH: &str = "holdfast_protocol::switch";
+const SWITCH: &str = "holdfast_wire::switch";
 /// The methods whose closure is a condition.
 const PREDICATES: [&str; 10] = [
     "all",

@@ -1,4 +1,4 @@
-//! What the mutated code calls. This file is copied into the protocol's crate, and is no module of this one.
+//! What the mutated code calls. This file is copied into `holdfast-wire`, and is no module of this one.
 //!
 //! `MUTANT` is the number of the one mutant that is on. With `MUTANTS_MET`, the name of a file, none is on, and each
 //! that would have made a difference writes its number there.

@@ -4,12 +4,6 @@
 //! assertions. Only the simulator's tests turn the feature on. The second condition is there because Cargo shares
 //! features across a workspace: without it, `cargo test --release` would leave a server that could hold them.
 
-use std::cell::RefCell;
-
-use crate::ids::TryKey;
-use crate::ops::{Op, Ops, OpsBuilder};
-use crate::time::Time;
-
 macro_rules! bugs {
     ($($bug:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,28 +68,6 @@ bugs! {
     AbortLeavesIdOpen,
 }
 
-type Commits = Vec<(TryKey, Time)>;
-thread_local!(static COMMITS: RefCell<Option<Commits>> = const { RefCell::new(None) });
-
-/// A sole participant tells nobody its decision, so the simulator's oracle has to hear of it from within.
-pub(crate) fn note_commit(key: TryKey, time: Time) {
-    if cfg!(debug_assertions) {
-        COMMITS.with_borrow_mut(|commits| commits.iter_mut().for_each(|commits| commits.push((key, time))));
-    }
-}
-
-/// The commits that this thread's replicas have enacted since the last call. None are kept before the first.
-pub fn take_commits() -> Commits {
-    COMMITS.replace(Some(Vec::new())).unwrap_or_default()
-}
-
-/// For [`Bug::ReadLocksLostOnFailover`].
-pub(crate) fn without_reads(ops: &Ops) -> Ops {
-    let mut kept = OpsBuilder::default();
-    ops.iter().filter(|op| !matches!(op, Op::Read(_))).for_each(|op| kept.push(op));
-    kept.finish()
-}
-
 #[cfg(not(all(feature = "planted-bugs", debug_assertions)))]
 #[inline(always)]
 pub const fn planted(_: Bug) -> bool {
@@ -116,6 +88,7 @@ mod switch {
         PLANTED.set(Some(bug));
     }
 
+    #[inline]
     pub fn planted(bug: Bug) -> bool {
         PLANTED.get() == Some(bug)
     }

@@ -2,18 +2,29 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::node::Config;
-use holdfast_protocol::{Layout, NodeId};
+use holdfast_server::node::Config;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::{Layout, NodeId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::seed::Regime;
 use crate::{MILLI, Micros, spread};
 
 /// Leases shrink with the ceilings' steps, but must outlast most commits.
 const LEAST_LEASE_STAMPS: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Regime {
+    /// No faults: nothing may fail but by a conflict.
+    Calm,
+    /// One fault at a time, with the time bounds of P3 and P6.
+    OneAtATime,
+    /// Any faults at once, but only one spoiled disk until it has caught up.
+    Storm,
+    /// A storm in which any number of disks are emptied. The cluster may block for good, but never be wrong.
+    Reckless,
+}
 
 #[derive(Clone, Debug)]
 pub struct Setup {

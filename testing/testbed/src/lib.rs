@@ -11,14 +11,15 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-pub use build::{binary, build};
 use holdfast_admin::local::{self, LocalNodes, Signal};
 pub use holdfast_admin::{GroupState, NodeState, Status};
 use holdfast_admin::{SurveyError, Surveyor};
-use holdfast_protocol::{HomeId, Layout, NodeId};
 use holdfast_transport::ClusterFile;
-pub use skip::skip;
+use holdfast_wire::{HomeId, Layout, NodeId};
 use tempfile::TempDir;
+
+pub use build::{binary, build};
+pub use skip::skip;
 
 /// Generous, since it only bounds a test that is failing.
 const PATIENCE: Duration = Duration::from_secs(60);

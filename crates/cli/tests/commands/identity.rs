@@ -7,9 +7,9 @@ use std::path::PathBuf;
 
 use holdfast::SPACE_BASE;
 use holdfast_admin::local::{LocalNodes, free_addresses};
-use holdfast_protocol::NodeId;
-use holdfast_protocol::layout::NodeInfo;
 use holdfast_testbed::{Cluster, GroupState, NodeState, Status};
+use holdfast_wire::NodeId;
+use holdfast_wire::layout::NodeInfo;
 
 use crate::*;
 

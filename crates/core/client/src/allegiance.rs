@@ -7,14 +7,14 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::identity::{History, Kinship};
-use crate::planted::{Bug, planted};
-use crate::view::View;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::identity::{History, Kinship};
+use holdfast_wire::view::View;
 
 #[derive(Debug, Default)]
 pub(super) struct Allegiance {
     history: OnceLock<History>,
-    /// [`Forcing::losses`](crate::forcing::Forcing::losses) when the program's first epoch began.
+    /// [`Forcing::losses`](holdfast_wire::view::forcing::Forcing::losses) when the program's first epoch began.
     losses: OnceLock<u64>,
     is_over: AtomicBool,
 }
@@ -53,8 +53,9 @@ impl Allegiance {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::layout::{Layout, NodeInfo};
+
     use super::*;
-    use crate::layout::{Layout, NodeInfo};
 
     fn view_of(names: &[u64]) -> View {
         let node = NodeInfo { address: "m:7000".into(), domain: "m".into() };

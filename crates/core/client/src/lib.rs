@@ -9,13 +9,22 @@
 
 mod allegiance;
 mod attempt;
+mod buffers;
 mod cache;
 mod coordinator;
 mod port;
 mod shared;
 
-pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Scratch, Try};
+pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
 pub use cache::Cache;
 pub use coordinator::{Config, Coordinator, Direct};
-pub use port::{Claimant, Completion, Failure, Note, Port, Request, joined, outcome};
+pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome};
 pub use shared::Shared;
+
+/// For tests that play a leader.
+#[cfg(test)]
+fn forged_promise(time: holdfast_wire::Time) -> holdfast_wire::ceiling::Promised {
+    let mut ceiling = holdfast_wire::ceiling::Ceiling::default();
+    ceiling.raise(time);
+    ceiling.cap(time)
+}

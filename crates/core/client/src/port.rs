@@ -3,14 +3,24 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, TryId};
+use holdfast_wire::message::{HomeReply, HomeRequest, Period, Read, Refusal, RequestId};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::prefetch::warm;
+use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
+use holdfast_wire::time::{Now, Time};
 use smallvec::SmallVec;
 
-use super::Scratch;
-use crate::ids::{Age, Epoch, GroupId, HomeId, TryId};
-use crate::message::{HomeReply, HomeRequest, Outcome, Period, Read, Refusal, RequestId};
-use crate::prefetch::warm;
-use crate::space::{Lines, PAGE_BYTES, PageNo};
-use crate::time::{Now, Time};
+use crate::buffers::read_set::ReadSet;
+use crate::buffers::write_buffer::WriteBuffer;
+
+/// Empty buffers, for a [`Port`] to keep between sections.
+#[derive(Default)]
+pub struct Scratch {
+    pub(super) reads: ReadSet,
+    pub(super) writes: WriteBuffer,
+    pub(super) questions: Vec<Question>,
+}
 
 /// A try's way to its coordinator.
 pub trait Port {

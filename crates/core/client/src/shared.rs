@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
-use super::Cache;
-use super::port::TryNo;
-use crate::activity::Tally;
-use crate::ids::{Epoch, HomeId, SlotId, TryId};
-use crate::space::{PageNo, slot_of};
-use crate::time::Time;
-use crate::view::{Moved, View};
+use holdfast_wire::activity::Tally;
+use holdfast_wire::ids::{Epoch, HomeId, SlotId, TryId};
+use holdfast_wire::space::{PageNo, slot_of};
+use holdfast_wire::time::Time;
+use holdfast_wire::view::{Moved, View};
+
+use crate::Cache;
+use crate::port::TryNo;
 
 /// The memory that a coordinator has in common with its tries.
 #[derive(Debug)]
@@ -119,7 +120,7 @@ impl Shared {
         self.shut_out.store(shut_out, Relaxed);
     }
 
-    /// If so, ask about the epoch's tries through this coordinator. It tells them from a [copy](crate::copies)'s, and lets the
+    /// If so, ask about the epoch's tries through this coordinator. It tells them from a [copy](holdfast_wire::copies)'s, and lets the
     /// witness forget one that was in doubt.
     pub fn has_had_epoch(&self, epoch: Epoch) -> bool {
         self.epochs().contains(&epoch)
@@ -171,7 +172,7 @@ impl Shared {
         }
     }
 
-    /// How far a read without a stamp raises its home's clock: past every [fence](crate::lease) whose aftermath has reached
+    /// How far a read without a stamp raises its home's clock: past every [fence](holdfast_wire::lease) whose aftermath has reached
     /// this process, through whichever coordinator or try.
     pub(super) fn latest_seen(&self) -> Time {
         self.latest().max(Time::of_stamp(self.cache.stamps_seen.load(Acquire)))

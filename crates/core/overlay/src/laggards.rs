@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::NodeId;
-use crate::time::Now;
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::time::Now;
 
 /// No less than this is worth going round.
 const LEAST_LAG_US: u32 = 500;

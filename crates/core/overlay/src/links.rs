@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_wire::ids::{NodeId, Peer};
+use holdfast_wire::layout::Timing;
+use holdfast_wire::message::{Body, Label, Message, Offer, Parcel};
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
-use super::receipts::{ECHO_DELAY, Receipts};
-use crate::ids::{NodeId, Peer};
-use crate::layout::Timing;
-use crate::message::{Body, Label, Message, Offer, Parcel};
-use crate::time::Now;
+use crate::receipts::{ECHO_DELAY, Receipts};
 
 /// A parcel is closed once it holds this much. All leave with the round, so nothing piles up here.
 const PARCEL_BYTES: usize = 128 << 10;

@@ -8,8 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-
-use crate::time::Now;
+use holdfast_wire::time::Now;
 
 /// A link with longer gaps between its parcels asks for no echo, which would need a packet of its own. It waits for a heartbeat's.
 const BUSY_GAP: Duration = Duration::from_millis(5);

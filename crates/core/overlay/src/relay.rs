@@ -11,12 +11,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::context::Context;
-use crate::ids::{Epoch, GroupId, NodeId, Peer};
-use crate::message::{Address, Gathered, Grant, Mandate, Message, Pulse, RootReply, RootRequest};
+use holdfast_wire::ids::{Epoch, NodeId, Peer};
+use holdfast_wire::layout::Timing;
+use holdfast_wire::message::{Address, Gathered, Grant, Mandate, Pulse, RootReply, RootRequest};
+use holdfast_wire::time::{Now, Time};
+use holdfast_wire::view::{RecentChanges, View, ViewUpdate};
+
 use crate::stamps::Tally;
-use crate::time::{Now, Time};
-use crate::view::{RecentChanges, ViewUpdate};
 
 const GATHER_FOR: Duration = Duration::from_millis(25);
 /// Unanswered asks that are remembered, in case the root is only slow.
@@ -63,8 +64,8 @@ pub struct Relay {
 
 impl Relay {
     /// Whether the root has answered lately.
-    pub fn is_answered(&self, cx: &Context) -> bool {
-        self.answered_at.is_some_and(|at| cx.now < at + cx.config.layout.timing.link_silence())
+    pub fn is_answered(&self, timing: &Timing, now: Now) -> bool {
+        self.answered_at.is_some_and(|at| now < at + timing.link_silence())
     }
 
     pub fn gather(&mut self, address: Address, request: RootRequest) {
@@ -89,18 +90,17 @@ impl Relay {
         }
     }
 
-    /// Asks for one stamp for all who wait.
-    pub fn ask(&mut self, cx: &mut Context) {
+    /// One ask for all who wait, to be sent to each of the root's replicas. Its number is drawn from `random`.
+    pub fn ask(&mut self, random: impl FnOnce() -> u64) -> Option<RootRequest> {
         if self.askers.is_empty() {
-            return;
+            return None;
         }
         if self.asks.len() >= MAX_OPEN_ASKS {
             self.asks.pop_front();
         }
-        let (number, askers) = (cx.random(), std::mem::take(&mut self.askers));
+        let (number, askers) = (random(), std::mem::take(&mut self.askers));
         self.asks.push_back(Ask { number, askers, tally: Tally::default(), granted: None });
-        let request = RootRequest::AskStamp { ask: number, epoch: None, above: self.above };
-        cx.send_to_hosts(GroupId::Root, &Message::ToRoot(request));
+        Some(RootRequest::AskStamp { ask: number, epoch: None, above: self.above })
     }
 
     pub fn handle_stamp(
@@ -109,24 +109,23 @@ impl Relay {
         number: u64,
         mandate: Mandate,
         grant: Option<Grant>,
-        cx: &Context,
+        view: &View,
     ) {
         let Some(ask) = self.asks.iter_mut().find(|ask| ask.number == number && ask.granted.is_none()) else {
             return;
         };
         let Some((leader, grant)) = ask.tally.count(from, mandate, grant) else { return };
-        self.is_hurried |= grant.view_version > cx.view.version;
+        self.is_hurried |= grant.view_version > view.version;
         ask.granted = Some((leader, mandate, grant));
-        self.hand_out_stamps(cx);
+        self.hand_out_stamps(view);
     }
 
-    fn hand_out_stamps(&mut self, cx: &Context) {
-        let is_ready =
-            |ask: &Ask| ask.granted.as_ref().is_some_and(|it| it.2.view_version <= cx.view.version);
+    fn hand_out_stamps(&mut self, view: &View) {
+        let is_ready = |ask: &Ask| ask.granted.as_ref().is_some_and(|it| it.2.view_version <= view.version);
         let Some(last) = self.asks.iter().rposition(is_ready) else { return };
         let Some((leader, mandate, grant)) = self.asks[last].granted.take() else { return };
         for Asker { address, ask, epoch } in self.asks.drain(..=last).flat_map(|ask| ask.askers) {
-            let fenced = epoch.is_some_and(|epoch| cx.view.is_fenced(epoch));
+            let fenced = epoch.is_some_and(|epoch| view.is_fenced(epoch));
             // The other voters have been counted here.
             let grant = Grant { voters: vec![(leader, Some(mandate.admitted_at))], fenced, ..grant.clone() };
             self.replies.push((leader, address, RootReply::Stamp { ask, mandate, grant: Some(grant) }));
@@ -142,23 +141,23 @@ impl Relay {
         }
     }
 
-    pub fn take_gathered(&mut self, cx: &Context) -> Option<Gathered> {
-        self.gathers_until().filter(|&until| until <= cx.now)?;
-        (self.sent_at, self.is_hurried) = (Some(cx.now), false);
-        Some(Gathered { view_version: cx.view.version, ..std::mem::take(&mut self.gathered) })
+    pub fn take_gathered(&mut self, view: &View, now: Now) -> Option<Gathered> {
+        self.gathers_until().filter(|&until| until <= now)?;
+        (self.sent_at, self.is_hurried) = (Some(now), false);
+        Some(Gathered { view_version: view.version, ..std::mem::take(&mut self.gathered) })
     }
 
     /// Every node notes the changes to its view, since it may be the relay next. Call before they are applied.
-    pub fn note_update(&mut self, update: &ViewUpdate, cx: &Context) {
-        self.recent.note_update(&cx.view, update);
+    pub fn note_update(&mut self, update: &ViewUpdate, view: &View) {
+        self.recent.note_update(view, update);
     }
 
     /// The root's answer to what was gathered, after the node has taken it in.
-    pub fn handle_pulse(&mut self, leader: NodeId, pulse: &Pulse, cx: &Context) {
-        (self.answered_at, self.latest) = (Some(cx.now), pulse.latest.time());
-        self.hand_out_stamps(cx);
+    pub fn handle_pulse(&mut self, leader: NodeId, pulse: &Pulse, view: &View, now: Now) {
+        (self.answered_at, self.latest) = (Some(now), pulse.latest.time());
+        self.hand_out_stamps(view);
         for (peer, (address, version)) in std::mem::take(&mut self.listeners) {
-            let (latest, view) = (pulse.latest, self.recent.update_after(&cx.view, version));
+            let (latest, view) = (pulse.latest, self.recent.update_after(view, version));
             let reply = match peer {
                 Peer::Compute(_) => RootReply::Beaten { latest, view },
                 Peer::Node(_) => {

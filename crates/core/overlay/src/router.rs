@@ -14,17 +14,16 @@
 
 use std::time::Duration;
 
+use holdfast_wire::ids::{NodeId, Peer};
+use holdfast_wire::layout::{Grid, Layout, Place};
+use holdfast_wire::message::{Address, Body, HomeRequest, Label, Message, Offer, Parcel, read_letters};
+use holdfast_wire::time::Now;
+use holdfast_wire::view::View;
+use holdfast_wire::view::orders::Duty;
 use rustc_hash::FxHashMap;
 
-use super::grid::{Grid, Place};
-use super::laggards::Laggards;
-use super::links::Links;
-use crate::ids::{NodeId, Peer};
-use crate::layout::Layout;
-use crate::message::{Address, Body, HomeRequest, Label, Message, Offer, Parcel, read_letters};
-use crate::orders::Duty;
-use crate::time::Now;
-use crate::view::View;
+use crate::laggards::Laggards;
+use crate::links::Links;
 
 /// Longer than any request waits for its answer.
 const KEEP_ADDRESSES_FOR: Duration = Duration::from_secs(60);
@@ -363,8 +362,9 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::layout::NodeInfo;
+
     use super::*;
-    use crate::layout::NodeInfo;
 
     /// Node 5's next node towards `to` in a grid of three by three. Its neighbours are 2, 8, 3 and 4, and its corners
     /// towards node 1 are 2 and 4.

@@ -4,16 +4,10 @@
 //! its term. If a majority report the leader's term, no later leader had been elected when the ask was sent,
 //! so the stamp exceeds every stamp issued before then, and with that every commit that had returned.
 
-use std::time::Duration;
-
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::{NodeId, Position, Term};
+use holdfast_wire::message::{Grant, Mandate};
 use smallvec::SmallVec;
-
-use crate::context::Context;
-use crate::disk::Position;
-use crate::ids::{GroupId, NodeId, Term};
-use crate::message::{Grant, Mandate, Message, RootRequest};
-use crate::planted::{Bug, planted};
-use crate::time::{Now, Time};
 
 /// The answers to one ask so far. Make a new one, with a new ask number, to ask again.
 #[derive(Debug, Default)]
@@ -45,48 +39,6 @@ impl Tally {
         let agreeing = grant.voters.iter().filter(agrees).count();
         (agreeing > grant.voters.len() / 2 || planted(Bug::StampWithoutMajority))
             .then(|| (*leader, grant.clone()))
-    }
-}
-
-/// A node's request for one stamp, repeated until it is granted.
-#[derive(Debug)]
-pub(crate) struct StampAsk {
-    ask: u64,
-    above: Time,
-    tally: Tally,
-    send_at: Now,
-    granted: Option<Grant>,
-}
-
-impl StampAsk {
-    const RETRY: Duration = Duration::from_millis(20);
-
-    pub fn new(above: Time, cx: &mut Context) -> StampAsk {
-        StampAsk { ask: cx.random(), above, tally: Tally::default(), send_at: cx.now, granted: None }
-    }
-
-    pub fn handle_answer(&mut self, from: NodeId, ask: u64, mandate: Mandate, grant: Option<Grant>) {
-        if ask == self.ask && self.granted.is_none() {
-            self.granted = self.tally.count(from, mandate, grant).map(|(_, grant)| grant);
-        }
-    }
-
-    /// The stamp, once it is granted and the node's view is as new as the root's was then.
-    pub fn poll(&mut self, cx: &mut Context) -> Option<Time> {
-        match &self.granted {
-            Some(grant) if cx.view.version >= grant.view_version => {
-                cx.renew_lease(grant.lease, grant.view_version);
-                return Some(grant.stamp.time());
-            }
-            None if cx.now >= self.send_at => {
-                self.send_at = cx.now + Self::RETRY;
-                let request = RootRequest::AskStamp { ask: self.ask, epoch: None, above: self.above };
-                cx.send_to_hosts(GroupId::Root, &Message::ToRoot(request));
-            }
-            _ => {}
-        }
-        cx.awaiting_view = true;
-        None
     }
 }
 

@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
-use super::grid::{Grid, Place};
-use super::links::Links;
-use crate::ids::{NodeId, Peer};
-use crate::layout::Layout;
-use crate::message::{Address, Body, Label, Message, Offer, Parcel};
-use crate::orders::Duty;
-use crate::time::Now;
-use crate::view::View;
+use holdfast_wire::ids::{NodeId, Peer};
+use holdfast_wire::layout::{Grid, Layout, Place};
+use holdfast_wire::message::{Address, Body, Label, Message, Offer, Parcel};
+use holdfast_wire::time::Now;
+use holdfast_wire::view::View;
+use holdfast_wire::view::orders::Duty;
+
+use crate::links::Links;
 
 /// Each node is tried for at least this long, so that a cluster which is down is not dialled without pause.
 const SHORTEST_TRY: Duration = Duration::from_millis(20);
@@ -192,8 +192,9 @@ impl Uplink {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::layout::NodeInfo;
+
     use super::*;
-    use crate::layout::NodeInfo;
 
     /// The nodes that are used over five seconds, if each of three answers heartbeats with this offer, or is dead.
     fn used(offers: [Option<Offer>; 3]) -> Vec<NodeId> {

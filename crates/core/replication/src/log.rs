@@ -2,11 +2,8 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{Entry as RaftEntry, HardState, Snapshot};
-use raft::{GetEntriesContext, RaftState, StorageError};
-
-use super::codec;
-use crate::disk::{Entry, Members, Position};
+use holdfast_wire::disk::Entry;
+use holdfast_wire::ids::Position;
 
 /// What an entry costs beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
@@ -17,25 +14,27 @@ pub struct Log {
     base: Position,
     entries: VecDeque<Entry>,
     bytes: usize,
-    /// What Raft starts from.
-    pub initial: (HardState, Members),
 }
 
 impl Log {
+    #[inline]
     pub fn reset(&mut self, base: Position) {
         self.base = base;
         self.entries.clear();
         self.bytes = 0;
     }
 
+    #[inline]
     pub fn base(&self) -> Position {
         self.base
     }
 
+    #[inline]
     pub fn last(&self) -> Position {
         self.entries.back().map_or(self.base, |entry| entry.at)
     }
 
+    #[inline]
     pub fn position(&self, index: u64) -> Option<Position> {
         if index == self.base.index {
             return Some(self.base);
@@ -44,6 +43,7 @@ impl Log {
     }
 
     /// The entries kept that follow `index`.
+    #[inline]
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         let skipped = index.saturating_sub(self.base.index) as usize;
         self.entries.range(skipped.min(self.entries.len())..)
@@ -74,51 +74,4 @@ impl Log {
 
 fn size_of_entry(entry: &Entry) -> usize {
     entry.data.len() + ENTRY_OVERHEAD_BYTES
-}
-
-impl raft::Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.initial.0.clone(), codec::conf_state(&self.initial.1)))
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
-    ) -> raft::Result<Vec<RaftEntry>> {
-        if low <= self.base.index {
-            return Err(StorageError::Compacted.into());
-        }
-        let mut room = max_size.into().unwrap_or(u64::MAX);
-        let mut taken = Vec::new();
-        for entry in self.after(low - 1).take((high - low) as usize) {
-            if !taken.is_empty() && entry.data.len() as u64 > room {
-                break;
-            }
-            room = room.saturating_sub(entry.data.len() as u64);
-            taken.push(codec::raft_entry(entry.clone()));
-        }
-        Ok(taken)
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        let missing =
-            if index < self.base.index { StorageError::Compacted } else { StorageError::Unavailable };
-        Ok(self.position(index).ok_or(missing)?.term)
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last().index)
-    }
-
-    /// Copies are streamed outside Raft; see [`super::copy`].
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
-    }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::time::Now;
+use holdfast_wire::time::Now;
 
 /// The gaps are averaged over about this long.
 const MEAN_OVER: Duration = Duration::from_secs(2);

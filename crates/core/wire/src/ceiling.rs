@@ -9,21 +9,23 @@
 
 use std::fmt;
 
+use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
 
-use crate::planted::{Bug, planted};
 use crate::time::{Span, Time};
 
 /// No leader of the group has promised anything about a later time. Part of the group's replicated state.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
-pub(crate) struct Ceiling(Time);
+pub struct Ceiling(Time);
 
 impl Ceiling {
     /// Only for applying a committed entry.
+    #[inline]
     pub fn raise(&mut self, to: Time) {
         self.0 = self.0.max(to);
     }
 
+    #[inline]
     pub fn time(&self) -> Time {
         self.0
     }
@@ -56,13 +58,14 @@ impl Promised {
 
     /// For tests that play a leader.
     #[cfg(test)]
+    #[inline]
     pub fn forged(time: Time) -> Promised {
         Promised(time)
     }
 
     /// `self`, unless a bug is planted that lets `time` out uncapped.
     #[inline]
-    pub(crate) fn or_planted(self, bug: Bug, time: Time) -> Promised {
+    pub fn or_planted(self, bug: Bug, time: Time) -> Promised {
         if planted(bug) { Promised(time) } else { self }
     }
 }

@@ -9,12 +9,12 @@
 //! - Until then they count their tries alike. So each try's key has a [tag](try_tag), and no home takes one copy's try for
 //!   the other's. A witness accepts one try for each id, and tells whoever is in doubt the tag of the one that committed.
 
+use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ids::TryId;
-use crate::message::Outcome;
-use crate::planted::{Bug, planted};
+use crate::outcome::Outcome;
 use crate::time::{Now, Time};
 
 const PROCESS_BITS: u32 = 20;
@@ -59,13 +59,13 @@ impl Voice {
 
 /// Differs between two copies' tries unless their ids, reads and writes are the same, neither copy has made a connection
 /// yet, and their clocks agree to the nanosecond. They are then one try, as if it had been sent before the snapshot.
-pub(crate) fn try_tag(id: TryId, ops: &[u8], voice: &Voice, now: Now) -> u32 {
+pub fn try_tag(id: TryId, ops: &[u8], voice: &Voice, now: Now) -> u32 {
     let words = [id.witness.into(), id.serial, voice.name, now.as_nanos() as u64].map(u64::to_le_bytes);
     xxh3_64_with_seed(ops, xxh3_64(words.as_flattened())) as u32
 }
 
 /// What a witness's answer about an id means for the try with the tag `own`, whose coordinator has not acknowledged it.
-pub(crate) fn own_outcome(answer: Outcome, committed_tag: Option<u32>, own: u32) -> Outcome {
+pub fn own_outcome(answer: Outcome, committed_tag: Option<u32>, own: u32) -> Outcome {
     match (answer, committed_tag) {
         _ if planted(Bug::CopiesShareOutcomes) => answer,
         (Outcome::Committed, Some(tag)) if tag != own => Outcome::Aborted,

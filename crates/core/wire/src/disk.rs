@@ -6,27 +6,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::home::ChunkContent;
 use crate::identity::{Admission, History};
-use crate::ids::{GroupId, NodeId, Term};
+use crate::ids::{GroupId, NodeId, Position, Term};
 use crate::space::PageNo;
 
 /// Names a checkpoint file. Never reused.
 pub type FileId = u64;
-
-/// A place in a group's log. The order is Raft's: a greater position is more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
-    pub term: Term,
-    pub index: u64,
-}
-
-impl Position {
-    /// The place of the entry that follows in the same term.
-    pub fn next(self) -> Position {
-        Position { index: self.index.wrapping_add(1), ..self }
-    }
-}
 
 /// A group's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,10 +29,12 @@ pub struct Members {
 }
 
 impl Members {
+    #[inline]
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
     }
 
+    #[inline]
     pub fn admission_of(&self, node: NodeId) -> Option<&Admission> {
         self.admitted.iter().find(|admission| admission.node == node)
     }
@@ -132,6 +119,7 @@ pub enum Record {
 }
 
 impl Record {
+    #[inline]
     pub fn group(&self) -> GroupId {
         match *self {
             Record::Base { group, .. }

@@ -5,11 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::disk::Position;
-use crate::ids::{NodeId, Term};
-use crate::layout::NodeInfo;
-use crate::restores::RestoreMark;
-use crate::time::Time;
+use crate::ids::{NodeId, Position, Term};
 
 /// One run of a node's process. It is drawn at random at the start, so that no disk can repeat it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +29,7 @@ pub struct Incarnation {
 
 impl Incarnation {
     /// A node that has no replica of a group answers with its process alone.
+    #[inline]
     pub fn is_a_replica(self) -> bool {
         self.serial > 0
     }
@@ -62,20 +59,24 @@ pub enum Kinship {
 }
 
 impl History {
+    #[inline]
     pub fn is_founded(&self) -> bool {
         !self.0.is_empty()
     }
 
     /// The name that all its branches share, or 0.
+    #[inline]
     pub fn origin(&self) -> u64 {
         self.0.first().copied().unwrap_or(0)
     }
 
     /// How many times the root was forced on. It is the [`generation`] of the root's terms.
+    #[inline]
     pub fn generation(&self) -> u64 {
         self.0.len().saturating_sub(1) as u64
     }
 
+    #[inline]
     pub fn branch(&self, name: u64) -> History {
         History(self.0.iter().copied().chain([name]).collect())
     }
@@ -101,40 +102,20 @@ const GENERATION_SHIFT: u32 = 32;
 
 /// Forcing a group on gives up the end of its log. The terms from then on share new high bits, so that replicas from
 /// before and after can tell each other apart.
+#[inline]
 pub fn generation(term: Term) -> u64 {
     term >> GENERATION_SHIFT
 }
 
+#[inline]
 pub fn first_term_of(generation: u64) -> Term {
     generation << GENERATION_SHIFT
 }
 
 /// A survivor enters its generation at the first term, and elects itself for the next.
-pub(crate) fn is_won_by_force(term: Term) -> bool {
+#[inline]
+pub fn is_won_by_force(term: Term) -> bool {
     generation(term) > 0 && term == first_term_of(generation(term)) + 1
-}
-
-/// What a node must remember of the cluster even if it holds no replica. The driver keeps it on the disk.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Note {
-    pub history: History,
-    /// The nodes that were added after `init`.
-    pub added: Vec<NodeInfo>,
-    /// The root's last change of members that this node has heard of, and the members then.
-    pub root_changed_at: Position,
-    pub root_members: Vec<NodeId>,
-    pub restore_mark: RestoreMark,
-    pub leavers: Leavers,
-    /// A time that the stamps have passed, for a root that is forced on from an old copy.
-    pub milestone: Time,
-}
-
-/// The nodes that are removed or on their way out. Only a root with a single voter asks, so it is kept up only under one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leavers {
-    /// [`View::ordered_at`](crate::View::ordered_at).
-    pub as_of: u64,
-    pub nodes: Vec<NodeId>,
 }
 
 #[cfg(test)]

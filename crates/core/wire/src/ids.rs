@@ -68,3 +68,18 @@ pub struct Age {
     pub born: Time,
     pub tie_break: u64,
 }
+
+/// A place in a group's log. The order is Raft's: a greater position is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub index: u64,
+}
+
+impl Position {
+    /// The place of the entry that follows in the same term.
+    #[inline]
+    pub fn next(self) -> Position {
+        Position { index: self.index.wrapping_add(1), ..self }
+    }
+}

@@ -9,10 +9,10 @@
 //! therefore ordered before every section that begins after the fence. Whoever looks at a home after the fence raises its
 //! clock past the lease by looking, and from then on the late prepare is refused. No local clock has a part in this.
 
+use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
 
 use crate::ceiling::Promised;
-use crate::planted::{Bug, planted};
 use crate::time::Time;
 
 /// The root's word that no epoch ends before `until`, except those that had ended in its view when it said so.
@@ -30,7 +30,7 @@ impl Lease {
     /// A large try may be on its way for longer than its `own` lease lasts, so the node's extends it. But not while the
     /// root is finding out who is dead, as after its own failover: a dead program's tries must be settled within a fixed time.
     #[inline]
-    pub(crate) fn extend(&self, own: Time) -> Time {
+    pub fn extend(&self, own: Time) -> Time {
         let is_covered = own > self.since || planted(Bug::LeaseOutlivesRootLeader);
         if is_covered { own.max(self.until.time()) } else { own }
     }

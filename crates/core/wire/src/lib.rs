@@ -1,45 +1,36 @@
-//! Holdfast's protocol, as state machines with no sockets, files, threads or clock.
+//! The words that Holdfast's processes have in common: all that goes over a wire or onto a disk.
 //!
-//! Inputs are `handle_*` calls, outputs are `drain_*` calls, and the time and the seed are arguments, so
-//! the same code runs in the server, in the library and under the simulator. `docs/protocol.md` tells
-//! the story; the modules follow it:
+//! The types come with the rules that every reader must apply alike, and with no role's state. Each line uses only those above:
 //!
-//! - the vocabulary: [`ids`], [`identity`], [`time`], [`space`], [`layout`], [`view`], [`ops`], [`message`], [`disk`]
-//! - [`stamps`]: how anyone gets a stamp from the root
+//! - [`time`], [`ids`], [`space`], [`serials`], [`outcome`], [`activity`], [`links`], [`prefetch`]: the basics
 //! - [`ceiling`] and [`lease`]: why a deposed leader and a fenced program can do no harm
-//! - [`compute`]: a compute node, which runs sections inside a program
-//! - `home` and `root`: what the two kinds of group keep, and what their leaders do
-//! - `replica`: Raft, restarts and copies, the same for both
-//! - [`cells`]: how messages travel, and are gathered for the root, in a large cluster
-//! - [`node`]: a node, which hosts the replicas
+//! - [`ops`]: what a try did at one home
+//! - [`identity`] and [`copies`]: telling processes and histories apart
+//! - [`layout`] and [`note`]: the cluster as it was created, and what each node remembers of it
+//! - [`view`]: the root's state, of which everybody has a copy
+//! - [`disk`]: the log's records, and what a node asks of its disk
+//! - [`status`]: what a node says of itself
+//! - [`message`]: every message, and the encoding
+//! - [`chunk`]: the pieces of checkpoints and copies
 
 pub mod activity;
 pub mod ceiling;
-pub mod cells;
-pub mod compute;
-mod context;
+pub mod chunk;
 pub mod copies;
 pub mod disk;
-pub mod forcing;
-mod home;
 pub mod identity;
 pub mod ids;
 pub mod layout;
 pub mod lease;
+pub mod links;
 pub mod message;
-pub mod node;
+pub mod note;
 pub mod ops;
-pub mod orders;
-pub mod placement;
-pub mod planted;
+pub mod outcome;
 pub mod prefetch;
-mod replica;
-pub mod restores;
-mod rhythm;
-mod root;
+mod salvage;
 pub mod serials;
 pub mod space;
-pub mod stamps;
 pub mod status;
 pub mod time;
 pub mod view;

@@ -12,6 +12,7 @@ pub struct Serials {
 }
 
 impl Serials {
+    #[inline]
     pub fn below(bound: u64) -> Serials {
         Serials { below: bound, except: Vec::new() }
     }
@@ -22,21 +23,25 @@ impl Serials {
     }
 
     /// No serial from this one on is in the set.
+    #[inline]
     pub fn bound(&self) -> u64 {
         self.below
     }
 
     /// The serials below the bound that are not in the set, ascending.
+    #[inline]
     pub fn gaps(&self) -> &[u64] {
         &self.except
     }
 
     /// Raises the bound past `serial`, and leaves the set as it is.
+    #[inline]
     pub fn extend_to(&mut self, serial: u64) {
         self.except.extend(self.below..=serial);
         self.below = self.below.max(serial + 1);
     }
 
+    #[inline]
     pub fn insert(&mut self, serial: u64) {
         self.extend_to(serial);
         if let Ok(place) = self.except.binary_search(&serial) {
@@ -44,6 +49,7 @@ impl Serials {
         }
     }
 
+    #[inline]
     pub fn insert_all(&mut self, other: &Serials) {
         let (shorter, longer) = if self.below < other.below { (&*self, other) } else { (other, &*self) };
         let except = longer.except.iter().copied().filter(|&serial| !shorter.contains(serial)).collect();
@@ -51,12 +57,12 @@ impl Serials {
     }
 
     /// For one that came over the network.
+    #[inline]
     pub fn is_valid(&self) -> bool {
         self.except.is_sorted_by(|a, b| a < b) && self.except.last().is_none_or(|&last| last < self.below)
     }
 }
 
-#[cfg(test)]
 impl FromIterator<u64> for Serials {
     fn from_iter<I: IntoIterator<Item = u64>>(serials: I) -> Serials {
         let mut set = Serials::default();

@@ -23,6 +23,7 @@ pub type PageNo = u64;
 /// A set of one page's 64 lines: bit `i` is line `i`.
 pub type LineMask = u64;
 
+#[inline]
 pub fn slot_of(page: PageNo, slot_count: usize) -> SlotId {
     (page / PAGES_PER_RUN % slot_count as u64) as SlotId
 }
@@ -36,6 +37,7 @@ pub struct Extent {
 }
 
 impl Extent {
+    #[inline]
     pub fn whole(page: PageNo) -> Extent {
         Extent { page, start: 0, len: PAGE_BYTES as u16 }
     }
@@ -52,20 +54,24 @@ impl Extent {
     }
 
     /// Whether this is a non-empty part of a page that exists. Check whatever a peer sent.
+    #[inline]
     pub fn is_valid(self) -> bool {
         self.len > 0 && self.bytes().end <= PAGE_BYTES && self.page < OFFSET_LIMIT / PAGE_BYTES as u64
     }
 
+    #[inline]
     pub fn offset(self) -> u64 {
         self.page * PAGE_BYTES as u64 + u64::from(self.start)
     }
 
     /// Its place within the page.
+    #[inline]
     pub fn bytes(self) -> std::ops::Range<usize> {
         usize::from(self.start)..usize::from(self.start) + usize::from(self.len)
     }
 
     /// The lines that it touches.
+    #[inline]
     pub fn lines(self) -> LineMask {
         let (first, last) = (self.bytes().start / LINE_BYTES, (self.bytes().end - 1) / LINE_BYTES);
         (u64::MAX << first) & (u64::MAX >> (63 - last))
@@ -80,6 +86,7 @@ pub struct Lines {
 }
 
 impl Lines {
+    #[inline]
     pub fn len_bytes(self) -> usize {
         self.mask.count_ones() as usize * LINE_BYTES
     }
@@ -95,6 +102,7 @@ impl Lines {
     }
 
     /// Where the first of them starts.
+    #[inline]
     pub fn offset(self) -> u64 {
         self.page.wrapping_mul(PAGE_BYTES as u64)
             + u64::from(self.mask.trailing_zeros() % 64) * LINE_BYTES as u64
@@ -108,6 +116,7 @@ impl From<Extent> for Lines {
 }
 
 /// The line numbers in `mask`, lowest first.
+#[inline]
 pub fn each_line(mut mask: LineMask) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let line = (mask != 0).then(|| mask.trailing_zeros() as usize);

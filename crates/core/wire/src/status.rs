@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Activity;
-use crate::disk::{Members, Position, Scrub};
+use crate::disk::{Members, Scrub};
 use crate::identity::{History, ProcessId};
-use crate::ids::{Epoch, GroupId, NodeId, Term};
-use crate::restores::RestoreMark;
+use crate::ids::{Epoch, GroupId, NodeId, Position, Term};
+use crate::note::RestoreMark;
 use crate::time::Time;
 use crate::view::View;
 
@@ -16,7 +16,7 @@ pub struct NodeStatus {
     pub process: ProcessId,
     pub history: History,
     pub restore_mark: RestoreMark,
-    /// From its [note](crate::identity::Note::milestone).
+    /// From its [note](crate::note::Note::milestone).
     pub milestone: Time,
     pub replicas: Vec<ReplicaStatus>,
     pub disk_low: bool,

@@ -14,11 +14,13 @@ pub struct Reading {
 }
 
 impl Reading {
+    #[inline]
     pub fn of(now: Now) -> Reading {
         Reading { millis: now.as_millis() as u64 }
     }
 
     /// For ever, if the clock has not got to `earlier` yet.
+    #[inline]
     pub fn since(self, earlier: Reading) -> Now {
         self.millis.checked_sub(earlier.millis).map_or(Now::MAX, Now::from_millis)
     }
@@ -52,17 +54,20 @@ impl Time {
     pub const MAX: Time = Time(u64::MAX);
 
     /// The time of the root's `count`-th stamp.
+    #[inline]
     pub const fn of_stamp(count: u64) -> Time {
         Time(count << TIE_BREAK_BITS)
     }
 
     /// How many stamps the root had issued when this time was made.
+    #[inline]
     pub const fn stamp_count(self) -> u64 {
         self.0 >> TIE_BREAK_BITS
     }
 
     /// The next time under the same stamp; none if the tie-break is used up, since running into a stamp
     /// that is not yet issued would break real-time order.
+    #[inline]
     pub fn next(self) -> Option<Time> {
         let next = Time(self.0.checked_add(1)?);
         (next.stamp_count() == self.stamp_count()).then_some(next)
@@ -70,10 +75,12 @@ impl Time {
 
     /// Whether it is so far past a `recent` time that no root can have issued it. Clocks never go back, so one
     /// that followed such a time would have none left.
+    #[inline]
     pub const fn is_wild_beside(self, recent: Time) -> bool {
         self.stamp_count().saturating_sub(recent.stamp_count()) > MAX_LEAP
     }
 
+    #[inline]
     pub const fn previous(self) -> Time {
         Time(self.0.saturating_sub(1))
     }
@@ -94,6 +101,7 @@ pub struct Span<End = Time> {
 
 impl Span {
     /// Whether some time lies in both.
+    #[inline]
     pub fn meets(self, other: Span) -> bool {
         self.from <= other.until && other.from <= self.until
     }

@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use holdfast_protocol::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES};
+use holdfast_wire::space::{Lines, MAX_SPACE_BYTES, PAGE_BYTES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{BackupError, Summary};

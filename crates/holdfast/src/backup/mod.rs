@@ -12,8 +12,8 @@ use std::sync::mpsc::sync_channel;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::compute::{Changes, Copied, Copier};
-use holdfast_protocol::space::PAGE_BYTES;
+use holdfast_client::{Changes, Copied, Copier};
+use holdfast_wire::space::PAGE_BYTES;
 
 use self::file::Writer;
 pub use self::restore::{Backup, Restore, Turn};

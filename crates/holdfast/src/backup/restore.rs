@@ -1,7 +1,7 @@
 //! Checking a backup, and writing it into an empty cluster.
 //!
 //! Everything that can be refused is, before the first write. The writing starts from a zeroed space, so a restore that
-//! was cut short is simply run again. [`holdfast_protocol::restores`] says why no other can write meanwhile.
+//! was cut short is simply run again. [`holdfast_wire::view::restores`] says why no other can write meanwhile.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -13,14 +13,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::channel;
 use std::thread;
 
-use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::{Epoch, Layout};
+use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::{Epoch, Layout};
 
 use super::file::{self, Pages};
 use super::{BackupError, Progress, Summary, copy};
 use crate::heap::{Contents, RESTORE_PAGE, Transcript};
-use crate::lane::lock;
+use crate::lock::lock;
 use crate::{Error, Options, Section, Space, block_on};
 
 const PAGE: u64 = PAGE_BYTES as u64;

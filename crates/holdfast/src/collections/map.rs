@@ -167,5 +167,5 @@ fn bucket_of(table: &Handle, depth: u64, key: &[u8]) -> Addr {
 /// Whole lines, so that neighbouring buckets never conflict.
 fn bucket_bytes(map: &Handle) -> usize {
     let bytes = HEADER_BYTES + MIN_BUCKET_ENTRIES * map.entry_bytes();
-    bytes.next_multiple_of(holdfast_protocol::space::LINE_BYTES).max(MIN_BUCKET_BYTES)
+    bytes.next_multiple_of(holdfast_wire::space::LINE_BYTES).max(MIN_BUCKET_BYTES)
 }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use holdfast_protocol::space::RUN_BYTES;
+use holdfast_wire::space::RUN_BYTES;
 use rand::Rng;
 
 use super::block::Block;
@@ -30,7 +30,7 @@ const BULK_BLOCKS: u64 = 2;
 
 /// What the tries of one process share: hints, and nothing that the heap depends on.
 pub(crate) struct Heap {
-    pub(super) books: Books,
+    pub(crate) books: Books,
     lanes: Vec<Lane>,
     turn: AtomicU64,
     /// How many districts, beyond that of the lowest gap, large blocks choose among.
@@ -98,7 +98,7 @@ impl Drop for Allocator {
 }
 
 /// The room that a block of `len` bytes takes, if that can be told.
-pub(super) fn rounded(len: u64) -> Option<u64> {
+pub(crate) fn rounded(len: u64) -> Option<u64> {
     len.max(1).checked_next_multiple_of(if len > PAGE - GRANULE { PAGE } else { GRANULE })
 }
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use holdfast_protocol::space::RUN_BYTES;
+use holdfast_wire::space::RUN_BYTES;
 use smallvec::SmallVec;
 
 use super::books::{self, Books, COVERED, COVERED_FIRST, FAN_OUT, Node, PAGE};

@@ -11,13 +11,13 @@
 //! index in all the lanes make a *band*, which is one stretch of addresses. Above the runs, only whole bands
 //! are marked.
 
-use holdfast_protocol::Layout;
-use holdfast_protocol::space::{LINE_BYTES, MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::view::SLOTS_PER_HOME;
+use holdfast_wire::Layout;
+use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::view::SLOTS_PER_HOME;
 
 use super::memory::{Bytes, word};
 
-pub(super) const PAGE: u64 = PAGE_BYTES as u64;
+pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
 pub(super) const GRANULE: u64 = 16;
 pub(super) const ENTRY_BYTES: u64 = 2;
 pub(super) const CELL: u64 = LINE_BYTES as u64 / ENTRY_BYTES * GRANULE;

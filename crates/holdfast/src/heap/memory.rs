@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use super::books::PAGE;
-use crate::{AsyncSection, Result};
+use crate::Result;
 
 /// Some bytes, by protocol offset.
 pub(crate) type Bytes = Range<u64>;
@@ -25,49 +24,6 @@ pub(crate) trait Memory {
     fn zero(&mut self, pages: Bytes) -> Result<()>;
 }
 
-impl Memory for AsyncSection {
-    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
-        if ranges.len() > 1 {
-            Memory::prefetch(self, ranges).await?;
-        }
-        let mut bytes = Vec::new();
-        for range in ranges {
-            let from = bytes.len();
-            bytes.resize(from + len_of(range) as usize, 0);
-            self.read_at(range.start, &mut bytes[from..]).await?;
-        }
-        Ok(bytes)
-    }
-
-    async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {
-        self.attempt.peek(&with_lengths(ranges)).await
-    }
-
-    async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()> {
-        self.prefetch_at(&with_lengths(ranges)).await
-    }
-
-    async fn reach(&mut self, ranges: &[Bytes]) -> Result<bool> {
-        self.attempt.reach(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
-    }
-
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.write_at(offset, bytes)
-    }
-
-    fn add(&mut self, offset: u64, delta: i64) -> Result<()> {
-        self.add_at(offset, delta)
-    }
-
-    fn zero(&mut self, pages: Bytes) -> Result<()> {
-        self.zero_pages(pages.start / PAGE, len_of(&pages) / PAGE)
-    }
-}
-
-fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
-    ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect()
-}
-
 /// Whether an answer must be true, or need only be likely.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sight {
@@ -85,7 +41,7 @@ impl Sight {
     }
 }
 
-pub(super) fn len_of(range: &Bytes) -> u64 {
+pub(crate) fn len_of(range: &Bytes) -> u64 {
     range.end - range.start
 }
 

@@ -10,23 +10,21 @@
 //! - [`survey`]: searching and walking the whole space
 //! - [`roots`]: names for the ways into the data
 //! - [`transcript`]: reading and writing the books for a backup
-//! - [`api`]: all of that as methods of sections
+//!
+//! `space/heap.rs` offers all of that as methods of sections.
 
-mod allocator;
-mod api;
+pub(crate) mod allocator;
 mod block;
-mod books;
+pub(crate) mod books;
 mod lane;
-mod memory;
+pub(crate) mod memory;
 mod patch;
-mod roots;
-mod survey;
+pub(crate) mod roots;
+pub(crate) mod survey;
 #[cfg(test)]
 mod tests;
 mod transcript;
 
-pub use api::{Allocation, Foresight};
-pub(crate) use api::{SpaceState, TryState};
 pub(crate) use books::RESTORE_PAGE;
 pub(crate) use roots::RootValue;
 pub(crate) use transcript::{Contents, Transcript};

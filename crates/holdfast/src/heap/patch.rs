@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use holdfast_protocol::space::RUN_BYTES;
+use holdfast_wire::space::RUN_BYTES;
 
 use super::books::{CELL, GRANULE, PAGE, each_entry};
 use super::memory::Bytes;

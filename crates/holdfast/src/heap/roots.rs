@@ -3,14 +3,14 @@
 //! A name's hash picks a slot and a path. The name takes the first vacant place on its path and keeps it for
 //! good, so a lookup may stop at a vacant place. The eight places below a place make up one page.
 
-use holdfast_protocol::space::{LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
+use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::books::{Books, PAGE, ROOT_SHELF};
 use super::memory::{Bytes, Memory, word};
 use crate::Result;
 
-pub(super) const MAX_NAME_BYTES: usize = 255;
+pub(crate) const MAX_NAME_BYTES: usize = 255;
 /// A place starts with the name's length, 0 if it is vacant, and the name. Its value has a line of its own, so
 /// setting a root does not disturb lookups that pass by.
 const NAME_BYTES: u64 = 4 * LINE_BYTES as u64;
@@ -73,14 +73,14 @@ async fn find(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Result<Op
     Ok(None)
 }
 
-pub(super) async fn get(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Result<RootValue> {
+pub(crate) async fn get(books: &Books, memory: &mut impl Memory, name: &[u8]) -> Result<RootValue> {
     let Some((place, true)) = find(books, memory, name).await? else { return Ok(RootValue::default()) };
     let value = place + NAME_BYTES..place + NAME_BYTES + VALUE_BYTES;
     Ok(RootValue::parse(&memory.read(&[value]).await?))
 }
 
 /// Returns false if every place on the name's path is taken, which needs many millions of names.
-pub(super) async fn set(
+pub(crate) async fn set(
     books: &Books,
     memory: &mut impl Memory,
     name: &[u8],
@@ -95,7 +95,7 @@ pub(super) async fn set(
 }
 
 /// Every root that is not null, by name.
-pub(super) async fn list(books: &Books, memory: &mut impl Memory) -> Result<Vec<(Vec<u8>, RootValue)>> {
+pub(crate) async fn list(books: &Books, memory: &mut impl Memory) -> Result<Vec<(Vec<u8>, RootValue)>> {
     /// Pages read at once.
     const BATCH: usize = 1024;
     let mut roots = Vec::new();

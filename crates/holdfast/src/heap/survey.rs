@@ -3,7 +3,7 @@
 //! The space is seen as a row of [`Piece`]s. One that is partly in use is opened, which shows its children, only
 //! when its count leaves the question open. So the cost follows how broken up the heap is, not its size.
 
-use holdfast_protocol::space::RUN_BYTES;
+use holdfast_wire::space::RUN_BYTES;
 
 use super::books::{
     self, Books, CELL, COVERED_FIRST, ENTRY_BYTES, FAMILY_BYTES, FAN_OUT, Family, GRANULE, Node, each_entry,
@@ -135,7 +135,7 @@ pub(super) async fn find_gap(
 }
 
 /// Every live block, in address order.
-pub(super) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes>> {
+pub(crate) async fn blocks(books: Books, memory: &mut impl Memory) -> Result<Vec<Bytes>> {
     let mut survey = Survey::new(books, Sight::Exact);
     let mut used: Vec<Bytes> = Vec::new();
     while let Some(piece) = survey.ahead.pop() {
@@ -173,13 +173,13 @@ pub(super) async fn block_from(books: Books, memory: &mut impl Memory, start: u6
 }
 
 /// Where the first entries of a block at `start` would be.
-pub(super) fn header_of(books: Books, start: u64) -> Option<Bytes> {
+pub(crate) fn header_of(books: Books, start: u64) -> Option<Bytes> {
     let may_start = start < books.bytes && start.is_multiple_of(GRANULE);
     may_start.then(|| books.entries(&(start..(start + 1).next_multiple_of(CELL))))
 }
 
 /// The block that holds the byte at `offset`, found by stepping back to its start.
-pub(super) async fn block_at(books: Books, memory: &mut impl Memory, offset: u64) -> Result<Option<Bytes>> {
+pub(crate) async fn block_at(books: Books, memory: &mut impl Memory, offset: u64) -> Result<Option<Bytes>> {
     let mut at = offset;
     while at < books.bytes {
         let run = at / RUN_BYTES * RUN_BYTES;

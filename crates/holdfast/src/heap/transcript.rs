@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::Layout;
-use holdfast_protocol::space::{Extent, MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
+use holdfast_wire::Layout;
+use holdfast_wire::space::{Extent, MAX_SPACE_BYTES, PAGE_BYTES, PageNo};
 
 use super::block::Block;
 use super::books::Books;

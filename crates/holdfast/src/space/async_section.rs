@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::compute::{Failure, Footprint, Mode, Try};
+use holdfast_client::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
 use crate::lane::{FORKED, LanePort};
@@ -15,7 +15,7 @@ use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
 pub struct AsyncSection {
     // Dropped before the space, whose lane it has a last word with.
     pub(crate) attempt: Try<LanePort>,
-    pub(crate) heap: crate::heap::TryState,
+    pub(super) heap: super::heap::TryState,
     /// What the try failed with, if that came from above the protocol.
     error: Option<Error>,
     tries: u32,

@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, OnceLock};
 
-use super::allocator::{Allocator, Heap};
-use super::books::Books;
-use super::memory::{Bytes, len_of};
-use super::roots::{self, MAX_NAME_BYTES, RootValue};
-use super::survey;
+use crate::heap::allocator::{Allocator, Heap};
+use crate::heap::books::{Books, PAGE};
+use crate::heap::memory::{Bytes, Memory, len_of};
+use crate::heap::roots::{self, MAX_NAME_BYTES, RootValue};
+use crate::heap::survey;
 use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, block_on};
 
 #[derive(Default)]
@@ -107,7 +107,7 @@ impl AsyncSection {
                 Foresight::Free(addr) => ranges.extend(survey::header_of(self.books(), offset_of(addr))),
             }
         }
-        super::memory::Memory::prefetch(self, &ranges).await
+        Memory::prefetch(self, &ranges).await
     }
 
     /// Every live block, in address order. This reads all the books, so use a read-only section.
@@ -221,4 +221,47 @@ impl Section {
     pub fn roots(&mut self) -> Result<Vec<(Vec<u8>, Addr)>> {
         block_on(self.as_async().roots())
     }
+}
+
+impl Memory for AsyncSection {
+    async fn read(&mut self, ranges: &[Bytes]) -> Result<Vec<u8>> {
+        if ranges.len() > 1 {
+            Memory::prefetch(self, ranges).await?;
+        }
+        let mut bytes = Vec::new();
+        for range in ranges {
+            let from = bytes.len();
+            bytes.resize(from + len_of(range) as usize, 0);
+            self.read_at(range.start, &mut bytes[from..]).await?;
+        }
+        Ok(bytes)
+    }
+
+    async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {
+        self.attempt.peek(&with_lengths(ranges)).await
+    }
+
+    async fn prefetch(&mut self, ranges: &[Bytes]) -> Result<()> {
+        self.prefetch_at(&with_lengths(ranges)).await
+    }
+
+    async fn reach(&mut self, ranges: &[Bytes]) -> Result<bool> {
+        self.attempt.reach(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
+    }
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_at(offset, bytes)
+    }
+
+    fn add(&mut self, offset: u64, delta: i64) -> Result<()> {
+        self.add_at(offset, delta)
+    }
+
+    fn zero(&mut self, pages: Bytes) -> Result<()> {
+        self.zero_pages(pages.start / PAGE, len_of(&pages) / PAGE)
+    }
+}
+
+fn with_lengths(ranges: &[Bytes]) -> Vec<(u64, usize)> {
+    ranges.iter().map(|range| (range.start, len_of(range) as usize)).collect()
 }

@@ -1,7 +1,12 @@
-//! A process's membership of a cluster.
+//! A process's membership of a cluster, and the sections that it runs.
 //!
 //! It starts with one lane. A section takes the first lane that is not crowded, so that a few lanes with full packets
 //! do the work, and another is started when all are.
+
+mod async_section;
+mod heap;
+mod section;
+mod siblings;
 
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,16 +14,18 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::compute::{self, Cache, Config, Failure, Mode};
-use holdfast_protocol::message::Outcome;
-use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::{Epoch, GroupId, Layout, NodeId};
+use holdfast_client::{self as client, Cache, Config, Failure, Mode};
 use holdfast_transport::{ClusterFile, ClusterId, Counters, Refusal, local_node};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::{Epoch, GroupId, Layout, NodeId};
 
-use crate::lane::{FORKED, Lane, LanePort, lock};
-use crate::{
-    Addr, AsyncSection, Error, Options, PAGE_BYTES, Result, SPACE_BASE, Section, SectionId, block_on,
-};
+pub use self::async_section::AsyncSection;
+pub use self::heap::{Allocation, Foresight};
+pub use self::section::Section;
+use crate::lane::{FORKED, Lane, LanePort};
+use crate::lock::lock;
+use crate::{Addr, Error, Options, PAGE_BYTES, Result, SPACE_BASE, SectionId, block_on};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,7 +46,7 @@ pub struct Space(pub(crate) Arc<Attachment>);
 /// What a space's clones and sections share.
 pub(crate) struct Attachment {
     pub(crate) layout: Layout,
-    pub(crate) heap: crate::heap::SpaceState,
+    heap: heap::SpaceState,
     pub(crate) cluster: ClusterFile,
     options: Options,
     cache: Arc<Cache>,
@@ -129,7 +136,7 @@ impl Space {
         }
         let owner = self.0.lanes().find(|lane| lane.shared.has_had_epoch(id.epoch));
         let mut port = owner.map_or_else(|| self.0.port(), LanePort::new);
-        match compute::outcome(&mut port, id).await.map_err(|failure| self.describe(failure))? {
+        match client::outcome(&mut port, id).await.map_err(|failure| self.describe(failure))? {
             Outcome::Committed => Ok(true),
             Outcome::Aborted => Ok(false),
             Outcome::Forgotten => Err(Error::Forgotten),
@@ -161,7 +168,7 @@ impl Space {
             port = self.0.port();
         }
         if port.shared().epoch().is_none() {
-            block_on(compute::joined(&mut port)).map_err(|failure| self.describe(failure))?;
+            block_on(client::joined(&mut port)).map_err(|failure| self.describe(failure))?;
         }
         Ok(Section::new(AsyncSection::new(self.clone(), port, mode)))
     }
@@ -270,7 +277,7 @@ impl Attachment {
         let began = Instant::now();
         let mut port = LanePort::new(&self.first_lane);
         port.own_timeout = Some(REFUSAL_CHECK_EVERY);
-        while block_on(compute::joined(&mut port)).is_err() {
+        while block_on(client::joined(&mut port)).is_err() {
             let is_late = began.elapsed() >= ATTACH_TIMEOUT;
             if self.is_shut_out() && self.options.purpose != Purpose::Program {
                 return Err(Error::Fenced);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::siblings::Siblings;
+use super::siblings::Siblings;
 use crate::{Addr, AsyncSection, Error, Footprint, Result, SectionId, Space, block_on};
 
 /// A failure-atomic section. Dropping it drops whatever was not committed. A thread may hold several.

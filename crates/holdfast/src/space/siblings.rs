@@ -9,8 +9,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use holdfast_protocol::Time;
-use holdfast_protocol::compute::{Claimant, Port};
+use holdfast_client::{Claimant, Port};
+use holdfast_wire::Time;
 
 use crate::lane::{Lane, LanePort};
 use crate::{AsyncSection, Process};

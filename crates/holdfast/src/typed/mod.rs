@@ -6,11 +6,11 @@
 mod plain;
 mod ptr;
 
-use holdfast_protocol::space::LINE_BYTES;
-pub use plain::{Plain, fingerprint, is_gapless};
-pub use ptr::Ptr;
+use holdfast_wire::space::LINE_BYTES;
 
 use crate::{Addr, AsyncSection, Error, Result, Section, block_on};
+pub use plain::{Plain, fingerprint, is_gapless};
+pub use ptr::Ptr;
 
 impl Section {
     /// A copy of the value.

@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use bytes::Bytes;
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{DiskOp, Entry, Members, Position, Record, Remains, Replay};
 use holdfast_storage::{Config, Identity, RealDisk, Storage};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{DiskOp, Entry, Members, Record, Remains, Replay};
+use holdfast_wire::ids::Position;
 
 const GROUPS: u32 = 4;
 const CHUNK_BYTES: u64 = 1 << 20;

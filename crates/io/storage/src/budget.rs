@@ -7,7 +7,7 @@
 //! [Neighbours](crate::neighbours) all make the same sums from each other's notes. They have one reserve between them,
 //! use it in turn, and divide what is left for logs in proportion to their wishes.
 
-use holdfast_protocol::GroupId;
+use holdfast_wire::GroupId;
 
 use crate::catalogue::Base;
 use crate::ledger::Ledger;

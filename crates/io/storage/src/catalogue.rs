@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{FileId, Outline, Record, Remains};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{FileId, Outline, Record, Remains};
 use serde::{Deserialize, Serialize};
 
 use crate::names::SegmentNumber;

@@ -9,8 +9,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{ChunkContent, DiskEvent, DiskOp, FileId};
-use holdfast_protocol::space::PageNo;
+use holdfast_wire::chunk::ChunkContent;
+use holdfast_wire::disk::{DiskEvent, DiskOp, FileId};
+use holdfast_wire::space::PageNo;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -5,9 +5,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{Members, Position, Record, Remains, Replay};
-use holdfast_protocol::space::PageNo;
-use holdfast_protocol::{GroupId, Term};
+use holdfast_wire::disk::{Members, Record, Remains, Replay};
+use holdfast_wire::ids::Position;
+use holdfast_wire::space::PageNo;
+use holdfast_wire::{GroupId, Term};
 use serde::Serialize;
 
 use crate::disk::Disk;

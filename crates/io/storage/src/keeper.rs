@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::disk::{DiskEvent, FileId};
-use holdfast_protocol::{GroupId, Now};
+use holdfast_wire::disk::{DiskEvent, FileId};
+use holdfast_wire::{GroupId, Now};
 
 use crate::budget::{Budget, Config};
 use crate::buffer::Buffer;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use holdfast_protocol::disk::FileId;
+use holdfast_wire::disk::FileId;
 use parking_lot::Mutex;
 use serde::Serialize;
 

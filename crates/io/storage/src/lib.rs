@@ -16,6 +16,7 @@ mod budget;
 mod buffer;
 mod catalogue;
 mod checkpoint;
+mod claim;
 pub mod disk;
 mod error;
 mod frame;

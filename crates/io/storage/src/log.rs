@@ -9,8 +9,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_protocol::disk::{DiskEvent, Record};
-use holdfast_protocol::planted::{Bug, planted};
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::disk::{DiskEvent, Record};
 use serde::Serialize;
 
 use crate::buffer::Buffer;

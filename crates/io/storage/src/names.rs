@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::{fmt, io};
 
-use holdfast_protocol::disk::FileId;
+use holdfast_wire::disk::FileId;
 use parking_lot::Mutex;
 
 use crate::disk::{Disk, File};

@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{DiskEvent, Entry, Record};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{DiskEvent, Entry, Record};
 
 use crate::catalogue::{Base, Spot};
 use crate::frame::{Kind, Reader};
@@ -31,7 +31,7 @@ impl Recall {
         Recall { directory, ledger, bookmarks: VecDeque::new() }
     }
 
-    /// Does a [`DiskOp::Read`](holdfast_protocol::disk::DiskOp::Read). What cannot be read is left out, whatever the reason.
+    /// Does a [`DiskOp::Read`](holdfast_wire::disk::DiskOp::Read). What cannot be read is left out, whatever the reason.
     pub fn read(&mut self, group: GroupId, from: u64, most_bytes: usize) -> DiskEvent {
         let base = self.ledger.lock().catalogue.get(group).cloned();
         let held =

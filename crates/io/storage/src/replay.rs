@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{FileId, Record, Replay};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{FileId, Record, Replay};
 
 use crate::catalogue::{Catalogue, Doubt, Spot};
 use crate::checkpoint::{self, Salvage};

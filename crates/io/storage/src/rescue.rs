@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{Entry, Position, Record};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{Entry, Record};
+use holdfast_wire::ids::Position;
 use parking_lot::Mutex;
 
 use crate::catalogue::{Catalogue, Spot};

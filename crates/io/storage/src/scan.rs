@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use holdfast_protocol::disk::Record;
+use holdfast_wire::disk::Record;
 
 use crate::catalogue::{Catalogue, Place, Spot};
 use crate::error::{Error, Result};

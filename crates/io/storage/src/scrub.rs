@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_protocol::disk::{DiskEvent, FileId, Scrub};
-use holdfast_protocol::{GroupId, Now};
+use holdfast_wire::disk::{DiskEvent, FileId, Scrub};
+use holdfast_wire::{GroupId, Now};
 
 use crate::buffer::Buffer;
 use crate::frame::{Kind, Reader};

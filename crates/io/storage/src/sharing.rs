@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::Now;
+use holdfast_wire::Now;
 
 use crate::neighbours::{Neighbours, Note};
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use holdfast_protocol::Now;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Replay};
+use holdfast_wire::Now;
+use holdfast_wire::disk::{DiskEvent, DiskOp, Replay};
 use parking_lot::Mutex;
 
 use crate::budget::Config;

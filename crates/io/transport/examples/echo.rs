@@ -5,10 +5,10 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::message::RootRequest;
-use holdfast_protocol::{Layout, Message, Peer};
 use holdfast_transport::{ClusterFile, Endpoint, Event};
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::{Layout, Message, Peer};
 
 const RUN_TIME: Duration = Duration::from_secs(1);
 /// Messages in a round, and bytes in each.

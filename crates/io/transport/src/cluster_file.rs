@@ -8,9 +8,9 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::{fmt, process};
 
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::space::{MAX_SPACE_BYTES, PAGE_BYTES};
-use holdfast_protocol::{Layout, NodeId, message};
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::space::{MAX_SPACE_BYTES, PAGE_BYTES};
+use holdfast_wire::{Layout, NodeId, message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

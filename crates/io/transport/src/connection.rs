@@ -7,8 +7,8 @@
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::identity::{History, ProcessId};
-use holdfast_protocol::{NodeId, Peer};
+use holdfast_wire::identity::{History, ProcessId};
+use holdfast_wire::{NodeId, Peer};
 use mio::net::TcpStream;
 use serde::Serialize;
 
@@ -121,7 +121,7 @@ pub struct Connection {
     /// Likewise, if it is a node.
     pub process: Option<ProcessId>,
     /// Of a compute node's spare: what its link had [heard](Connection::heard) once it was connected. Until that
-    /// changes, this process may be a [copy](holdfast_protocol::copies) whose link has gone on with another.
+    /// changes, this process may be a [copy](holdfast_wire::copies) whose link has gone on with another.
     pub link_heard: Option<Heard>,
     pub offsets: Offsets,
     pub splitter: Splitter,

@@ -1,6 +1,6 @@
 //! Frames cut the decrypted stream into messages: a length of four bytes, little-endian, then the encoding.
 
-use holdfast_protocol::message::{self, MAX_MESSAGE_BYTES};
+use holdfast_wire::message::{self, MAX_MESSAGE_BYTES};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -1,12 +1,11 @@
 //! The first frames of a connection: the listener's [`Hello`], the dialler's, and the listener's [`Verdict`].
 
-use holdfast_protocol::identity::{History, ProcessId};
-use holdfast_protocol::message::{self, WIRE_VERSION};
-use holdfast_protocol::{NodeId, Peer};
+use holdfast_wire::identity::{History, ProcessId};
+use holdfast_wire::message::{self, WIRE_VERSION};
+use holdfast_wire::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterId;
-use crate::frames;
+use crate::{ClusterId, frames};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

@@ -14,6 +14,7 @@
 
 mod cluster_file;
 mod connection;
+mod counters;
 mod endpoint;
 mod excerpts;
 pub mod frames;
@@ -28,13 +29,16 @@ mod socket;
 mod tests;
 mod threads;
 mod tls;
+mod waker;
 
 pub use cluster_file::{
     ClusterFile, ClusterFileError, ClusterId, InvalidLayout, check_layout, split_address,
 };
-pub use endpoint::{Counters, Endpoint, EndpointError, Event, Waker, unique_number};
+pub use counters::Counters;
+pub use endpoint::{Endpoint, EndpointError, Event, unique_number};
 pub use excerpts::Excerpt;
 pub use greeting::Refusal;
 pub use pacer::Pacer;
 pub use resolver::local_node;
 pub use threads::spawn_without_signals;
+pub use waker::Waker;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use holdfast_protocol::Message;
+use holdfast_wire::Message;
 
 use crate::frames;
 

@@ -8,7 +8,7 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::layout::Layout;
+use holdfast_wire::layout::Layout;
 
 use crate::{Counters, Endpoint};
 

@@ -5,8 +5,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::NodeId;
-use holdfast_protocol::layout::NodeInfo;
+use holdfast_wire::NodeId;
+use holdfast_wire::layout::NodeInfo;
 
 use crate::{Waker, spawn_without_signals};
 

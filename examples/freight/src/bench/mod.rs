@@ -5,7 +5,8 @@
 mod dispatch;
 mod route;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use anyhow::Result;
@@ -15,10 +16,7 @@ use holdfast_bench::team::{Directory, Member, Teaming};
 use serde_json::json;
 
 use crate::feed::feed;
-use crate::model::World;
-
-/// The root under which the parts of a run meet.
-pub const ROOT: &str = "freight/bench";
+use crate::model::{BENCH_ROOT, World};
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Workload {
@@ -46,11 +44,11 @@ pub struct Options {
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let world = World::open(space)?;
     let addr = update(space, |section| {
-        if section.root_get(ROOT)?.is_null() {
+        if section.root_get(BENCH_ROOT)?.is_null() {
             let addr = section.alloc(Directory::BYTES as usize, Addr::NULL)?;
-            section.root_set(ROOT, addr)?;
+            section.root_set(BENCH_ROOT, addr)?;
         }
-        section.root_get(ROOT)
+        section.root_get(BENCH_ROOT)
     })?;
     let directory = Directory { space, addr, preferred_places: 4 };
     let member =

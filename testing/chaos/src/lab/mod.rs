@@ -19,11 +19,11 @@ use std::time::{Duration, Instant};
 use std::{env, fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use holdfast_protocol::Layout;
 use holdfast_transport::ClusterFile;
+use holdfast_wire::Layout;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::run::Args;
+use crate::record::Load;
 use mover::Mover;
 use probe::Probe;
 use shim::Shim;
@@ -75,6 +75,35 @@ struct Machine {
 impl Machine {
     fn new(dir: &Path, host: Host) -> Result<Machine> {
         Ok(Machine { shim: Shim::create(&dir.join(DISKS), &host.to_string())?, child: None, process: None })
+    }
+}
+
+#[derive(clap::Args, Debug)]
+#[group(id = "lab")]
+pub struct Args {
+    /// Decides the load, the order of the faults and whom they strike
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..))]
+    pub nodes: u8,
+    #[arg(long, default_value_t = 12)]
+    pub homes: u32,
+    /// Send messages through this many cells, as large clusters do. Try --nodes 9 --cells 3
+    #[arg(long, default_value_t = 0)]
+    pub cells: u8,
+    /// Recording compute nodes
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(2..))]
+    pub computes: u8,
+    /// Rebuild a node's replicas after this long. At a few seconds, most faults also move replicas
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    repair_after_s: u64,
+    #[command(flatten)]
+    pub load: Load,
+}
+
+impl Args {
+    pub fn repair_after(&self) -> Duration {
+        Duration::from_secs(self.repair_after_s)
     }
 }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::Result;
 use holdfast::{PAGE_BYTES, SPACE_BASE, Space};
 use holdfast_admin::Surveyor;
-use holdfast_protocol::message::RootRequest;
-use holdfast_protocol::space::slot_of;
-use holdfast_protocol::{Message, NodeId, Peer, View};
 use holdfast_transport::{ClusterFile, Endpoint};
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::space::slot_of;
+use holdfast_wire::{Message, NodeId, Peer, View};
 use rand::Rng;
 
 use crate::record::{DEFAULT_NAME, Data, Load};

@@ -1,7 +1,7 @@
 //! Faults of the nodes that carry other processes' messages, in a cluster with cells.
 
 use anyhow::Result;
-use holdfast_protocol::cells::Grid;
+use holdfast_wire::layout::Grid;
 use rustix::process::Signal;
 
 use super::trial::{SILENCE, Trial, names};

@@ -18,8 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
-use crate::lab::{Host, tunnel};
-use crate::run::Args;
+use crate::lab::{Args, Host, tunnel};
 pub use mistakes::live_another_history;
 pub use trial::Trial;
 

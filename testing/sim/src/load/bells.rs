@@ -5,9 +5,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::message::Outcome;
-use holdfast_protocol::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use holdfast_client::{Failure, Mode};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use rand::Rng;
 use rand::rngs::SmallRng;
 

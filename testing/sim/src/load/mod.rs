@@ -9,14 +9,13 @@ mod sections;
 mod slabs;
 
 use holdfast_checker::Shape;
-use holdfast_protocol::Peer;
-use holdfast_protocol::compute::{self, Failure};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::Outcome;
+use holdfast_client::{self as client, Failure};
+use holdfast_wire::Peer;
+use holdfast_wire::ids::TryId;
+use holdfast_wire::outcome::Outcome;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-pub use self::scribbles::{Scribble, Stroke};
 use crate::world::{Job, Program};
 use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
@@ -133,13 +132,13 @@ impl Load {
 
 /// Waits for an epoch.
 pub async fn join(program: &Program) {
-    while compute::joined(&mut program.clone()).await.is_err() && !is_closing(program) {}
+    while client::joined(&mut program.clone()).await.is_err() && !is_closing(program) {}
 }
 
 /// Asks until there is an answer, or the load is closing.
 pub async fn outcome(program: &Program, id: TryId) -> Option<Outcome> {
     loop {
-        match compute::outcome(&mut program.clone(), id).await {
+        match client::outcome(&mut program.clone(), id).await {
             Ok(outcome) => return Some(outcome),
             Err(_) if is_closing(program) => return None,
             Err(_) => program.sleep(10 * MILLI).await,

@@ -2,46 +2,18 @@
 //!
 //! No thread can know what it should see, so each try leaves a [`Scribble`] for the [oracle](crate::world::Oracle).
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_wire::space::{Extent, PAGE_BYTES};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::{Load, is_closing, join};
-use crate::world::Program;
+use crate::world::{Program, Scribble, Stroke};
 use crate::{Micros, spread};
-
-/// Between the checker's workload and the slabs.
-const FIRST_PAGE: u64 = 1 << 15;
-const STRIDE_PAGES: u64 = 7;
-const PAGES: u64 = 9;
-
-pub enum Stroke {
-    Saw(Extent, Vec<u8>),
-    Wrote(Extent, Vec<u8>),
-    Added(Extent, i64),
-    Zeroed(std::ops::Range<PageNo>),
-}
-
-pub struct Scribble {
-    pub strokes: Vec<Stroke>,
-    /// Set if it changed something and called commit.
-    pub id: Option<TryId>,
-    pub began: Micros,
-    pub ended: Micros,
-    pub result: Result<(), Failure>,
-}
-
-impl Scribble {
-    pub fn pages() -> impl Iterator<Item = PageNo> {
-        (0..PAGES).map(|nth| FIRST_PAGE + nth * STRIDE_PAGES)
-    }
-}
 
 /// Mostly near a page's start, so that they meet.
 fn draw_extent(rng: &mut SmallRng) -> Extent {
-    let page = FIRST_PAGE + rng.random_range(0..PAGES) * STRIDE_PAGES;
+    let page = Scribble::page(rng.random_range(0..Scribble::PAGES));
     let start = spread(rng, 1, 512) as u16 - 1;
     let most = if rng.random_ratio(1, 8) { PAGE_BYTES as u16 - start } else { 100 };
     Extent { page, start, len: spread(rng, 1, most.into()) as u16 }

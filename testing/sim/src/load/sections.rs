@@ -1,9 +1,9 @@
 //! Carries out the checker's plans on real tries, and records what was sent and what came back.
 
 use holdfast_checker::{self as checker, Answer, Client, ClientId, Ending, Event, Op, OpenTry, Plan};
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::Outcome;
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_wire::ids::TryId;
+use holdfast_wire::outcome::Outcome;
 use rand::Rng;
 use rand::rngs::SmallRng;
 

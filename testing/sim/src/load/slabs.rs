@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::compute::{Changes, Copied, Copier, Failure, Mode, Try};
-use holdfast_protocol::message::Outcome;
-use holdfast_protocol::space::PAGE_BYTES;
+use holdfast_client::{Changes, Copied, Copier, Failure, Mode, Try};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::PAGE_BYTES;
 use rand::Rng;
 use rand::rngs::SmallRng;
 

@@ -7,10 +7,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use holdfast_protocol::Peer;
-use holdfast_protocol::compute::{self, Failure, Mode, Try};
-use holdfast_protocol::message::Outcome;
-use holdfast_protocol::space::RUN_BYTES;
+use holdfast_client::{self as client, Failure, Mode, Try};
+use holdfast_wire::Peer;
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::RUN_BYTES;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -144,7 +144,7 @@ async fn work(program: &Program, thread: u64, think: u64, told: &Told) {
         let id = attempt.id();
         let committed = match attempt.commit().await {
             Ok(()) => Some(true),
-            Err(Failure::Unknown) => match compute::outcome(&mut program.clone(), id).await {
+            Err(Failure::Unknown) => match client::outcome(&mut program.clone(), id).await {
                 Ok(Outcome::Committed) => Some(true),
                 Ok(Outcome::Aborted) => Some(false),
                 Ok(Outcome::Forgotten) | Err(_) => None,

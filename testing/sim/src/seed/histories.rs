@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::identity::{History, Kinship, Note};
-use holdfast_protocol::space::RUN_BYTES;
-use holdfast_protocol::status::Standing;
-use holdfast_protocol::{GroupId, HomeId, NodeId, Peer};
+use holdfast_client::{Failure, Mode};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::identity::{History, Kinship};
+use holdfast_wire::note::Note;
+use holdfast_wire::space::RUN_BYTES;
+use holdfast_wire::status::Standing;
+use holdfast_wire::{GroupId, HomeId, NodeId, Peer};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};

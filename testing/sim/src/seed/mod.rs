@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use holdfast_checker::{self as checker, Anomaly, Rules};
-use holdfast_protocol::Peer;
-use holdfast_protocol::status::Standing;
+use holdfast_wire::Peer;
+use holdfast_wire::status::Standing;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -25,23 +25,12 @@ use strum::IntoEnumIterator;
 pub use self::batch::{Summary, run_all};
 use self::nemesis::{Fault, Nemesis, draw_weather};
 use crate::load::Load;
+pub use crate::setup::Regime;
 use crate::world::{Death, Mover, Operator, Weather};
 use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
 
 /// With no fault left, the cluster must be whole within this, and then every thread must finish within this.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Regime {
-    /// No faults: nothing may fail but by a conflict.
-    Calm,
-    /// One fault at a time, with the time bounds of P3 and P6.
-    OneAtATime,
-    /// Any faults at once, but only one spoiled disk until it has caught up.
-    Storm,
-    /// A storm in which any number of disks are emptied. The cluster may block for good, but never be wrong.
-    Reckless,
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {

@@ -6,11 +6,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use holdfast_protocol::compute::{self, Failure, Mode, Try};
-use holdfast_protocol::orders::Step;
-use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::space::{OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::{Epoch, Peer, View};
+use holdfast_client::{self as client, Failure, Mode, Try};
+use holdfast_wire::space::{OFFSET_LIMIT, PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::view::orders::Step;
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::{Epoch, Peer, View};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -126,7 +126,7 @@ fn start_restore(world: &mut World, exchange: &Shared, is_spoilt: bool) {
 }
 
 async fn restore(program: &Program, exchange: &Shared, pace: Micros, is_spoilt: bool) -> Option<()> {
-    compute::joined(&mut program.clone()).await.ok()?;
+    client::joined(&mut program.clone()).await.ok()?;
     let restorer: Epoch = program.epoch()?;
     let view = await_view(program, exchange, None, |view| view.next_epoch > restorer).await;
     if view.restoring.is_none() {

@@ -2,7 +2,7 @@
 //! that are read often and written seldom, and readers that outlast a failover.
 
 use holdfast_checker::Shape;
-use holdfast_protocol::Layout;
+use holdfast_wire::Layout;
 use rand::Rng;
 use rand::rngs::SmallRng;
 

@@ -1,6 +1,6 @@
 //! A process's own clock, which starts anywhere, runs fast or slow, and may jump ahead.
 
-use holdfast_protocol::Now;
+use holdfast_wire::Now;
 
 use crate::Micros;
 

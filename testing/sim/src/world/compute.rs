@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use holdfast_protocol::compute::{Cache, Config, Coordinator};
-use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::{Message, Peer};
+use holdfast_client::{Cache, Config, Coordinator};
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::{Message, Peer};
 
 use super::clock::Clock;
 use super::program::{Errand, Program, TIMEOUT, Ticket};

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use holdfast_protocol::compute::Cache;
-use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::{Epoch, Peer};
+use holdfast_client::Cache;
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::{Epoch, Peer};
 
 use super::clock::Clock;
 use super::compute::Compute;

@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Record};
-use holdfast_protocol::{GroupId, NodeId, Now, Peer};
 use holdfast_storage::{Identity, Keeper, MemoryDisk, Storage};
+use holdfast_wire::disk::{DiskEvent, DiskOp, Record};
+use holdfast_wire::{GroupId, NodeId, Now, Peer};
 use rand::Rng;
 
 use super::trace::Brief;

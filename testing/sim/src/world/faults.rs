@@ -1,11 +1,12 @@
 //! What can be done to a process: starting, killing, pausing, cutting off, and setting its clock.
 
-use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::node::{LinkSample, Restore};
-use holdfast_protocol::orders::Step;
-use holdfast_protocol::status::Standing;
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_server::node::Restore;
 use holdfast_storage::Storage;
+use holdfast_wire::links::LinkSample;
+use holdfast_wire::status::Standing;
+use holdfast_wire::view::forcing::Survivor;
+use holdfast_wire::view::orders::Step;
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::Rng;
 
 use super::trace::Brief;

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::node::Node;
-use holdfast_protocol::status::{ReplicaStatus, Standing};
-use holdfast_protocol::{GroupId, NodeId, View};
+use holdfast_server::node::Node;
+use holdfast_wire::status::{ReplicaStatus, Standing};
+use holdfast_wire::{GroupId, NodeId, View};
 
 use super::World;
 use crate::{Micros, Seen};

@@ -3,10 +3,10 @@
 //! The transport also turns away a process that it knows to be replaced. That only spares the others some disturbance, so
 //! here the twin is let in.
 
-use holdfast_protocol::identity::{History, Kinship};
-use holdfast_protocol::node::{Ending, Node};
-use holdfast_protocol::{NodeId, Peer};
+use holdfast_server::node::{Ending, Node};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::identity::{History, Kinship};
+use holdfast_wire::{NodeId, Peer};
 
 use super::{Chore, Death, Event, Input, Machine, World};
 use crate::{Micros, Seen};

@@ -21,6 +21,7 @@ mod operator;
 mod oracle;
 mod parcels;
 mod program;
+mod scribble;
 mod script;
 mod trace;
 mod traffic;
@@ -31,16 +32,20 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::rc::Rc;
 
-use holdfast_protocol::disk::DiskEvent;
-use holdfast_protocol::identity::{History, Note};
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::node::{CONTRADICTION, Ending, Node};
-use holdfast_protocol::{Message, NodeId, Peer, message};
+use holdfast_server::node::{CONTRADICTION, Ending, Node};
+use holdfast_wire::disk::DiskEvent;
+use holdfast_wire::identity::History;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::note::Note;
+use holdfast_wire::{Message, NodeId, Peer, message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::clock::Clock;
+use self::compute::Compute;
 pub use self::compute::Job;
 pub use self::copies::Snapshot;
+use self::drive::Chore;
 pub use self::drive::Drive;
 pub use self::faults::Death;
 pub use self::mover::Mover;
@@ -48,10 +53,11 @@ pub use self::network::{Network, Weather};
 pub use self::operator::Operator;
 pub use self::oracle::Oracle;
 pub use self::program::{Books, Program};
+pub use self::scribble::{Scribble, Stroke};
 pub use self::script::Letter;
 pub use self::trace::{Brief, Trace, raft_kind};
 pub use self::traffic::Traffic;
-use self::{clock::Clock, compute::Compute, drive::Chore, wiretap::Wiretap};
+use self::wiretap::Wiretap;
 use crate::{Coverage, Micros, Setup};
 
 /// How long a process takes to get round to its inputs, at most. What arrives meanwhile shares the round.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::ids::SlotId;
-use holdfast_protocol::message::{HomeRequest, RootRequest};
-use holdfast_protocol::ops::Op;
-use holdfast_protocol::space::{Lines, slot_of};
-use holdfast_protocol::view::SLOTS_PER_HOME;
-use holdfast_protocol::{HomeId, Message, Peer};
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::message::{HomeRequest, RootRequest};
+use holdfast_wire::ops::Op;
+use holdfast_wire::space::{Lines, slot_of};
+use holdfast_wire::view::SLOTS_PER_HOME;
+use holdfast_wire::{HomeId, Message, Peer};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};

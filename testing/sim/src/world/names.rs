@@ -2,9 +2,9 @@
 //!
 //! Everywhere outside a node, a compute node goes by its number. That is what all its names have in common.
 
-use holdfast_protocol::copies::{connection_name, process_of};
-use holdfast_protocol::message::HomeReply;
-use holdfast_protocol::{Message, NodeId, Peer};
+use holdfast_wire::copies::{connection_name, process_of};
+use holdfast_wire::message::HomeReply;
+use holdfast_wire::{Message, NodeId, Peer};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! What becomes of a packet: when it arrives, how often, and whether at all.
 
-use holdfast_protocol::Peer;
+use holdfast_wire::Peer;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};

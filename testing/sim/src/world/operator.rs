@@ -2,12 +2,12 @@
 //!
 //! No cluster file is updated unless it must be, save that a new node's lists the nodes up to itself.
 
-use holdfast_protocol::identity::Note;
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::message::RootRequest;
-use holdfast_protocol::node::{Config, Node};
-use holdfast_protocol::orders::{Duty, Step};
-use holdfast_protocol::{Message, NodeId, Peer, View};
+use holdfast_server::node::{Config, Node};
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::note::Note;
+use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::{Message, NodeId, Peer, View};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};

@@ -1,7 +1,7 @@
 //! Looking into parcels, so that the wiretap, the ambushes and the trace see the same with cells as without.
 
-use holdfast_protocol::message::{Body, Contents, Label, Parcel};
-use holdfast_protocol::{Message, NodeId, Peer};
+use holdfast_wire::message::{Body, Contents, Label, Parcel};
+use holdfast_wire::{Message, NodeId, Peer};
 
 use super::{Letter, World};
 

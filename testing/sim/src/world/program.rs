@@ -9,9 +9,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use holdfast_checker::Event;
-use holdfast_protocol::Now;
-use holdfast_protocol::compute::{Completion, Mode, Note, Port, Request, Shared, Try};
-use holdfast_protocol::ids::TryId;
+use holdfast_client::{Completion, Mode, Note, Port, Request, Shared, Try};
+use holdfast_wire::Now;
+use holdfast_wire::ids::TryId;
 use rustc_hash::FxHashMap;
 
 use crate::{Coverage, Micros, Seen};
@@ -25,7 +25,7 @@ pub struct Books {
     pub history: Vec<Event>,
     /// Tries that changed something and called commit, or may yet: by the checker's name and the system's.
     pub ids: Vec<(holdfast_checker::TryId, TryId)>,
-    pub scribbles: Vec<crate::load::Scribble>,
+    pub scribbles: Vec<super::Scribble>,
     pub coverage: Coverage,
     /// How many threads were started to run a single section.
     pub extra_threads: u16,
@@ -74,7 +74,7 @@ impl Program {
         Try::begin(self.clone(), self.shared.clone(), mode)
     }
 
-    pub fn epoch(&self) -> Option<holdfast_protocol::Epoch> {
+    pub fn epoch(&self) -> Option<holdfast_wire::Epoch> {
         self.shared.epoch()
     }
 

@@ -1,7 +1,7 @@
 //! Stopping the world at a chosen message, and holding messages back: for scripted scenarios, and for faults
 //! that strike in the middle of a commit, an election or a copy.
 
-use holdfast_protocol::{Message, Peer, message};
+use holdfast_wire::{Message, Peer, message};
 
 use super::identity::ANY_HISTORY;
 use super::trace::Brief;

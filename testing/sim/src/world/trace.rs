@@ -4,12 +4,12 @@ use std::fmt::{self, Write};
 use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Record};
-use holdfast_protocol::message::{
+use holdfast_wire::disk::{DiskEvent, DiskOp, Record};
+use holdfast_wire::message::{
     HomeReply, HomeRequest, Inventory, RaftMessage, RepairMessage, ReplicaBody, StatePart, encode,
 };
-use holdfast_protocol::ops::Op;
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_wire::ops::Op;
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rustc_hash::FxHasher;
 use serde::Serialize;
 

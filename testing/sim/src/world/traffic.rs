@@ -1,6 +1,6 @@
 //! Counting what is sent, for tests of how traffic grows.
 
-use holdfast_protocol::{Message, Peer};
+use holdfast_wire::{Message, Peer};
 use rustc_hash::FxHashMap;
 
 use super::Letter;

@@ -3,13 +3,14 @@
 //! The history check sees only what reaches a program. A contradiction on the wire is a bug even if no program
 //! happened to look, and it is caught here at the moment when it is sent.
 
-use holdfast_protocol::identity::Incarnation;
-use holdfast_protocol::ids::{TryId, TryKey};
-use holdfast_protocol::message::{
-    Decision, HomeReply, HomeRequest, Outcome, Refusal, RepairMessage, ReplicaBody, RequestId, StatePart,
-    Testimony, Vote,
+use holdfast_wire::identity::Incarnation;
+use holdfast_wire::ids::{TryId, TryKey};
+use holdfast_wire::message::{
+    Decision, HomeReply, HomeRequest, Refusal, RepairMessage, ReplicaBody, RequestId, StatePart, Testimony,
+    Vote,
 };
-use holdfast_protocol::{GroupId, HomeId, Message, Peer, Term, Time, View};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::{GroupId, HomeId, Message, Peer, Term, Time, View};
 use rustc_hash::FxHashMap;
 
 use super::raft_kind;

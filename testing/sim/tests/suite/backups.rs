@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::Peer;
-use holdfast_protocol::compute::{Changes, Copied, Copier, Mode, Try};
-use holdfast_protocol::space::{PAGE_BYTES, PageNo};
+use holdfast_client::{Changes, Copied, Copier, Mode, Try};
 use holdfast_sim::world::Program;
 use holdfast_sim::{MILLI, World};
+use holdfast_wire::Peer;
+use holdfast_wire::space::{PAGE_BYTES, PageNo};
 
 use crate::stage::*;
 

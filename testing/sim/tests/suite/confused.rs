@@ -1,14 +1,14 @@
 //! A program that has the cluster's key may write what it likes. But nonsense from it must not stop the others.
 
-use holdfast_protocol::compute::{self, Failure, Mode};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::{
-    Decision, FeedCursor, HomeRequest, Outcome, Participant, Prepare, RootReply, RootRequest, Shipment,
-    SlotPart,
-};
-use holdfast_protocol::{GroupId, Message, Peer, Time};
+use holdfast_client::{self as client, Failure, Mode};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, SECOND, World, load};
+use holdfast_wire::ids::TryId;
+use holdfast_wire::message::{
+    Decision, FeedCursor, HomeRequest, Participant, Prepare, RootReply, RootRequest, Shipment, SlotPart,
+};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::{GroupId, Message, Peer, Time};
 
 use crate::stage::*;
 
@@ -138,7 +138,7 @@ fn a_compute_node_cannot_end_the_epoch_of_another() {
 fn an_id_of_an_epoch_that_has_not_begun_is_refused_and_leaves_no_record() {
     let (mut world, a, _) = stage();
     let id = TryId { epoch: 3, witness: 0, serial: 0 };
-    let ask = async move |mut program| compute::outcome(&mut program, id).await;
+    let ask = async move |mut program| client::outcome(&mut program, id).await;
     assert!(matches!(world.perform(a, ask), Err(Failure::Invalid(_))));
 
     // The same id, once it is real.
@@ -155,7 +155,7 @@ fn an_id_of_an_epoch_that_its_witness_has_not_heard_of_is_answered() {
     let newcomer = world.attach();
     world.perform(newcomer, async |program| load::join(&program).await);
     let id = TryId { epoch: 3, witness: 1, serial: 0 };
-    let job = world.spawn(a, async move |mut program| compute::outcome(&mut program, id).await);
+    let job = world.spawn(a, async move |mut program| client::outcome(&mut program, id).await);
     world.run_for(200 * MILLI);
     world.stop_intercepting();
     assert_eq!(world.finish(job), Ok(Outcome::Aborted));

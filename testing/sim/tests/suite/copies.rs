@@ -6,13 +6,14 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Waker};
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::{HomeReply, HomeRequest, Outcome, Prepare, RootRequest};
-use holdfast_protocol::space::PAGE_BYTES;
-use holdfast_protocol::{Message, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program, Snapshot};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
+use holdfast_wire::ids::TryId;
+use holdfast_wire::message::{HomeReply, HomeRequest, Prepare, RootRequest};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::{Message, Peer};
 
 use crate::doubts::{QUICK_DAY, stage_with_quick_days};
 use crate::stage::*;

@@ -1,15 +1,15 @@
 //! A leader that has been deposed, and does not know it, has stale state beside a fresh view.
 
-use holdfast_protocol::compute::{Mode, Try};
-use holdfast_protocol::ids::SlotId;
-use holdfast_protocol::message::{
-    HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest, Shipment, SlotPart,
-};
-use holdfast_protocol::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
-use holdfast_protocol::view::SLOTS_PER_HOME;
-use holdfast_protocol::{GroupId, HomeId, Message, Peer};
+use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::message::{
+    HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest, Shipment, SlotPart,
+};
+use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, RUN_BYTES};
+use holdfast_wire::view::SLOTS_PER_HOME;
+use holdfast_wire::{GroupId, HomeId, Message, Peer};
 
 use crate::stage::*;
 

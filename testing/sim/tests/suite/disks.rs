@@ -2,17 +2,17 @@
 //!
 //! The tests know nothing of the disk's format. They find what to damage by the data's own bytes.
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::identity::generation;
-use holdfast_protocol::message::{RepairMessage, ReplicaBody};
-use holdfast_protocol::orders::Step;
-use holdfast_protocol::space::PAGE_BYTES;
-use holdfast_protocol::status::{ReplicaStatus, Standing};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
+use holdfast_wire::identity::generation;
+use holdfast_wire::message::{RepairMessage, ReplicaBody};
+use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::status::{ReplicaStatus, Standing};
+use holdfast_wire::view::forcing::Survivor;
+use holdfast_wire::view::orders::Step;
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::Outcome::{self, Aborted, Committed, Forgotten};
-use holdfast_protocol::{GroupId, Peer};
+use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::Death;
 use holdfast_sim::{Micros, SECOND, Setup, World, load};
+use holdfast_wire::ids::TryId;
+use holdfast_wire::outcome::Outcome::{self, Aborted, Committed, Forgotten};
+use holdfast_wire::{GroupId, Peer};
 
 use crate::stage::*;
 
@@ -28,7 +28,7 @@ fn ask(world: &mut World, peer: Peer, id: TryId) -> Outcome {
 /// Commits a try that home 0 witnesses, and returns its id.
 fn commit_at_home_0(world: &mut World, peer: Peer) -> TryId {
     world.perform(peer, async |program| {
-        let body = async |attempt: &mut holdfast_protocol::compute::Try<_>| {
+        let body = async |attempt: &mut holdfast_client::Try<_>| {
             put(attempt, Z, 1);
             Ok(attempt.id())
         };
@@ -176,7 +176,7 @@ fn a_fenced_compute_node_that_has_not_heard_of_it_lets_nothing_be_forgotten() {
     let (mut world, a, b) = stage();
     let id = commit_at_home_0(&mut world, a);
     world.intercept(move |letter| {
-        letter.to == a || letter.from == a && matches!(letter.message, holdfast_protocol::Message::ToRoot(_))
+        letter.to == a || letter.from == a && matches!(letter.message, holdfast_wire::Message::ToRoot(_))
     });
     world.run_for(200 * SECOND);
     assert_eq!(ask(&mut world, b, id), Committed);
@@ -187,7 +187,7 @@ fn a_forced_witness_does_not_deny_a_commit_that_it_may_have_lost() {
     // Home 1 is on nodes 5 to 7, which hold nothing else.
     let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
     let name_and_commit = async |program| {
-        let body = async |attempt: &mut holdfast_protocol::compute::Try<_>| {
+        let body = async |attempt: &mut holdfast_client::Try<_>| {
             put(attempt, Y, 1);
             let id = attempt.id();
             put(attempt, X, 1);
@@ -220,7 +220,7 @@ fn a_fence_that_neither_owner_nor_witness_has_heard_of_lets_nothing_be_forgotten
     // The root is on nodes 0 to 2, and home 1 on the other three.
     let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     let id = world.perform(a, async |program| {
-        let body = async |attempt: &mut holdfast_protocol::compute::Try<_>| {
+        let body = async |attempt: &mut holdfast_client::Try<_>| {
             put(attempt, Y, 1);
             Ok(attempt.id())
         };

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::message::{ReplicaBody, RootReply, RootRequest};
-use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer, Time};
+use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
+use holdfast_wire::message::{ReplicaBody, RootReply, RootRequest};
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::{GroupId, Message, NodeId, Peer, Time};
 
 use crate::stage::*;
 

@@ -2,16 +2,16 @@
 //!
 //! The root and home 0 are on nodes 0 to 2, home 1 on nodes 3 to 5, and home 2 on nodes 6 to 8.
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::identity::generation;
-use holdfast_protocol::message::{HomeRequest, RootReply, RootRequest};
-use holdfast_protocol::orders::Step;
-use holdfast_protocol::time::Time;
-use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::identity::generation;
+use holdfast_wire::message::{HomeRequest, RootReply, RootRequest};
+use holdfast_wire::time::Time;
+use holdfast_wire::view::forcing::Survivor;
+use holdfast_wire::view::orders::Step;
+use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
 
 use crate::stage::*;
 

@@ -6,11 +6,11 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use holdfast_protocol::compute::{Mode, Try};
-use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
-use holdfast_protocol::{Message, Peer};
+use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Brief, Letter, Program, raft_kind};
 use holdfast_sim::{MILLI, Setup};
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
+use holdfast_wire::{Message, Peer};
 
 use crate::stage::*;
 

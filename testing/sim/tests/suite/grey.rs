@@ -4,12 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use holdfast_protocol::compute::Mode;
-use holdfast_protocol::message::{ReplicaBody, RootReply};
-use holdfast_protocol::node::LinkSample;
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_client::Mode;
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+use holdfast_wire::links::LinkSample;
+use holdfast_wire::message::{ReplicaBody, RootReply};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::Rng;
 
 use crate::stage::*;
@@ -224,7 +224,7 @@ fn a_leader_gets_its_place_back_among_short_readers_but_waits_for_a_long_one() {
         for _ in 0..3 {
             world.spawn(a, async move |program| {
                 loop {
-                    let mut reader = program.begin(holdfast_protocol::compute::Mode::ReadOnly);
+                    let mut reader = program.begin(holdfast_client::Mode::ReadOnly);
                     _ = get(&mut reader, X).await;
                     program.sleep(reads_for).await;
                 }

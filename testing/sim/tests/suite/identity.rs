@@ -4,20 +4,22 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::disk::{Members, Position};
-use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::identity::{Note, generation};
-use holdfast_protocol::message::{Grant, Led, Mandate, ReplicaBody, RootReply, RootRequest, decode};
-use holdfast_protocol::node::Ending;
-use holdfast_protocol::orders::{Duty, Step};
-use holdfast_protocol::stamps::Tally;
-use holdfast_protocol::status::Standing;
-use holdfast_protocol::view::{Change, ViewUpdate};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_client::{Failure, Mode};
+use holdfast_overlay::Tally;
+use holdfast_server::node::Ending;
 use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
+use holdfast_wire::disk::Members;
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::Position;
+use holdfast_wire::message::{Grant, Led, Mandate, ReplicaBody, RootReply, RootRequest, decode};
+use holdfast_wire::note::Note;
+use holdfast_wire::status::Standing;
+use holdfast_wire::view::forcing::Survivor;
+use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::view::{Change, ViewUpdate};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::stage::*;
 

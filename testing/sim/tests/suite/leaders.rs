@@ -5,17 +5,18 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::compute::{self, Failure, Mode, Try};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::{
-    Decision, HomeReply, HomeRequest, Outcome, Participant, Prepare, Refusal, ReplicaBody, RootReply,
-    RootRequest, Testimony, Vote,
-};
-use holdfast_protocol::ops::{Op, OpsBuilder};
-use holdfast_protocol::{Message, Peer, Time};
+use holdfast_client::{self as client, Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::ids::TryId;
+use holdfast_wire::message::{
+    Decision, HomeReply, HomeRequest, Participant, Prepare, Refusal, ReplicaBody, RootReply, RootRequest,
+    Testimony, Vote,
+};
+use holdfast_wire::ops::{Op, OpsBuilder};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::{Message, Peer, Time};
 
 use crate::stage::*;
 
@@ -469,7 +470,7 @@ fn a_forced_home_settles_a_try_that_the_others_have_forgotten() {
 
 fn ask(world: &mut World, peer: Peer, id: TryId) -> Result<Outcome, Failure> {
     forbid_repeats(world, |letter| matches!(letter.message, Message::ToHome(_, HomeRequest::AskOutcome(..))));
-    world.perform(peer, async move |mut program| compute::outcome(&mut program, id).await)
+    world.perform(peer, async move |mut program| client::outcome(&mut program, id).await)
 }
 
 #[test]
@@ -513,7 +514,7 @@ fn a_witness_keeps_only_so_many_questions() {
         assert_eq!(read(&mut world, asker, [X]), Ok([0]));
         world.intercept(is_settling);
         for _ in 0..1100 {
-            world.spawn(asker, async move |mut program| compute::outcome(&mut program, id).await);
+            world.spawn(asker, async move |mut program| client::outcome(&mut program, id).await);
         }
         world.run_for(10 * MILLI);
         let questions = world.stop_intercepting();

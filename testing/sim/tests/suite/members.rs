@@ -1,14 +1,14 @@
 //! Restarts and old disks in the middle of a move of replicas, where most bugs that lost data have been.
 //! `journal/bugs-members.md` tells their stories.
 
-use holdfast_protocol::compute::{Mode, Try};
-use holdfast_protocol::disk::Members;
-use holdfast_protocol::message::{ReplicaBody, RootRequest, decode};
-use holdfast_protocol::orders::{Duty, Step};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::disk::Members;
+use holdfast_wire::message::{ReplicaBody, RootRequest, decode};
+use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::stage::*;
 

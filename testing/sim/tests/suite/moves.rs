@@ -1,13 +1,13 @@
 //! The last trap: moving a slot, here the one that holds [`X`] and [`Z`], from home 0 to home 1.
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::ids::SlotId;
-use holdfast_protocol::message::{HomeReply, HomeRequest, RootReply, RootRequest};
-use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::{GroupId, HomeId, Message, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::message::{HomeReply, HomeRequest, RootReply, RootRequest};
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::{GroupId, HomeId, Message, Peer};
 
 use crate::stage::*;
 

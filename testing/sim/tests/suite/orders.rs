@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::orders::Duty;
-use holdfast_protocol::{GroupId, Peer};
 use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Seen, Setup, World};
+use holdfast_wire::view::orders::Duty;
+use holdfast_wire::{GroupId, Peer};
 
 use crate::stage::*;
 

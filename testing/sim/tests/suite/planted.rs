@@ -1,7 +1,7 @@
 //! Every planted bug is caught: by the staged test that is meant for it. Seeds do not count: one that stood
 //! in for a test would hide that the test no longer stages what it says.
 
-use holdfast_protocol::planted::{Bug, plant};
+use holdfast_planted::{Bug, plant};
 use holdfast_sim::seed::{Options, run};
 
 use crate::deposed::*;

@@ -5,19 +5,20 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::disk::{Entry, Members, Position};
-use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::identity::{Admission, Incarnation, ProcessId, first_term_of, generation};
-use holdfast_protocol::message::{
+use holdfast_server::node::Ending;
+use holdfast_sim::world::{Death, Letter, raft_kind};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_wire::disk::{Entry, Members};
+use holdfast_wire::identity::{Admission, Incarnation, ProcessId, first_term_of, generation};
+use holdfast_wire::ids::Position;
+use holdfast_wire::message::{
     Account, Candidacy, Decision, HomeReply, HomeRequest, RaftMessage, RepairMessage, ReplicaBody,
     ReplicaMessage, Report, RootReply, RootRequest, decode, encode,
 };
-use holdfast_protocol::node::Ending;
-use holdfast_protocol::status::{ReplicaStatus, Standing};
-use holdfast_protocol::view::Change;
-use holdfast_protocol::{GroupId, Message, NodeId, Peer, Term, View};
-use holdfast_sim::world::{Death, Letter, raft_kind};
-use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_wire::status::{ReplicaStatus, Standing};
+use holdfast_wire::view::Change;
+use holdfast_wire::view::forcing::Survivor;
+use holdfast_wire::{GroupId, Message, NodeId, Peer, Term, View};
 
 use crate::stage::*;
 
@@ -324,7 +325,7 @@ fn an_acknowledgement_counts_only_from_the_admitted_incarnation() {
     let mut it = Puppets::around(0);
     let writer = it.world.computes()[0];
     it.world.spawn(writer, async |program| {
-        run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(X, &[2])).await
+        run(&program, holdfast_client::Mode::Writing, async |it| it.write(X, &[2])).await
     });
     it.listen(20 * MILLI);
     let ReplicaStatus { last, applied, .. } = it.status();
@@ -1319,7 +1320,7 @@ fn a_replica_reports_a_yes_only_once_it_is_flushed_and_only_while_it_is_admitted
         let mut it = Puppets::around(0);
         let writer = it.world.computes()[0];
         it.world.spawn(writer, async |program| {
-            run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(X, &[2])).await
+            run(&program, holdfast_client::Mode::Writing, async |it| it.write(X, &[2])).await
         });
         let entries = entries_in(&it.listen(20 * MILLI)).into_values().collect();
         it.subject = 1;

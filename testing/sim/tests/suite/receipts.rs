@@ -3,14 +3,15 @@
 //! An outcome that is never acknowledged is kept for ever, and a program may exit at any moment. So an acknowledgement
 //! that is merely late is a leak.
 
-use holdfast_protocol::compute::{Mode, Try};
-use holdfast_protocol::ids::TryId;
-use holdfast_protocol::message::{Decision, HomeRequest, Outcome, RootReply};
-use holdfast_protocol::ops::{Op, OpsBuilder};
-use holdfast_protocol::view::Moved;
-use holdfast_protocol::{Message, Peer, Time};
+use holdfast_client::{Mode, Try};
 use holdfast_sim::world::{Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
+use holdfast_wire::ids::TryId;
+use holdfast_wire::message::{Decision, HomeRequest, RootReply};
+use holdfast_wire::ops::{Op, OpsBuilder};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::view::Moved;
+use holdfast_wire::{Message, Peer, Time};
 
 use crate::stage::*;
 

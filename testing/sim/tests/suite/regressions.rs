@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::disk::Members;
-use holdfast_protocol::message::{ReplicaBody, decode};
-use holdfast_protocol::status::Standing;
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::{Death, Letter, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk};
+use holdfast_wire::disk::Members;
+use holdfast_wire::message::{ReplicaBody, decode};
+use holdfast_wire::status::Standing;
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 
 use crate::stage::*;
 

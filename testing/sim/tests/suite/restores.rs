@@ -1,12 +1,12 @@
 //! Only the one open restore may write, or open the cluster. `--restores` tries the same at random.
 
-use holdfast_protocol::compute::{self, Failure, Mode};
-use holdfast_protocol::message::RootRequest;
-use holdfast_protocol::orders::Step;
-use holdfast_protocol::restores::Purpose;
-use holdfast_protocol::{Epoch, GroupId, Message, Peer};
+use holdfast_client::{self as client, Failure, Mode};
 use holdfast_sim::world::Death;
 use holdfast_sim::{SECOND, Setup, World};
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::view::orders::Step;
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::{Epoch, GroupId, Message, Peer};
 
 use crate::stage::*;
 
@@ -20,7 +20,7 @@ fn empty_cluster() -> World {
 
 fn join(world: &mut World, peer: Peer) -> Result<Epoch, Failure> {
     world.perform(peer, async |mut program| {
-        compute::joined(&mut program).await.map(|()| program.epoch().expect("it has joined"))
+        client::joined(&mut program).await.map(|()| program.epoch().expect("it has joined"))
     })
 }
 

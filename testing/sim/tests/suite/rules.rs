@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::message::{HomeRequest, Outcome, RaftMessage, ReplicaBody, RootReply, RootRequest};
-use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::status::Standing;
-use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, load};
+use holdfast_wire::message::{HomeRequest, RaftMessage, ReplicaBody, RootReply, RootRequest};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::status::Standing;
+use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
 

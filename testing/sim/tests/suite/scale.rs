@@ -4,13 +4,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use holdfast_checker::{self as checker, Rules, Shape};
-use holdfast_protocol::cells::Grid;
-use holdfast_protocol::compute::Mode;
-use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::{GroupId, NodeId, Peer};
+use holdfast_client::Mode;
 use holdfast_sim::load::{self, Load};
 use holdfast_sim::world::{Death, Program, Traffic};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
+use holdfast_wire::layout::Grid;
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::{GroupId, NodeId, Peer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -1,13 +1,13 @@
 //! The steps of a move, one at a time: what is frozen, when a shipment starts over, and where time is cut.
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::ids::SlotId;
-use holdfast_protocol::message::{Decision, HomeRequest, RootReply, RootRequest, SlotPart};
-use holdfast_protocol::space::{PAGES_PER_RUN, RUN_BYTES};
-use holdfast_protocol::{GroupId, HomeId, Message, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::message::{Decision, HomeRequest, RootReply, RootRequest, SlotPart};
+use holdfast_wire::space::{PAGES_PER_RUN, RUN_BYTES};
+use holdfast_wire::{GroupId, HomeId, Message, Peer};
 
 use crate::stage::*;
 

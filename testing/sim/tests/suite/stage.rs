@@ -2,14 +2,14 @@
 //!
 //! Five nodes hold the root. Home 0 is on nodes 0, 1 and 2, and home 1 on nodes 2, 3 and 4; the first leads.
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, Vote};
-use holdfast_protocol::orders::Duty;
-use holdfast_protocol::space::{PAGE_BYTES, RUN_BYTES};
-use holdfast_protocol::status::ReplicaStatus;
-use holdfast_protocol::{GroupId, HomeId, Message, NodeId, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program, raft_kind};
 use holdfast_sim::{SECOND, Setup, World, load};
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, Vote};
+use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::status::ReplicaStatus;
+use holdfast_wire::view::orders::Duty;
+use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
 
 /// Two words on home 0.
 pub const X: u64 = 0;

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::disk::{Members, Position};
-use holdfast_protocol::forcing::Survivor;
-use holdfast_protocol::identity::{History, Incarnation, Leavers, Note, ProcessId, Registration, generation};
-use holdfast_protocol::message::{ReplicaBody, ReplicaMessage, RootReply, RootRequest, decode};
-use holdfast_protocol::node::{Config, Ending, Node, Restore};
-use holdfast_protocol::status::{ReplicaStatus, Standing};
-use holdfast_protocol::{GroupId, Message, NodeId, Now, Peer, View};
+use holdfast_server::node::{Config, Ending, Node, Restore};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::disk::Members;
+use holdfast_wire::identity::{History, Incarnation, ProcessId, Registration, generation};
+use holdfast_wire::ids::Position;
+use holdfast_wire::message::{ReplicaBody, ReplicaMessage, RootReply, RootRequest, decode};
+use holdfast_wire::note::{Leavers, Note};
+use holdfast_wire::status::{ReplicaStatus, Standing};
+use holdfast_wire::view::forcing::Survivor;
+use holdfast_wire::{GroupId, Message, NodeId, Now, Peer, View};
 
 use crate::stage::*;
 
@@ -281,7 +283,7 @@ fn a_learner_is_promoted_only_when_it_is_both_fit_and_in_step() {
     assert_eq!(replica(&world, 3, HOME).unwrap().standing, Standing::Following);
 
     world.spawn(a, async |program| {
-        run(&program, holdfast_protocol::compute::Mode::Writing, async |it| it.write(X, &[2])).await
+        run(&program, holdfast_client::Mode::Writing, async |it| it.write(X, &[2])).await
     });
     run_with_a_learner(&mut world, false, false);
     assert_eq!(run_with_a_learner(&mut world, true, false).learners, [3]);
@@ -501,7 +503,7 @@ fn a_follower_whose_disk_is_far_behind_takes_no_more_entries_and_a_leader_applie
         world.drive(stuck).stalled_until = world.now() + SECOND;
         for page in 0..10 {
             world.spawn(a, async move |program| {
-                let mode = holdfast_protocol::compute::Mode::Writing;
+                let mode = holdfast_client::Mode::Writing;
                 run(&program, mode, async |it| it.write(page << 12, &[1; 4096])).await
             });
             world.run_for(10 * MILLI);

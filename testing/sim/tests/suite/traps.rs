@@ -1,11 +1,12 @@
 //! The traps that have broken other systems, each staged on purpose. `journal/simulator.md` lists them.
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::message::{Outcome, RootReply};
-use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Letter, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::{Disk, MemoryDisk};
+use holdfast_wire::message::RootReply;
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
 

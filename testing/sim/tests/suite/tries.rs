@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use holdfast_protocol::compute::{Failure, Mode, Try};
-use holdfast_protocol::message::{HomeReply, MAX_TRY_BYTES};
-use holdfast_protocol::{Message, Peer, Time};
+use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::Program;
 use holdfast_sim::{MILLI, SECOND, World};
+use holdfast_wire::message::{HomeReply, MAX_TRY_BYTES};
+use holdfast_wire::{Message, Peer, Time};
 
 use crate::stage::*;
 

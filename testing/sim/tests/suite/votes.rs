@@ -1,11 +1,12 @@
 //! What a coordinator makes of votes that come twice, late or never, and what it tells witnesses afterwards.
 
-use holdfast_protocol::compute::{Failure, Mode};
-use holdfast_protocol::ids::TryKey;
-use holdfast_protocol::message::{Acks, HomeReply, HomeRequest, Outcome, Refusal, RootReply, Vote};
-use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::{Death, Letter};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
+use holdfast_wire::ids::TryKey;
+use holdfast_wire::message::{Acks, HomeReply, HomeRequest, Refusal, RootReply, Vote};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
 

@@ -1,4 +1,4 @@
-//! A try's use of the [`Cache`](crate::compute::Cache).
+//! A try's use of the [`Cache`](crate::Cache).
 //!
 //! A read-only try takes whole pages as of its stamp, and fetches and subscribes those that are missing. The more often
 //! it has had to wait, the more it fetches besides: pages that have changed under earlier readers, and the neighbours
@@ -9,15 +9,15 @@
 //! home. A retry does not, since it needs the claims.
 
 use bytes::Bytes;
+use holdfast_wire::message::{Read, When};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo, RUN_BYTES};
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashSet;
 
 use super::reading::{Data, Extents, MAX_FETCH_BYTES};
 use super::{Mode, Try};
-use crate::compute::cache::Lookup;
-use crate::compute::port::{Failure, Port, Query, Question, Task};
-use crate::message::{Read, When};
-use crate::space::{Extent, PAGE_BYTES, PAGES_PER_RUN, PageNo, RUN_BYTES};
-use crate::time::Time;
+use crate::cache::Lookup;
+use crate::port::{Failure, Port, Query, Question, Task};
 
 /// After this many round trips a try counts as wide: it will read more, and use a page more than once.
 const WIDE_AFTER: u32 = 3;

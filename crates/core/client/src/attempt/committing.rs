@@ -2,17 +2,17 @@
 
 use std::ops::Range;
 
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::{Claim, MAX_TRY_BYTES};
+use holdfast_wire::ops::{Op, OpsBuilder};
+use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use holdfast_wire::time::Time;
 use smallvec::SmallVec;
 
 use super::reading::{MAX_FETCH_BYTES, covering};
-use super::write_buffer::{Page, runs};
 use super::{Mode, State, TOO_LARGE, Try};
-use crate::compute::port::{Commit, Done, Failure, News, Note, Port, Shares, Task};
-use crate::ids::HomeId;
-use crate::message::{Claim, MAX_TRY_BYTES};
-use crate::ops::{Op, OpsBuilder};
-use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
-use crate::time::Time;
+use crate::buffers::write_buffer::{Page, runs};
+use crate::port::{Commit, Done, Failure, News, Note, Port, Shares, Task};
 
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {

@@ -8,13 +8,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::HomeReply;
+use holdfast_wire::space::{Extent, Lines};
+use holdfast_wire::time::{Span, Time};
+
 use super::reading::GARBLED;
 use super::{Deadline, Mode, Try};
-use crate::compute::port::{Failure, Port, Query, Question};
-use crate::ids::HomeId;
-use crate::message::HomeReply;
-use crate::space::{Extent, Lines};
-use crate::time::{Span, Time};
+use crate::port::{Failure, Port, Query, Question};
 
 const MAX_LINES_PER_QUESTION: usize = 1 << 15;
 

@@ -10,13 +10,13 @@
 
 use std::time::Duration;
 
+use holdfast_wire::message::Claim;
+use holdfast_wire::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
-use super::read_set::ReadSet;
-use super::write_buffer::WriteBuffer;
-use crate::message::Claim;
-use crate::space::{Extent, LineMask, Lines, OFFSET_LIMIT, PageNo};
-use crate::time::Now;
+use crate::buffers::read_set::ReadSet;
+use crate::buffers::write_buffer::WriteBuffer;
 
 /// Backing off this often takes over a second, in which a queue of claiming adders drains.
 const LOSSES_BEFORE_ADDS_ARE_CLAIMED: u32 = 24;

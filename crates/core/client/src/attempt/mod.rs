@@ -8,14 +8,9 @@ mod caching;
 mod committing;
 mod confirming;
 mod history;
-mod page_map;
-mod read_set;
 mod reading;
 mod scanning;
 mod scouting;
-mod scratch;
-mod steps;
-mod write_buffer;
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -23,23 +18,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_wire::ids::{Age, GroupId, HomeId, TryId};
+use holdfast_wire::message::{HomeReply, Refusal};
+use holdfast_wire::prefetch::warm;
+use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
+use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
 use self::history::History;
-use self::read_set::ReadSet;
 pub use self::scanning::{Changes, Copied, Copier};
-pub use self::scratch::Scratch;
-use self::write_buffer::WriteBuffer;
-use super::Shared;
-use super::port::{
-    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Sheet, Task,
+use crate::Shared;
+use crate::buffers::read_set::ReadSet;
+use crate::buffers::write_buffer::WriteBuffer;
+use crate::port::{
+    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Scratch, Sheet,
+    Task,
 };
-use super::shared::Chart;
-use crate::ids::{Age, GroupId, HomeId, TryId};
-use crate::message::{HomeReply, Refusal};
-use crate::prefetch::warm;
-use crate::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
-use crate::time::{Now, Time};
+use crate::shared::Chart;
 
 /// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
 const MAX_BUFFER_BYTES: usize = 1 << 30;
@@ -294,7 +289,7 @@ impl<P: Port> Try<P> {
 
     pub fn write(&mut self, offset: u64, mut from: &[u8]) -> Result<(), Failure> {
         self.check_write(offset, from.len() as u64)?;
-        if from.len() > crate::message::MAX_TRY_BYTES {
+        if from.len() > holdfast_wire::message::MAX_TRY_BYTES {
             return Err(self.fail(TOO_LARGE));
         }
         for extent in Extent::split(offset, from.len() as u64) {

@@ -6,17 +6,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::{Claim, FeedCursor, HomeReply, Read, When};
+use holdfast_wire::prefetch::warm;
+use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
+use holdfast_wire::time::Span;
 use smallvec::SmallVec;
 
-use super::read_set::{ALWAYS, Held};
-use super::scratch::recycle;
 use super::{Mode, Progress, Try};
-use crate::compute::port::{self, Failure, Port, Query, Question, Sheet, Task};
-use crate::ids::HomeId;
-use crate::message::{Claim, FeedCursor, HomeReply, Read, When};
-use crate::prefetch::warm;
-use crate::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
-use crate::time::Span;
+use crate::buffers::read_set::{ALWAYS, Held};
+use crate::buffers::recycle;
+use crate::port::{self, Failure, Port, Query, Question, Sheet, Task};
 
 /// The most that a try asks for at once.
 pub const MAX_FETCH_BYTES: usize = 4 << 20;

@@ -8,14 +8,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::{HomeReply, Period};
+use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo, each_line, slot_of};
+use holdfast_wire::time::Time;
 
 use super::reading::GARBLED;
 use super::{Mode, Try};
-use crate::compute::port::{Failure, Port, Query, Question};
-use crate::ids::HomeId;
-use crate::message::{HomeReply, Period};
-use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo, each_line, slot_of};
-use crate::time::Time;
+use crate::port::{Failure, Port, Query, Question};
 
 /// An answer this small stays in the processor's cache on its way.
 const MAX_ANSWER_BYTES: usize = 128 << 10;

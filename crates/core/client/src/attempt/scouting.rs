@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use holdfast_wire::message::{Read, When};
+use holdfast_wire::space::Extent;
+
 use super::reading::Data;
 use super::{Deadline, Try};
-use crate::compute::port::{Failure, Port, Query, Question, deadline};
-use crate::message::{Read, When};
-use crate::space::Extent;
+use crate::port::{Failure, Port, Query, Question, deadline};
 
 /// How long to wait before looking whether the coordinator has given the home up.
 const FIRST_PATIENCE: Duration = Duration::from_millis(600);

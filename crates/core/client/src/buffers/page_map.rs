@@ -3,11 +3,11 @@
 //! A thread wakes to cold caches, where following a pointer costs more than walking a short list. So the entries lie
 //! side by side, and are indexed only once there are many.
 
+use holdfast_wire::prefetch::warm;
+use holdfast_wire::space::PageNo;
 use rustc_hash::FxHashMap;
 
-use super::scratch::recycle;
-use crate::prefetch::warm;
-use crate::space::PageNo;
+use super::recycle;
 
 const MOST_UNINDEXED: usize = 32;
 

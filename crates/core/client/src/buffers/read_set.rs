@@ -5,14 +5,14 @@
 //! was prefetched and never read can cause no conflict.
 
 use bytes::Bytes;
+use holdfast_wire::prefetch::warm;
+use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo};
+use holdfast_wire::time::{Span, Time};
 use smallvec::SmallVec;
 
 use super::page_map::PageMap;
-use super::scratch::recycle;
+use super::recycle;
 use super::write_buffer::runs;
-use crate::prefetch::warm;
-use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo};
-use crate::time::{Span, Time};
 
 pub const ALWAYS: Span = Span { from: Time::ZERO, until: Time::MAX };
 

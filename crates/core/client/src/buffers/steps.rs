@@ -4,10 +4,9 @@
 
 use std::ops::Range;
 
+use holdfast_wire::ops::{Op, OpsBuilder};
+use holdfast_wire::space::{LINE_BYTES, LineMask, PageNo};
 use smallvec::SmallVec;
-
-use crate::ops::{Op, OpsBuilder};
-use crate::space::{LINE_BYTES, LineMask, PageNo};
 
 pub const WORD: usize = 8;
 

@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use holdfast_wire::ops::{Op, OpsBuilder, RunsBuilder};
+use holdfast_wire::prefetch::warm;
+use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, Lines, PAGE_BYTES, PageNo, each_line};
+
 use super::page_map::PageMap;
-use super::scratch::recycle;
+use super::recycle;
 use super::steps::{Steps, WORD, add_to};
-use crate::ops::{Op, OpsBuilder, RunsBuilder};
-use crate::prefetch::warm;
-use crate::space::{Extent, LINE_BYTES, LineMask, Lines, PAGE_BYTES, PageNo, each_line};
 
 /// From this many runs of bytes on, a page's writes are packed as one op. That is smaller from three on, but tells less
 /// exactly where a conflict was.

@@ -17,16 +17,16 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
+use holdfast_planted::Bug;
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::{FeedCursor, Notice};
+use holdfast_wire::space::{PAGE_BYTES, PageNo};
+use holdfast_wire::time::{Span, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::allegiance::Allegiance;
-use crate::ceiling::Promised;
-use crate::ids::HomeId;
-use crate::message::{FeedCursor, Notice};
-use crate::planted::Bug;
-use crate::space::{PAGE_BYTES, PageNo};
-use crate::time::{Span, Time};
+use crate::allegiance::Allegiance;
 
 const MAX_VERSIONS: usize = 3;
 /// Feed entries kept, for a page whose bytes reach the cache after a notice that followed them.

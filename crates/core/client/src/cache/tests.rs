@@ -2,6 +2,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::forged_promise;
 
 const PAGES: u64 = 6;
 
@@ -30,7 +31,7 @@ impl Home {
 
     fn prepare(&mut self, page: PageNo, commits: bool) {
         if self.subscribed.remove(&page) {
-            self.feed.push((page, Promised::forged(Time(self.clock))));
+            self.feed.push((page, forged_promise(Time(self.clock))));
         }
         self.clock += 1;
         self.writes[page as usize].extend(commits.then_some(self.clock));
@@ -49,7 +50,7 @@ impl Home {
             self.feed.get(asked.sequence as usize..).filter(|rest| asked.term == self.term && rest.len() < 5);
         Reply::Notice(Notice {
             cursor: self.cursor(),
-            until: Promised::forged(Time(self.clock)),
+            until: forged_promise(Time(self.clock)),
             changed: changed.map(<[_]>::to_vec),
         })
     }
@@ -121,7 +122,7 @@ fn a_wrong_answer_does_not_outlast_the_next_right_one() {
     assert_eq!([0, 1].map(|page| content_at(&cache, page, 18)), [None, None]);
 
     cache.insert(0, 0, version(2, 15, 40), Some(cursor), false);
-    cache.apply(0, &Notice { cursor, until: Promised::forged(Time(90)), changed: Some(Vec::new()) });
+    cache.apply(0, &Notice { cursor, until: forged_promise(Time(90)), changed: Some(Vec::new()) });
     assert_eq!(content_at(&cache, 0, 90), Some(2));
 }
 
@@ -129,8 +130,8 @@ fn a_wrong_answer_does_not_outlast_the_next_right_one() {
 fn no_page_is_believed_to_hold_past_the_notice_that_lists_it() {
     let cache = Cache::new(1, 8 * PAGE_BYTES);
     cache.insert(0, 0, version(1, 0, 10), Some(FeedCursor { term: 1, sequence: 0 }), false);
-    let changed = Some(vec![(0, Promised::forged(Time(50)))]);
+    let changed = Some(vec![(0, forged_promise(Time(50)))]);
     let cursor = FeedCursor { term: 1, sequence: 1 };
-    cache.apply(0, &Notice { cursor, until: Promised::forged(Time(20)), changed });
+    cache.apply(0, &Notice { cursor, until: forged_promise(Time(20)), changed });
     assert_eq!([20, 21].map(|at| content_at(&cache, 0, at)), [Some(1), None]);
 }

@@ -8,14 +8,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::{Epoch, HomeId, TryId};
+use holdfast_wire::message::{Acks, HomeRequest};
+use holdfast_wire::serials::Serials;
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
 use super::Coordinator;
-use crate::ids::{Epoch, HomeId, TryId};
-use crate::message::{Acks, HomeRequest};
-use crate::planted::{Bug, planted};
-use crate::serials::Serials;
-use crate::time::Now;
 
 /// Programs are promised two minutes.
 const KEEP_OUTCOMES_FOR: Duration = Duration::from_secs(150);

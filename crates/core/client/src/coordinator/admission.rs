@@ -6,10 +6,11 @@
 
 use std::collections::VecDeque;
 
+use holdfast_wire::time::Now;
+
 use super::Coordinator;
 use super::limit::Limit;
-use crate::compute::port::{Caller, Failure, Request, Role, TryNo};
-use crate::time::Now;
+use crate::port::{Caller, Failure, Request, Role, TryNo};
 
 pub struct Admission<T> {
     in_flight: usize,

@@ -6,20 +6,21 @@
 
 use std::time::Duration;
 
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::copies::{own_outcome, try_tag};
+use holdfast_wire::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
+use holdfast_wire::message::{
+    Decision, HomeRequest, PATIENCE_STEP, Participant, Participants, Prepare, Refusal, RequestId, Vote,
+    Witness,
+};
+use holdfast_wire::ops::Ops;
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Coordinator, Direct};
-use crate::compute::port::{Caller, Commit, Done, Failure};
-use crate::copies::{own_outcome, try_tag};
-use crate::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
-use crate::message::{
-    Decision, HomeRequest, Outcome, PATIENCE_STEP, Participant, Participants, Prepare, Refusal, RequestId,
-    Vote, Witness,
-};
-use crate::ops::Ops;
-use crate::planted::{Bug, planted};
-use crate::time::{Now, Time};
+use crate::port::{Caller, Commit, Done, Failure};
 
 /// With no more commits than this under way, latency matters more than the number of messages.
 const LIGHT_LOAD: usize = 4;
@@ -47,7 +48,7 @@ pub struct Commits<T> {
     /// The requests by which witnesses were asked.
     settling: FxHashMap<RequestId, TryKey>,
     last_key: TryKey,
-    /// The tags of the tries that are in doubt, or whose ids a [copy](crate::copies) of this program has committed under.
+    /// The tags of the tries that are in doubt, or whose ids a [copy](holdfast_wire::copies) of this program has committed under.
     pub doubted: FxHashMap<TryId, u32>,
 }
 
@@ -325,7 +326,7 @@ impl<T> Coordinator<T> {
     }
 
     /// What a witness's answer about an id means here. If this process has a try with that id, the program asks about that
-    /// one, and not about a [copy](crate::copies)'s.
+    /// one, and not about a [copy](holdfast_wire::copies)'s.
     pub(super) fn outcome_here(&self, id: TryId, answer: Outcome, tag: Option<u32>) -> Outcome {
         if answer != Outcome::Committed || !self.shared.has_had_epoch(id.epoch) {
             return answer;

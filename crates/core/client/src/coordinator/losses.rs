@@ -1,15 +1,15 @@
 //! The ids of this process's tries that ended without committing.
 //!
-//! A [copy](crate::copies) of the program may have committed under the same ids, and the witness tells of that commit. A program
+//! A [copy](holdfast_wire::copies) of the program may have committed under the same ids, and the witness tells of that commit. A program
 //! that asks about its own try must not take it for its own. The witness may keep that commit for any time, since
 //! acknowledgements can be lost. So where the bits have been dropped, the coordinator itself says that the outcome is forgotten.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::{Epoch, HomeId, TryId};
-use crate::serials::Serials;
-use crate::time::Now;
+use holdfast_wire::ids::{Epoch, HomeId, TryId};
+use holdfast_wire::serials::Serials;
+use holdfast_wire::time::Now;
 
 /// Each is twice as long as a witness keeps an acknowledged outcome.
 const KEEP_WHILE_LIVE: Duration = Duration::from_secs(300);

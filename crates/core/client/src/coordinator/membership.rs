@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use holdfast_wire::copies::Voice;
+use holdfast_wire::ids::{Epoch, GroupId, NodeId, Peer};
+use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, RootReply, RootRequest};
+use holdfast_wire::time::Now;
+use holdfast_wire::view::ViewUpdate;
+use holdfast_wire::view::restores::Purpose;
+
 use super::Coordinator;
 use super::stamper::STAMP_LIFE;
-use crate::compute::port::{Done, Failure};
-use crate::copies::Voice;
-use crate::ids::{Epoch, GroupId, NodeId, Peer};
-use crate::message::{BEAT_INTERVAL, Beat, Message, RootReply, RootRequest};
-use crate::restores::Purpose;
-use crate::time::Now;
-use crate::view::ViewUpdate;
+use crate::port::{Done, Failure};
 
 /// After this long without a word from the root's leader, its other replicas are tried too.
 const LEADER_SILENCE: Duration = Duration::from_millis(250);

@@ -24,6 +24,13 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_overlay::Uplink;
+use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer};
+use holdfast_wire::layout::{Layout, NodeInfo};
+use holdfast_wire::message::{Contents, HomeReply, Message, Parcel, RequestId};
+use holdfast_wire::time::Now;
+use holdfast_wire::view::View;
+use holdfast_wire::view::restores::Purpose;
 use rustc_hash::FxBuildHasher;
 
 use self::acks::Witnesses;
@@ -37,15 +44,8 @@ use self::patience::Patience;
 use self::questions::Questions;
 use self::routes::Routes;
 use self::stamper::Stamper;
-use super::port::{Caller, Completion, Done, Failure, News, Note, Request, Task};
-use super::{Cache, Shared};
-use crate::cells::Uplink;
-use crate::ids::{GroupId, HomeId, NodeId, Peer};
-use crate::layout::{Layout, NodeInfo};
-use crate::message::{Contents, HomeReply, Message, Parcel, RequestId};
-use crate::restores::Purpose;
-use crate::time::Now;
-use crate::view::View;
+use crate::port::{Caller, Completion, Done, Failure, News, Note, Request, Task};
+use crate::{Cache, Shared};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(15);
 /// Rounds are a beat apart at most, so a gap this long means that the process was paused.

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::{HomeRequest, Notice, RequestId};
+use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
 use super::Coordinator;
-use crate::compute::port::Done;
-use crate::ids::HomeId;
-use crate::message::{HomeRequest, Notice, RequestId};
-use crate::time::{Now, Time};
+use crate::port::Done;
 
 const PATIENCE: Duration = Duration::from_millis(250);
 /// In a cluster with no more homes than this, asking all at once costs less than a second round trip.

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_wire::ids::{Age, HomeId, TryId};
+use holdfast_wire::message::{CLAIM_LAPSE, HomeRequest, Readers};
+use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Coordinator;
-use crate::compute::port::{Caller, Role, TryNo};
-use crate::ids::{Age, HomeId, TryId};
-use crate::message::{CLAIM_LAPSE, HomeRequest, Readers};
-use crate::time::{Now, Time};
+use crate::port::{Caller, Role, TryNo};
 
 /// Old versions are not kept for a reader that has been open for longer.
 const READER_LIFE: Duration = Duration::from_secs(600);

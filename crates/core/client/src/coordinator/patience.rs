@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use crate::message::PATIENCE_STEP;
-use crate::time::Now;
+use holdfast_wire::message::PATIENCE_STEP;
+use holdfast_wire::time::Now;
 
 /// How many commits the moving mean remembers, roughly.
 const COMMITS_IN_MEAN: u32 = 64;

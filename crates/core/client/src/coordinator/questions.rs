@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
+use holdfast_wire::ids::{GroupId, HomeId};
+use holdfast_wire::message::{Claim, HomeReply, Read, Refusal, RequestId, When};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
 use super::Coordinator;
-use crate::compute::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
-use crate::ids::{GroupId, HomeId};
-use crate::message::{Claim, HomeReply, Outcome, Read, Refusal, RequestId, When};
-use crate::time::Now;
+use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
 
 const LONGEST_RESEND: Duration = Duration::from_secs(2);
 /// A home's word that a read is queued holds until it would have been repeated.

@@ -7,11 +7,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer, Term, TryKey};
+use holdfast_wire::message::{Decision, HomeRequest, Message};
+use holdfast_wire::time::{Now, Reading};
+
 use super::Coordinator;
-use crate::identity::generation;
-use crate::ids::{GroupId, HomeId, NodeId, Peer, Term, TryKey};
-use crate::message::{Decision, HomeRequest, Message};
-use crate::time::{Now, Reading};
 
 /// After this long without a word any leader is believed, since the operator may have started the group anew.
 const TERM_FORGOTTEN_AFTER: Duration = Duration::from_secs(5);

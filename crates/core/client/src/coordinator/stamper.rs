@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use holdfast_overlay::Tally;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::{GroupId, NodeId, Peer};
+use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
+use holdfast_wire::time::{Now, Time};
+
 use super::Coordinator;
-use crate::compute::port::{Caller, Done, Failure, Role};
-use crate::ids::{GroupId, NodeId, Peer};
-use crate::message::{Grant, Mandate, Message, RootRequest};
-use crate::planted::{Bug, planted};
-use crate::stamps::Tally;
-use crate::time::{Now, Time};
+use crate::port::{Caller, Done, Failure, Role};
 
 /// A try must commit with a stamp this young, so that a compute node which wakes up learns first whether it is fenced.
 pub(super) const STAMP_LIFE: Duration = Duration::from_secs(1);

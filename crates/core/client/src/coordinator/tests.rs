@@ -6,18 +6,19 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
+use holdfast_wire::ids::TryKey;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::lease::Lease;
+use holdfast_wire::message::{Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
+use holdfast_wire::ops::Op;
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::serials::Serials;
+use holdfast_wire::space::RUN_BYTES;
+use holdfast_wire::time::{Span, Time};
+use holdfast_wire::view::ViewUpdate;
+
 use super::*;
-use crate::ceiling::Promised;
-use crate::compute::{Mode, Port, Try};
-use crate::ids::TryKey;
-use crate::layout::NodeInfo;
-use crate::lease::Lease;
-use crate::message::{Grant, HomeRequest, Outcome, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
-use crate::ops::Op;
-use crate::serials::Serials;
-use crate::space::RUN_BYTES;
-use crate::time::{Span, Time};
-use crate::view::ViewUpdate;
+use crate::{Mode, Port, Try, forged_promise};
 
 const STEP: Duration = Duration::from_millis(5);
 
@@ -58,15 +59,15 @@ impl World {
                 self.readers = beat.readers;
                 self.stamps += 1;
                 Message::FromRoot(RootReply::Beaten {
-                    latest: Promised::forged(Time::of_stamp(self.stamps)),
+                    latest: forged_promise(Time::of_stamp(self.stamps)),
                     view,
                 })
             }
             Message::ToRoot(RootRequest::AskStamp { ask, .. }) => {
                 self.stamps += 1;
-                let stamp = Promised::forged(Time::of_stamp(self.stamps));
+                let stamp = forged_promise(Time::of_stamp(self.stamps));
                 let lease =
-                    Lease { since: Time::ZERO, until: Promised::forged(Time::of_stamp(self.stamps + 1000)) };
+                    Lease { since: Time::ZERO, until: forged_promise(Time::of_stamp(self.stamps + 1000)) };
                 let grant = Grant {
                     stamp,
                     lease,
@@ -94,7 +95,7 @@ impl World {
             }
             Message::ToHome(home, HomeRequest::Read(request, read)) => {
                 let bytes = vec![0; read.extents[0].len.into()].into();
-                let span = Span { from: Time::ZERO, until: Promised::forged(Time::of_stamp(self.stamps)) };
+                let span = Span { from: Time::ZERO, until: forged_promise(Time::of_stamp(self.stamps)) };
                 Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor: None })
             }
             _ => return None,
@@ -390,7 +391,7 @@ fn nothing_is_kept_of_a_commit_whose_witness_was_asked() {
     bench.0.borrow_mut().votes = false;
     assert_eq!(bench.run(bench.begin_writing(&[0]).commit()), Err(Failure::Unknown));
     let coordinator = &bench.0.borrow().coordinator;
-    let mut requests = (0..=coordinator.requests).map(|nth| nth * crate::compute::port::MAX_QUESTIONS as u64);
+    let mut requests = (0..=coordinator.requests).map(|nth| nth * crate::port::MAX_QUESTIONS as u64);
     assert!(!requests.any(|request| coordinator.commits.is_settling(request)));
 }
 

@@ -7,17 +7,16 @@
 //! log stops counting the former incarnation at once. The new one counts only when the entry is committed, so the others
 //! have committed it by themselves. A candidate that would still count the former one lacks that entry, and cannot win.
 
-use raft::Progress;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::disk::{Entry, Members};
+use holdfast_wire::identity::{Admission, Incarnation};
+use holdfast_wire::ids::{NodeId, Position};
 
-use super::codec::raft_id;
-use super::{MAX_APPENDS_IN_FLIGHT, PeerState, Replica, membership};
-use crate::context::Context;
-use crate::disk::{Entry, Members, Position};
-use crate::identity::{Admission, Incarnation};
-use crate::ids::NodeId;
-use crate::planted::{Bug, planted};
+use super::{PeerState, Replica, membership};
+use crate::host::Host;
+use crate::machine::StateMachine;
 
-impl Replica {
+impl<M: StateMachine> Replica<M> {
     /// The members by the last change in the log, committed or not.
     pub(super) fn latest_members(&self) -> &Members {
         self.pending_members.as_ref().map_or(&self.members, |(_, members)| members)
@@ -40,7 +39,7 @@ impl Replica {
     }
 
     /// The entry that admits this incarnation, if the log has it, flushed or not.
-    pub(super) fn own_entry(&self, cx: &Context) -> Option<Position> {
+    pub(super) fn own_entry(&self, cx: &Host<M::Shared>) -> Option<Position> {
         let admission = self.latest_members().admission_of(cx.me())?;
         (admission.incarnation == self.incarnation).then_some(admission.at)
     }
@@ -54,10 +53,10 @@ impl Replica {
         self.admitted_at
     }
 
-    pub(super) fn notice_own_admission(&mut self, cx: &Context) {
+    pub(super) fn notice_own_admission(&mut self, cx: &Host<M::Shared>) {
         if let Some(at) = self.own_entry(cx)
             && self.admitted_at != Some(at)
-            && at.index <= self.raft.raft.raft_log.persisted
+            && at.index <= self.raft.flushed()
             && self.flushed_batch >= self.base_batch
             && !self.needs_base
         {
@@ -77,7 +76,7 @@ impl Replica {
     /// The incarnation of `node` that this replica, as a leader, may send its log to and count on.
     pub(super) fn follower(&self, node: NodeId) -> Option<Incarnation> {
         let Admission { incarnation, at, .. } = *self.latest_members().admission_of(node)?;
-        let has_taken_effect = at.index <= self.raft.raft.raft_log.committed
+        let has_taken_effect = at.index <= self.raft.committed()
             || self.recovery.won_at == Some(at)
             || self.counts(node)
             || planted(Bug::NewcomerAdmitsItself);
@@ -91,7 +90,7 @@ impl Replica {
     }
 
     /// From a leader: admits one member that has restarted, if no other change is under way.
-    pub(super) fn admit_a_newcomer(&mut self, cx: &mut Context) {
+    pub(super) fn admit_a_newcomer(&mut self, cx: &mut Host<M::Shared>) {
         // A leader that serves has a view as new as its predecessors', so it does not bring back a process that they replaced.
         if self.serving().is_none() || !self.may_change_members() {
             return;
@@ -120,12 +119,8 @@ impl Replica {
 
     /// What the former incarnation acknowledged says nothing of the next.
     fn forget_follower(&mut self, node: NodeId) {
-        self.raft.raft.msgs.retain(|message| message.to != raft_id(node));
+        self.raft.forget_follower(node);
         self.close_outbound(node);
-        let next = self.last().index + 1;
-        if let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(node)) {
-            *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
-        }
         if let Some(peer) = self.peers.get_mut(&node) {
             *peer = PeerState { batch: peer.batch, ..PeerState::of(peer.incarnation) };
         }
@@ -134,13 +129,7 @@ impl Replica {
     /// From a leader that has just applied an entry: those whom it admits need not wait for the next heartbeat.
     pub(super) fn welcome_newcomers(&mut self, at: Position) {
         for admission in self.members.admitted.iter().filter(|admission| admission.at == at) {
-            let id = raft_id(admission.node);
-            if id != self.raft.raft.id
-                && let Some(progress) = self.raft.raft.mut_prs().get_mut(id)
-            {
-                progress.resume();
-                self.raft.raft.send_append(id);
-            }
+            self.raft.resume_follower(admission.node);
         }
     }
 }

@@ -6,11 +6,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members, Record};
+use holdfast_wire::ids::Position;
+use holdfast_wire::time::Now;
 
-use super::{Replica, Streamed};
-use crate::context::Context;
-use crate::disk::{DiskEvent, DiskOp, FileId, Members, Position, Record};
-use crate::time::Now;
+use super::Replica;
+use crate::host::Host;
+use crate::machine::{StateMachine, Streamed};
 
 /// Chunks handed to the disk and not yet written.
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
@@ -23,18 +25,18 @@ const MOST_SLOWDOWN: u64 = 8;
 
 /// Spaces out a stream's chunks to a rate, allowing a short burst after a long round.
 #[derive(Debug)]
-pub(crate) struct Pace {
+pub struct Pace {
     pub next_at: Now,
 }
 
 impl Pace {
     const BURST: Duration = Duration::from_millis(5);
 
-    pub fn take(&mut self, bytes_per_s: u64, cx: &Context) -> bool {
-        let due = cx.now >= self.next_at;
+    pub fn take<S>(&mut self, bytes_per_s: u64, cx: &Host<S>) -> bool {
+        let due = cx.clock.now >= self.next_at;
         if due {
-            let gap = Duration::from_secs_f64(cx.config.chunk_bytes as f64 / bytes_per_s as f64);
-            self.next_at = self.next_at.max(cx.now.saturating_sub(Self::BURST)) + gap;
+            let gap = Duration::from_secs_f64(cx.settings.chunk_bytes as f64 / bytes_per_s as f64);
+            self.next_at = self.next_at.max(cx.clock.now.saturating_sub(Self::BURST)) + gap;
         }
         due
     }
@@ -55,13 +57,14 @@ pub(super) struct Checkpoint {
 
 impl Checkpoint {
     /// A burst slows its node down, and with it every section that touches the node. So it takes the time that it has.
-    fn bytes_per_s(&self, cx: &Context) -> u64 {
-        let most = cx.config.checkpoint_bytes_per_s;
-        if self.is_urgent || cx.disk_low {
+    fn bytes_per_s<S>(&self, cx: &Host<S>) -> u64 {
+        let most = cx.settings.checkpoint_bytes_per_s;
+        if self.is_urgent || cx.health.disk_low {
             return most;
         }
-        let log_bytes_per_s = (cx.logged_bytes - self.began.1) as f64 / (cx.now - self.began.0).as_secs_f64();
-        let times = (BYTES_PER_GROUPS_BYTE / cx.replica_count as f64)
+        let log_bytes_per_s =
+            (cx.disk.logged_bytes() - self.began.1) as f64 / (cx.clock.now - self.began.0).as_secs_f64();
+        let times = (BYTES_PER_GROUPS_BYTE / cx.budget.replica_count as f64)
             .clamp(LEAST_BYTES_PER_NODES_BYTE, MOST_BYTES_PER_NODES_BYTE);
         ((log_bytes_per_s * times) as u64).clamp(most.div_ceil(MOST_SLOWDOWN), most)
     }
@@ -76,25 +79,25 @@ impl Checkpoint {
     }
 }
 
-impl Replica {
-    pub(super) fn begin_checkpoint(&mut self, is_urgent: bool, cx: &mut Context) {
+impl<M: StateMachine> Replica<M> {
+    pub(super) fn begin_checkpoint(&mut self, is_urgent: bool, cx: &mut Host<M::Shared>) {
         let checkpoint = self.checkpoint.get_or_insert_with(|| {
             let file = cx.random();
             self.machine.open_stream(file);
-            let (pace, began) = (Pace { next_at: cx.now }, (cx.now, cx.logged_bytes));
+            let (pace, began) = (Pace { next_at: cx.clock.now }, (cx.clock.now, cx.disk.logged_bytes()));
             Checkpoint { file, chunks_in_flight: 0, pace, is_urgent, began, end: None, sealed: false }
         });
         checkpoint.is_urgent |= is_urgent;
     }
 
-    pub(super) fn abandon_checkpoint(&mut self, cx: &mut Context) {
+    pub(super) fn abandon_checkpoint(&mut self, cx: &mut Host<M::Shared>) {
         if let Some(Checkpoint { file, .. }) = self.checkpoint.take() {
             self.machine.close_stream(file);
-            cx.disk_ops.push(DiskOp::Discard { file });
+            cx.disk.submit(DiskOp::Discard { file });
         }
     }
 
-    pub(super) fn handle_checkpoint_file(&mut self, event: &DiskEvent, cx: &mut Context) {
+    pub(super) fn handle_checkpoint_file(&mut self, event: &DiskEvent, cx: &mut Host<M::Shared>) {
         let Some(checkpoint) = &mut self.checkpoint else { return };
         match *event {
             DiskEvent::ChunkWritten { file } if file == checkpoint.file => checkpoint.chunks_in_flight -= 1,
@@ -109,7 +112,7 @@ impl Replica {
         (self.log().position(self.applied()).expect("the applied entry is kept"), self.members.clone())
     }
 
-    pub(super) fn advance_checkpoint(&mut self, cx: &mut Context) {
+    pub(super) fn advance_checkpoint(&mut self, cx: &mut Host<M::Shared>) {
         let Some(mut checkpoint) = self.checkpoint.take() else { return };
         let file = checkpoint.file;
         if let (true, Some((at, members))) = (checkpoint.sealed, &checkpoint.end) {
@@ -122,16 +125,16 @@ impl Replica {
             return;
         }
         while checkpoint.next_wake().is_some() && checkpoint.pace.take(checkpoint.bytes_per_s(cx), cx) {
-            let (chunks, last) = match self.machine.stream(file, cx.config.chunk_bytes) {
+            let (chunks, last) = match self.machine.stream(file, cx.settings.chunk_bytes) {
                 Streamed::More(chunks) => (chunks, false),
                 Streamed::Last(chunks) => (chunks, true),
-                Streamed::Overrun => return cx.disk_ops.push(DiskOp::Discard { file }),
+                Streamed::Overrun => return cx.disk.submit(DiskOp::Discard { file }),
             };
             checkpoint.chunks_in_flight += chunks.len();
-            cx.disk_ops.extend(chunks.into_iter().map(|bytes| DiskOp::Chunk { file, bytes }));
+            chunks.into_iter().for_each(|bytes| cx.disk.submit(DiskOp::Chunk { file, bytes }));
             if last {
                 checkpoint.end = Some(self.stream_end());
-                cx.disk_ops.push(DiskOp::Seal { file });
+                cx.disk.submit(DiskOp::Seal { file });
             }
         }
         self.checkpoint = Some(checkpoint);
@@ -142,20 +145,23 @@ impl Replica {
         file: Option<FileId>,
         at: Position,
         members: Members,
-        cx: &mut Context,
+        cx: &mut Host<M::Shared>,
     ) {
         let group = self.group;
         // A copy, or what mends a damaged log, holds state that is nowhere else on the disk.
-        if self.needs_base || at.index > self.raft.raft.raft_log.persisted {
-            self.base_batch = cx.batch;
+        if self.needs_base || at.index > self.raft.flushed() {
+            self.base_batch = cx.disk.batch();
         }
         self.end_damage(cx);
-        cx.records.push(Record::Base { group, file, at, members });
-        cx.records
-            .extend(self.log().after(at.index).map(|entry| Record::Entry { group, entry: entry.clone() }));
-        cx.records.extend(self.loose_entries().map(|entry| Record::Loose { group, entry: entry.clone() }));
+        cx.disk.log(Record::Base { group, file, at, members });
+        for entry in self.log().after(at.index) {
+            cx.disk.log(Record::Entry { group, entry: entry.clone() });
+        }
+        for entry in self.loose_entries() {
+            cx.disk.log(Record::Loose { group, entry: entry.clone() });
+        }
         if self.comparison.is_borrowed {
-            cx.records.push(Record::Origin { group, is_borrowed: true });
+            cx.disk.log(Record::Origin { group, is_borrowed: true });
         }
         self.write_state(cx);
     }

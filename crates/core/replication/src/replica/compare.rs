@@ -13,14 +13,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_wire::disk::Record;
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::message::{CompareMessage, Digest, Sample};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::status::Comparisons;
+use holdfast_wire::time::Now;
+
 use super::Replica;
-use crate::context::Context;
-use crate::disk::Record;
-use crate::ids::NodeId;
-use crate::message::{CompareMessage, Digest, Sample};
-use crate::space::PageNo;
-use crate::status::Comparisons;
-use crate::time::Now;
+use crate::host::Host;
+use crate::machine::StateMachine;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// What a node logs when replicas differ, for fault tests to look for.
@@ -63,18 +65,18 @@ impl Comparison {
     }
 }
 
-impl Replica {
-    pub(super) fn advance_comparison(&mut self, cx: &mut Context) {
+impl<M: StateMachine> Replica<M> {
+    pub(super) fn advance_comparison(&mut self, cx: &mut Host<M::Shared>) {
         if self.leading.is_none() || self.members.voters.len() < 2 {
             self.comparison.round = None;
             self.comparison.next_at = None;
             self.comparison.tally.is_disputed = false;
             return;
         }
-        if cx.now < *self.comparison.next_at.get_or_insert(cx.now + SAMPLE_EVERY) {
+        if cx.clock.now < *self.comparison.next_at.get_or_insert(cx.clock.now + SAMPLE_EVERY) {
             return;
         }
-        self.comparison.next_at = Some(cx.now + SAMPLE_EVERY);
+        self.comparison.next_at = Some(cx.clock.now + SAMPLE_EVERY);
         let mut agreed = None;
         if let Some((sample, digests)) = self.comparison.round.take() {
             let digest_of = |voter: &NodeId| digests.get(voter).map(|witness| witness.digest);
@@ -105,7 +107,7 @@ impl Replica {
         &mut self,
         sample: Sample,
         mut digests: BTreeMap<NodeId, Witness>,
-        cx: &mut Context,
+        cx: &mut Host<M::Shared>,
     ) -> Vec<NodeId> {
         digests.retain(|node, _| self.members.voters.contains(node));
         let votes = |digest: &Digest| digests.values().filter(|other| other.digest == *digest).count();
@@ -123,7 +125,7 @@ impl Replica {
             && (others.is_empty() || origins(true) > origins(false));
         let Comparison { from, tally, .. } = &mut self.comparison;
         if !others.is_empty() {
-            cx.has_met_contradiction = true;
+            cx.health.has_met_contradiction = true;
             if has_majority || !tally.is_disputed {
                 tracing::error!(group = %self.group, index = sample.at.index, sample.from, ?digests, "{DIFFERENCE}");
             }
@@ -138,7 +140,7 @@ impl Replica {
         others
     }
 
-    fn tell(&mut self, node: NodeId, message: CompareMessage, cx: &mut Context) {
+    fn tell(&mut self, node: NodeId, message: CompareMessage, cx: &mut Host<M::Shared>) {
         if node == cx.me() {
             self.handle_comparison(node, message, cx);
         } else {
@@ -146,7 +148,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_comparison(&mut self, from: NodeId, message: CompareMessage, cx: &mut Context) {
+    pub(super) fn handle_comparison(
+        &mut self,
+        from: NodeId,
+        message: CompareMessage,
+        cx: &mut Host<M::Shared>,
+    ) {
         match message {
             CompareMessage::Ask { sample, agreed } if self.is_confirmed() => {
                 agreed.into_iter().for_each(|agreed| self.note_agreement(agreed, cx));
@@ -171,7 +178,7 @@ impl Replica {
         }
     }
 
-    fn note_agreement(&mut self, agreed: Sample, cx: &mut Context) {
+    fn note_agreement(&mut self, agreed: Sample, cx: &mut Host<M::Shared>) {
         let Comparison { answered, is_borrowed, agreed_below, .. } = &mut self.comparison;
         let Some((_, digest)) = answered.filter(|(sample, _)| *sample == agreed) else { return };
         if !*is_borrowed || agreed.from > *agreed_below {
@@ -180,13 +187,13 @@ impl Replica {
         *agreed_below = digest.next.max(*agreed_below);
         if digest.next == 0 {
             *is_borrowed = false;
-            cx.records.push(Record::Origin { group: self.group, is_borrowed: false });
+            cx.disk.log(Record::Origin { group: self.group, is_borrowed: false });
         }
     }
 
     /// Called after each entry that is applied.
     #[inline]
-    pub(super) fn make_digest_if_due(&mut self, cx: &mut Context) {
+    pub(super) fn make_digest_if_due(&mut self, cx: &mut Host<M::Shared>) {
         let applied = self.applied();
         if let Some((sample, leader)) = self.comparison.owed.take_if(|(sample, _)| sample.at.index <= applied)
             && self.log().position(applied) == Some(sample.at)

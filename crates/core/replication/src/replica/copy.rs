@@ -7,16 +7,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use raft::eraftpb::{self, MessageType};
+use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members};
+use holdfast_wire::ids::{NodeId, Position, Term};
+use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::time::Now;
 
+use super::Replica;
 use super::checkpoint::Pace;
-use super::codec::{self, node_id, raft_id};
-use super::{Machine, Replica, Streamed};
-use crate::context::Context;
-use crate::disk::{DiskEvent, DiskOp, FileId, Members, Position};
-use crate::ids::{GroupId, NodeId, Term};
-use crate::message::ReplicaBody;
-use crate::time::Now;
+use crate::host::Host;
+use crate::machine::{StateMachine, Streamed};
 
 /// Parts sent and not yet written by the follower. They queue ahead of commits on the same connection.
 const MAX_PARTS_IN_FLIGHT: usize = 8;
@@ -55,12 +54,12 @@ impl Outbound {
     }
 }
 
-pub(super) struct Inbound {
+pub(super) struct Inbound<M> {
     from: NodeId,
     term: Term,
     copy: u64,
     file: FileId,
-    machine: Machine,
+    machine: M,
     received: u64,
     written: u64,
     end: Option<(Position, Members)>,
@@ -68,7 +67,7 @@ pub(super) struct Inbound {
     heard_at: Now,
 }
 
-impl Inbound {
+impl<M: StateMachine> Inbound<M> {
     pub fn pages(&self) -> u64 {
         self.machine.pages()
     }
@@ -80,12 +79,12 @@ impl Inbound {
     }
 }
 
-impl Replica {
-    pub(super) fn advance_copies(&mut self, cx: &mut Context) {
+impl<M: StateMachine> Replica<M> {
+    pub(super) fn advance_copies(&mut self, cx: &mut Host<M::Shared>) {
         if self
             .inbound
             .as_ref()
-            .is_some_and(|copy| copy.end.is_none() && cx.now > copy.heard_at + GIVE_UP_AFTER)
+            .is_some_and(|copy| copy.end.is_none() && cx.clock.now > copy.heard_at + GIVE_UP_AFTER)
         {
             self.abandon_inbound(cx);
         }
@@ -93,21 +92,17 @@ impl Replica {
         if !self.is_leader() {
             return;
         }
-        let base = self.log().base().index;
-        let behind = self.raft.raft.prs().iter().filter(|(_, progress)| progress.next_idx <= base);
-        let mut behind: Vec<NodeId> = behind.filter_map(|(&id, _)| node_id(id)).collect();
-        behind.sort_unstable();
-        for follower in behind {
+        for follower in self.raft.followers_needing_copy() {
             let peer = self.peers.get(&follower);
             let answers =
-                peer.and_then(|peer| peer.follower_heard).is_some_and(|at| cx.now < at + cx.failover());
-            let welcome = peer.is_some_and(|peer| !peer.disk_low && cx.now >= peer.copy_after);
+                peer.and_then(|peer| peer.follower_heard).is_some_and(|at| cx.clock.now < at + cx.failover());
+            let welcome = peer.is_some_and(|peer| !peer.disk_low && cx.clock.now >= peer.copy_after);
             if answers && welcome && !self.outbound.contains_key(&follower) {
                 self.begin_outbound(follower, cx);
             }
         }
         for (follower, mut copy) in std::mem::take(&mut self.outbound) {
-            if cx.now < copy.progressed_at + GIVE_UP_AFTER && self.make_parts(&mut copy, cx) {
+            if cx.clock.now < copy.progressed_at + GIVE_UP_AFTER && self.make_parts(&mut copy, cx) {
                 self.send_parts(follower, &mut copy, cx);
                 self.peers.entry(follower).or_default().copied_to = copy.end.map(|end| end.index);
                 self.outbound.insert(follower, copy);
@@ -118,36 +113,36 @@ impl Replica {
     }
 
     /// The entries after this index are still to be taken by a follower that was sent a copy, and that answers.
-    pub(super) fn needed_after_copies(&self, cx: &Context) -> u64 {
+    pub(super) fn needed_after_copies(&self, cx: &Host<M::Shared>) -> u64 {
         let needs = self.peers.iter().filter_map(|(&node, peer)| {
             let copied_to = peer.copied_to?;
-            let answers = peer.follower_heard.is_some_and(|at| cx.now < at + GIVE_UP_AFTER);
-            let progress = self.raft.raft.prs().get(raft_id(node)).filter(|_| answers && self.is_leader())?;
-            Some(progress.matched.max(copied_to)).filter(|&index| index >= self.log().base().index)
+            let answers = peer.follower_heard.is_some_and(|at| cx.clock.now < at + GIVE_UP_AFTER);
+            let matched = self.raft.matched(node).filter(|_| answers && self.is_leader())?;
+            Some(matched.max(copied_to)).filter(|&index| index >= self.log().base().index)
         });
         needs.min().unwrap_or(u64::MAX)
     }
 
-    fn begin_outbound(&mut self, follower: NodeId, cx: &mut Context) {
+    fn begin_outbound(&mut self, follower: NodeId, cx: &mut Host<M::Shared>) {
         tracing::debug!(group = %self.group, follower, "sending a copy");
         let copy = Outbound {
             copy: cx.random(),
             parts: VecDeque::new(),
             sent: 0,
             next_number: 0,
-            pace: Pace { next_at: cx.now },
+            pace: Pace { next_at: cx.clock.now },
             end: None,
-            progressed_at: cx.now,
-            resend_at: cx.now + RESEND_AFTER,
+            progressed_at: cx.clock.now,
+            resend_at: cx.clock.now + RESEND_AFTER,
         };
         self.machine.open_stream(copy.copy);
         self.outbound.insert(follower, copy);
     }
 
     /// Returns false if the stream has broken.
-    fn make_parts(&mut self, copy: &mut Outbound, cx: &Context) -> bool {
-        while copy.next_wake().is_some() && copy.pace.take(cx.config.copy_bytes_per_s, cx) {
-            let (chunks, end) = match self.machine.stream(copy.copy, cx.config.chunk_bytes) {
+    fn make_parts(&mut self, copy: &mut Outbound, cx: &Host<M::Shared>) -> bool {
+        while copy.next_wake().is_some() && copy.pace.take(cx.settings.copy_bytes_per_s, cx) {
+            let (chunks, end) = match self.machine.stream(copy.copy, cx.settings.chunk_bytes) {
                 Streamed::More(chunks) => (chunks, None),
                 Streamed::Last(chunks) => (chunks, Some(self.stream_end())),
                 Streamed::Overrun => return false,
@@ -166,9 +161,9 @@ impl Replica {
         true
     }
 
-    fn send_parts(&self, follower: NodeId, copy: &mut Outbound, cx: &mut Context) {
-        if cx.now >= copy.resend_at {
-            copy.resend_at = cx.now + RESEND_AFTER;
+    fn send_parts(&self, follower: NodeId, copy: &mut Outbound, cx: &mut Host<M::Shared>) {
+        if cx.clock.now >= copy.resend_at {
+            copy.resend_at = cx.clock.now + RESEND_AFTER;
             copy.sent = 0;
         }
         for part in copy.parts.iter().take(MAX_PARTS_IN_FLIGHT).skip(copy.sent) {
@@ -178,32 +173,27 @@ impl Replica {
         copy.sent = copy.parts.len().min(MAX_PARTS_IN_FLIGHT);
     }
 
-    pub(super) fn handle_copy_progress(&mut self, from: NodeId, id: u64, parts: u64, cx: &Context) {
+    pub(super) fn handle_copy_progress(&mut self, from: NodeId, id: u64, parts: u64, cx: &Host<M::Shared>) {
         let Some(copy) = self.outbound.get_mut(&from).filter(|copy| copy.copy == id) else { return };
         // Late parts can make a follower start over, and then it waits for parts that are no longer kept.
         if copy.parts.front().is_none_or(|part| part.number <= parts) {
-            copy.progressed_at = cx.now;
+            copy.progressed_at = cx.clock.now;
         }
         while copy.parts.front().is_some_and(|part| part.number < parts) {
             copy.parts.pop_front();
             copy.sent = copy.sent.saturating_sub(1);
-            copy.resend_at = cx.now + RESEND_AFTER;
+            copy.resend_at = cx.clock.now + RESEND_AFTER;
         }
         if let (Some(end), true) = (copy.end, copy.parts.is_empty()) {
             self.close_outbound(from);
-            if let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(from))
-                && progress.matched < end.index
-            {
-                progress.become_probe();
-                progress.next_idx = end.index + 1;
-            }
+            self.raft.resume_after_copy(from, end.index);
         }
     }
 
-    pub(super) fn handle_copy_refused(&mut self, from: NodeId, id: u64, cx: &Context) {
+    pub(super) fn handle_copy_refused(&mut self, from: NodeId, id: u64, cx: &Host<M::Shared>) {
         if self.outbound.get(&from).is_some_and(|copy| copy.copy == id) {
             self.close_outbound(from);
-            self.peers.entry(from).or_default().copy_after = cx.now + RETRY_AFTER_REFUSAL;
+            self.peers.entry(from).or_default().copy_after = cx.clock.now + RETRY_AFTER_REFUSAL;
         }
     }
 
@@ -219,12 +209,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_copy(&mut self, from: NodeId, part: Part, cx: &mut Context) {
+    pub(super) fn handle_copy(&mut self, from: NodeId, part: Part, cx: &mut Host<M::Shared>) {
         if !self.shares_history(part.term) || part.term < self.term() {
             return;
         }
         self.has_rejoined = true;
-        let is_current = |inbound: &Inbound| inbound.copy == part.copy;
+        let is_current = |inbound: &Inbound<M>| inbound.copy == part.copy;
         if part.number == 0 && !self.inbound.as_ref().is_some_and(is_current) {
             self.abandon_inbound(cx);
             self.begin_inbound(from, &part, cx);
@@ -232,7 +222,7 @@ impl Replica {
         let Some(inbound) = self.inbound.as_mut().filter(|inbound| is_current(inbound)) else {
             return self.send(from, ReplicaBody::CopyRefused { copy: part.copy }, cx);
         };
-        inbound.heard_at = cx.now;
+        inbound.heard_at = cx.clock.now;
         if part.number != inbound.received || inbound.end.is_some() {
             let progress = inbound.progress();
             return self.send(from, progress, cx);
@@ -241,16 +231,16 @@ impl Replica {
             return self.abandon_inbound(cx);
         }
         inbound.received += 1;
-        cx.disk_ops.push(DiskOp::Chunk { file: inbound.file, bytes: part.bytes });
+        cx.disk.submit(DiskOp::Chunk { file: inbound.file, bytes: part.bytes });
         if part.end.is_some() {
             inbound.end = part.end;
-            cx.disk_ops.push(DiskOp::Seal { file: inbound.file });
+            cx.disk.submit(DiskOp::Seal { file: inbound.file });
         }
     }
 
-    fn begin_inbound(&mut self, from: NodeId, first: &Part, cx: &mut Context) {
-        // The root is small, and must not wait behind a home that needs one copy after another.
-        if self.group != GroupId::Root && *cx.receiving.get_or_insert(self.group) != self.group {
+    fn begin_inbound(&mut self, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
+        // A small group must not wait behind a large one that needs one copy after another.
+        if !self.policy().is_small && *cx.budget.receiving.get_or_insert(self.group) != self.group {
             return;
         }
         tracing::info!(group = %self.group, from, "receiving a copy");
@@ -259,23 +249,23 @@ impl Replica {
             term: first.term,
             copy: first.copy,
             file: cx.random(),
-            machine: Machine::empty(self.group, cx),
+            machine: M::empty(self.group, cx),
             received: 0,
             written: 0,
             end: None,
             sealed: false,
-            heard_at: cx.now,
+            heard_at: cx.clock.now,
         });
     }
 
-    pub(super) fn abandon_inbound(&mut self, cx: &mut Context) {
+    pub(super) fn abandon_inbound(&mut self, cx: &mut Host<M::Shared>) {
         if let Some(inbound) = self.inbound.take() {
-            cx.receiving.take_if(|group| *group == self.group);
-            cx.disk_ops.push(DiskOp::Discard { file: inbound.file });
+            cx.budget.receiving.take_if(|group| *group == self.group);
+            cx.disk.submit(DiskOp::Discard { file: inbound.file });
         }
     }
 
-    pub(super) fn handle_copy_file(&mut self, event: &DiskEvent, cx: &mut Context) {
+    pub(super) fn handle_copy_file(&mut self, event: &DiskEvent, cx: &mut Host<M::Shared>) {
         let Some(inbound) = &mut self.inbound else { return };
         match *event {
             DiskEvent::ChunkWritten { file } if file == inbound.file => {
@@ -290,21 +280,16 @@ impl Replica {
     }
 
     /// Offers a sealed copy to Raft, which takes it unless the log has caught up meanwhile.
-    pub(super) fn install_copy(&mut self, cx: &mut Context) {
+    pub(super) fn install_copy(&mut self, cx: &mut Host<M::Shared>) {
         let Some(Inbound { from, term, copy, received, sealed: true, end: Some((at, members)), .. }) =
             &self.inbound
         else {
             return;
         };
-        let (from, done) = (*from, ReplicaBody::CopyProgress { copy: *copy, parts: *received });
-        let mut message =
-            eraftpb::Message { from: raft_id(from), to: raft_id(cx.me()), ..Default::default() };
-        (message.msg_type, message.term) = (MessageType::MsgSnapshot, *term);
-        let metadata = message.mut_snapshot().mut_metadata();
-        (metadata.term, metadata.index) = (at.term, at.index);
-        metadata.set_conf_state(codec::conf_state(members));
+        let done = ReplicaBody::CopyProgress { copy: *copy, parts: *received };
+        let (from, term, at, members) = (*from, *term, *at, members.clone());
         self.process_ready(cx);
-        let _ = self.raft.step(message);
+        self.raft.offer_copy(from, term, at, &members);
         self.sync_role(cx);
         self.process_ready(cx);
         self.abandon_inbound(cx);
@@ -312,20 +297,20 @@ impl Replica {
     }
 
     /// Raft has taken the copy in place of its log.
-    pub(super) fn adopt_copy(&mut self, cx: &mut Context) {
+    pub(super) fn adopt_copy(&mut self, cx: &mut Host<M::Shared>) {
         let Some(Inbound { file, machine, end: Some((at, members)), .. }) = self.inbound.take() else {
             unreachable!("Raft is only ever offered a whole copy");
         };
         tracing::info!(group = %self.group, index = at.index, "copy installed");
-        cx.receiving.take_if(|group| *group == self.group);
+        cx.budget.receiving.take_if(|group| *group == self.group);
         self.abandon_checkpoint(cx);
         self.machine = machine;
         self.comparison.borrow_state();
         self.members = members.clone();
         self.pending_members = None;
-        self.raft.mut_store().reset(at);
+        self.raft.log_mut().reset(at);
 
-        self.raft.raft.raft_log.applied = at.index;
+        self.raft.set_applied(at.index);
         self.write_base(Some(file), at, members, cx);
     }
 }

@@ -10,12 +10,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::codec::raft_id;
-use super::{PeerState, Replica, Seat};
-use crate::context::{Ailment, Context};
-use crate::ids::NodeId;
-use crate::message::ReplicaBody;
-use crate::time::Now;
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::time::Now;
+
+use super::{PeerState, Replica};
+use crate::host::{Ailment, Host};
+use crate::machine::{Seat, StateMachine};
 
 const STAGGER: Duration = Duration::from_millis(40);
 /// Split votes seldom come this often in a row, so then the voters cannot hear each other.
@@ -51,7 +52,7 @@ pub(super) struct Election {
     commits: std::collections::VecDeque<u64>,
 }
 
-pub(super) fn heartbeat_interval(cx: &Context) -> Duration {
+pub(super) fn heartbeat_interval<S>(cx: &Host<S>) -> Duration {
     cx.failover() / HEARTBEATS_PER_FAILOVER
 }
 
@@ -62,37 +63,38 @@ impl PeerState {
     }
 }
 
-impl Replica {
+impl<M: StateMachine> Replica<M> {
     /// How long `node` must be silent to count as gone.
-    fn patience_with(&self, node: NodeId, cx: &Context) -> Duration {
+    fn patience_with(&self, node: NodeId, cx: &Host<M::Shared>) -> Duration {
         let own_slack = self.peers.get(&node).map(|peer| peer.heartbeats.slack(cx.failover()));
-        cx.failover() + cx.slack.max(own_slack.unwrap_or_default())
+        cx.failover() + cx.health.slack.max(own_slack.unwrap_or_default())
     }
 
     /// How long after the first candidate this replica stands.
-    fn stagger(&self, cx: &Context) -> Duration {
+    fn stagger(&self, cx: &Host<M::Shared>) -> Duration {
         let mut order = cx.wanted(self.group).iter().filter(|&&node| Some(node) != self.election.leader);
         let place = order.position(|&node| node == cx.me()).unwrap_or(self.members.voters.len());
-        STAGGER * (place as u32 + if cx.fit && cx.ailment.is_none() { 0 } else { 3 })
+        STAGGER * (place as u32 + if cx.health.fit && cx.health.ailment.is_none() { 0 } else { 3 })
     }
 
-    pub(super) fn heard_leader(&mut self, leader: NodeId, cx: &Context) {
+    pub(super) fn heard_leader(&mut self, leader: NodeId, cx: &Host<M::Shared>) {
         self.election.leader = Some(leader);
-        self.election.leader_heard = Some(cx.now);
+        self.election.leader_heard = Some(cx.clock.now);
         self.election.attempts = 0;
-        self.election.stand_at = cx.now + self.patience_with(leader, cx) + self.stagger(cx);
+        self.election.stand_at = cx.clock.now + self.patience_with(leader, cx) + self.stagger(cx);
     }
 
     /// Somebody is standing, maybe this replica: gives that election time to finish.
-    pub(super) fn wait_for_election(&mut self, cx: &mut Context) {
+    pub(super) fn wait_for_election(&mut self, cx: &mut Host<M::Shared>) {
         let patience = STAGGER * 3 * (self.election.attempts.min(8) + 1);
-        self.election.stand_at = cx.now + patience + patience.mul_f64((cx.random() % 100) as f64 / 200.0);
+        self.election.stand_at =
+            cx.clock.now + patience + patience.mul_f64((cx.random() % 100) as f64 / 200.0);
     }
 
     /// This replica has just been admitted.
-    pub(super) fn begin_standing(&mut self, cx: &Context) {
+    pub(super) fn begin_standing(&mut self, cx: &Host<M::Shared>) {
         let wait = if self.members.voters == [cx.me()] { Duration::ZERO } else { cx.failover() };
-        self.election.stand_at = self.election.stand_at.max(cx.now + wait + self.stagger(cx));
+        self.election.stand_at = self.election.stand_at.max(cx.clock.now + wait + self.stagger(cx));
     }
 
     pub(super) fn stands_in_vain(&self) -> bool {
@@ -104,7 +106,7 @@ impl Replica {
         self.election.leader_heard = None;
     }
 
-    pub fn handle_link_down(&mut self, node: NodeId, cx: &Context) {
+    pub fn handle_link_down(&mut self, node: NodeId, cx: &Host<M::Shared>) {
         if let Some(peer) = self.peers.get_mut(&node) {
             (peer.fit_since, peer.well_since) = (None, None);
         }
@@ -112,46 +114,39 @@ impl Replica {
     }
 
     /// If `node` is the leader, it has probably died or stepped down: there is no need to wait out its silence.
-    pub(super) fn doubt_leader(&mut self, node: NodeId, cx: &Context) {
+    pub(super) fn doubt_leader(&mut self, node: NodeId, cx: &Host<M::Shared>) {
         if self.election.leader == Some(node) && self.election.leader_heard.take().is_some() {
             // Not at once: the other followers have to notice too.
-            self.election.stand_at = cx.now + STAGGER / 4 + self.stagger(cx);
+            self.election.stand_at = cx.clock.now + STAGGER / 4 + self.stagger(cx);
         }
     }
 
-    pub(super) fn has_live_leader(&self, cx: &Context) -> bool {
+    pub(super) fn has_live_leader(&self, cx: &Host<M::Shared>) -> bool {
         self.is_leader()
-            || self.election.leader_heard.is_some_and(|heard| cx.now < heard + cx.failover() * 3 / 4)
+            || self.election.leader_heard.is_some_and(|heard| cx.clock.now < heard + cx.failover() * 3 / 4)
     }
 
-    /// Raft ignores candidates while it believes in a leader; this tells it whether to.
-    pub(super) fn update_lease(&mut self, cx: &Context) {
-        self.raft.raft.election_elapsed =
-            if self.has_live_leader(cx) { 0 } else { self.raft.raft.election_timeout() };
-    }
-
-    pub(super) fn stands_at(&self, cx: &Context) -> Option<Now> {
-        let log = &self.raft.raft.raft_log;
+    pub(super) fn stands_at(&self, cx: &Host<M::Shared>) -> Option<Now> {
         let is_admitted = self.is_confirmed() && self.admitted_at == self.own_entry(cx);
         let eligible = is_admitted && self.members.all().any(|node| node == cx.me());
         let deference = cx.failover() * if self.members.voters.contains(&cx.me()) { 0 } else { 3 };
-        (eligible && !self.is_leader() && log.persisted == log.last_index())
+        (eligible && !self.is_leader() && self.raft.flushed() == self.raft.last_index())
             .then_some(self.election.stand_at + deference)
     }
 
-    pub(super) fn advance_election(&mut self, tick: bool, cx: &mut Context) {
+    pub(super) fn advance_election(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         if !self.is_leader() {
             self.election.elected_at = None;
         } else if tick {
             self.tick_leader(cx);
         }
-        if self.stands_at(cx).is_some_and(|at| cx.now >= at) {
+        if self.stands_at(cx).is_some_and(|at| cx.clock.now >= at) {
             self.wait_for_election(cx);
             self.election.attempts += 1;
-            self.raft.campaign().expect("standing cannot fail");
+            self.raft.campaign();
         }
-        if tick && cx.now >= self.election.greet_at {
-            self.election.greet_at = cx.now + GREETING_INTERVAL;
+        if tick && cx.clock.now >= self.election.greet_at {
+            self.election.greet_at = cx.clock.now + GREETING_INTERVAL;
             // A leader sends nothing to a member that it has not heard from, and this one may have been removed and added again
             // without knowing of either.
             let by_view = cx.hosts(self.group).into_iter().filter(|_| !self.has_live_leader(cx));
@@ -164,10 +159,10 @@ impl Replica {
         }
     }
 
-    fn tick_leader(&mut self, cx: &mut Context) {
-        let elected_at = *self.election.elected_at.get_or_insert(cx.now);
+    fn tick_leader(&mut self, cx: &mut Host<M::Shared>) {
+        let elected_at = *self.election.elected_at.get_or_insert(cx.clock.now);
         (self.election.leader, self.election.leader_heard, self.election.attempts) = (Some(cx.me()), None, 0);
-        self.election.commits.push_back(self.raft.raft.raft_log.committed);
+        self.election.commits.push_back(self.raft.committed());
         if self.election.commits.len() > IN_STEP_TICKS {
             self.election.commits.pop_front();
         }
@@ -177,87 +172,87 @@ impl Replica {
             voter == cx.me()
                 || peer
                     .and_then(|peer| peer.follower_heard)
-                    .is_some_and(|heard| cx.now < heard + self.patience_with(voter, cx))
+                    .is_some_and(|heard| cx.clock.now < heard + self.patience_with(voter, cx))
         };
         let voters = &self.members.voters;
-        if cx.now >= elected_at + cx.failover() + cx.slack
+        if cx.clock.now >= elected_at + cx.failover() + cx.health.slack
             && voters.iter().filter(answering).count() <= voters.len() / 2
         {
-            let term = self.term();
-            self.raft.raft.become_follower(term, 0);
+            self.raft.step_down();
             self.sync_role(cx);
             // The followers may still hear this replica, and its standing tells them that it no longer leads.
-            self.election.stand_at = cx.now;
+            self.election.stand_at = cx.clock.now;
             return;
         }
-        if cx.now >= self.election.heartbeat_at {
-            self.election.heartbeat_at = cx.now + heartbeat_interval(cx);
-            self.raft.ping();
+        if cx.clock.now >= self.election.heartbeat_at {
+            self.election.heartbeat_at = cx.clock.now + heartbeat_interval(cx);
+            self.raft.send_heartbeats();
         }
 
         self.consider_hand_over(cx);
     }
 
-    fn consider_hand_over(&mut self, cx: &mut Context) {
-        let is_lossy = cx.ailment == Some(Ailment::LostPackets);
+    fn consider_hand_over(&mut self, cx: &mut Host<M::Shared>) {
+        let is_lossy = cx.health.ailment == Some(Ailment::LostPackets);
         if let Some((began, ailment)) = self.election.handed_over {
-            if cx.now < began + HAND_OVER_LIMIT
-                || (is_lossy && self.raft.raft.lead_transferee.is_some() && self.abdicate(cx))
+            if cx.clock.now < began + HAND_OVER_LIMIT
+                || (is_lossy && self.raft.is_handing_over() && self.abdicate(cx))
             {
                 return;
             }
-            self.raft.raft.abort_leader_transfer();
+            self.raft.abort_hand_over();
             // The losses may be why the last one failed, before they were noticed.
-            if cx.now < began + HAND_OVER_INTERVAL && (!is_lossy || ailment == cx.ailment) {
+            if cx.clock.now < began + HAND_OVER_INTERVAL && (!is_lossy || ailment == cx.health.ailment) {
                 return;
             }
         }
         if let Some(successor) = self.successor(cx) {
-            tracing::info!(group = %self.group, successor, ailment = ?cx.ailment, "handing over");
-            self.election.handed_over = Some((cx.now, cx.ailment));
-            self.raft.transfer_leader(raft_id(successor));
+            tracing::info!(group = %self.group, successor, ailment = ?cx.health.ailment, "handing over");
+            self.election.handed_over = Some((cx.clock.now, cx.health.ailment));
+            self.raft.hand_over(successor);
         } else if is_lossy && self.has_sound_follower(cx) && self.abdicate(cx) {
             // That follower was behind, and the losses might have kept it so.
-            self.election.handed_over = Some((cx.now, cx.ailment));
+            self.election.handed_over = Some((cx.clock.now, cx.health.ailment));
         }
     }
 
-    fn has_sound_follower(&self, cx: &Context) -> bool {
+    fn has_sound_follower(&self, cx: &Host<M::Shared>) -> bool {
         self.live_followers(cx).any(|(_, peer)| peer.is_sound() && peer.fit_since.is_some())
     }
 
-    fn live_followers(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &PeerState)> {
+    fn live_followers(&self, cx: &Host<M::Shared>) -> impl Iterator<Item = (NodeId, &PeerState)> {
         let others = self.members.voters.iter().filter(|&&node| node != cx.me());
         others
             .filter_map(|node| Some((*node, self.peers.get(node)?)))
-            .filter(|(_, peer)| peer.follower_heard.is_some_and(|at| cx.now < at + cx.failover() * 2))
+            .filter(|(_, peer)| peer.follower_heard.is_some_and(|at| cx.clock.now < at + cx.failover() * 2))
     }
 
     /// A hand-over needs the very links that are losing packets. The followers have sound ones, so if they are a majority
     /// this leader leaves the election to them. Returns whether it did.
-    fn abdicate(&mut self, cx: &mut Context) -> bool {
+    fn abdicate(&mut self, cx: &mut Host<M::Shared>) -> bool {
         let alive = || self.live_followers(cx).map(|(node, _)| node);
-        let matched =
-            |node: &NodeId| self.raft.raft.prs().get(raft_id(*node)).map(|progress| progress.matched);
+        let matched = |node: &NodeId| self.raft.matched(*node);
         let Some(best) =
             alive().max_by_key(matched).filter(|_| alive().count() > self.members.voters.len() / 2)
         else {
             return false;
         };
         tracing::info!(group = %self.group, "stepping down because of lost packets");
-        let term = self.term();
-        self.raft.raft.send_timeout_now(raft_id(best));
-        self.raft.raft.become_follower(term, 0);
+        self.raft.tell_to_stand(best);
+        self.raft.step_down();
         self.sync_role(cx);
-        self.election.stand_at = cx.now + cx.failover() * 2;
+        self.election.stand_at = cx.clock.now + cx.failover() * 2;
         true
     }
 
     /// A follower that should lead instead of this replica.
-    fn successor(&self, cx: &Context) -> Option<NodeId> {
-        let (wanted, log) = (cx.wanted(self.group), &self.raft.raft.raft_log);
+    fn successor(&self, cx: &Host<M::Shared>) -> Option<NodeId> {
+        let wanted = cx.wanted(self.group);
         // Unless a majority is ahead of this disk right now, the election would wait for disks that are as slow.
-        let ailment = cx.ailment.filter(|&it| it != Ailment::StuckDisk || log.committed > log.persisted);
+        let ailment = cx
+            .health
+            .ailment
+            .filter(|&it| it != Ailment::StuckDisk || self.raft.committed() > self.raft.flushed());
         // Only the first choice is worth a hand-over from a leader that is sound and wanted.
         let stays = ailment.is_none() && wanted.contains(&cx.me());
         let probation = match ailment {
@@ -265,7 +260,7 @@ impl Replica {
             // The lead cannot swing back to a replica that is leaving, and other groups wait for this move to end.
             None if !stays => cx.failover(),
             // A hand-over loses the old versions, and with them the read-only tries that need them.
-            None if self.machine.read_since().is_some_and(|since| cx.now >= since + LONG_READER) => {
+            None if self.machine.read_since().is_some_and(|since| cx.clock.now >= since + LONG_READER) => {
                 READERS_PROBATION
             }
             None => PROBATION,
@@ -277,7 +272,7 @@ impl Replica {
             false => ailment.is_some() || is_lasting(node) || !wanted.iter().any(is_lasting),
         };
         let candidates = || self.able_followers(cx).filter(|(node, _)| is_worth_it(node));
-        let has_lasted = |since: Option<Now>| since.is_some_and(|since| cx.now >= since + probation);
+        let has_lasted = |since: Option<Now>| since.is_some_and(|since| cx.clock.now >= since + probation);
         let well = candidates().find(|(_, peer)| has_lasted(peer.well_since));
         let tolerable = || {
             candidates().find(|(_, peer)| match ailment {
@@ -291,7 +286,7 @@ impl Replica {
     }
 
     /// The followers that are wanted and could take over at once, in the root's order.
-    fn able_followers(&self, cx: &Context) -> impl Iterator<Item = (NodeId, &PeerState)> {
+    fn able_followers(&self, cx: &Host<M::Shared>) -> impl Iterator<Item = (NodeId, &PeerState)> {
         let is_able = |node: &NodeId| {
             *node != cx.me() && self.members.voters.contains(node) && self.is_in_step(*node, cx)
         };
@@ -300,24 +295,24 @@ impl Replica {
     }
 
     /// Whether this leader hears from `node`, and it keeps up with the log.
-    pub(super) fn is_in_step(&self, node: NodeId, cx: &Context) -> bool {
+    pub(super) fn is_in_step(&self, node: NodeId, cx: &Host<M::Shared>) -> bool {
         let committed_lately = self.election.commits.front().copied().unwrap_or(0).max(1);
         let heard = self.peers.get(&node).and_then(|peer| peer.follower_heard);
-        let progress = self.raft.raft.prs().get(raft_id(node));
         node == cx.me()
-            || (heard.is_some_and(|heard| cx.now < heard + cx.failover())
-                && progress.is_some_and(|progress| progress.matched >= committed_lately))
+            || (heard.is_some_and(|heard| cx.clock.now < heard + cx.failover())
+                && self.raft.matched(node).is_some_and(|matched| matched >= committed_lately))
     }
 
-    pub fn seat(&self, cx: &Context) -> Seat {
+    pub fn seat(&self, cx: &Host<M::Shared>) -> Seat {
         let voters = &self.members.voters;
         let is_low = |voter: &&NodeId| self.peers.get(voter).is_some_and(|peer| peer.disk_low);
         Seat {
             voters: self.admitted_voters().collect(),
-            reconfiguring: self.raft.raft.has_pending_conf(),
+            reconfiguring: self.raft.is_reconfiguring(),
             changing_voters: self.latest_members().voters != *voters,
-            handing_over: self.raft.raft.lead_transferee.is_some(),
-            out_of_room: cx.disk_low || voters.iter().filter(is_low).count() >= voters.len().div_ceil(2),
+            handing_over: self.raft.is_handing_over(),
+            out_of_room: cx.health.disk_low
+                || voters.iter().filter(is_low).count() >= voters.len().div_ceil(2),
         }
     }
 }

@@ -8,24 +8,27 @@
 
 use std::collections::BTreeMap;
 
-use super::{Replica, codec};
-use crate::context::Context;
-use crate::disk::{Entry, Position};
+use holdfast_wire::disk::Entry;
+use holdfast_wire::ids::Position;
+
+use super::Replica;
+use crate::host::Host;
+use crate::machine::StateMachine;
 
 /// One frame's worth at most. They go once a new term begins in the log.
-pub(crate) type LooseEntries = BTreeMap<Position, Entry>;
+pub type LooseEntries = BTreeMap<Position, Entry>;
 
-impl Replica {
+impl<M: StateMachine> Replica<M> {
     /// Those that are ahead of the log.
     pub(super) fn loose_entries(&self) -> impl Iterator<Item = &Entry> {
         self.loose.range(self.last().next()..).map(|(_, entry)| entry)
     }
 
     /// From that one on, as many as follow each other and fit in a message.
-    pub(super) fn run_of_loose_entries(&self, mut next: Position, cx: &Context) -> Vec<Entry> {
+    pub(super) fn run_of_loose_entries(&self, mut next: Position, cx: &Host<M::Shared>) -> Vec<Entry> {
         let mut entries = Vec::new();
         let mut bytes = 0;
-        while let Some(entry) = self.loose.get(&next).filter(|_| bytes < cx.config.chunk_bytes) {
+        while let Some(entry) = self.loose.get(&next).filter(|_| bytes < cx.settings.chunk_bytes) {
             next = next.next();
             bytes += entry.data.len();
             entries.push(entry.clone());
@@ -34,20 +37,18 @@ impl Replica {
     }
 
     /// For a damaged replica, which knows what term it needs.
-    pub(super) fn loose_entries_from(&self, index: u64, cx: &Context) -> Vec<Entry> {
+    pub(super) fn loose_entries_from(&self, index: u64, cx: &Host<M::Shared>) -> Vec<Entry> {
         let firsts = self.loose.keys().filter(|at| at.index == index);
         firsts.flat_map(|&first| self.run_of_loose_entries(first, cx)).collect()
     }
 
-    pub(super) fn take_loose_entries(&mut self, entries: Vec<Entry>, cx: &mut Context) {
+    pub(super) fn take_loose_entries(&mut self, entries: Vec<Entry>, cx: &mut Host<M::Shared>) {
         if !self.needs_recovery(cx) || self.needs_base {
             return;
         }
         for entry in entries {
             if entry.at == self.last().next() {
-                // Raft lets no candidate's log grow.
-                self.raft.raft.become_follower(self.term(), 0);
-                self.raft.raft.raft_log.append(&[codec::raft_entry(entry)]);
+                self.raft.extend_log(entry);
             }
         }
         self.process_ready(cx);

@@ -4,14 +4,13 @@
 //! A voter that leaves is a learner first, so it keeps its log until the others have committed something without it.
 //! An entry that reconfigures holds the whole configuration, so applying it does not depend on what came before.
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use holdfast_wire::disk::{Entry, Members};
+use holdfast_wire::ids::{NodeId, Position};
+use holdfast_wire::message;
 
-use super::codec::raft_id;
-use super::{Machine, Replica};
-use crate::context::Context;
-use crate::disk::{Entry, Members, Position};
-use crate::ids::NodeId;
-use crate::message;
+use super::Replica;
+use crate::host::Host;
+use crate::machine::StateMachine;
 
 pub(super) fn entry(at: Position, members: &Members) -> Entry {
     let mut data = Vec::new();
@@ -23,8 +22,8 @@ pub(super) fn decode(data: &[u8]) -> Members {
     message::decode(data).expect("a committed entry is well formed").0
 }
 
-impl Replica {
-    pub(super) fn advance_membership(&mut self, cx: &mut Context) {
+impl<M: StateMachine> Replica<M> {
+    pub(super) fn advance_membership(&mut self, cx: &mut Host<M::Shared>) {
         // A view that names this leader is newer than any that an earlier leader acted on. It must show the last change too:
         // a node drops the replicas that the view does not give it, and a restarted one learns the members from it.
         let known_to_root = cx.view.group(self.group).is_some_and(|group| {
@@ -43,7 +42,7 @@ impl Replica {
     }
 
     pub(super) fn may_change_members(&self) -> bool {
-        self.raft.raft.lead_transferee.is_none() && !self.raft.raft.has_pending_conf()
+        !self.raft.is_handing_over() && !self.raft.is_reconfiguring()
     }
 
     /// Where a leader's next entry goes.
@@ -51,35 +50,31 @@ impl Replica {
         Position { term: self.term(), index: self.last().index + 1 }
     }
 
-    pub(super) fn append_members(&mut self, mut members: Members, cx: &Context) {
-        members.history.clone_from(&cx.note.history);
+    pub(super) fn append_members(&mut self, mut members: Members, cx: &Host<M::Shared>) {
+        members.history.clone_from(&cx.identity.note.history);
         members.view_version = members.view_version.max(cx.view.version);
         let entry = entry(self.next_position(), &members);
-        self.raft.raft.pending_conf_index = entry.at.index;
+        self.raft.expect_reconfiguration(entry.at.index);
         self.pending_members = Some((entry.at.index, members));
-        self.append(entry);
+        self.raft.append(entry);
     }
 
-    fn is_ready(&self, node: NodeId, cx: &Context) -> bool {
+    fn is_ready(&self, node: NodeId, cx: &Host<M::Shared>) -> bool {
         self.is_in_step(node, cx) && self.peers.get(&node).is_some_and(|peer| peer.fit_since.is_some())
     }
 
-    /// A root's second voter is the first disk that could go on without its first, so the nodes must know of it by then.
-    fn may_promote(&self, learner: NodeId, cx: &Context) -> bool {
+    fn may_promote(&self, learner: NodeId, cx: &Host<M::Shared>) -> bool {
         self.is_ready(learner, cx)
-            && match &self.machine {
-                Machine::Root(root) if self.members.voters.len() == 1 => root.may_promote(learner),
-                _ => true,
-            }
+            && (self.members.voters.len() != 1 || self.machine.may_take_second_voter(learner))
     }
 
     /// From a leader: the members that could not take over from it.
-    pub fn behind(&self, cx: &Context) -> Vec<NodeId> {
+    pub fn behind(&self, cx: &Host<M::Shared>) -> Vec<NodeId> {
         let voters = self.members.voters.iter().filter(|&&node| node != cx.me() && !self.is_ready(node, cx));
         voters.chain(&self.members.learners).copied().collect()
     }
 
-    fn next_members(&self, cx: &Context) -> Option<Members> {
+    fn next_members(&self, cx: &Host<M::Shared>) -> Option<Members> {
         let wanted = cx.wanted(self.group);
         let mut members = self.members.clone();
         let Members { voters, learners, admitted, .. } = &mut members;
@@ -104,29 +99,18 @@ impl Replica {
 
     /// Steps down, having told the followers what is committed.
     pub(super) fn leave_it_to_the_voters(&mut self) {
-        let term = self.term();
-        self.raft.ping();
-        self.raft.raft.become_follower(term, 0);
+        self.raft.send_heartbeats();
+        self.raft.step_down();
     }
 
     pub(super) fn reconfigure(&mut self, at: Position, members: Members) {
         self.pending_members.take_if(|(index, _)| *index <= at.index);
         // A replica can be elected with its own removal in its log, and Raft cannot go on leading without it.
-        if self.is_leader() && members.voters.iter().all(|&voter| raft_id(voter) != self.raft.raft.id) {
+        if self.is_leader() && !self.raft.is_among(&members.voters) {
             self.leave_it_to_the_voters();
         }
-        let old = std::mem::replace(&mut self.members, members.clone());
-        let added = members.voters.iter().filter(|node| !old.voters.contains(node));
-        let learning = members.learners.iter().filter(|node| !old.learners.contains(node));
-        let removed = old.all().filter(|node| members.all().all(|kept| kept != *node));
-        let steps = (added.map(|&node| (ConfChangeType::AddNode, node)))
-            .chain(learning.map(|&node| (ConfChangeType::AddLearnerNode, node)))
-            .chain(removed.map(|node| (ConfChangeType::RemoveNode, node)));
-        for (change_type, node) in steps {
-            let change = ConfChangeSingle { change_type, node_id: raft_id(node), ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("a single step keeps a voter");
-        }
+        self.raft.reconfigure(&self.members, &members);
+        self.members = members;
         if self.is_leader() {
             self.welcome_newcomers(at);
         }

@@ -1,6 +1,6 @@
-//! One replica of one group. Only this module knows the Raft library.
+//! One replica of one group.
 //!
-//! The library decides what is committed and who may lead. Around it:
+//! [`Raft`] decides what is committed and who may lead. Around it:
 //!
 //! - [`admission`]: which incarnation of each member counts, and how a leader admits one that has restarted
 //! - [`recovery`]: the unanimous election by which a group goes on when too few of those are left
@@ -10,20 +10,14 @@
 //! - [`membership`]: moving replicas to where the root wants them
 //! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
 //! - [`repair`] and [`compare`]: mending a damaged disk's copy from peers, and noticing a replica that differs
-//!
-//! The library is never ticked. Its timers are ours, so a seed replays exactly and a closed connection can
-//! cut a timeout short.
 
 mod admission;
 mod checkpoint;
-mod codec;
 mod compare;
 mod copy;
 mod election;
 mod force;
-mod log;
 mod loose;
-mod machine;
 mod membership;
 mod recovery;
 mod repair;
@@ -31,55 +25,48 @@ mod stored;
 
 use std::collections::{BTreeMap, VecDeque};
 
-pub(crate) use checkpoint::Pace;
-pub use compare::DIFFERENCE;
-pub(crate) use loose::LooseEntries;
-pub(crate) use machine::{Batch, Machine, Seat, StreamId, Streamed};
-use raft::eraftpb::{self, MessageType};
-use raft::{RawNode, StateRole};
-pub(crate) use recovery::answer_as_absent;
-pub(crate) use repair::offer_nothing;
-pub(crate) use stored::Stored;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::disk::{DiskEvent, Entry, Members, Record};
+use holdfast_wire::identity::Incarnation;
+use holdfast_wire::ids::{GroupId, NodeId, Peer, Position, Term};
+use holdfast_wire::message::{Condition, Message, RaftMessage, ReplicaBody, ReplicaMessage};
+use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::status::{ReplicaStatus, Standing};
+use holdfast_wire::time::Now;
+use holdfast_wire::view::GroupView;
 
 use self::checkpoint::Checkpoint;
-use self::codec::{node_id, raft_id};
+pub use self::checkpoint::Pace;
 use self::compare::Comparison;
+pub use self::compare::DIFFERENCE;
 use self::copy::{Inbound, Outbound};
 use self::election::Election;
-use self::log::Log;
+pub use self::loose::LooseEntries;
 use self::recovery::Recovery;
+pub use self::recovery::answer_as_absent;
+pub use self::repair::offer_nothing;
 use self::repair::{Damage, Lender};
-use crate::context::{Context, Ending};
-use crate::disk::{DiskEvent, Entry, Members, Position, Record};
-use crate::identity::Incarnation;
-use crate::ids::{GroupId, NodeId, Peer, Term};
-use crate::message::{Condition, Message, RaftMessage, ReplicaBody, ReplicaMessage};
-use crate::planted::{Bug, planted};
+pub use self::stored::Stored;
+use crate::consensus::{Kind, Outgoing, Raft};
+use crate::host::{Ending, Host};
+use crate::log::Log;
+use crate::machine::{Policy, StateMachine};
 use crate::rhythm::Rhythm;
-use crate::space::PAGE_BYTES;
-use crate::status::{ReplicaStatus, Standing};
-use crate::time::Now;
-use crate::view::GroupView;
 
-/// Together these bound what a leader has on its way to one follower.
-const MAX_APPENDS_IN_FLIGHT: usize = 256;
-const MAX_APPEND_BYTES: u64 = 256 << 10;
 /// Less than the time between two heartbeats.
 const PROBE_GAP: Now = Now::from_millis(20);
-/// What a node logs when a replica's state contradicts its log. It goes on, so fault tests have to look for this.
-pub const CONTRADICTION: &str = "a try was decided both ways";
 
-pub(crate) struct Replica {
+pub struct Replica<M> {
     group: GroupId,
     incarnation: Incarnation,
     /// The flushed entry that admits this incarnation. Until there is one it does not vote.
     admitted_at: Option<Position>,
-    raft: RawNode<Log>,
+    raft: Raft,
     /// As of the last applied entry.
     members: Members,
     /// The last change in the log and its index, unless that is applied.
     pending_members: Option<(u64, Members)>,
-    pub machine: Machine,
+    pub machine: M,
     /// The term in which the machine was told to lead, while it does.
     leading: Option<Term>,
     recovery: Recovery,
@@ -92,7 +79,7 @@ pub(crate) struct Replica {
     /// The disk does not hold this replica's state, and nothing is logged before a new base.
     needs_base: bool,
     /// Why it needs one.
-    damage: Option<Damage>,
+    damage: Option<Damage<M>>,
     /// The batch with the base that ended its last damage.
     healed_batch: u64,
     lender: Lender,
@@ -105,7 +92,7 @@ pub(crate) struct Replica {
     /// Oldest first.
     unflushed: VecDeque<Unflushed>,
     /// The term and vote as last written, and the batch that holds them.
-    written_vote: (Term, u64),
+    written_vote: (Term, Option<NodeId>),
     vote_batch: u64,
     flushed_batch: u64,
     /// Every replica has the log up to here.
@@ -114,7 +101,7 @@ pub(crate) struct Replica {
     reported: u64,
     checkpoint: Option<Checkpoint>,
     outbound: BTreeMap<NodeId, Outbound>,
-    inbound: Option<Inbound>,
+    inbound: Option<Inbound<M>>,
 }
 
 #[derive(Debug, Default)]
@@ -154,28 +141,12 @@ struct Unflushed {
     messages: Vec<(Peer, Message)>,
 }
 
-fn start_raft(me: NodeId, log: Log, applied: u64) -> RawNode<Log> {
-    let config = raft::Config {
-        id: raft_id(me),
-        applied,
-        max_size_per_msg: MAX_APPEND_BYTES,
-        max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
-        check_quorum: true,
-        pre_vote: true,
-        // Followers learn of a commit with the next append or heartbeat; nothing waits for them to apply.
-        skip_bcast_commit: true,
-        ..Default::default()
-    };
-    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the settings are valid")
-}
-
-impl Replica {
-    pub fn start(stored: Stored, cx: &mut Context) -> Replica {
+impl<M: StateMachine> Replica<M> {
+    pub fn start(stored: Stored<M>, cx: &mut Host<M::Shared>) -> Replica<M> {
         let Stored {
             group,
             machine,
-            mut log,
+            log,
             applied,
             members,
             state,
@@ -186,13 +157,12 @@ impl Replica {
             is_borrowed,
         } = stored;
         let written_vote = (state.term, state.vote);
-        log.initial = (state, members.clone());
         let mut replica = Replica {
             group,
-            incarnation: cx.new_incarnation(),
+            incarnation: cx.identity.new_incarnation(),
             admitted_at: None,
             reported: log.last().index,
-            raft: start_raft(cx.me(), log, applied),
+            raft: Raft::start(cx.me(), log, state, &members, applied),
             members,
             pending_members: None,
             machine,
@@ -232,13 +202,13 @@ impl Replica {
     }
 
     /// Gives up the files that are being written, before the replica is dropped.
-    pub fn stop(&mut self, cx: &mut Context) {
+    pub fn stop(&mut self, cx: &mut Host<M::Shared>) {
         self.abandon_checkpoint(cx);
         self.abandon_inbound(cx);
     }
 
     pub fn term(&self) -> Term {
-        self.raft.raft.term
+        self.raft.term()
     }
 
     /// Whether the view shows that this replica has left the group. A forced root may know only of members from before it came.
@@ -261,30 +231,33 @@ impl Replica {
     }
 
     pub fn leader_hint(&self) -> Option<NodeId> {
-        node_id(self.raft.raft.leader_id)
+        self.raft.leader()
+    }
+
+    fn policy(&self) -> Policy {
+        M::policy(self.group)
     }
 
     fn is_leader(&self) -> bool {
-        self.raft.raft.state == StateRole::Leader
+        self.raft.is_leader()
     }
 
     fn log(&self) -> &Log {
-        self.raft.store()
+        self.raft.log()
     }
 
     fn last(&self) -> Position {
-        let log = &self.raft.raft.raft_log;
-        Position { term: log.last_term(), index: log.last_index() }
+        self.raft.last()
     }
 
     fn applied(&self) -> u64 {
-        self.raft.raft.raft_log.applied
+        self.raft.applied()
     }
 
-    pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, cx: &mut Context) {
+    pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, cx: &mut Host<M::Shared>) {
         let is_for_this_incarnation = message.to == self.incarnation;
-        if is_for_this_incarnation && message.seen_batch > cx.batch && !planted(Bug::OldDiskVotes) {
-            cx.ending = Some(Ending::RolledBack);
+        if is_for_this_incarnation && message.seen_batch > cx.disk.batch() && !planted(Bug::OldDiskVotes) {
+            cx.identity.ending = Some(Ending::RolledBack);
             return;
         }
         let peer = self.peers.entry(from).or_default();
@@ -294,9 +267,9 @@ impl Replica {
         peer.admitted_at = peer.admitted_at.max(message.admitted_at);
         peer.batch = peer.batch.max(message.batch);
         (peer.disk_low, peer.lossy) = (message.condition.disk_low, message.condition.lossy);
-        peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.clock.now));
         let is_well = message.condition.fit && !message.condition.strained;
-        peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.now));
+        peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.clock.now));
         match message.body {
             ReplicaBody::Repair(repair) => self.handle_repair(from, repair, cx),
             _ if self.is_withdrawn(cx) => {}
@@ -317,65 +290,62 @@ impl Replica {
         }
     }
 
-    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Context) {
-        let all_hold = message.all_hold;
-        let Some(message) = codec::incoming(message, from, cx.me()) else { return };
-        let (kind, term) = (message.msg_type, message.term);
+    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Host<M::Shared>) {
+        let Some(kind) = Kind::of(&message) else { return };
+        let RaftMessage { term, all_hold, .. } = message;
         if !self.shares_history(term) || !self.heeds(from, kind) {
             return;
         }
         // A leader names in a heartbeat only what this very incarnation has acknowledged.
-        if kind == MessageType::MsgHeartbeat && term >= self.term() && message.commit > self.last().index {
-            cx.ending = Some(Ending::RolledBack);
+        if kind == Kind::Heartbeat && term >= self.term() && message.commit.index > self.last().index {
+            cx.identity.ending = Some(Ending::RolledBack);
             return;
         }
         self.has_rejoined = true;
         let peer = self.peers.entry(from).or_default();
-        if matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse) {
-            peer.follower_heard = Some(cx.now);
+        if matches!(kind, Kind::Appended | Kind::HeartbeatAnswer) {
+            peer.follower_heard = Some(cx.clock.now);
         }
-        if matches!(kind, MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse) {
-            peer.heartbeats.note(cx.now, election::heartbeat_interval(cx), cx.failover());
+        if matches!(kind, Kind::Heartbeat | Kind::HeartbeatAnswer) {
+            peer.heartbeats.note(cx.clock.now, election::heartbeat_interval(cx), cx.failover());
         }
         // Raft meets each with an append, and a node that wakes from a pause answers hundreds at once.
-        if kind == MessageType::MsgHeartbeatResponse && term == self.raft.raft.term {
-            if cx.now < peer.probe_after {
+        if kind == Kind::HeartbeatAnswer && term == self.raft.term() {
+            if cx.clock.now < peer.probe_after {
                 return;
             }
-            peer.probe_after = cx.now + PROBE_GAP;
+            peer.probe_after = cx.clock.now + PROBE_GAP;
         }
-        if kind == MessageType::MsgAppend && cx.disk_behind {
+        if kind == Kind::Append && cx.health.disk_behind {
             return;
         }
-        if kind == MessageType::MsgRequestPreVote && term > self.term() {
+        if kind == Kind::AskPreVote && term > self.term() {
             self.doubt_leader(from, cx);
         }
-        self.update_lease(cx);
-        let vote_before = (self.term(), self.raft.raft.vote);
-        // An error means a message from a node that is no longer a member.
-        let _ = self.raft.step(message);
-        if matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat) && term == self.term() {
+        let has_live_leader = self.has_live_leader(cx);
+        self.raft.believe_in_leader(has_live_leader);
+        let vote_before = (self.term(), self.raft.vote());
+        self.raft.step(from, message);
+        if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.term() {
             self.all_hold = all_hold;
             self.heard_leader(from, cx);
-        } else if vote_before != (self.term(), self.raft.raft.vote) {
+        } else if vote_before != (self.term(), self.raft.vote()) {
             self.wait_for_election(cx);
         }
         self.sync_role(cx);
     }
 
     /// The rule of `docs/recovery.md`: which of Raft's messages the library is shown.
-    fn heeds(&self, from: NodeId, kind: MessageType) -> bool {
+    fn heeds(&self, from: NodeId, kind: Kind) -> bool {
         match kind {
             // A leader sends these only to an incarnation whose admission has taken effect.
-            MessageType::MsgAppend | MessageType::MsgHeartbeat => true,
-            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+            Kind::Append | Kind::Heartbeat => true,
+            Kind::Appended | Kind::HeartbeatAnswer => {
                 self.has_rejoined
                     && (self.follower(from) == Some(self.last_heard(from))
                         || planted(Bug::FormerIncarnationCounts))
             }
-            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                self.is_confirmed() && self.counts(from)
-            }
+            Kind::PreVote | Kind::Vote => self.is_confirmed() && self.counts(from),
             _ => self.is_confirmed(),
         }
     }
@@ -384,56 +354,57 @@ impl Replica {
         self.peers.get(&node).map(|peer| peer.incarnation).unwrap_or_default()
     }
 
-    fn send(&self, to: NodeId, body: ReplicaBody, cx: &mut Context) {
+    fn send(&self, to: NodeId, body: ReplicaBody, cx: &mut Host<M::Shared>) {
         let incarnation = match body {
             ReplicaBody::Copy { .. } => self.follower(to).unwrap_or_default(),
             _ => self.last_heard(to),
         };
         let (to, message) = self.address((to, incarnation), body, cx);
-        cx.send(to, message);
+        cx.outbox.send(to, message);
     }
 
-    fn address(&self, (node, to): (NodeId, Incarnation), body: ReplicaBody, cx: &Context) -> (Peer, Message) {
+    fn address(
+        &self,
+        (node, to): (NodeId, Incarnation),
+        body: ReplicaBody,
+        cx: &Host<M::Shared>,
+    ) -> (Peer, Message) {
         let message = ReplicaMessage {
             group: self.group,
             from: self.incarnation,
             to,
             admitted_at: self.admitted_at,
-            batch: cx.batch,
+            batch: cx.disk.batch(),
             seen_batch: self
                 .peers
                 .get(&node)
                 .filter(|peer| peer.incarnation == to)
                 .map_or(0, |peer| peer.batch),
             condition: Condition {
-                fit: cx.fit && self.is_confirmed(),
-                strained: cx.strained,
-                lossy: cx.lossy,
-                disk_low: cx.disk_low,
+                fit: cx.health.fit && self.is_confirmed(),
+                strained: cx.health.strained,
+                lossy: cx.health.lossy,
+                disk_low: cx.health.disk_low,
             },
             body,
         };
         (Peer::Node(node), Message::Replica(Box::new(message)))
     }
 
-    fn address_raft(&mut self, message: eraftpb::Message, cx: &Context) -> Option<(Peer, Message)> {
-        let node = node_id(message.to)?;
-        let to = match message.msg_type {
+    fn address_raft(&mut self, outgoing: Outgoing, cx: &Host<M::Shared>) -> Option<(Peer, Message)> {
+        let Outgoing { to: node, kind, mut message } = outgoing;
+        let to = match kind {
             _ if planted(Bug::FormerIncarnationCounts) && self.counts(node) => self.last_heard(node),
-            MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgTimeoutNow => {
-                self.follower(node)?
-            }
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                self.latest_members().admission_of(node)?.incarnation
-            }
+            Kind::Append | Kind::Heartbeat | Kind::TakeOver => self.follower(node)?,
+            Kind::AskPreVote | Kind::AskVote => self.latest_members().admission_of(node)?.incarnation,
             _ => self.last_heard(node),
         };
-        let mut message = codec::outgoing(message, self.all_hold)?;
+        message.all_hold = self.all_hold;
         message.compare = self.comparison.outbox.remove(&node).map(Box::new);
         Some(self.address((node, to), ReplicaBody::Raft(message), cx))
     }
 
-    pub fn handle_disk(&mut self, event: &DiskEvent, cx: &mut Context) {
+    pub fn handle_disk(&mut self, event: &DiskEvent, cx: &mut Host<M::Shared>) {
         match *event {
             DiskEvent::Flushed { batch } => {
                 self.flushed_batch = batch;
@@ -453,27 +424,27 @@ impl Replica {
     }
 
     /// Tells Raft what is durable, and sends what had to wait for that.
-    fn release_flushed(&mut self, cx: &mut Context) {
+    fn release_flushed(&mut self, cx: &mut Host<M::Shared>) {
         while self.unflushed.front().is_some_and(|first| first.batch <= self.flushed_batch) {
             let Some(Unflushed { ready, messages, .. }) = self.unflushed.pop_front() else { break };
-            self.raft.on_persist_ready(ready);
-            cx.messages.extend(messages);
+            self.raft.handle_flushed(ready);
+            cx.outbox.messages.extend(messages);
         }
         self.notice_own_admission(cx);
-        let (flushed, term) = (self.raft.raft.raft_log.persisted, self.term());
-        if let (Machine::Home(home), true) = (&self.machine, self.is_confirmed()) {
+        let (flushed, term) = (self.raft.flushed(), self.term());
+        if self.is_confirmed() {
             let new = self.log().after(self.reported).take_while(|entry| entry.at.index <= flushed);
             // An entry of an earlier term can sit on a majority and still be replaced.
             let of_this_term = new.filter(|entry| entry.at.term == term || planted(Bug::OldEntryReported));
             for entry in of_this_term.filter(|entry| !entry.reconfigures) {
-                home.report_held(&entry.data, cx);
+                self.machine.report_held(&entry.data, cx);
             }
         }
         self.reported = flushed;
     }
 
     /// Ends a round. `tick` is set a few dozen times a second.
-    pub fn advance(&mut self, tick: bool, cx: &mut Context) {
+    pub fn advance(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         self.advance_repair(tick, cx);
         if tick {
             self.advance_comparison(cx);
@@ -490,9 +461,9 @@ impl Replica {
         self.install_copy(cx);
         // Applying comes first so that the votes it sends, and the commands it queues, leave in this round.
         self.process_ready(cx);
-        if self.machine.as_home().is_some_and(|home| home.state.is_contradicted()) {
-            tracing::error!(group = %self.group, "{CONTRADICTION}, as only `holdfast force` should allow");
-            (self.obsolete, cx.has_met_contradiction) = (true, true);
+        if let Some(contradiction) = self.machine.contradiction() {
+            tracing::error!(group = %self.group, "{contradiction}, as only `holdfast force` should allow");
+            (self.obsolete, cx.health.has_met_contradiction) = (true, true);
             return;
         }
         if self.leading.is_some() {
@@ -504,69 +475,63 @@ impl Replica {
         self.trim_log(cx);
     }
 
-    pub fn next_wake(&self, cx: &Context) -> Option<Now> {
+    pub fn next_wake(&self, cx: &Host<M::Shared>) -> Option<Now> {
         let streams = self.outbound.values().map(Outbound::next_wake);
         let checkpoint = self.checkpoint.as_ref().and_then(Checkpoint::next_wake);
-        let ready = self.raft.has_ready().then_some(cx.now);
+        let ready = self.raft.has_ready().then_some(cx.clock.now);
         streams.chain([checkpoint, ready, self.machine.next_wake(), self.stands_at(cx)]).flatten().min()
     }
 
-    fn append_commands(&mut self, tick: bool, cx: &mut Context) {
+    fn append_commands(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         let seat = self.seat(cx);
         for data in self.machine.advance(&seat, tick, cx) {
-            self.append(Entry { at: Position::default(), reconfigures: false, data });
+            self.raft.append(Entry { at: Position::default(), reconfigures: false, data });
         }
     }
 
-    fn append(&mut self, entry: Entry) {
-        assert!(self.is_leader() && self.raft.raft.append_entry(&mut [codec::raft_entry(entry)]));
-        self.raft.raft.bcast_append();
-    }
-
     /// Hands Raft's output to the disk, the network and the machine.
-    fn process_ready(&mut self, cx: &mut Context) {
+    fn process_ready(&mut self, cx: &mut Host<M::Shared>) {
         while self.raft.has_ready() {
             let mut ready = self.raft.ready();
-            let records_before = cx.records.len();
-            if !ready.snapshot().is_empty() {
+            let records_before = cx.disk.open_records();
+            if ready.takes_copy() {
                 self.adopt_copy(cx);
             }
-            for entry in ready.take_entries().into_iter().map(codec::entry) {
+            for entry in ready.take_entries() {
                 // It comes from a leader, whose log has all that was acknowledged.
                 if entry.at.term > self.log().last().term {
                     self.loose.clear();
                 }
-                self.raft.mut_store().put(entry.clone());
+                self.raft.log_mut().put(entry.clone());
                 self.note_entry(&entry);
                 if !self.needs_base {
-                    cx.records.push(Record::Entry { group: self.group, entry });
+                    cx.disk.log(Record::Entry { group: self.group, entry });
                 }
             }
-            if ready.must_sync() {
+            if ready.must_write_state() {
                 self.write_state(cx);
             }
-            let wrote = cx.records.len() > records_before;
+            let wrote = cx.disk.open_records() > records_before;
 
             let mut held_back = Vec::new();
             let vote_is_durable = self.vote_batch <= self.flushed_batch;
-            let from_leader = ready.take_messages().into_iter().map(|message| (vote_is_durable, message));
+            let from_leader = ready.take_leaders_messages().map(|message| (vote_is_durable, message));
             // A heartbeat's answer promises nothing, and a slow disk must not look like a dead node.
-            let is_harmless =
-                |message: &eraftpb::Message| message.msg_type == MessageType::MsgHeartbeatResponse;
+            let is_harmless = |message: &Outgoing| message.kind == Kind::HeartbeatAnswer;
             let from_follower = ready
-                .take_persisted_messages()
-                .into_iter()
+                .take_other_messages()
                 .map(|m| (is_harmless(&m) || planted(Bug::FollowerAnswersBeforeFlush), m));
             for (at_once, message) in from_leader.chain(from_follower) {
                 let message = self.address_raft(self.without_unlogged_entries(message), cx);
-                if at_once { cx.messages.extend(message) } else { held_back.extend(message) }
+                if at_once { cx.outbox.messages.extend(message) } else { held_back.extend(message) }
             }
-            let batch = if wrote { cx.batch } else { self.unflushed.back().map_or(0, |last| last.batch) };
+            let batch =
+                if wrote { cx.disk.batch() } else { self.unflushed.back().map_or(0, |last| last.batch) };
             // The base is the first record of the entries that came while there was none.
             let batch = batch.max(self.base_batch);
             self.unflushed.push_back(Unflushed { batch, ready: ready.number(), messages: held_back });
 
-            self.raft.advance_append_async(ready);
+            self.raft.handle_queued(ready);
             self.release_flushed(cx);
             self.apply_committed(cx);
             self.sync_role(cx);
@@ -574,23 +539,23 @@ impl Replica {
     }
 
     /// A replica that logs nothing acknowledges only what the others have committed without it.
-    fn without_unlogged_entries(&self, mut message: eraftpb::Message) -> eraftpb::Message {
-        if self.needs_base && message.msg_type == MessageType::MsgAppendResponse && !message.reject {
-            message.index = message.index.min(self.raft.raft.raft_log.committed);
+    fn without_unlogged_entries(&self, mut outgoing: Outgoing) -> Outgoing {
+        let Outgoing { kind, message, .. } = &mut outgoing;
+        if self.needs_base && *kind == Kind::Appended && message.reject.is_none() {
+            message.log.index = message.log.index.min(self.raft.committed());
         }
-        message
+        outgoing
     }
 
     /// Raft offers only the entries that this replica has flushed. But a committed entry is on a majority's disks
     /// already, and a leader's slow disk must not hold up its group.
-    fn apply_committed(&mut self, cx: &mut Context) {
-        let log = &self.raft.raft.raft_log;
-        // The root never lags: once a follower shows a fence, the leader's stamps must have leapt past it.
-        let holds_back = cx.disk_behind && self.group != GroupId::Root;
-        let last = if holds_back { log.committed.min(log.persisted) } else { log.committed };
+    fn apply_committed(&mut self, cx: &mut Host<M::Shared>) {
+        let holds_back = cx.health.disk_behind && self.policy().may_lag;
+        let last =
+            if holds_back { self.raft.committed().min(self.raft.flushed()) } else { self.raft.committed() };
         while self.applied() < last {
             let entry = self.log().after(self.applied()).next().expect("a committed entry is kept").clone();
-            self.raft.raft.raft_log.applied = entry.at.index;
+            self.raft.set_applied(entry.at.index);
             if entry.reconfigures {
                 self.reconfigure(entry.at, membership::decode(&entry.data));
                 // Otherwise a restart would wait for a member that was removed because it is dead.
@@ -602,26 +567,27 @@ impl Replica {
         }
     }
 
-    fn write_state(&mut self, cx: &mut Context) {
+    fn write_state(&mut self, cx: &mut Host<M::Shared>) {
         if self.needs_base {
             return self.log_while_damaged(cx);
         }
         // The entry that admits it follows all that it may have lost, and is flushed no later than this.
         self.blank &= self.own_entry(cx).is_none();
-        let raft = &self.raft.raft;
-        if self.written_vote != (raft.term, raft.vote) {
-            self.written_vote = (raft.term, raft.vote);
-            self.vote_batch = cx.batch;
+        let term = self.term();
+        let vote = self.raft.vote();
+        if self.written_vote != (term, vote) {
+            self.written_vote = (term, vote);
+            self.vote_batch = cx.disk.batch();
         }
-        let (term, vote, commit) = (raft.term, node_id(raft.vote), raft.raft_log.committed);
-        cx.records.push(Record::State { group: self.group, term, vote, commit, blank: self.blank });
+        let commit = self.raft.committed();
+        cx.disk.log(Record::State { group: self.group, term, vote, commit, blank: self.blank });
     }
 
     /// Keeps the machine's role in step with Raft's.
-    fn sync_role(&mut self, cx: &mut Context) {
+    fn sync_role(&mut self, cx: &mut Host<M::Shared>) {
         let term = self.term();
         let is_learner = self.members.learners.contains(&cx.me());
-        if is_learner && self.is_leader() && self.raft.raft.apply_to_current_term() {
+        if is_learner && self.is_leader() && self.raft.has_applied_in_this_term() {
             self.leave_it_to_the_voters();
             self.wait_for_election(cx);
         }
@@ -633,29 +599,28 @@ impl Replica {
         }
         if !self.is_leader() {
             self.abandon_outbound();
-        } else if self.leading.is_none() && self.raft.raft.apply_to_current_term() {
+        } else if self.leading.is_none() && self.raft.has_applied_in_this_term() {
             tracing::info!(group = %self.group, term, "elected");
             self.leading = Some(term);
             self.machine.lead(term, cx);
         }
     }
 
-    fn trim_log(&mut self, cx: &Context) {
+    fn trim_log(&mut self, cx: &Host<M::Shared>) {
         if self.is_leader() {
-            let matched = self.raft.raft.prs().iter().map(|(_, progress)| progress.matched);
-            self.all_hold = matched.min().unwrap_or(0);
+            self.all_hold = self.raft.matched_by_all();
         }
-        let budget_bytes = cx.log_budget_bytes + self.machine.pages() as usize * PAGE_BYTES / 8;
+        let budget_bytes = cx.budget.log_bytes + self.machine.pages() as usize * PAGE_BYTES / 8;
         let limit = self.checkpoint.as_ref().and_then(Checkpoint::end_index).unwrap_or(self.applied());
-        let limit = limit.min(self.raft.raft.raft_log.persisted);
+        let limit = limit.min(self.raft.flushed());
         let (unwanted, needed_after) = (self.all_hold, self.needed_after_copies(cx));
-        let log = self.raft.mut_store();
+        let log = self.raft.log_mut();
         log.trim(unwanted, limit.min(needed_after), budget_bytes);
         // Trimming what follows a copy wastes the whole copy, so that gets more room.
         log.trim(unwanted, limit, budget_bytes * 2 + (1 << 20));
     }
 
-    pub fn status(&self, cx: &Context) -> ReplicaStatus {
+    pub fn status(&self, cx: &Host<M::Shared>) -> ReplicaStatus {
         let standing = match self.is_confirmed() {
             _ if self.is_lost(cx) => Standing::Lost,
             false if self.has_live_leader(cx) => Standing::CatchingUp,
@@ -683,9 +648,7 @@ impl Replica {
             comparisons: self.comparison.tally,
         };
         self.describe_repair(&mut status);
-        if let Machine::Home(home) = &self.machine {
-            home.describe(&mut status);
-        }
+        self.machine.describe(&mut status);
         status
     }
 }

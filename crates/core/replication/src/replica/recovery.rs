@@ -11,18 +11,19 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use raft::StateRole;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::disk::Members;
+use holdfast_wire::identity::{Admission, Incarnation, ProcessId, generation};
+use holdfast_wire::ids::{GroupId, NodeId, Peer, Position, Term};
+use holdfast_wire::message::{
+    Account, Candidacy, Condition, Message, RepairMessage, ReplicaBody, ReplicaMessage,
+};
+use holdfast_wire::time::Now;
+use holdfast_wire::view::View;
 
-use super::codec::raft_id;
-use super::{Machine, Replica};
-use crate::context::Context;
-use crate::disk::{Members, Position};
-use crate::identity::{Admission, Incarnation, ProcessId, generation};
-use crate::ids::{GroupId, NodeId, Peer, Term};
-use crate::message::{Account, Candidacy, Condition, Message, RepairMessage, ReplicaBody, ReplicaMessage};
-use crate::planted::{Bug, planted};
-use crate::time::Now;
-use crate::view::View;
+use super::Replica;
+use crate::host::Host;
+use crate::machine::StateMachine;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -70,7 +71,7 @@ struct Vote {
 }
 
 /// The account of a node that has no log to offer. It needs no term, since it will never be counted on.
-fn absent_account(group: GroupId, candidacy: Option<Candidacy>, cx: &Context) -> Account {
+fn absent_account<S>(group: GroupId, candidacy: Option<Candidacy>, cx: &Host<S>) -> Account {
     let changed_at = cx.last_change(group);
     let agrees = |it: &Candidacy| it.last >= changed_at || planted(Bug::LaterMembersIgnored);
     Account {
@@ -78,9 +79,9 @@ fn absent_account(group: GroupId, candidacy: Option<Candidacy>, cx: &Context) ->
         changed_at,
         has_served: cx.has_served(group),
         nodes: cx.view.nodes.len() as u32,
-        leavers: cx.note.leavers.clone(),
+        leavers: cx.identity.note.leavers.clone(),
         view_version: cx.view.version,
-        registered_at: cx.last_registered_at,
+        registered_at: cx.identity.last_registered_at,
         voted_in: candidacy.filter(agrees).map(|candidacy| candidacy.term),
         ..Account::default()
     }
@@ -88,25 +89,25 @@ fn absent_account(group: GroupId, candidacy: Option<Candidacy>, cx: &Context) ->
 
 /// Answers a probe for a group that this node has no replica of. The asker may be waiting for this very node: one that was
 /// removed just before a crash, or any node at all if the root is being founded.
-pub(crate) fn answer_as_absent(from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
+pub fn answer_as_absent<S>(from: NodeId, probe: &ReplicaMessage, cx: &mut Host<S>) {
     if let ReplicaBody::Probe { round, candidacy, .. } = probe.body {
         let account = Box::new(absent_account(probe.group, candidacy, cx));
         reply_as_absent(from, probe, ReplicaBody::Account { round, account }, cx);
     }
 }
 
-pub(super) fn reply_as_absent(to: NodeId, asked: &ReplicaMessage, body: ReplicaBody, cx: &mut Context) {
+pub(super) fn reply_as_absent<S>(to: NodeId, asked: &ReplicaMessage, body: ReplicaBody, cx: &mut Host<S>) {
     let answer = ReplicaMessage {
         group: asked.group,
-        from: Incarnation { process: cx.process, serial: 0 },
+        from: Incarnation { process: cx.identity.process, serial: 0 },
         to: asked.from,
         admitted_at: None,
-        batch: cx.batch,
+        batch: cx.disk.batch(),
         seen_batch: 0,
         condition: Condition::default(),
         body,
     };
-    cx.send(Peer::Node(to), Message::Replica(Box::new(answer)));
+    cx.outbox.send(Peer::Node(to), Message::Replica(Box::new(answer)));
 }
 
 /// Condition 4: whether the disks that are not known to be empty or damaged overlap every quorum.
@@ -132,17 +133,17 @@ fn can_elect(accounts: &Accounts) -> bool {
     })
 }
 
-impl Replica {
-    pub fn is_lost(&self, cx: &Context) -> bool {
+impl<M: StateMachine> Replica<M> {
+    pub fn is_lost(&self, cx: &Host<M::Shared>) -> bool {
         self.recovery.is_lost && !self.has_live_leader(cx)
     }
 
-    fn is_member(&self, cx: &Context) -> bool {
+    fn is_member(&self, cx: &Host<M::Shared>) -> bool {
         self.members.all().any(|node| node == cx.me())
     }
 
     /// Condition 2, apart from this replica's own log.
-    fn last_change(&self, cx: &Context) -> Position {
+    fn last_change(&self, cx: &Host<M::Shared>) -> Position {
         match planted(Bug::LaterMembersIgnored) {
             true => Position::default(),
             false => cx.last_change(self.group).max(self.recovery.told_of_change),
@@ -150,11 +151,11 @@ impl Replica {
     }
 
     /// The log that a candidate's must match. What a removed replica holds beyond its removal was never counted.
-    fn offered_log(&self, cx: &Context) -> Position {
+    fn offered_log(&self, cx: &Host<M::Shared>) -> Position {
         if self.is_member(cx) { self.last() } else { self.members.changed_at }
     }
 
-    fn account(&self, asker: (NodeId, Incarnation), cx: &Context) -> Account {
+    fn account(&self, asker: (NodeId, Incarnation), cx: &Host<M::Shared>) -> Account {
         let vote = self.recovery.vote.as_ref().filter(|vote| vote.candidate == asker);
         let is_member = self.is_member(cx);
         Account {
@@ -173,7 +174,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn answer_probe(&mut self, from: NodeId, probe: &ReplicaMessage, cx: &mut Context) {
+    pub(super) fn answer_probe(&mut self, from: NodeId, probe: &ReplicaMessage, cx: &mut Host<M::Shared>) {
         let ReplicaBody::Probe { round, candidacy, .. } = probe.body else { return };
         let asker = (from, probe.from);
         if let Some(Candidacy { term, last }) = candidacy
@@ -196,23 +197,22 @@ impl Replica {
         }
     }
 
-    fn send_account(&self, asker: (NodeId, Incarnation), round: u64, cx: &mut Context) {
+    fn send_account(&self, asker: (NodeId, Incarnation), round: u64, cx: &mut Host<M::Shared>) {
         let account = Box::new(self.account(asker, cx));
         let (to, message) = self.address(asker, ReplicaBody::Account { round, account }, cx);
-        cx.send(to, message);
+        cx.outbox.send(to, message);
     }
 
-    fn vote_for(&mut self, candidate: (NodeId, Incarnation), term: Term, cx: &mut Context) {
+    fn vote_for(&mut self, candidate: (NodeId, Incarnation), term: Term, cx: &mut Host<M::Shared>) {
         // What Raft has yet to send is the former incarnation's.
         self.process_ready(cx);
         self.abandon_inbound(cx);
         // Condition 3.
         if !planted(Bug::VoterStaysAdmitted) || !self.is_confirmed() {
-            self.incarnation = cx.new_incarnation();
+            self.incarnation = cx.identity.new_incarnation();
             self.admitted_at = None;
         }
-        self.raft.raft.become_follower(term, 0);
-        self.raft.raft.vote = raft_id(candidate.0);
+        self.raft.vote_for(candidate.0, term);
         self.forget_leader();
         self.has_rejoined = true;
         self.sync_role(cx);
@@ -221,7 +221,13 @@ impl Replica {
         self.recovery.campaign = None;
     }
 
-    pub(super) fn handle_account(&mut self, node: NodeId, round: u64, account: Account, cx: &mut Context) {
+    pub(super) fn handle_account(
+        &mut self,
+        node: NodeId,
+        round: u64,
+        account: Account,
+        cx: &mut Host<M::Shared>,
+    ) {
         // A replica from before the group was forced on is about to be dropped, and has nothing to offer.
         if account.last.index > 0 && !self.shares_history_with(&account, cx) {
             return;
@@ -230,17 +236,17 @@ impl Replica {
         // Otherwise it might wait for a member that the others know to be removed.
         for committed in [account.applied, account.changed_at] {
             if !self.is_leader() && committed.index <= self.last().index {
-                self.raft.raft.raft_log.maybe_commit(committed.index, committed.term);
+                self.raft.learn_of_commit(committed);
             }
         }
         if self.recovery.answers.get(&node).is_none_or(|known| known.round <= round) {
             let from = self.last_heard(node);
-            self.recovery.answers.insert(node, Answer { round, heard_at: cx.now, from, account });
+            self.recovery.answers.insert(node, Answer { round, heard_at: cx.clock.now, from, account });
         }
     }
 
     /// Whether a replica that may vote has heard of so many restarts that it can win no ordinary election.
-    fn lacks_a_quorum(&self, cx: &Context) -> bool {
+    fn lacks_a_quorum(&self, cx: &Host<M::Shared>) -> bool {
         let may_count =
             |voter: &&NodeId| **voter == cx.me() || !self.peers.contains_key(voter) || self.counts(**voter);
         let (counting, voters) =
@@ -248,14 +254,16 @@ impl Replica {
         counting <= voters / 2 || counting < voters && self.stands_in_vain()
     }
 
-    pub(super) fn needs_recovery(&self, cx: &Context) -> bool {
+    pub(super) fn needs_recovery(&self, cx: &Host<M::Shared>) -> bool {
         if self.is_confirmed() {
             // A leader that has just won is still waiting for its voters to catch up.
             return self.lacks_a_quorum(cx) && !self.awaits_its_voters();
         }
         // The root's replica is kept when the root moves away.
         let has_left = self.last() < self.last_change(cx) && !cx.hosts(self.group).contains(&cx.me());
-        !self.has_live_leader(cx) && self.own_entry(cx).is_none() && !(has_left && cx.is_registered())
+        !self.has_live_leader(cx)
+            && self.own_entry(cx).is_none()
+            && !(has_left && cx.identity.is_registered())
     }
 
     fn awaits_its_voters(&self) -> bool {
@@ -266,7 +274,7 @@ impl Replica {
             && self.members.voters.iter().filter(has_voted).count() > self.members.voters.len() / 2
     }
 
-    pub(super) fn advance_recovery(&mut self, cx: &mut Context) {
+    pub(super) fn advance_recovery(&mut self, cx: &mut Host<M::Shared>) {
         if self.vote_batch <= self.flushed_batch
             && let Some(vote) = &mut self.recovery.vote
             && let Some(round) = vote.unanswered.take()
@@ -281,7 +289,7 @@ impl Replica {
             return;
         }
         self.consider_standing(cx);
-        if cx.now >= self.recovery.probe_at {
+        if cx.clock.now >= self.recovery.probe_at {
             self.probe(cx);
         }
     }
@@ -293,18 +301,22 @@ impl Replica {
 
     /// The nodes that must vote although they are no members. A root that is new, or that has a single voter, has no other
     /// member that could remember a later one.
-    fn outsiders(&self, cx: &Context) -> Vec<NodeId> {
-        let Machine::Root(root) = &self.machine else { return Vec::new() };
+    fn outsiders(&self, cx: &Host<M::Shared>) -> Vec<NodeId> {
+        let Some(own_view) = self.machine.own_view() else { return Vec::new() };
         if cx.has_served(self.group) && (self.members.voters.len() > 1 || planted(Bug::LoneVoterAsksNobody)) {
             return Vec::new();
         }
         let told = self.recovery.answers.values().map(|answer| answer.account.nodes);
         let nodes = told.fold(cx.view.nodes.len() as NodeId, NodeId::max);
         // A node that this log has removed may have been added again since.
-        let noted =
-            self.recovery.answers.values().map(|answer| &answer.account.leavers).chain([&cx.note.leavers]);
-        let later: Vec<_> = noted.filter(|leavers| leavers.as_of > root.view().ordered_at).collect();
-        let stays = |node| root.view().duty(node).stays() || later.iter().any(|it| !it.nodes.contains(&node));
+        let noted = self
+            .recovery
+            .answers
+            .values()
+            .map(|answer| &answer.account.leavers)
+            .chain([&cx.identity.note.leavers]);
+        let later: Vec<_> = noted.filter(|leavers| leavers.as_of > own_view.ordered_at).collect();
+        let stays = |node| own_view.duty(node).stays() || later.iter().any(|it| !it.nodes.contains(&node));
         (0..nodes).filter(|&node| node != cx.me() && stays(node)).collect()
     }
 
@@ -318,17 +330,19 @@ impl Replica {
     }
 
     /// Whether a member's answer comes from a twin that has woken up. Its disk is old, though it looks like any other.
-    fn is_replaced(&self, node: NodeId, account: &Account, cx: &Context) -> bool {
-        let process = self.recovery.answers.get(&node).map_or(cx.process, |answer| answer.from.process);
+    fn is_replaced(&self, node: NodeId, account: &Account, cx: &Host<M::Shared>) -> bool {
+        let process =
+            self.recovery.answers.get(&node).map_or(cx.identity.process, |answer| answer.from.process);
         let shows_it = |view: &View| view.has_replaced(node, process, account.registered_at);
-        let by_log = matches!(&self.machine, Machine::Root(root) if shows_it(root.view()));
+        let by_log = self.machine.own_view().is_some_and(shows_it);
         (by_log || shows_it(&cx.view)) && !planted(Bug::TwinRecovers)
     }
 
     /// The members' accounts that are recent or are votes, this replica's among them.
-    fn accounts(&self, members: &BTreeSet<NodeId>, cx: &Context) -> Accounts {
+    fn accounts(&self, members: &BTreeSet<NodeId>, cx: &Host<M::Shared>) -> Accounts {
         let is_current = |&(&node, answer): &(&NodeId, &Answer)| {
-            members.contains(&node) && (self.has_vote_of(node) || cx.now < answer.heard_at + cx.failover())
+            members.contains(&node)
+                && (self.has_vote_of(node) || cx.clock.now < answer.heard_at + cx.failover())
         };
         let others = self.recovery.answers.iter().filter(is_current);
         let others = others.map(|(&node, answer)| (node, answer.account.clone()));
@@ -337,7 +351,7 @@ impl Replica {
     }
 
     /// Whether this replica has the best log, or the first of the best.
-    fn is_best(&self, accounts: &Accounts, cx: &Context) -> bool {
+    fn is_best(&self, accounts: &Accounts, cx: &Host<M::Shared>) -> bool {
         let rank = |node: NodeId| self.latest_members().all().position(|it| it == node).unwrap_or(usize::MAX);
         let replicas = accounts.iter().filter(|(_, account)| !account.voters.is_empty());
         let best = replicas.max_by_key(|&(&node, it)| (it.last, it.applied, !it.blank, Reverse(rank(node))));
@@ -361,9 +375,9 @@ impl Replica {
     }
 
     /// Whether every host of a home has answered, and no log reaches its last change of members. Then no log knows whom to ask.
-    fn has_lost_its_members(&self, cx: &Context) -> bool {
+    fn has_lost_its_members(&self, cx: &Host<M::Shared>) -> bool {
         let last_change = self.last_change(cx);
-        if self.group == GroupId::Root || self.last() >= last_change {
+        if self.policy().makes_views || self.last() >= last_change {
             return false;
         }
         let hosts = cx.hosts(self.group).into_iter().collect();
@@ -372,20 +386,19 @@ impl Replica {
     }
 
     /// Whether some member has a loose entry that continues this log. It is asked for that as often as it is probed.
-    fn awaits_loose_entry(&mut self, accounts: &Accounts, cx: &mut Context) -> bool {
+    fn awaits_loose_entry(&mut self, accounts: &Accounts, cx: &mut Host<M::Shared>) -> bool {
         let after = self.last();
         let Some((&holder, _)) = accounts.iter().find(|(_, it)| it.loose.contains(&after.next())) else {
             return false;
         };
-        if cx.now >= self.recovery.probe_at {
+        if cx.clock.now >= self.recovery.probe_at {
             self.send_repair(holder, RepairMessage::AskLoose { after }, cx);
         }
         true
     }
 
-    fn consider_standing(&mut self, cx: &mut Context) {
-        let log = &self.raft.raft.raft_log;
-        if log.persisted < log.last_index() || log.applied < log.committed {
+    fn consider_standing(&mut self, cx: &mut Host<M::Shared>) {
+        if self.raft.flushed() < self.raft.last_index() || self.applied() < self.raft.committed() {
             return;
         }
         self.recovery.is_lost = self.has_lost_its_members(cx);
@@ -417,7 +430,8 @@ impl Replica {
         let electors = [voters.clone(), self.outsiders(cx)].concat();
         let highest_term = self.terms_of(&electors).fold(self.term(), |highest, (_, term)| highest.max(term));
         let is_listed = cx.hosts(self.group).iter().all(|host| members.contains(host));
-        self.recovery.is_lost = is_needed && !has_disks && (is_current || is_listed && cx.is_registered());
+        self.recovery.is_lost =
+            is_needed && !has_disks && (is_current || is_listed && cx.identity.is_registered());
 
         let may_lead = is_needed
             && has_disks
@@ -438,10 +452,10 @@ impl Replica {
         }
         let told = electors.iter().map(|node| self.recovery.answers[node].account.view_version);
         let newest_view = told.fold(self.latest_members().view_version.max(cx.view.version), u64::max);
-        if let Machine::Root(root) = &self.machine {
+        let commands = self.log().after(self.applied()).filter(|entry| !entry.reconfigures);
+        if let Some(logged_view) = self.machine.own_view_version_after(commands.map(|entry| &entry.data[..]))
+        {
             // Every view comes from committed entries, so one that this log does not lead to shows that all the disks are old.
-            let commands = self.log().after(self.applied()).filter(|entry| !entry.reconfigures);
-            let logged_view = root.version_after(commands.map(|entry| &entry.data[..]));
             self.recovery.is_lost = newest_view > logged_view;
             if !self.recovery.is_lost {
                 self.win(&voters, cx);
@@ -454,18 +468,17 @@ impl Replica {
         }
     }
 
-    fn stand(&mut self, term: Term, voters: &[NodeId], cx: &mut Context) {
+    fn stand(&mut self, term: Term, voters: &[NodeId], cx: &mut Host<M::Shared>) {
         tracing::debug!(group = %self.group, term, "standing in a recovery election");
         self.vote_for((cx.me(), Incarnation::default()), term, cx);
         let processes = voters.iter().map(|node| (*node, self.recovery.answers[node].from.process)).collect();
         self.recovery.campaign = Some(Campaign { term, processes });
-        self.recovery.probe_at = cx.now;
+        self.recovery.probe_at = cx.clock.now;
     }
 
-    fn win(&mut self, voters: &[NodeId], cx: &mut Context) {
+    fn win(&mut self, voters: &[NodeId], cx: &mut Host<M::Shared>) {
         tracing::info!(group = %self.group, term = self.term(), "won a recovery election");
-        self.raft.raft.state = StateRole::Candidate;
-        self.raft.raft.become_leader();
+        self.raft.take_lead();
         let at = self.next_position();
         let mut members = self.latest_members().clone();
         members.admitted.clear();
@@ -480,9 +493,9 @@ impl Replica {
         self.append_members(members, cx);
     }
 
-    fn probe(&mut self, cx: &mut Context) {
+    fn probe(&mut self, cx: &mut Host<M::Shared>) {
         self.recovery.round += 1;
-        self.recovery.probe_at = cx.now + PROBE_INTERVAL;
+        self.recovery.probe_at = cx.clock.now + PROBE_INTERVAL;
         // A leader hears of this incarnation by these probes too, wherever the group has moved.
         let members: BTreeSet<NodeId> = self.configurations().iter().flat_map(Members::all).collect();
         let mut peers = members.clone();

@@ -2,21 +2,21 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use raft::eraftpb::HardState;
+use holdfast_wire::disk::{Entry, Members, Remains};
+use holdfast_wire::identity::History;
+use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
+use holdfast_wire::space::PageNo;
 
-use super::codec::raft_id;
-use super::log::Log;
 use super::repair::{Damage, Draft, Mending};
-use super::{LooseEntries, Machine, membership};
-use crate::context::Context;
-use crate::disk::{Entry, Members, Position, Remains};
-use crate::identity::History;
-use crate::ids::{GroupId, NodeId, Term};
-use crate::space::PageNo;
+use super::{LooseEntries, membership};
+use crate::consensus::HardState;
+use crate::host::Host;
+use crate::log::Log;
+use crate::machine::StateMachine;
 
-pub(crate) struct Stored {
+pub struct Stored<M> {
     pub(super) group: GroupId,
-    pub(super) machine: Machine,
+    pub(super) machine: M,
     pub(super) log: Log,
     pub(super) applied: u64,
     pub(super) members: Members,
@@ -24,26 +24,22 @@ pub(crate) struct Stored {
     pub(super) blank: bool,
     /// The disk does not hold this state, or not readably.
     pub(super) needs_base: bool,
-    pub(super) damage: Option<Damage>,
+    pub(super) damage: Option<Damage<M>>,
     pub loose: LooseEntries,
     pub is_borrowed: bool,
 }
 
-impl Stored {
+impl<M: StateMachine> Stored<M> {
     /// A replica of which the disk shows nothing.
-    pub fn blank(group: GroupId, cx: &Context) -> Stored {
-        let layout = &cx.config.layout;
-        let voters = match group {
-            GroupId::Root => layout.place_root(),
-            GroupId::Home(home) => layout.place_homes().into_iter().nth(home as usize).unwrap_or_default(),
-        };
-        let members = Members { voters, history: cx.note.history.clone(), ..Members::default() };
-        let damage = cx.disk_in_doubt.then_some(Damage::Unknown);
+    pub fn blank(group: GroupId, cx: &Host<M::Shared>) -> Stored<M> {
+        let voters = M::first_voters(group, cx);
+        let members = Members { voters, history: cx.identity.note.history.clone(), ..Members::default() };
+        let damage = cx.health.disk_in_doubt.then_some(Damage::Unknown);
         Stored { needs_base: true, damage, ..Stored::from_base(group, Position::default(), members, cx) }
     }
 
     /// It starts empty, but in its own term, so that it joins no earlier history.
-    pub(super) fn damaged(group: GroupId, term: Term, damage: Damage, cx: &Context) -> Stored {
+    pub(super) fn damaged(group: GroupId, term: Term, damage: Damage<M>, cx: &Host<M::Shared>) -> Stored<M> {
         let state = HardState { term, ..Default::default() };
         Stored { state, damage: Some(damage), ..Stored::blank(group, cx) }
     }
@@ -52,9 +48,9 @@ impl Stored {
     pub fn set_aside(
         group: GroupId,
         remains: Remains,
-        salvaged: Option<(Stored, BTreeSet<PageNo>)>,
-        cx: &Context,
-    ) -> Stored {
+        salvaged: Option<(Stored<M>, BTreeSet<PageNo>)>,
+        cx: &Host<M::Shared>,
+    ) -> Stored<M> {
         let draft = salvaged.map(|(Stored { machine, log, applied, members, .. }, lost)| {
             let at = log.position(applied).expect("the applied entry is kept");
             Draft { machine, at, members, lost }
@@ -65,26 +61,26 @@ impl Stored {
 
     pub(super) fn from_draft(
         group: GroupId,
-        draft: Draft,
+        draft: Draft<M>,
         tail: VecDeque<Entry>,
         term: Term,
         vote: Option<NodeId>,
-        damage: Damage,
-        cx: &Context,
-    ) -> Stored {
+        damage: Damage<M>,
+        cx: &Host<M::Shared>,
+    ) -> Stored<M> {
         let mut stored = Stored::from_base(group, draft.at, draft.members, cx);
         stored.machine = draft.machine;
         tail.into_iter().for_each(|entry| stored.log.put(entry));
         stored.state.term = term.max(stored.log.last().term);
-        stored.state.vote = vote.map_or(0, raft_id);
+        stored.state.vote = vote;
         Stored { needs_base: true, damage: Some(damage), is_borrowed: true, ..stored }
     }
 
-    pub fn from_base(group: GroupId, at: Position, members: Members, cx: &Context) -> Stored {
+    pub fn from_base(group: GroupId, at: Position, members: Members, cx: &Host<M::Shared>) -> Stored<M> {
         let mut log = Log::default();
         log.reset(at);
         let state = HardState { term: at.term, commit: at.index, ..Default::default() };
-        let machine = Machine::empty(group, cx);
+        let machine = M::empty(group, cx);
         Stored {
             group,
             machine,
@@ -125,7 +121,7 @@ impl Stored {
         vote: Option<NodeId>,
         commit: u64,
         blank: bool,
-        cx: &mut Context,
+        cx: &mut Host<M::Shared>,
     ) -> bool {
         if commit > self.log.last().index {
             return false;
@@ -138,23 +134,19 @@ impl Stored {
             }
         }
         self.applied = self.applied.max(commit);
-        self.log.trim(0, self.applied, cx.log_budget_bytes);
-        self.state =
-            HardState { term, vote: vote.map_or(0, raft_id), commit: self.applied, ..Default::default() };
+        self.log.trim(0, self.applied, cx.budget.log_bytes);
+        self.state = HardState { term, vote, commit: self.applied };
         self.blank = blank;
         true
     }
 
     /// The history that its data belongs to.
     pub fn history(&self) -> &History {
-        match &self.machine {
-            Machine::Root(root) => &root.view().history,
-            Machine::Home(_) => &self.members.history,
-        }
+        self.machine.own_view().map_or(&self.members.history, |view| &view.history)
     }
 
     /// A replica whose records pass their checksums and still make no sense.
-    pub fn senseless(group: GroupId, cx: &Context) -> Stored {
+    pub fn senseless(group: GroupId, cx: &Host<M::Shared>) -> Stored<M> {
         Stored::damaged(group, 0, Damage::Unknown, cx)
     }
 }

@@ -7,15 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_wire::ids::{Age, Peer};
+use holdfast_wire::message::{CLAIM_LAPSE, Claim, RequestId};
+use holdfast_wire::space::{LineMask, Lines, PageNo};
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::locks::Mode;
 use super::pages::keys_in;
-use crate::ids::{Age, Peer};
-use crate::message::{CLAIM_LAPSE, Claim, RequestId};
-use crate::space::{LineMask, Lines, PageNo};
-use crate::time::Now;
 
 /// How long a turn lasts once it has come.
 const TURN_LAPSE: Duration = Duration::from_millis(50);

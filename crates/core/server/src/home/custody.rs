@@ -12,10 +12,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use holdfast_replication::{StreamId, Streamed};
 
 use super::follower::apply_entries;
 use super::state::State;
-use crate::replica::{StreamId, Streamed};
 
 /// With this many chores' worth on the shelf, the node's own thread applies it.
 const MAX_CHORES_BEHIND: usize = 8;
@@ -180,12 +180,13 @@ impl Custody {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::ids::TryKey;
+    use holdfast_wire::message::{Decision, Participants, encode};
+    use holdfast_wire::ops::{Op, OpsBuilder};
+    use holdfast_wire::time::Time;
+
     use super::*;
     use crate::home::state::{Command, Yes};
-    use crate::ids::TryKey;
-    use crate::message::{Decision, Participants, encode};
-    use crate::ops::{Op, OpsBuilder};
-    use crate::time::Time;
 
     #[test]
     fn the_state_is_current_whenever_chores_run() {

@@ -6,15 +6,15 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::ids::Term;
+use holdfast_wire::message::{FeedCursor, Notice};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
 use super::pages::keys_in;
-use crate::ceiling::Promised;
-use crate::ids::Term;
-use crate::message::{FeedCursor, Notice};
-use crate::planted::{Bug, planted};
-use crate::space::PageNo;
-use crate::time::Time;
 
 const MAX_SUBSCRIBED_PAGES: usize = 1 << 20;
 

@@ -4,13 +4,13 @@
 //! entries, and those never enter the state: their writes go from the log straight into the pages, a batch at a time.
 
 use bytes::Bytes;
+use holdfast_wire::ops::Ops;
+use holdfast_wire::space::Extent;
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
 use super::state::{Command, State};
 use super::warming::{MAX_WARMED_BYTES, warm, written};
-use crate::ops::Ops;
-use crate::space::Extent;
-use crate::time::Time;
 
 /// Enough to overlap their misses.
 const MAX_DUE_COMMITS: usize = 32;
@@ -86,11 +86,12 @@ fn warm_entry(entry: &[u8]) {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::ids::TryKey;
+    use holdfast_wire::message::{Decision, Participants, encode};
+    use holdfast_wire::ops::{Op, OpsBuilder};
+
     use super::*;
     use crate::home::state::Yes;
-    use crate::ids::TryKey;
-    use crate::message::{Decision, Participants, encode};
-    use crate::ops::{Op, OpsBuilder};
 
     #[test]
     fn a_run_of_entries_leaves_what_each_command_in_turn_would() {

@@ -3,14 +3,14 @@
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
+use holdfast_wire::ops::{Op, Ops};
+use holdfast_wire::space::{Extent, LineMask, Lines, PageNo};
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::pages::keys_in;
 use super::warming::warm;
-use crate::ops::{Op, Ops};
-use crate::space::{Extent, LineMask, Lines, PageNo};
-use crate::time::Time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {

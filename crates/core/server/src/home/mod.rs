@@ -20,24 +20,21 @@ mod versions;
 mod warming;
 
 use bytes::Bytes;
+use holdfast_replication::Seat;
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer, Term};
+use holdfast_wire::message::{Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse};
+use holdfast_wire::status::ReplicaStatus;
+use holdfast_wire::time::Now;
 
 pub use self::custody::Chore;
 use self::custody::Custody;
 use self::leader::Leader;
-pub(crate) use self::outcomes::AGE_STEP;
-pub use self::salvage::ChunkContent;
-pub(crate) use self::salvage::{vital_bytes, vital_chunk};
 use self::state::{Command, State};
 use self::tenure::Tenure;
 use self::versions::History;
-use crate::context::Context;
-use crate::identity::generation;
-use crate::ids::{GroupId, HomeId, NodeId, Peer, Term};
-use crate::message::{Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse};
-use crate::replica::Seat;
+use crate::host::{Host, chore_bytes};
 use crate::stamps::StampAsk;
-use crate::status::ReplicaStatus;
-use crate::time::Now;
 
 pub(crate) struct Home {
     id: HomeId,
@@ -57,24 +54,24 @@ impl Home {
         Home { id, state: Custody::new(State::new(id, homes)), role: Role::Follower }
     }
 
-    pub fn apply(&mut self, data: &Bytes, cx: &mut Context) {
+    pub fn apply(&mut self, data: &Bytes, cx: &mut Host) {
         match &mut self.role {
             Role::Leader(leader) => leader.apply_entry(data, self.state.get(), cx),
-            _ => self.state.apply_later(data.clone(), cx.chore_bytes()),
+            _ => self.state.apply_later(data.clone(), chore_bytes(cx)),
         }
     }
 
     /// This replica has flushed the entry, in the entry's term: tells the coordinators that asked.
-    pub fn report_held(&self, data: &[u8], cx: &mut Context) {
+    pub fn report_held(&self, data: &[u8], cx: &mut Host) {
         for (key, proposal, report) in Command::reports(data) {
             if report.voters.contains(&cx.me()) {
                 let held = HomeReply::Held { key, proposal, quorum: (report.voters.len() / 2 + 1) as u8 };
-                cx.send(Peer::Compute(report.coordinator), Message::FromHome(self.id, held));
+                cx.outbox.send(Peer::Compute(report.coordinator), Message::FromHome(self.id, held));
             }
         }
     }
 
-    pub fn lead(&mut self, term: Term, cx: &mut Context) {
+    pub fn lead(&mut self, term: Term, cx: &mut Host) {
         self.role = Role::Elected(term, Box::new(StampAsk::new(self.state.get().books.ceiling.time(), cx)));
     }
 
@@ -90,7 +87,7 @@ impl Home {
     }
 
     /// Whether it leads, and a slot is on its way to or from it.
-    pub fn is_in_mid_move(&mut self, cx: &Context) -> bool {
+    pub fn is_in_mid_move(&mut self, cx: &Host) -> bool {
         self.is_serving()
             && self.state.get().books.tenures.changed().any(|(slot, tenure)| match tenure {
                 Tenure::Arriving { .. } => true,
@@ -106,7 +103,7 @@ impl Home {
     }
 
     #[inline]
-    pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Context) {
+    pub fn handle_request(&mut self, from: Peer, request: HomeRequest, cx: &mut Host) {
         if let Role::Leader(leader) = &mut self.role {
             leader.receive(from, request, self.state.get(), cx);
         }
@@ -120,26 +117,26 @@ impl Home {
         }
     }
 
-    pub fn handle_pulse(&mut self, pulse: &Pulse, cx: &Context) {
+    pub fn handle_pulse(&mut self, pulse: &Pulse, cx: &Host) {
         if let Role::Leader(leader) = &mut self.role {
             leader.handle_pulse(pulse, self.state.get(), cx);
         }
     }
 
-    pub fn handle_link_down(&mut self, peer: Peer, cx: &mut Context) {
+    pub fn handle_link_down(&mut self, peer: Peer, cx: &mut Host) {
         if let Role::Leader(leader) = &mut self.role {
             leader.empty_inbox(self.state.get(), cx);
             leader.hurry_tries_of(peer, cx);
         }
     }
 
-    pub fn handle_new_leader(&mut self, other: HomeId, cx: &mut Context) {
+    pub fn handle_new_leader(&mut self, other: HomeId, cx: &mut Host) {
         if let Role::Leader(leader) = &mut self.role {
             leader.inquire_again(other, self.state.get(), cx);
         }
     }
 
-    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Context) -> Vec<Bytes> {
+    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host) -> Vec<Bytes> {
         if let Role::Elected(term, stamp) = &mut self.role
             && let Some(stamp) = stamp.poll(cx)
         {
@@ -157,7 +154,7 @@ impl Home {
         }
     }
 
-    pub fn report(&mut self, led: &mut Led, cx: &Context) {
+    pub fn report(&mut self, led: &mut Led, cx: &Host) {
         if let Role::Leader(leader) = &mut self.role {
             leader.report(led, self.state.get(), cx);
         }

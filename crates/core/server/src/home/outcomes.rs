@@ -5,19 +5,16 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::{Epoch, HomeId, TryKey};
+use holdfast_wire::message::{Acks, Participant, Participants, Settled, decode, encode};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::serials::Serials;
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, HomeId, TryKey};
-use crate::message::{Acks, Outcome, Participant, Participants, Settled, decode, encode};
-use crate::planted::{Bug, planted};
-use crate::serials::Serials;
-use crate::time::Time;
-
-/// Ended epochs grow older in logged steps, so that a failover delays their forgetting by one step at most.
-pub const AGE_STEP: Duration = Duration::from_secs(600);
 /// A day, and an hour of slack.
 const STEPS_TO_FORGET: u32 = 150;
 /// An acknowledgement that comes later than that is acted on after so many more steps.
@@ -32,7 +29,7 @@ struct Ledger {
     forgotten: Serials,
     /// One bit for each serial that is not forgotten, in blocks. No block is all zeros.
     committed: BTreeMap<u64, [u64; 8]>,
-    /// Of the commits that are not acknowledged, by serial. A [copy](crate::copies) may be in doubt about the same id.
+    /// Of the commits that are not acknowledged, by serial. A [copy](holdfast_wire::copies) may be in doubt about the same id.
     tags: BTreeMap<u64, u32>,
     /// Somebody has been told that they did not commit, so no try may be prepared under them.
     closed: BTreeSet<u64>,
@@ -278,6 +275,7 @@ impl Commits {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::config::AGE_STEP;
 
     #[test]
     fn an_ended_epoch_is_remembered_for_a_day_and_then_forgotten_not_denied() {

@@ -9,17 +9,16 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
+use holdfast_replication::StreamId;
+use holdfast_wire::chunk::Piece;
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::message::encode;
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo, slot_of};
+use holdfast_wire::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
 
 use super::versions::History;
-use crate::ids::SlotId;
-use crate::message::encode;
-use crate::ops::as_bytes;
-use crate::planted::{Bug, planted};
-use crate::replica::StreamId;
-use crate::space::{Extent, PAGE_BYTES, PageNo, slot_of};
-use crate::time::Time;
 
 /// A stream whose reader is this far behind is given up, to be tried again.
 const MAX_BACKLOG_BYTES: usize = 96 << 20;
@@ -47,21 +46,6 @@ impl Page {
     pub fn read(&self, extent: Extent) -> &[u8] {
         &self.bytes.as_deref().unwrap_or(&ZEROES)[extent.bytes()]
     }
-}
-
-/// One item of a stream.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Piece<'a> {
-    /// No bytes: the whole page is zeroed.
-    Bytes {
-        page: PageNo,
-        start: u16,
-        time: Time,
-        #[serde(serialize_with = "as_bytes")]
-        bytes: &'a [u8],
-    },
-    /// Part of the rest of the home's state, which follows the pages.
-    Rest(#[serde(serialize_with = "as_bytes")] &'a [u8]),
 }
 
 /// Which pages a stream carries.

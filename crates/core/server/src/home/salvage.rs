@@ -5,62 +5,16 @@
 
 use std::ops::Range;
 
+use holdfast_wire::message::{Decision, Digest, encode};
+use holdfast_wire::ops::Op;
+use holdfast_wire::space::{Extent, PageNo};
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::pages::Piece;
 use super::state::State;
-use crate::message::{Decision, Digest, decode, encode};
-use crate::ops::Op;
-use crate::space::{Extent, PageNo};
 
-/// Patches are small, so several share a checksum. A whole page is longer than this, and ends its run.
-const RUN_BYTES: usize = 1024;
 /// How many pages one digest covers. It is made on the node's own thread.
 const DIGEST_PAGES: usize = 256;
-
-/// What a chunk of a checkpoint holds, as far as storage needs to know to protect it.
-pub enum ChunkContent<'a> {
-    /// The chunk, cut into runs that can each be loaded by themselves, with the pages that each is about.
-    Pages(Vec<(&'a [u8], Vec<PageNo>)>),
-    /// Without it the log cannot be applied, and no other replica has it as of the same entry.
-    Vital,
-}
-
-impl<'a> ChunkContent<'a> {
-    /// `None` if it is no chunk of ours.
-    pub fn of(mut chunk: &'a [u8]) -> Option<ChunkContent<'a>> {
-        let mut runs = Vec::new();
-        while !chunk.is_empty() {
-            let mut pages = Vec::new();
-            let mut rest = chunk;
-            while !rest.is_empty() && chunk.len() - rest.len() < RUN_BYTES {
-                let (piece, later) = decode(rest).ok()?;
-                match piece {
-                    Piece::Bytes { page, .. } => pages.push(page),
-                    Piece::Rest(_) => return Some(ChunkContent::Vital),
-                }
-                rest = later;
-            }
-            pages.dedup();
-            runs.push((&chunk[..chunk.len() - rest.len()], pages));
-            chunk = rest;
-        }
-        Some(ChunkContent::Pages(runs))
-    }
-}
-
-/// Makes a chunk of bytes that are not pages, so that storage keeps them twice.
-pub fn vital_chunk(bytes: &[u8]) -> Vec<u8> {
-    let mut chunk = Vec::new();
-    encode(&Piece::Rest(bytes), &mut chunk);
-    chunk
-}
-
-/// Undoes [`vital_chunk`].
-pub fn vital_bytes(chunk: &[u8]) -> Option<&[u8]> {
-    if let (Piece::Rest(bytes), []) = decode(chunk).ok()? { Some(bytes) } else { None }
-}
 
 impl State {
     /// Replaces these pages by those of another state, which has applied exactly the same entries.
@@ -141,12 +95,13 @@ fn hash_of(value: &impl serde::Serialize) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::ids::TryKey;
+    use holdfast_wire::message::Participants;
+    use holdfast_wire::ops::OpsBuilder;
+    use holdfast_wire::time::Time;
+
     use super::*;
     use crate::home::state::{Command, Yes};
-    use crate::ids::TryKey;
-    use crate::message::Participants;
-    use crate::ops::OpsBuilder;
-    use crate::time::Time;
 
     const KEY: TryKey = TryKey { epoch: 1, order: 1, tag: 0 };
     const DECISION: Decision = Decision::Commit(Time(5));

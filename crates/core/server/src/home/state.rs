@@ -3,23 +3,25 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
+use holdfast_replication::{StreamId, Streamed};
+use holdfast_wire::ceiling::Ceiling;
+use holdfast_wire::chunk::{Piece, vital_chunk};
+use holdfast_wire::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
+use holdfast_wire::message::{
+    Acks, Decision, Malformed, Participants, Settled, SlotPart, Witness, decode, encode,
+};
+use holdfast_wire::ops::{Op, Ops};
+use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
+use holdfast_wire::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::outcomes::{Commits, Ledgers};
-use super::pages::{Pages, Piece};
-use super::salvage::vital_chunk;
+use super::pages::Pages;
 use super::tenure::{Tenure, Tenures};
 use super::versions::Versions;
-use crate::ceiling::Ceiling;
-use crate::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
-use crate::message::{Acks, Decision, Malformed, Participants, Settled, SlotPart, Witness, decode, encode};
-use crate::ops::{Op, Ops};
-use crate::planted::{Bug, planted};
-use crate::replica::{StreamId, Streamed};
-use crate::space::{Extent, PAGE_BYTES, PageNo};
-use crate::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command<O = Ops> {
@@ -328,10 +330,11 @@ pub fn add_to(bytes: &mut [u8], delta: i64) {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::message::Shipment;
+    use holdfast_wire::ops::OpsBuilder;
+    use holdfast_wire::space::PAGES_PER_RUN;
+
     use super::*;
-    use crate::message::Shipment;
-    use crate::ops::OpsBuilder;
-    use crate::space::PAGES_PER_RUN;
 
     #[test]
     fn a_contradicted_state_is_never_copied() {

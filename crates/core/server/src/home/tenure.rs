@@ -5,14 +5,13 @@
 
 use std::ops::Range;
 
+use holdfast_wire::ids::{HomeId, SlotId};
+use holdfast_wire::message::Shipment;
+use holdfast_wire::space::{PAGES_PER_RUN, PageNo, slot_of};
+use holdfast_wire::time::Time;
+use holdfast_wire::view::SLOTS_PER_HOME;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-
-use crate::ids::{HomeId, SlotId};
-use crate::message::Shipment;
-use crate::space::{PAGES_PER_RUN, PageNo, slot_of};
-use crate::time::Time;
-use crate::view::SLOTS_PER_HOME;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tenure {

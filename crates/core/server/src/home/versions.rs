@@ -6,14 +6,14 @@
 
 use std::collections::VecDeque;
 
+use holdfast_wire::message::Readers;
+use holdfast_wire::prefetch::prefetch;
+use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, PageNo, each_line};
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
 use super::pages::{Page, Pages};
 use super::state::add_to;
-use crate::message::Readers;
-use crate::prefetch::prefetch;
-use crate::space::{Extent, LINE_BYTES, LineMask, PageNo, each_line};
-use crate::time::Time;
 
 /// A page's part of the versions. It lies in the page's record.
 #[derive(Debug, Default)]

@@ -5,13 +5,14 @@
 //! bytes. Those of different tries do not. So each step is taken for a whole batch, in a loop so short that the
 //! processor has many misses under way at once.
 
+use holdfast_wire::ids::TryKey;
+use holdfast_wire::ops::{Op, Ops};
+use holdfast_wire::prefetch::prefetch;
+use holdfast_wire::space::{Extent, LINE_BYTES, PageNo};
+use holdfast_wire::time::Time;
+
 use super::pages::Pages;
 use super::state::State;
-use crate::ids::TryKey;
-use crate::ops::{Op, Ops};
-use crate::prefetch::prefetch;
-use crate::space::{Extent, LINE_BYTES, PageNo};
-use crate::time::Time;
 
 /// Beyond this, the processor sees the pattern by itself.
 pub const MAX_WARMED_BYTES: usize = 1 << 10;

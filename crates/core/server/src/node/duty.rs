@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use holdfast_wire::ids::{GroupId, Peer};
+use holdfast_wire::message::{Message, RootReply, RootRequest};
+use holdfast_wire::view::orders::{Duty, Step};
+
 use super::Node;
-use crate::ids::{GroupId, Peer};
-use crate::message::{Message, RootReply, RootRequest};
-use crate::orders::{Duty, Step};
 
 const CALL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -18,7 +19,7 @@ impl Node {
     /// None unless it is this node's turn.
     fn has_restarted(&self) -> Option<bool> {
         let Duty::Restarting { since } = self.cx.view.duty(self.cx.me()) else { return None };
-        Some(self.cx.registered_at? >= since)
+        Some(self.cx.identity.registered_at? >= since)
     }
 
     /// Has its replicas hand over, as an unfit node's do.
@@ -29,21 +30,21 @@ impl Node {
     pub(super) fn report_restart(&mut self) {
         if let (Some(true), Some(leader)) = (self.has_restarted(), self.root_leader) {
             let order = self.cx.view.order(vec![Step::Assign(self.cx.me(), Duty::Serving)]);
-            self.cx.send(Peer::Node(leader), Message::ToRoot(RootRequest::Order(order)));
+            self.cx.outbox.send(Peer::Node(leader), Message::ToRoot(RootRequest::Order(order)));
         }
     }
 
     /// A silent node may know only of nodes that have left since. If it holds no replica, nobody else would call it.
     pub(super) fn call_the_silent(&mut self) {
         let cx = &mut self.cx;
-        if cx.now < self.call_at || cx.view.nodes.len() == cx.config.layout.nodes.len() {
+        if cx.clock.now < self.call_at || cx.view.nodes.len() == cx.shared.config.layout.nodes.len() {
             return;
         }
-        self.call_at = cx.now + CALL_INTERVAL;
+        self.call_at = cx.clock.now + CALL_INTERVAL;
         let Some(replica) = self.replicas.get_mut(&GroupId::Root) else { return };
         let (Some(term), Some(root)) = (replica.serving(), replica.machine.as_root()) else { return };
         for node in cx.view.node_ids().filter(|&node| root.misses(node, cx)).collect::<Vec<_>>() {
-            cx.send(Peer::Node(node), Message::Leads(GroupId::Root, term, cx.reading));
+            cx.outbox.send(Peer::Node(node), Message::Leads(GroupId::Root, term, cx.clock.reading));
         }
     }
 
@@ -57,8 +58,8 @@ impl Node {
             _ => return,
         };
         let view = &self.cx.view;
-        if version < view.ordered_at && view.nodes.len() > self.cx.config.layout.nodes.len() {
-            self.cx.send(with, Message::FromRoot(RootReply::Hearsay(Box::new(view.clone()))));
+        if version < view.ordered_at && view.nodes.len() > self.cx.shared.config.layout.nodes.len() {
+            self.cx.outbox.send(with, Message::FromRoot(RootReply::Hearsay(Box::new(view.clone()))));
         }
     }
 }

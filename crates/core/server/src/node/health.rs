@@ -10,11 +10,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::context::{Ailment, Context};
-use crate::ids::NodeId;
-use crate::message::BEAT_INTERVAL;
-use crate::rhythm::Rhythm;
-use crate::time::Now;
+use holdfast_replication::Rhythm;
+use holdfast_replication::host::Ailment;
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::links::LinkSample;
+use holdfast_wire::message::BEAT_INTERVAL;
+use holdfast_wire::time::Now;
+
+use crate::host::Host;
 
 /// After a flush that took longer than a failover, or a spell of lost packets, the node avoids leading for this long.
 const PENALTY: Duration = Duration::from_secs(5);
@@ -43,19 +46,6 @@ const WAVERING: Duration = Duration::from_secs(20);
 
 /// What the other end said of a link holds this long: its next word has to cross that link.
 const HEARSAY_LIFE: Duration = Duration::from_millis(500);
-
-/// The packets that carried data to another node during one [`LinkSample::INTERVAL`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LinkSample {
-    pub node: NodeId,
-    pub sent: u32,
-    /// Without those that turned out to have arrived the first time.
-    pub sent_again: u32,
-}
-
-impl LinkSample {
-    pub const INTERVAL: Duration = Duration::from_millis(100);
-}
 
 #[derive(Default)]
 struct Link {
@@ -94,7 +84,7 @@ enum Verdict {
 }
 
 #[derive(Default)]
-pub(super) struct Health {
+pub(super) struct HealthMonitor {
     /// Each unflushed batch's number, when it was issued, and its size.
     unflushed: VecDeque<(u64, Now, usize)>,
     unflushed_bytes: usize,
@@ -108,7 +98,7 @@ pub(super) struct Health {
     strained_until: Now,
 }
 
-impl Health {
+impl HealthMonitor {
     pub fn note_batch(&mut self, batch: u64, bytes: usize, now: Now) {
         self.unflushed.push_back((batch, now, bytes));
         self.unflushed_bytes += bytes;
@@ -122,14 +112,14 @@ impl Health {
     }
 
     /// Takes effect at once: the peers still remember this node as it was before it fell silent.
-    pub fn note_strain(&mut self, cx: &mut Context) {
-        self.strained_until = self.strained_until.max(cx.now + BREATHER);
-        cx.strained = true;
+    pub fn note_strain(&mut self, cx: &mut Host) {
+        self.strained_until = self.strained_until.max(cx.clock.now + BREATHER);
+        cx.health.strained = true;
     }
 
-    pub fn note_pulse(&mut self, cx: &mut Context) {
-        self.pulses.note(cx.now, BEAT_INTERVAL, cx.failover());
-        cx.slack = self.pulses.slack(cx.failover());
+    pub fn note_pulse(&mut self, cx: &mut Host) {
+        self.pulses.note(cx.clock.now, BEAT_INTERVAL, cx.failover());
+        cx.health.slack = self.pulses.slack(cx.failover());
     }
 
     pub fn note_losing(&mut self, node: NodeId, bad_samples: u8, now: Now) {
@@ -188,34 +178,38 @@ impl Health {
     }
 
     /// `is_linked`: other messages do come the way that the root's pulses should.
-    pub fn judge(&mut self, is_resting: bool, is_linked: bool, root_silence: Duration, cx: &mut Context) {
+    pub fn judge(&mut self, is_resting: bool, is_linked: bool, root_silence: Duration, cx: &mut Host) {
         let failover = cx.failover();
-        let flush_wait = self.unflushed.front().map_or(Duration::ZERO, |first| cx.now - first.1);
+        let flush_wait = self.unflushed.front().map_or(Duration::ZERO, |first| cx.clock.now - first.1);
         if flush_wait > failover {
-            (self.disk_slow_until, self.strained_until) = (cx.now + BREATHER, cx.now + PENALTY);
+            (self.disk_slow_until, self.strained_until) = (cx.clock.now + BREATHER, cx.clock.now + PENALTY);
         }
         let misses_root = root_silence >= failover * 3 / 2;
-        if misses_root || cx.receiving.is_some() {
+        if misses_root || cx.budget.receiving.is_some() {
             self.note_strain(cx);
         }
-        cx.disk_behind = self.unflushed_bytes > cx.config.max_unflushed_bytes;
-        cx.fit = !is_resting && !cx.disk_low && !misses_root && cx.now >= self.disk_slow_until;
-        cx.lossy = is_within(self.suspect_at, SHUNNED_FOR, cx.now)
-            || (self.wavers && is_within(self.lossy_at, WAVERING, cx.now));
-        cx.strained = cx.lossy || is_within(self.suspect_at, PENALTY, cx.now) || cx.now < self.strained_until;
+        cx.health.disk_behind = self.unflushed_bytes > cx.shared.config.max_unflushed_bytes;
+        cx.health.fit =
+            !is_resting && !cx.health.disk_low && !misses_root && cx.clock.now >= self.disk_slow_until;
+        cx.health.lossy = is_within(self.suspect_at, SHUNNED_FOR, cx.clock.now)
+            || (self.wavers && is_within(self.lossy_at, WAVERING, cx.clock.now));
+        cx.health.strained = cx.health.lossy
+            || is_within(self.suspect_at, PENALTY, cx.clock.now)
+            || cx.clock.now < self.strained_until;
 
         // Commits need not wait for a leader's own disk, until what it has yet to write is too much to hold.
-        let is_backed_up = flush_wait > failover && self.unflushed_bytes > cx.config.max_unflushed_bytes / 4;
+        let is_backed_up =
+            flush_wait > failover && self.unflushed_bytes > cx.shared.config.max_unflushed_bytes / 4;
         // On links that work, the pulses are only queued behind a bulk of data.
-        let root_patience = (failover + cx.slack) * if is_linked { 8 } else { 2 };
+        let root_patience = (failover + cx.health.slack) * if is_linked { 8 } else { 2 };
         let ailments = [
             (is_resting, Ailment::Resting),
-            (cx.disk_low, Ailment::FullDisk),
+            (cx.health.disk_low, Ailment::FullDisk),
             (root_silence >= root_patience, Ailment::NoRoot),
-            (is_within(self.lossy_at, AILING_FOR, cx.now), Ailment::LostPackets),
+            (is_within(self.lossy_at, AILING_FOR, cx.clock.now), Ailment::LostPackets),
             (is_backed_up || flush_wait > failover * 4, Ailment::StuckDisk),
         ];
-        cx.ailment = ailments.into_iter().find_map(|(has, ailment)| has.then_some(ailment));
+        cx.health.ailment = ailments.into_iter().find_map(|(has, ailment)| has.then_some(ailment));
     }
 }
 
@@ -231,7 +225,7 @@ mod tests {
     use super::*;
 
     /// Feeds a second of samples, in which each link sends 50 segments and repeats this many.
-    fn second(health: &mut Health, repeats: &[u32], from: Now) {
+    fn second(health: &mut HealthMonitor, repeats: &[u32], from: Now) {
         for tick in 0..SAMPLES {
             let samples =
                 (0..).zip(repeats).map(|(node, &sent_again)| LinkSample { node, sent: 50, sent_again });
@@ -242,7 +236,7 @@ mod tests {
     #[test]
     fn a_node_is_not_blamed_for_one_lossy_peer_or_for_rare_losses() {
         for repeats in [&[10, 0][..], &[10], &[10, 10, 0, 0, 0], &[1, 1]] {
-            let mut health = Health::default();
+            let mut health = HealthMonitor::default();
             second(&mut health, repeats, Now::ZERO);
             assert_eq!((health.lossy_at, health.suspect_at), (None, None), "{repeats:?}");
         }
@@ -250,7 +244,7 @@ mod tests {
 
     #[test]
     fn a_node_is_not_blamed_for_two_peers_that_are_lossy_in_turn() {
-        let mut health = Health::default();
+        let mut health = HealthMonitor::default();
         second(&mut health, &[10, 0, 0], Now::ZERO);
         second(&mut health, &[0, 10, 0], Now::from_secs(1));
         assert_eq!(health.lossy_at, None);
@@ -259,7 +253,7 @@ mod tests {
 
     #[test]
     fn a_lossy_node_stays_so_while_its_last_link_in_use_loses_packets() {
-        let mut health = Health::default();
+        let mut health = HealthMonitor::default();
         second(&mut health, &[10, 10], Now::ZERO);
         (1..20).for_each(|nth| second(&mut health, &[10], Now::from_secs(nth)));
         assert!(is_within(health.lossy_at, AILING_FOR, Now::from_secs(20)));
@@ -269,7 +263,7 @@ mod tests {
 
     /// How many samples it takes to notice that a fifth of all is lost, if each link sends this much in each.
     fn samples_to_notice(links: &[u32], rng: &mut SmallRng) -> u32 {
-        let mut health = Health::default();
+        let mut health = HealthMonitor::default();
         second(&mut health, &vec![0; links.len()], Now::ZERO);
         let noticed = (1..100).find(|&nth| {
             let samples = (0..).zip(links).map(|(node, &sent)| {

@@ -1,21 +1,28 @@
 //! Which replicas a node has: it starts and drops them as the view says, and forces them on as the operator does.
 
 use bytes::Bytes;
+use holdfast_replication::{answer_as_absent, offer_nothing};
+use holdfast_wire::disk::Record;
+use holdfast_wire::identity::{first_term_of, generation};
+use holdfast_wire::ids::{GroupId, HomeId, NodeId};
+use holdfast_wire::message::{ReplicaBody, ReplicaMessage};
+use holdfast_wire::view::View;
+use holdfast_wire::view::forcing::Survivor;
 
 use super::Node;
-use crate::disk::Record;
-use crate::forcing::Survivor;
-use crate::identity::{first_term_of, generation};
-use crate::ids::{GroupId, HomeId, NodeId};
-use crate::message::{ReplicaBody, ReplicaMessage};
-use crate::replica::{Replica, Stored, answer_as_absent, offer_nothing};
+use crate::host::Host;
+use crate::machine::{Replica, Stored};
 use crate::root::Root;
-use crate::view::View;
+
+/// A home's replica may be of members that are long gone, which only a view from after this node's start can tell.
+pub(super) fn takes_part_in(group: GroupId, cx: &Host) -> bool {
+    group == GroupId::Root || cx.identity.is_registered()
+}
 
 impl Node {
     pub(super) fn handle_replica_message(&mut self, from: NodeId, message: ReplicaMessage) {
         let group = message.group;
-        if !self.cx.takes_part_in(group) || self.cx.view.group(group).is_none() {
+        if !takes_part_in(group, &self.cx) || self.cx.view.group(group).is_none() {
             return;
         }
         // A group may be unable to go on without a member that has lost its disk, and that no view tells of its place: there is no
@@ -40,7 +47,7 @@ impl Node {
     /// Starts and drops replicas as the view says, and replaces those whose logs were given up.
     pub(super) fn host_replicas(&mut self) {
         let cx = &mut self.cx;
-        let view_now = Some((cx.view.version, cx.registered_at));
+        let view_now = Some((cx.view.version, cx.identity.registered_at));
         if self.hosted_for == view_now && !self.replicas.values().any(|replica| replica.obsolete) {
             return;
         }
@@ -48,7 +55,7 @@ impl Node {
         self.replicas.retain(|&id, replica| {
             let group = cx.view.group(id);
             let term = match id {
-                GroupId::Root => Some(first_term_of(cx.note.history.generation())),
+                GroupId::Root => Some(first_term_of(cx.identity.note.history.generation())),
                 GroupId::Home(_) => group.and_then(|group| group.leader).map(|(_, term)| term),
             };
             if let Some(term) = term {
@@ -60,18 +67,18 @@ impl Node {
                 matches!(id, GroupId::Home(home) if cx.view.forcing.unplaced.contains(&home)) && replica.is_damaged();
             // The root's is small, and kept for good: its log outlives a note that is lost.
             let moved_away = id != GroupId::Root
-                && cx.is_registered()
+                && cx.identity.is_registered()
                 && !may_be_forgotten
                 && group.is_some_and(|group| replica.has_left(group, cx.me()));
             if moved_away || replica.obsolete {
                 tracing::info!(group = %id, moved_away, "dropping a replica");
                 replica.stop(cx);
-                cx.records.push(Record::Drop { group: id });
+                cx.disk.log(Record::Drop { group: id });
             }
             !moved_away && !replica.obsolete
         });
         let groups = cx.view.groups().map(|(group, _)| group);
-        let hosted = groups.filter(|&group| cx.takes_part_in(group) && cx.hosts(group).contains(&cx.me()));
+        let hosted = groups.filter(|&group| takes_part_in(group, cx) && cx.hosts(group).contains(&cx.me()));
         for group in hosted.collect::<Vec<_>>() {
             self.host(group);
         }
@@ -83,8 +90,8 @@ impl Node {
             && replica.is_as_shown(survivor, cx)
             && salvaged.homes.len() == cx.view.homes.len()
         {
-            let mut history = cx.note.history.clone();
-            while history.generation() <= cx.note.history.generation() {
+            let mut history = cx.identity.note.history.clone();
+            while history.generation() <= cx.identity.note.history.generation() {
                 history = history.branch(cx.random());
             }
             replica.force(history.generation(), Root::forced_entry(history, salvaged), cx);
@@ -101,7 +108,7 @@ impl Node {
     }
 
     pub(super) fn force_homes(&mut self) {
-        if !self.cx.is_registered() {
+        if !self.cx.identity.is_registered() {
             return;
         }
         for (home, (survivor, generation)) in self.cx.view.forcing.pending.clone() {

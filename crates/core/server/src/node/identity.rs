@@ -3,17 +3,18 @@
 //! The driver does its part. It lets through only what comes from a peer of the same history that is not known to be
 //! replaced, keeps the [`Note`] on the disk, and stops the node when it has an [`Ending`].
 
+use holdfast_wire::identity::{History, Kinship, ProcessId};
+use holdfast_wire::ids::GroupId;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::note::{Leavers, Note};
+
 use super::{Ending, Node};
-use crate::context::Context;
-use crate::identity::{History, Kinship, Leavers, Note, ProcessId};
-use crate::ids::GroupId;
-use crate::layout::NodeInfo;
-use crate::replica::Machine;
+use crate::machine::Machine;
 
 impl Node {
     /// To be written to the disk whenever it has changed, before the round's messages are sent.
     pub fn note(&self) -> &Note {
-        &self.cx.note
+        &self.cx.identity.note
     }
 
     /// The disk holds the note as it is now. The root counts on nothing that this has not confirmed.
@@ -22,30 +23,30 @@ impl Node {
     }
 
     pub fn process(&self) -> ProcessId {
-        self.cx.process
+        self.cx.identity.process
     }
 
     pub fn registered_at(&self) -> Option<u64> {
-        self.cx.registered_at
+        self.cx.identity.registered_at
     }
 
     pub fn ending(&self) -> Option<Ending> {
-        self.cx.ending
+        self.cx.identity.ending
     }
 
     /// A peer knows of a later process of this node.
     pub fn handle_replaced(&mut self) {
-        self.cx.ending = Some(Ending::Replaced);
+        self.cx.identity.ending = Some(Ending::Replaced);
     }
 
     /// Another node has this history. If it goes on from this node's, the driver must deliver nothing more from the old one.
     pub fn handle_history(&mut self, history: &History) {
         let cx = &mut self.cx;
-        if cx.note.history.kinship(history) == Kinship::Later {
+        if cx.identity.note.history.kinship(history) == Kinship::Later {
             tracing::info!(%history, "joining a history");
-            cx.note.history.clone_from(history);
+            cx.identity.note.history.clone_from(history);
             // A forced root may have forgotten this process.
-            cx.registered_at = None;
+            cx.identity.registered_at = None;
             self.hosted_for = None;
         }
     }
@@ -54,7 +55,7 @@ impl Node {
     pub(super) fn follow_own_root(&mut self) {
         if let Some(replica) = self.replicas.get(&GroupId::Root).filter(|replica| replica.is_confirmed())
             && let Machine::Root(root) = &replica.machine
-            && root.view().history != self.cx.note.history
+            && root.view().history != self.cx.identity.note.history
         {
             self.handle_history(&root.view().history.clone());
         }
@@ -62,17 +63,18 @@ impl Node {
 
     /// A forced root that had forgotten this node may have given its number to another machine, which it must not replace.
     pub(super) fn process_to_register(&self) -> Option<ProcessId> {
-        let Context { config, view, .. } = &self.cx;
+        let (config, view) = (&self.cx.shared.config, &self.cx.view);
         let place = (config.id as usize).checked_sub(config.layout.nodes.len());
         let own = place.and_then(|place| config.added.get(place));
         let is_anothers =
             own.zip(view.nodes.get(config.id as usize)).is_some_and(|(own, it)| own.address != it.address);
         // A twin may report once more before its driver stops it.
-        (!self.cx.is_registered() && !is_anothers && self.cx.ending.is_none()).then_some(self.cx.process)
+        (!self.cx.identity.is_registered() && !is_anothers && self.cx.identity.ending.is_none())
+            .then_some(self.cx.identity.process)
     }
 
     pub(super) fn forgotten_nodes(&self) -> Vec<NodeInfo> {
-        let Context { config, view, note, .. } = &self.cx;
+        let (config, view, note) = (&self.cx.shared.config, &self.cx.view, &self.cx.identity.note);
         let known = std::cmp::max_by_key(&config.added, &note.added, |added| added.len());
         let is_forgotten = config.layout.nodes.len() + known.len() > view.nodes.len();
         if is_forgotten && view.history.generation() > 0 { known.clone() } else { Vec::new() }
@@ -82,28 +84,28 @@ impl Node {
         let history = self.cx.view.history.clone();
         self.handle_history(&history);
         let cx = &mut self.cx;
-        let added = &cx.view.nodes[cx.config.layout.nodes.len()..];
-        if !cx.note.added.starts_with(added) {
-            cx.note.added = added.to_vec();
+        let added = &cx.view.nodes[cx.shared.config.layout.nodes.len()..];
+        if !cx.identity.note.added.starts_with(added) {
+            cx.identity.note.added = added.to_vec();
         }
-        if cx.view.root.changed_at > cx.note.root_changed_at {
-            cx.note.root_changed_at = cx.view.root.changed_at;
-            cx.note.root_members.clone_from(&cx.view.root.members);
+        if cx.view.root.changed_at > cx.identity.note.root_changed_at {
+            cx.identity.note.root_changed_at = cx.view.root.changed_at;
+            cx.identity.note.root_members.clone_from(&cx.view.root.members);
         }
-        if cx.view.root.wanted.len() == 1 && cx.view.ordered_at > cx.note.leavers.as_of {
+        if cx.view.root.wanted.len() == 1 && cx.view.ordered_at > cx.identity.note.leavers.as_of {
             let leavers = cx.view.duties.iter().filter(|(_, duty)| !duty.stays()).map(|(&node, _)| node);
-            cx.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
+            cx.identity.note.leavers = Leavers { as_of: cx.view.ordered_at, nodes: leavers.collect() };
         }
-        if cx.view.restoring_as_of > cx.note.restore_mark.as_of {
-            cx.note.restore_mark = cx.view.restore_mark();
+        if cx.view.restoring_as_of > cx.identity.note.restore_mark.as_of {
+            cx.identity.note.restore_mark = cx.view.restore_mark();
         }
-        if cx.view.has_replaced(cx.me(), cx.process, cx.last_registered_at) {
-            cx.ending = Some(Ending::Replaced);
-        } else if cx.view.history == cx.note.history
-            && let Some(own) = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.process)
+        if cx.view.has_replaced(cx.me(), cx.identity.process, cx.identity.last_registered_at) {
+            cx.identity.ending = Some(Ending::Replaced);
+        } else if cx.view.history == cx.identity.note.history
+            && let Some(own) = cx.view.processes.get(&cx.me()).filter(|it| it.process == cx.identity.process)
         {
-            cx.registered_at = Some(own.version);
-            cx.last_registered_at = cx.registered_at;
+            cx.identity.registered_at = Some(own.version);
+            cx.identity.last_registered_at = cx.identity.registered_at;
         }
     }
 }

@@ -15,41 +15,41 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use health::LinkSample;
-pub use restore::Restore;
-
-use self::health::Health;
-use self::post::Post;
-use self::upkeep::Upkeep;
-use crate::ceiling::Promised;
-use crate::context::Context;
-pub use crate::context::{Config, Ending};
-use crate::disk::{DiskEvent, DiskOp, Record};
-use crate::forcing::milestone_before;
-pub use crate::home::Chore;
-use crate::ids::{GroupId, HomeId, NodeId, Peer};
-use crate::message::{
+pub use holdfast_replication::DIFFERENCE;
+use holdfast_replication::host::Clock;
+pub use holdfast_replication::host::Ending;
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::disk::{DiskEvent, DiskOp};
+use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer};
+use holdfast_wire::links::LinkSample;
+use holdfast_wire::message::{
     BEAT_INTERVAL, HomeRequest, Led, Mandate, Message, Pulse, Report, RootReply, RootRequest, Way,
 };
-pub use crate::replica::{CONTRADICTION, DIFFERENCE};
-use crate::replica::{Machine, Replica};
-use crate::status::NodeStatus;
-use crate::time::{Now, Reading};
-use crate::view::{View, ViewUpdate};
+use holdfast_wire::status::NodeStatus;
+use holdfast_wire::time::Now;
+use holdfast_wire::view::forcing::milestone_before;
+use holdfast_wire::view::{View, ViewUpdate};
+
+use self::health::HealthMonitor;
+use self::hosting::takes_part_in;
+use self::post::Post;
+pub use self::restore::Restore;
+use self::upkeep::Upkeep;
+pub use crate::config::Config;
+pub use crate::home::Chore;
+use crate::host::{Host, chore_bytes};
+pub use crate::machine::CONTRADICTION;
+use crate::machine::{Machine, Replica};
 
 const TICK: Duration = Duration::from_millis(25);
-/// A longer gap between two rounds means that this node was paused, and does not count against its peers.
-const MAX_STEP: Duration = Duration::from_millis(100);
 /// How often the root is asked while somebody waits for a newer view.
 const HURRIED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// How many compute nodes a new leader announces itself to.
 const MAX_INQUIRERS: usize = 4096;
 
 pub struct Node {
-    cx: Context,
+    cx: Host,
     replicas: BTreeMap<GroupId, Replica>,
-    /// The driver's clock at the last call.
-    driver_now: Now,
     tick_at: Now,
     /// The version of the view, and the registration, when the replicas were last matched to them.
     hosted_for: Option<(u64, Option<u64>)>,
@@ -65,7 +65,7 @@ pub struct Node {
     root_node_heard_at: Now,
     reported_at: Option<Now>,
     call_at: Now,
-    health: Health,
+    health: HealthMonitor,
     upkeep: Upkeep,
     /// Who looked for a group's leader here lately.
     inquirers: BTreeMap<(GroupId, Peer), Now>,
@@ -73,13 +73,12 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(mut cx: Context, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
-        cx.reading = Reading::of(now);
+    fn new(mut cx: Host, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
+        cx.clock = Clock::starting_at(now);
         Node {
             post: Post::new(&cx),
             cx,
             replicas,
-            driver_now: now,
             tick_at: Now::ZERO,
             hosted_for: None,
             noted_version: 0,
@@ -90,21 +89,15 @@ impl Node {
             root_node_heard_at: Now::ZERO,
             reported_at: None,
             call_at: Now::ZERO,
-            health: Health::default(),
+            health: HealthMonitor::default(),
             upkeep: Upkeep::default(),
             inquirers: BTreeMap::new(),
         }
     }
 
     fn set_clock(&mut self, now: Now) {
-        if now != self.driver_now {
-            let step = now.saturating_sub(self.driver_now);
-            self.cx.now += step.min(MAX_STEP);
-            if step > self.cx.failover() {
-                self.health.note_strain(&mut self.cx);
-            }
-            self.driver_now = now;
-            self.cx.reading = Reading::of(now);
+        if self.cx.clock.follow(now) > self.cx.failover() {
+            self.health.note_strain(&mut self.cx);
         }
     }
 
@@ -112,7 +105,7 @@ impl Node {
     pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
         self.set_clock(now);
         if self.root_leader.map(Peer::Node) == Some(from) {
-            self.root_node_heard_at = self.cx.now;
+            self.root_node_heard_at = self.cx.clock.now;
         }
         self.dispatch(from, message);
     }
@@ -133,7 +126,7 @@ impl Node {
             (_, Message::ToRoot(request)) => self.handle_root_request(from, request),
             (Peer::Node(node), Message::FromRoot(reply)) => self.handle_root_reply(node, reply),
             (_, Message::WhoLeads(group)) => match self.replicas.get(&group).and_then(Replica::serving) {
-                Some(term) => self.cx.send(from, Message::Leads(group, term, self.cx.reading)),
+                Some(term) => self.cx.outbox.send(from, Message::Leads(group, term, self.cx.clock.reading)),
                 None => self.note_inquirer(group, from),
             },
             (Peer::Node(node), Message::Leads(GroupId::Root, ..)) => {
@@ -149,10 +142,10 @@ impl Node {
             }
             (_, Message::Parcel(parcel)) => self.handle_parcel(from, &parcel),
             (Peer::Node(node), Message::Losing(samples)) => {
-                self.health.note_losing(node, samples, self.cx.now)
+                self.health.note_losing(node, samples, self.cx.clock.now)
             }
             (_, Message::AskStatus { with_view }) => {
-                self.cx.send(from, Message::Status(Box::new(self.status(with_view))));
+                self.cx.outbox.send(from, Message::Status(Box::new(self.status(with_view))));
             }
             (_, Message::ForceRoot(survivor, salvaged)) => self.force_root(&survivor, salvaged),
             _ => {}
@@ -179,7 +172,7 @@ impl Node {
             && let Some(leader) = self.replicas.get(&GroupId::Home(home)).and_then(Replica::leader_hint)
         {
             *way = Way::PassedOn;
-            self.cx.send(Peer::Node(leader), Message::ToHome(home, request));
+            self.cx.outbox.send(Peer::Node(leader), Message::ToHome(home, request));
         }
     }
 
@@ -199,7 +192,7 @@ impl Node {
                 let Some(admitted_at) = replica.admitted_at() else { return };
                 let (mandate, seat) = (Mandate { term: replica.term(), admitted_at }, replica.seat(&self.cx));
                 let grant = replica.machine.as_root().and_then(|root| root.grant(epoch, above, &seat));
-                self.cx.send(from, Message::FromRoot(RootReply::Stamp { ask, mandate, grant }));
+                self.cx.outbox.send(from, Message::FromRoot(RootReply::Stamp { ask, mandate, grant }));
             }
             _ => match replica.machine.as_root().filter(|root| root.is_serving()) {
                 Some(root) => root.handle_request(from, request, &mut self.cx),
@@ -214,13 +207,13 @@ impl Node {
     fn turn_away(&mut self, group: GroupId, from: Peer) {
         let in_view = self.cx.view.group(group).and_then(|group| group.leader).map(|(node, _)| node);
         let hint = self.replicas.get(&group).map_or(in_view, Replica::leader_hint);
-        self.cx.send(from, Message::NotLeader(group, hint.filter(|&node| node != self.cx.me())));
+        self.cx.outbox.send(from, Message::NotLeader(group, hint.filter(|&node| node != self.cx.me())));
         self.note_inquirer(group, from);
     }
 
     fn note_inquirer(&mut self, group: GroupId, peer: Peer) {
         if self.inquirers.len() < MAX_INQUIRERS && self.replicas.contains_key(&group) {
-            self.inquirers.insert((group, peer), self.cx.now);
+            self.inquirers.insert((group, peer), self.cx.clock.now);
         }
     }
 
@@ -231,7 +224,7 @@ impl Node {
                     home.handle_stamp(from, ask, mandate, grant.clone());
                 }
                 if let Some(post) = &mut self.post {
-                    post.relay.handle_stamp(from, ask, mandate, grant.clone(), &self.cx);
+                    post.relay.handle_stamp(from, ask, mandate, grant.clone(), &self.cx.view);
                 }
             }
             RootReply::Hearsay(view) => self.update_view(&ViewUpdate::Whole(view)),
@@ -242,19 +235,20 @@ impl Node {
     }
 
     fn update_view(&mut self, update: &ViewUpdate) {
-        self.post.iter_mut().for_each(|post| post.relay.note_update(update, &self.cx));
+        self.post.iter_mut().for_each(|post| post.relay.note_update(update, &self.cx.view));
         if self.cx.view.update(update) {
-            self.post.iter_mut().for_each(|post| post.router.follow_view(&self.cx.view, self.cx.now));
+            self.post.iter_mut().for_each(|post| post.router.follow_view(&self.cx.view, self.cx.clock.now));
             self.take_note_of_view();
         }
     }
 
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
         self.health.note_pulse(&mut self.cx);
-        (self.root_leader, self.root_heard_at) = (Some(from), self.cx.now);
+        (self.root_leader, self.root_heard_at) = (Some(from), self.cx.clock.now);
         self.update_view(&pulse.view);
-        self.cx.renew_lease(pulse.lease, pulse.view_version);
-        self.cx.note.milestone = self.cx.note.milestone.max(milestone_before(pulse.latest.time()));
+        self.cx.shared.lease.renew(pulse.lease, pulse.view_version, &self.cx.view, &self.cx.clock);
+        self.cx.identity.note.milestone =
+            self.cx.identity.note.milestone.max(milestone_before(pulse.latest.time()));
         for home in self.replicas.values_mut().filter_map(|replica| replica.machine.as_home()) {
             home.handle_pulse(pulse, &self.cx);
         }
@@ -263,9 +257,9 @@ impl Node {
     /// The connection closed, or was refused: a hint that the peer is dead.
     pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
         self.set_clock(now);
-        self.post.iter_mut().for_each(|post| post.router.handle_link_down(peer, self.cx.now));
+        self.post.iter_mut().for_each(|post| post.router.handle_link_down(peer, self.cx.clock.now));
         // Whoever first learns the history's name closes its connections, and that is no reason for an election.
-        if self.cx.note.history.is_founded() {
+        if self.cx.identity.note.history.is_founded() {
             self.suspect(peer);
         }
     }
@@ -284,18 +278,18 @@ impl Node {
     /// To be called once every [`LinkSample::INTERVAL`], if the driver can tell.
     pub fn handle_link_samples(&mut self, now: Now, samples: impl Iterator<Item = LinkSample>) {
         self.set_clock(now);
-        self.health.note_links(samples, self.cx.now);
+        self.health.note_links(samples, self.cx.clock.now);
         for (node, bad_samples) in self.health.losing() {
-            self.cx.send(Peer::Node(node), Message::Losing(bad_samples));
+            self.cx.outbox.send(Peer::Node(node), Message::Losing(bad_samples));
         }
     }
 
     pub fn handle_disk(&mut self, now: Now, event: DiskEvent) {
         self.set_clock(now);
-        self.upkeep.handle_disk(&event, self.cx.now);
+        self.upkeep.handle_disk(&event, self.cx.clock.now);
         match event {
             DiskEvent::Flushed { batch } => self.health.note_flushed(batch),
-            DiskEvent::Room { low } => self.cx.disk_low = low,
+            DiskEvent::Room { low } => self.cx.health.disk_low = low,
             _ => {}
         }
         for replica in self.replicas.values_mut() {
@@ -306,19 +300,19 @@ impl Node {
     /// Ends a round: runs the timers, and cuts the batches.
     pub fn advance(&mut self, now: Now) {
         self.set_clock(now);
-        let mut tick = self.cx.now >= self.tick_at;
+        let mut tick = self.cx.clock.now >= self.tick_at;
         if tick {
-            self.tick_at = self.cx.now + TICK;
+            self.tick_at = self.cx.clock.now + TICK;
             self.check_health();
             self.call_the_silent();
-            self.post.iter_mut().for_each(|post| post.router.tick(self.cx.now));
+            self.post.iter_mut().for_each(|post| post.router.tick(self.cx.clock.now));
         }
         loop {
-            self.cx.awaiting_view = !self.cx.is_registered();
+            self.cx.awaiting_view = !self.cx.identity.is_registered();
             self.host_replicas();
             self.force_homes();
             for (group, replica) in &mut self.replicas {
-                if self.cx.takes_part_in(*group) {
+                if takes_part_in(*group, &self.cx) {
                     replica.advance(tick, &mut self.cx);
                 }
             }
@@ -326,33 +320,23 @@ impl Node {
             self.announce_leaders();
             self.report();
             self.advance_relay();
-            if self.cx.loopback.is_empty() {
+            let loopback = self.cx.outbox.take_loopback();
+            if loopback.is_empty() {
                 break;
             }
             tick = false;
-            for message in std::mem::take(&mut self.cx.loopback) {
+            for message in loopback {
                 self.dispatch(Peer::Node(self.cx.me()), message);
             }
         }
-        self.cut_batch();
+        if let Some((batch, bytes)) = self.cx.disk.cut_batch() {
+            self.health.note_batch(batch, bytes, self.cx.clock.now);
+        }
         self.end_doubt_once_healed();
         self.send_parcels();
-        if self.cx.ending.is_some() {
-            self.cx.messages.clear();
-            self.cx.disk_ops.clear();
-        }
-    }
-
-    fn cut_batch(&mut self) {
-        let cx = &mut self.cx;
-        if !cx.records.is_empty() {
-            let size =
-                |record: &Record| if let Record::Entry { entry, .. } = record { entry.data.len() } else { 0 };
-            let bytes = cx.records.iter().map(size).sum();
-            self.health.note_batch(cx.batch, bytes, cx.now);
-            cx.logged_bytes += bytes as u64;
-            cx.disk_ops.push(DiskOp::Append { batch: cx.batch, records: std::mem::take(&mut cx.records) });
-            cx.batch += 1;
+        if self.cx.identity.ending.is_some() {
+            self.cx.outbox.messages.clear();
+            self.cx.disk.discard();
         }
     }
 
@@ -361,28 +345,30 @@ impl Node {
         let cx = &mut self.cx;
         let is_linked = match &self.post {
             Some(post) => post.router.reaches_most(),
-            None => cx.now < self.root_node_heard_at + cx.failover(),
+            None => cx.clock.now < self.root_node_heard_at + cx.failover(),
         };
         // The link may work one way only, and a slot in mid-move serves nobody until the root is heard.
         let mut homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
         let is_linked = is_linked && !homes.any(|home| home.is_in_mid_move(cx));
-        self.health.judge(is_resting, is_linked, cx.now - self.root_heard_at, cx);
+        self.health.judge(is_resting, is_linked, cx.clock.now - self.root_heard_at, cx);
 
         let led = self
             .replicas
             .iter()
             .filter(|(group, replica)| **group != GroupId::Root && replica.serving().is_some());
-        cx.version_budget_bytes = cx.config.memory_budget_bytes / 2 / led.count().max(1);
-        cx.replica_count = self.replicas.len().max(1);
-        cx.log_budget_bytes = cx.config.memory_budget_bytes / 4 / cx.replica_count;
-        self.inquirers.retain(|_, asked_at| cx.now < *asked_at + Duration::from_secs(1));
+        cx.shared.version_budget_bytes = cx.shared.config.memory_budget_bytes / 2 / led.count().max(1);
+        cx.budget.replica_count = self.replicas.len().max(1);
+        cx.budget.log_bytes = cx.shared.config.memory_budget_bytes / 4 / cx.budget.replica_count;
+        self.inquirers.retain(|_, asked_at| cx.clock.now < *asked_at + Duration::from_secs(1));
     }
 
     fn announce_leaders(&mut self) {
         self.inquirers.retain(|&(group, peer), _| {
             let serving = self.replicas.get(&group).and_then(Replica::serving);
             serving
-                .inspect(|&term| self.cx.send(peer, Message::Leads(group, term, self.cx.reading)))
+                .inspect(|&term| {
+                    self.cx.outbox.send(peer, Message::Leads(group, term, self.cx.clock.reading))
+                })
                 .is_none()
         });
     }
@@ -397,10 +383,10 @@ impl Node {
     }
 
     fn report(&mut self) {
-        if self.cx.now < self.report_at() {
+        if self.cx.clock.now < self.report_at() {
             return;
         }
-        self.reported_at = Some(self.cx.now);
+        self.reported_at = Some(self.cx.clock.now);
         self.report_restart();
         let led = self.replicas.iter_mut().filter_map(|(&group, replica)| {
             let (term, members) = (replica.leading()?, replica.members().all().collect());
@@ -435,8 +421,8 @@ impl Node {
 
     fn tell_root(&mut self, request: RootRequest) {
         let report = Message::ToRoot(request);
-        match self.root_leader.filter(|_| self.cx.now < self.root_heard_at + BEAT_INTERVAL * 2) {
-            Some(leader) => self.cx.send(Peer::Node(leader), report),
+        match self.root_leader.filter(|_| self.cx.clock.now < self.root_heard_at + BEAT_INTERVAL * 2) {
+            Some(leader) => self.cx.outbox.send(Peer::Node(leader), report),
             None => self.search_for_root(&report),
         }
     }
@@ -444,37 +430,36 @@ impl Node {
     /// The view may be as old as the cluster, and the root may since have moved to any node.
     fn search_for_root(&mut self, report: &Message) {
         let mut nodes = self.cx.hosts(GroupId::Root);
-        let is_lost = self.cx.now > self.root_heard_at + self.cx.failover();
+        let is_lost = self.cx.clock.now > self.root_heard_at + self.cx.failover();
         let anyone = is_lost.then(|| self.cx.random()).and_then(|number| self.cx.view.any_node(number));
         let local_hint = self.replicas.get(&GroupId::Root).and_then(Replica::leader_hint);
         nodes.extend([self.root_hint.take(), local_hint, anyone].into_iter().flatten());
         nodes.sort_unstable();
         nodes.dedup();
-        nodes.into_iter().for_each(|node| self.cx.send(Peer::Node(node), report.clone()));
+        nodes.into_iter().for_each(|node| self.cx.outbox.send(Peer::Node(node), report.clone()));
     }
 
     /// When to run the next round if nothing arrives, by the driver's clock.
     pub fn next_wake(&self) -> Now {
-        let replicas = self.replicas.iter().filter(|(group, _)| self.cx.takes_part_in(**group));
+        let replicas = self.replicas.iter().filter(|(group, _)| takes_part_in(**group, &self.cx));
         let replicas = replicas.filter_map(|(_, replica)| replica.next_wake(&self.cx));
         let hurried = self.cx.awaiting_view.then(|| self.report_at());
         let post = self.post.as_ref().and_then(|post| post.relay.gathers_until());
-        self.driver_now
-            + replicas.chain(hurried).chain(post).fold(self.tick_at, Now::min).saturating_sub(self.cx.now)
+        self.cx.clock.driver_time_of(replicas.chain(hurried).chain(post).fold(self.tick_at, Now::min))
     }
 
     /// Call only after [`Node::advance`].
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (Peer, Message)> + '_ {
-        self.cx.messages.drain(..)
+        self.cx.outbox.messages.drain(..)
     }
 
     pub fn drain_disk(&mut self) -> impl Iterator<Item = DiskOp> + '_ {
-        self.cx.disk_ops.drain(..)
+        self.cx.disk.drain()
     }
 
     /// Work that nothing waits for, for any thread, each with its replica's place among this node's followers.
     pub fn drain_chores(&mut self) -> impl Iterator<Item = (usize, Chore)> + '_ {
-        let chore_bytes = self.cx.chore_bytes();
+        let chore_bytes = chore_bytes(&self.cx);
         let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
         let followers = homes.filter(|home| !home.is_serving()).enumerate();
         followers.filter_map(move |(rank, home)| Some((rank, home.state.offer(chore_bytes)?)))
@@ -487,14 +472,14 @@ impl Node {
     pub fn status(&self, with_view: bool) -> NodeStatus {
         let mut status = NodeStatus {
             node: self.cx.me(),
-            process: self.cx.process,
-            history: self.cx.note.history.clone(),
-            restore_mark: self.cx.note.restore_mark,
-            milestone: self.cx.note.milestone,
+            process: self.cx.identity.process,
+            history: self.cx.identity.note.history.clone(),
+            restore_mark: self.cx.identity.note.restore_mark,
+            milestone: self.cx.identity.note.milestone,
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
-            disk_low: self.cx.disk_low,
+            disk_low: self.cx.health.disk_low,
             scrub: self.upkeep.scrub,
-            replicas_outvoted: self.cx.replicas_outvoted,
+            replicas_outvoted: self.cx.health.replicas_outvoted,
             view: with_view.then(|| Box::new(self.cx.view.clone())),
             ..Default::default()
         };
@@ -509,7 +494,7 @@ impl Node {
 
     /// Whether a replica's state has ever contradicted its log, or differed from another's. Only `holdfast force` can bring that about.
     pub fn has_met_contradiction(&self) -> bool {
-        self.cx.has_met_contradiction
+        self.cx.health.has_met_contradiction
     }
 
     /// What the largest of this node's checkpoints would take now, at least.
@@ -518,7 +503,7 @@ impl Node {
             Machine::Home(home) => home.state.pages(),
             Machine::Root(_) => 0,
         });
-        pages.max().unwrap_or(0) * crate::space::PAGE_BYTES as u64
+        pages.max().unwrap_or(0) * holdfast_wire::space::PAGE_BYTES as u64
     }
 
     /// A hash of a home's pages as this node holds them, for comparing replicas.

@@ -1,13 +1,16 @@
-//! A node's dealings with the [cells](crate::cells), in a cluster that has them.
+//! A node's dealings with the [cells](holdfast_overlay), in a cluster that has them.
 
 use std::time::Duration;
 
+use holdfast_overlay::{Lag, Relay, Router};
+use holdfast_wire::ids::{GroupId, NodeId, Peer};
+use holdfast_wire::message::{
+    Address, Body, Contents, Label, Message, Offer, Parcel, Pulse, Report, RootRequest,
+};
+use holdfast_wire::time::Now;
+
 use super::Node;
-use crate::cells::{Lag, Relay, Router};
-use crate::context::Context;
-use crate::ids::{NodeId, Peer};
-use crate::message::{Address, Body, Contents, Label, Message, Offer, Parcel, Pulse, Report, RootRequest};
-use crate::time::Now;
+use crate::host::Host;
 
 pub(super) struct Post {
     pub router: Router,
@@ -16,18 +19,18 @@ pub(super) struct Post {
 }
 
 impl Post {
-    pub fn new(cx: &Context) -> Option<Post> {
+    pub fn new(cx: &Host) -> Option<Post> {
         Some(Post {
-            router: Router::new(cx.me(), &cx.config.layout, &cx.view, cx.now)?,
+            router: Router::new(cx.me(), &cx.shared.config.layout, &cx.view, cx.clock.now)?,
             relay: Relay::default(),
             lag: Lag::default(),
         })
     }
 
-    pub fn report(&mut self, report: Report, cx: &Context) {
+    pub fn report(&mut self, report: Report, cx: &Host) {
         let (me, request) = (Address::of(cx.me()), RootRequest::Report(report));
         let message = Message::ToRoot(request.clone());
-        if !self.router.forward(Label::new(me, None), Body::Message(&message), cx.now) {
+        if !self.router.forward(Label::new(me, None), Body::Message(&message), cx.clock.now) {
             self.relay.gather(me, request);
         }
     }
@@ -37,12 +40,12 @@ impl Node {
     /// How long the driver took over the last round, if it can tell.
     pub fn note_round(&mut self, took: Duration) {
         if let Some(Post { lag, .. }) = &mut self.post {
-            lag.note_round(took, self.cx.now);
+            lag.note_round(took, self.cx.clock.now);
         }
     }
 
     pub(super) fn handle_parcel(&mut self, sender: Peer, parcel: &Parcel) {
-        let now = self.cx.now;
+        let now = self.cx.clock.now;
         self.post.iter_mut().for_each(|post| post.router.hear(sender, parcel, now));
         for (label, body) in parcel.letters() {
             let Some(post) = &mut self.post else { return };
@@ -59,15 +62,17 @@ impl Node {
     pub(super) fn handle_cell_pulse(&mut self, leader: NodeId, pulse: &Pulse) {
         self.handle_pulse(leader, pulse);
         if let Some(post) = &mut self.post {
-            post.relay.handle_pulse(leader, pulse, &self.cx);
+            post.relay.handle_pulse(leader, pulse, &self.cx.view, self.cx.clock.now);
         }
     }
 
     /// Speaks to the root for the cell, if anybody has asked this node to.
     pub(super) fn advance_relay(&mut self) {
         let Some(Post { relay, .. }) = &mut self.post else { return };
-        relay.ask(&mut self.cx);
-        if let Some(gathered) = relay.take_gathered(&self.cx) {
+        if let Some(ask) = relay.ask(|| self.cx.random()) {
+            self.cx.send_to_hosts(GroupId::Root, &Message::ToRoot(ask));
+        }
+        if let Some(gathered) = relay.take_gathered(&self.cx.view, self.cx.clock.now) {
             self.tell_root(RootRequest::Gathered(Box::new(gathered)));
         }
     }
@@ -80,23 +85,23 @@ impl Node {
             router.forward(
                 Label::new(Address::of(leader), Some(to)),
                 Body::Message(&Message::FromRoot(reply)),
-                cx.now,
+                cx.clock.now,
             );
         }
-        router.collect(&mut cx.messages, cx.now);
+        router.collect(&mut cx.outbox.messages, cx.clock.now);
         // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
         // One that is not must show that it hears the root from elsewhere: a leader that is cut off still hears itself.
         let patience = match router.reaches_most() {
             true => cx.failover() * 2,
             false if self.root_leader == Some(cx.me()) => Now::ZERO,
-            false => cx.config.layout.timing.link_silence(),
+            false => cx.shared.config.layout.timing.link_silence(),
         };
         let offer = Offer {
-            gateway: cx.now < self.root_heard_at + patience,
-            relay: relay.is_answered(cx) && !cx.lossy,
-            lossy: cx.lossy || router.is_poorly_linked(cx.now),
+            gateway: cx.clock.now < self.root_heard_at + patience,
+            relay: relay.is_answered(&cx.shared.config.layout.timing, cx.clock.now) && !cx.health.lossy,
+            lossy: cx.health.lossy || router.is_poorly_linked(cx.clock.now),
             lag_us: lag.as_micros(),
         };
-        router.send(offer, cx.now, &mut cx.messages);
+        router.send(offer, cx.clock.now, &mut cx.outbox.messages);
     }
 }

@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use holdfast_replication::LooseEntries;
+use holdfast_wire::disk::{Entry, Record, Remains, Replay};
+use holdfast_wire::identity::Kinship;
+use holdfast_wire::ids::GroupId;
+use holdfast_wire::space::PageNo;
+use holdfast_wire::time::Now;
 
 use super::Node;
-use crate::context::{Config, Context};
-use crate::disk::{Entry, Record, Remains, Replay};
-use crate::identity::Kinship;
-use crate::ids::GroupId;
-use crate::replica::{LooseEntries, Replica, Stored};
-use crate::space::PageNo;
-use crate::time::Now;
+use crate::config::Config;
+use crate::host::{Host, new_host};
+use crate::machine::{Replica, Stored};
 
 /// A node that is reading its disk. With an empty disk, call [`Restore::finish`] at once.
 pub struct Restore {
-    cx: Context,
+    cx: Host,
     groups: BTreeMap<GroupId, Stored>,
     /// The groups of which nothing that was read is of use.
     spoilt: BTreeSet<GroupId>,
@@ -26,7 +28,7 @@ pub struct Restore {
 impl Restore {
     pub fn new(config: Config) -> Restore {
         Restore {
-            cx: Context::new(config),
+            cx: new_host(config),
             groups: BTreeMap::new(),
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
@@ -38,7 +40,7 @@ impl Restore {
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
         for group in self.spoilt {
             tracing::error!(%group, "the disk's copy makes no sense; this replica is repaired from its peers");
-            self.cx.has_remains = true;
+            self.cx.health.has_remains = true;
             self.groups.insert(group, Stored::senseless(group, &self.cx));
         }
         for (group, stored) in &mut self.groups {
@@ -51,16 +53,16 @@ impl Restore {
 }
 
 /// The note may be lost, or behind the log.
-fn recall_history(stored: &Stored, cx: &mut Context) {
-    if matches!(cx.note.history.kinship(stored.history()), Kinship::Later | Kinship::Unrelated) {
-        cx.note.history.clone_from(stored.history());
+fn recall_history(stored: &Stored, cx: &mut Host) {
+    if matches!(cx.identity.note.history.kinship(stored.history()), Kinship::Later | Kinship::Unrelated) {
+        cx.identity.note.history.clone_from(stored.history());
     }
 }
 
 impl Replay for Restore {
     fn end_is_unknown(&mut self) {
-        self.cx.disk_in_doubt = true;
-        self.cx.has_remains = true;
+        self.cx.health.disk_in_doubt = true;
+        self.cx.health.has_remains = true;
     }
 
     fn record(&mut self, record: Record) {
@@ -114,7 +116,7 @@ impl Replay for Restore {
         let lost = self.lost_pages.remove(&group).unwrap_or_default();
         let has_checkpoint = !self.spoilt.remove(&group);
         tracing::warn!(%group, has_checkpoint, lost_pages = lost.len(), "the disk's copy is damaged, and is kept until it is repaired");
-        self.cx.has_remains |= remains.outline.last.index > 0;
+        self.cx.health.has_remains |= remains.outline.last.index > 0;
         self.groups.get(&group).inspect(|stored| recall_history(stored, &mut self.cx));
         let salvaged = self.groups.remove(&group).map(|stored| (stored, lost));
         self.groups.insert(group, Stored::set_aside(group, remains, salvaged, &self.cx));

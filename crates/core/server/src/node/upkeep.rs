@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use holdfast_wire::disk::{DiskEvent, DiskOp, Scrub};
+use holdfast_wire::time::Now;
+
 use super::Node;
-use crate::disk::{DiskEvent, DiskOp, Scrub};
-use crate::time::Now;
 
 /// Peers usually repair a replica within this time, and then a restart would gain nothing.
 const REREAD_AFTER: Duration = Duration::from_secs(2);
@@ -29,27 +30,27 @@ impl Upkeep {
 impl Node {
     /// Whether the view is fresh, and not that of a forced root which may have forgotten where a home is.
     fn knows_all_its_groups(&self) -> bool {
-        self.cx.is_registered() && self.cx.view.forcing.unplaced.is_empty()
+        self.cx.identity.is_registered() && self.cx.view.forcing.unplaced.is_empty()
     }
 
     /// Whether read errors have passed that some replica cannot get over, so that the node should read its disk again.
     pub(super) fn should_reread_disk(&self) -> bool {
         // It may have started no replica at all for a group that the disk hides.
         let is_stranded = || {
-            (self.cx.disk_in_doubt && !self.knows_all_its_groups())
+            (self.cx.health.disk_in_doubt && !self.knows_all_its_groups())
                 || self.replicas.values().any(|replica| replica.is_stranded())
         };
-        self.upkeep.readable_at.is_some_and(|at| self.cx.now >= at + REREAD_AFTER) && is_stranded()
+        self.upkeep.readable_at.is_some_and(|at| self.cx.clock.now >= at + REREAD_AFTER) && is_stranded()
     }
 
     /// An unreadable part of the log may hide any group. Only a fresh view can tell that all of this node's are accounted for.
     pub(super) fn end_doubt_once_healed(&mut self) {
-        if self.cx.disk_in_doubt
+        if self.cx.health.disk_in_doubt
             && self.knows_all_its_groups()
             && !self.replicas.values().any(|replica| replica.is_damaged())
         {
-            self.cx.disk_in_doubt = false;
-            self.cx.disk_ops.push(DiskOp::ForgetUnreadable);
+            self.cx.health.disk_in_doubt = false;
+            self.cx.disk.submit(DiskOp::ForgetUnreadable);
         }
     }
 }

@@ -16,10 +16,10 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::ids::{GroupId, NodeId};
-use crate::layout::{Layout, overlap};
-use crate::orders::{Duty, Step};
-use crate::view::{Change, GroupView, View};
+use holdfast_wire::ids::{GroupId, NodeId};
+use holdfast_wire::layout::{Layout, overlap};
+use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::view::{Change, GroupView, View};
 
 /// One group in this many may be copying at a time, and always two.
 const GROUPS_PER_MOVE: usize = 16;

@@ -2,10 +2,11 @@
 //!
 //! Its first nodes, the *founders*, are where a new program or node looks first. So a founder that comes back gets its replica back.
 
+use holdfast_wire::ids::{GroupId, NodeId};
+use holdfast_wire::layout::root_size;
+use holdfast_wire::view::Change;
+
 use super::{Plan, Presence, without};
-use crate::ids::{GroupId, NodeId};
-use crate::layout::root_size;
-use crate::view::Change;
 
 impl Plan<'_> {
     /// A lone voter that comes back with an old disk asks the nodes that it knew then whether the root has grown. So before it

@@ -5,9 +5,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
+use holdfast_wire::ids::{GroupId, HomeId, NodeId};
+use holdfast_wire::view::Change;
+
 use super::{Plan, Presence, sorted, without};
-use crate::ids::{GroupId, HomeId, NodeId};
-use crate::view::Change;
 
 impl Plan<'_> {
     fn is_at_rest(&self, home: usize) -> bool {

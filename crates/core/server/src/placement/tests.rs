@@ -1,11 +1,11 @@
 use std::time::Instant;
 
+use holdfast_wire::identity::{ProcessId, Registration};
+use holdfast_wire::layout::NodeInfo;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::identity::{ProcessId, Registration};
-use crate::layout::NodeInfo;
 
 /// A cluster whose groups do at once what the planner wants.
 struct Cluster {

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::{HomeId, SlotId};
-use crate::time::Now;
-use crate::view::{Change, View};
+use holdfast_wire::ids::{HomeId, SlotId};
+use holdfast_wire::time::Now;
+use holdfast_wire::view::{Change, View};
 
 const WINDOW: Duration = Duration::from_millis(500);
 /// A home must be swamped for this many windows in a row, so that a burst or a failover moves nothing.
@@ -117,9 +117,10 @@ impl Balancer {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::layout::{Layout, NodeInfo, Timing};
+    use holdfast_wire::time::Time;
+
     use super::*;
-    use crate::layout::{Layout, NodeInfo, Timing};
-    use crate::time::Time;
 
     /// Runs a minute of this load on 8 homes, led by 4 nodes in turn. Returns where each move went, and the busiest
     /// home's share.

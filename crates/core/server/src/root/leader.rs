@@ -5,6 +5,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
+use holdfast_replication::{Batch, Seat};
+use holdfast_wire::activity::Activity;
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::copies::{Voice, process_of};
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
+use holdfast_wire::message::{
+    Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
+};
+use holdfast_wire::time::{Now, Time};
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::view::{Change, ComputeView};
 
 use super::balance::Balancer;
 use super::leases::Leases;
@@ -13,20 +26,7 @@ use super::silences::Silences;
 use super::steward::Steward;
 use super::strays::Strays;
 use super::{Command, State};
-use crate::activity::Activity;
-use crate::ceiling::Promised;
-use crate::context::Context;
-use crate::copies::{Voice, process_of};
-use crate::identity::generation;
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, Peer};
-use crate::message::{
-    Beat, Gathered, Grant, Led, Message, Pulse, Readers, Report, RootReply, RootRequest, Settled,
-};
-use crate::planted::{Bug, planted};
-use crate::replica::{Batch, Seat};
-use crate::restores::Purpose;
-use crate::time::{Now, Time};
-use crate::view::{Change, ComputeView};
+use crate::host::Host;
 
 /// The root's ceiling rises in steps this many times a home's, so that passing a home's seldom needs one.
 const CEILING_STEPS: u64 = 16;
@@ -74,7 +74,7 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn new(state: &State, cx: &mut Context) -> Leader {
+    pub fn new(state: &State, cx: &mut Host) -> Leader {
         let mut leader = Leader {
             batch: Batch::default(),
             pending: Vec::new(),
@@ -82,13 +82,13 @@ impl Leader {
             issued_this_round: false,
             start: state.ceiling_count(),
             logged_ceiling: 0,
-            leases: Leases::new(cx.config.lease_stamps, &state.ceiling, &state.view),
+            leases: Leases::new(cx.shared.config.lease_stamps, &state.ceiling, &state.view),
             leavers: Leavers::default(),
             members: BTreeMap::new(),
-            silences: Silences::new(&state.silences, cx.config.layout.timing.fence(), cx.now),
-            next_fences_at: cx.now,
+            silences: Silences::new(&state.silences, cx.shared.config.layout.timing.fence(), cx.clock.now),
+            next_fences_at: cx.clock.now,
             joining: BTreeMap::new(),
-            elected_at: cx.now,
+            elected_at: cx.clock.now,
             steward: Steward::new(cx),
             settled_below: BTreeMap::new(),
             readers: Readers::default(),
@@ -145,7 +145,7 @@ impl Leader {
         }
     }
 
-    pub fn applied(&mut self, command: &Command, state: &State, cx: &mut Context) {
+    pub fn applied(&mut self, command: &Command, state: &State, cx: &mut Host) {
         match command {
             Command::Ceiling(_) if self.issued.is_none() => self.issued = Some(self.start),
             Command::Change(change) => {
@@ -159,14 +159,14 @@ impl Leader {
                     && let Some(version) = self.joining.remove(&compute.peer)
                     && let Some(joined) = state.joined(compute.peer, version)
                 {
-                    cx.send(Peer::Compute(compute.peer), Message::FromRoot(joined));
+                    cx.outbox.send(Peer::Compute(compute.peer), Message::FromRoot(joined));
                 }
             }
             _ => {}
         }
     }
 
-    pub fn handle_request(&mut self, from: Peer, request: RootRequest, state: &State, cx: &mut Context) {
+    pub fn handle_request(&mut self, from: Peer, request: RootRequest, state: &State, cx: &mut Host) {
         let reply = match (from, request) {
             (_, RootRequest::Join { history, .. }) if history != state.view.history => {
                 Some(RootReply::Hearsay(Box::new(state.view.clone())))
@@ -212,7 +212,7 @@ impl Leader {
             _ => None,
         };
         if let Some(reply) = reply {
-            cx.send(from, Message::FromRoot(reply));
+            cx.outbox.send(from, Message::FromRoot(reply));
         }
     }
 
@@ -240,13 +240,13 @@ impl Leader {
         None
     }
 
-    fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Context) {
+    fn handle_beat(&mut self, beat: Beat, state: &State, cx: &Host) {
         self.activity.add(&beat.activity);
         if state.view.computes.contains_key(&beat.epoch)
             && !beat.readers.horizon.is_wild_beside(self.latest())
         {
             self.leases.hear(beat.epoch, beat.readers.horizon);
-            self.silences.hear(beat.epoch, beat.sent_at_ms, cx.now);
+            self.silences.hear(beat.epoch, beat.sent_at_ms, cx.clock.now);
             let member = self.members.entry(beat.epoch).or_default();
             member.open_sections = beat.open_sections;
             if beat.readers.horizon >= member.readers.horizon {
@@ -263,8 +263,8 @@ impl Leader {
         }
     }
 
-    fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Context) {
-        if let Some(order) = state.view.recall(&report.added, cx.config.layout.nodes.len()) {
+    fn handle_report(&mut self, node: NodeId, report: Report, state: &State, cx: &Host) {
+        if let Some(order) = state.view.recall(&report.added, cx.shared.config.layout.nodes.len()) {
             self.propose(Change::Ordered(order));
         }
         let is_known = |node: &NodeId| (*node as usize) < state.view.nodes.len();
@@ -348,7 +348,7 @@ impl Leader {
                 let latest = self.latest();
                 let mark = self.settled_below.entry(home).or_default();
                 if settled_below > mark.0 || settled_below >= latest {
-                    *mark = (mark.0.max(settled_below), cx.now);
+                    *mark = (mark.0.max(settled_below), cx.clock.now);
                 }
             }
         }
@@ -366,15 +366,18 @@ impl Leader {
         }
     }
 
-    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &State, cx: &Context) -> Vec<Bytes> {
+    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &State, cx: &Host) -> Vec<Bytes> {
         self.issued_this_round = false;
-        let needed = self.issued.unwrap_or(0).max(self.start) + cx.config.lease_stamps;
-        let step = cx.config.ceiling_step * CEILING_STEPS;
+        let needed = self.issued.unwrap_or(0).max(self.start) + cx.shared.config.lease_stamps;
+        let step = cx.shared.config.ceiling_step * CEILING_STEPS;
         if needed + step / 2 > self.logged_ceiling {
             self.logged_ceiling = needed + step;
             self.batch.push(&Command::Ceiling(self.logged_ceiling));
         }
-        self.leavers.take_batch(cx.now).into_iter().for_each(|epoch| self.propose(Change::Fenced(epoch)));
+        self.leavers
+            .take_batch(cx.clock.now)
+            .into_iter()
+            .for_each(|epoch| self.propose(Change::Fenced(epoch)));
         if tick && self.is_serving() && !seat.handing_over {
             self.fence_the_silent(state, cx);
             self.sum_up_readers();
@@ -396,15 +399,15 @@ impl Leader {
         self.batch.take(seat)
     }
 
-    fn balance(&mut self, state: &State, cx: &Context) {
+    fn balance(&mut self, state: &State, cx: &Host) {
         let is_served =
-            |home| self.settled_below.get(&home).is_some_and(|&(_, at)| cx.now < at + cx.failover());
+            |home| self.settled_below.get(&home).is_some_and(|&(_, at)| cx.clock.now < at + cx.failover());
         if self.pending.is_empty()
             && let Some(change) = self.balancer.next_move(
                 &state.view,
                 is_served,
-                cx.config.layout.timing.swamped_ops_per_s,
-                cx.now,
+                cx.shared.config.layout.timing.swamped_ops_per_s,
+                cx.clock.now,
             )
         {
             tracing::info!(?change, "relieving a swamped home");
@@ -412,13 +415,13 @@ impl Leader {
         }
     }
 
-    fn fence_the_silent(&mut self, state: &State, cx: &Context) {
+    fn fence_the_silent(&mut self, state: &State, cx: &Host) {
         self.members.retain(|epoch, _| state.view.computes.contains_key(epoch));
-        let may_fence = cx.now >= self.next_fences_at;
+        let may_fence = cx.clock.now >= self.next_fences_at;
         for (&epoch, compute) in &state.view.computes {
             // One that has not yet been heard may have readers of any age.
             self.members.entry(epoch).or_default();
-            if !self.silences.is_due(epoch, cx.now) {
+            if !self.silences.is_due(epoch, cx.clock.now) {
                 continue;
             }
             if self.pending.contains(&Change::Fenced(epoch)) {
@@ -426,11 +429,13 @@ impl Leader {
                 self.leap_past_leases();
             } else if may_fence {
                 tracing::warn!(epoch, name = compute.name, "fencing a silent compute node");
-                self.next_fences_at = cx.now + BETWEEN_FENCES;
+                self.next_fences_at = cx.clock.now + BETWEEN_FENCES;
                 self.propose(Change::Fenced(epoch));
             }
         }
-        if let Some(silences) = self.silences.news(|epoch| state.view.computes.contains_key(&epoch), cx.now) {
+        if let Some(silences) =
+            self.silences.news(|epoch| state.view.computes.contains_key(&epoch), cx.clock.now)
+        {
             self.batch.push(&Command::Silences(silences));
         }
     }
@@ -446,14 +451,14 @@ impl Leader {
     }
 
     /// A home whose mark has been stuck for a while is named apart, so that it holds back only its own tries.
-    fn sum_up_settled(&mut self, state: &State, cx: &Context) {
-        let patience = cx.config.layout.timing.settle() * 2;
+    fn sum_up_settled(&mut self, state: &State, cx: &Host) {
+        let patience = cx.shared.config.layout.timing.settle() * 2;
         let mut below = None;
         let mut laggards = Vec::new();
         for home in 0..state.view.homes.len() as HomeId {
             let (mark, moved_at) =
                 self.settled_below.get(&home).copied().unwrap_or((Time::ZERO, self.elected_at));
-            if cx.now > moved_at + patience {
+            if cx.clock.now > moved_at + patience {
                 laggards.push((home, mark));
             } else {
                 below = Some(below.map_or(mark, |below: Time| below.min(mark)));

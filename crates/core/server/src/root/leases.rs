@@ -1,13 +1,13 @@
-//! The root leader's side of the [leases](crate::lease): how long they are, and when the stamps must leap past them.
+//! The root leader's side of the [leases](holdfast_wire::lease): how long they are, and when the stamps must leap past them.
 
 use std::collections::BTreeSet;
 
-use crate::ceiling::Ceiling;
-use crate::ids::Epoch;
-use crate::lease::Lease;
-use crate::planted::{Bug, planted};
-use crate::time::Time;
-use crate::view::View;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ceiling::Ceiling;
+use holdfast_wire::ids::Epoch;
+use holdfast_wire::lease::Lease;
+use holdfast_wire::time::Time;
+use holdfast_wire::view::View;
 
 #[derive(Debug)]
 pub(super) struct Leases {

@@ -1,14 +1,14 @@
 //! When to end the epochs of compute nodes that have said that they leave.
 //!
-//! Such an epoch is fenced like any other, since a prepare of the leaver, or of a [copy](crate::copies) of it, may still be on its
-//! way. But each fence makes the stamps [leap](crate::lease), which uses them up and costs others the tries that it overtakes. So
+//! Such an epoch is fenced like any other, since a prepare of the leaver, or of a [copy](holdfast_wire::copies) of it, may still be on its
+//! way. But each fence makes the stamps [leap](holdfast_wire::lease), which uses them up and costs others the tries that it overtakes. So
 //! where programs come and go all the time, their epochs end in batches.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::ids::Epoch;
-use crate::time::Now;
+use holdfast_wire::ids::Epoch;
+use holdfast_wire::time::Now;
 
 /// Between two batches, in the long run.
 const INTERVAL: Duration = Duration::from_secs(1);

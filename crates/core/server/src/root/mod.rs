@@ -12,20 +12,20 @@ mod steward;
 mod strays;
 
 use bytes::Bytes;
+use holdfast_replication::Seat;
+use holdfast_wire::ceiling::Ceiling;
+use holdfast_wire::identity::History;
+use holdfast_wire::ids::{Epoch, NodeId, Peer};
+use holdfast_wire::layout::Layout;
+use holdfast_wire::message::{Grant, Malformed, RootReply, RootRequest, decode, encode};
+use holdfast_wire::status::NodeStatus;
+use holdfast_wire::time::Time;
+use holdfast_wire::view::forcing::FORCED_LEAP;
+use holdfast_wire::view::{Change, RecentChanges, View, ViewUpdate};
 use serde::{Deserialize, Serialize};
 
 use self::leader::Leader;
-use crate::ceiling::Ceiling;
-use crate::context::Context;
-use crate::forcing::FORCED_LEAP;
-use crate::identity::History;
-use crate::ids::{Epoch, NodeId, Peer};
-use crate::layout::Layout;
-use crate::message::{Grant, Malformed, RootReply, RootRequest, decode, encode};
-use crate::replica::Seat;
-use crate::status::NodeStatus;
-use crate::time::Time;
-use crate::view::{Change, RecentChanges, View, ViewUpdate};
+use crate::host::Host;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Command {
@@ -114,7 +114,7 @@ impl Root {
         Root { state, leader: None }
     }
 
-    pub fn apply(&mut self, mut data: &[u8], cx: &mut Context) {
+    pub fn apply(&mut self, mut data: &[u8], cx: &mut Host) {
         while !data.is_empty() {
             let command: Command;
             (command, data) = decode(data).expect("a logged entry is well formed");
@@ -132,7 +132,7 @@ impl Root {
         entry.into()
     }
 
-    pub fn lead(&mut self, cx: &mut Context) {
+    pub fn lead(&mut self, cx: &mut Host) {
         self.leader = Some(Leader::new(&self.state, cx));
     }
 
@@ -172,7 +172,7 @@ impl Root {
     }
 
     /// Whether this replica leads, and does not hear from the node.
-    pub fn misses(&self, node: NodeId, cx: &Context) -> bool {
+    pub fn misses(&self, node: NodeId, cx: &Host) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.steward.is_silent(node, cx))
     }
 
@@ -184,13 +184,13 @@ impl Root {
         self.leader.as_mut()?.grant(epoch, above, seat, &self.state)
     }
 
-    pub fn handle_request(&mut self, from: Peer, request: RootRequest, cx: &mut Context) {
+    pub fn handle_request(&mut self, from: Peer, request: RootRequest, cx: &mut Host) {
         if let Some(leader) = &mut self.leader {
             leader.handle_request(from, request, &self.state, cx);
         }
     }
 
-    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Context) -> Vec<Bytes> {
+    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host) -> Vec<Bytes> {
         self.leader.as_mut().map(|leader| leader.advance(seat, tick, &self.state, cx)).unwrap_or_default()
     }
 

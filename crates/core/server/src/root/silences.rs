@@ -1,14 +1,14 @@
 //! When to fence a compute node that has fallen silent.
 //!
-//! This decides only how soon a fence comes: what a fence means is up to [`crate::lease`]. But a dead program must not be
+//! This decides only how soon a fence comes: what a fence means is up to [`holdfast_wire::lease`]. But a dead program must not be
 //! kept alive by the root's own failovers, nor by its last beats arriving late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::Epoch;
-use crate::planted::{Bug, planted};
-use crate::time::Now;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::Epoch;
+use holdfast_wire::time::Now;
 
 /// A silence is logged each time that it has grown by this share of the timeout.
 const STEPS_PER_TIMEOUT: u32 = 6;

@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::cells::Grid;
-use crate::context::Context;
-use crate::disk::Position;
-use crate::identity::is_won_by_force;
-use crate::ids::{GroupId, NodeId};
-use crate::message::BEAT_INTERVAL;
-use crate::orders::{Duty, Step};
+use holdfast_wire::identity::is_won_by_force;
+use holdfast_wire::ids::{GroupId, NodeId, Position};
+use holdfast_wire::layout::Grid;
+use holdfast_wire::message::BEAT_INTERVAL;
+use holdfast_wire::time::Now;
+use holdfast_wire::view::orders::{Duty, Step};
+use holdfast_wire::view::{Change, View};
+
+use crate::host::Host;
 use crate::placement::{Planner, Presence};
-use crate::time::Now;
-use crate::view::{Change, View};
 
 const STEADY_AFTER: Duration = Duration::from_secs(2);
 /// How long to rest when there was nothing to do. Finding that out takes a walk over every home.
@@ -47,47 +47,49 @@ pub(super) struct Steward {
 }
 
 impl Steward {
-    pub fn new(cx: &Context) -> Steward {
+    pub fn new(cx: &Host) -> Steward {
         Steward {
-            planner: Planner::new(&cx.config.layout),
-            grid: Grid::of(&cx.config.layout),
-            elected_at: cx.now,
+            planner: Planner::new(&cx.shared.config.layout),
+            grid: Grid::of(&cx.shared.config.layout),
+            elected_at: cx.clock.now,
             // By then every node that is up has reported.
-            plan_at: cx.now + cx.failover(),
+            plan_at: cx.clock.now + cx.failover(),
             heard: BTreeMap::new(),
             noted_versions: BTreeMap::new(),
             health: BTreeMap::new(),
-            ordered: (0, cx.now),
+            ordered: (0, cx.clock.now),
             root_changed: (Position::default(), 0),
         }
     }
 
-    pub fn hear_node(&mut self, node: NodeId, noted_version: u64, cx: &Context) {
+    pub fn hear_node(&mut self, node: NodeId, noted_version: u64, cx: &Host) {
         let known = self.noted_versions.entry(node).or_default();
         *known = noted_version.max(*known);
-        let since = if self.presence(node, cx) >= Presence::Up { self.heard[&node].0 } else { cx.now };
-        self.heard.insert(node, (since, cx.now));
+        let since = if self.presence(node, cx) >= Presence::Up { self.heard[&node].0 } else { cx.clock.now };
+        self.heard.insert(node, (since, cx.clock.now));
     }
 
-    pub fn hear_group(&mut self, group: GroupId, behind: Vec<NodeId>, cx: &Context) {
+    pub fn hear_group(&mut self, group: GroupId, behind: Vec<NodeId>, cx: &Host) {
         let same = self.health(group, cx).filter(|health| health.behind == behind);
-        let since = same.map_or(cx.now, |health| health.since);
-        self.health.insert(group, Health { behind, since, until: cx.now });
+        let since = same.map_or(cx.clock.now, |health| health.since);
+        self.health.insert(group, Health { behind, since, until: cx.clock.now });
     }
 
-    fn presence(&self, node: NodeId, cx: &Context) -> Presence {
+    fn presence(&self, node: NodeId, cx: &Host) -> Presence {
         let heard = self.heard.get(&node).copied();
-        match heard.filter(|&(_, last)| cx.now < last + cx.failover() * 2) {
+        match heard.filter(|&(_, last)| cx.clock.now < last + cx.failover() * 2) {
             Some((since, last)) if last >= since + STEADY_AFTER => Presence::Steady,
             Some(_) => Presence::Up,
-            None if cx.now > heard.map_or(self.elected_at, |it| it.1) + cx.config.layout.timing.repair() => {
+            None if cx.clock.now
+                > heard.map_or(self.elected_at, |it| it.1) + cx.shared.config.layout.timing.repair() =>
+            {
                 Presence::Gone
             }
             None => Presence::Silent,
         }
     }
 
-    pub fn is_silent(&self, node: NodeId, cx: &Context) -> bool {
+    pub fn is_silent(&self, node: NodeId, cx: &Host) -> bool {
         self.presence(node, cx) < Presence::Up
     }
 
@@ -105,16 +107,18 @@ impl Steward {
             && view.node_ids().all(|node| has_noted(node) || is_later(node) || is_given_up(node))
     }
 
-    fn health(&self, group: GroupId, cx: &Context) -> Option<&Health> {
-        self.health.get(&group).filter(|health| cx.now < health.until + BEAT_INTERVAL * 2 + cx.failover() / 2)
+    fn health(&self, group: GroupId, cx: &Host) -> Option<&Health> {
+        self.health
+            .get(&group)
+            .filter(|health| cx.clock.now < health.until + BEAT_INTERVAL * 2 + cx.failover() / 2)
     }
 
-    pub fn next_change(&mut self, view: &View, cx: &Context) -> Option<Change> {
-        if cx.now < self.plan_at {
+    pub fn next_change(&mut self, view: &View, cx: &Host) -> Option<Change> {
+        if cx.clock.now < self.plan_at {
             return None;
         }
         if self.ordered.0 != view.ordered_at {
-            self.ordered = (view.ordered_at, cx.now);
+            self.ordered = (view.ordered_at, cx.clock.now);
         }
         if self.root_changed.0 != view.root.changed_at {
             self.root_changed = (view.root.changed_at, view.version);
@@ -136,13 +140,13 @@ impl Steward {
             .next_step(view, &presence, &is_whole)
             .or_else(|| Some(Change::Ordered(view.order(self.next_turn(view, cx)?))));
         if change.is_none() {
-            self.plan_at = cx.now + IDLE_INTERVAL;
+            self.plan_at = cx.clock.now + IDLE_INTERVAL;
         }
         change
     }
 
     /// The next step of a restart. The last one, back to serving, is taken by each node's new life.
-    fn next_turn(&self, view: &View, cx: &Context) -> Option<Vec<Step>> {
+    fn next_turn(&self, view: &View, cx: &Host) -> Option<Vec<Step>> {
         let with =
             |wanted| view.duties.iter().filter(move |(_, duty)| **duty == wanted).map(|(&node, _)| node);
         if view.duties.values().any(|duty| matches!(duty, Duty::Restarting { .. })) {

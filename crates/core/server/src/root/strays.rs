@@ -9,10 +9,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::ids::{HomeId, SlotId};
-use crate::message::{Stray, StrayClaim};
-use crate::time::Time;
-use crate::view::{Change, View};
+use holdfast_wire::ids::{HomeId, SlotId};
+use holdfast_wire::time::Time;
+use holdfast_wire::view::{Change, Stray, StrayClaim, View};
 
 #[derive(Debug, Default)]
 pub struct Strays {

@@ -1,12 +1,12 @@
-//! Where each machine stands.
+//! Where each machine stands, in a cluster that has cells.
 //!
 //! The machines are dealt out to the cells in turn, in the order in which replicas are placed. So a home's replicas are
 //! in different cells, and the root's are in the first column, next to every cell's relay. The last column may be short.
 
 use std::collections::BTreeMap;
 
+use super::Layout;
 use crate::ids::NodeId;
-use crate::layout::Layout;
 
 /// Below these sizes, direct links are quicker and cost no more.
 const LEAST_NODES: usize = 48;

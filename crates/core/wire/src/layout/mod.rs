@@ -1,11 +1,13 @@
 //! What `holdfast init` fixes about a cluster, and where its replicas start out.
 
+mod grid;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cells::Grid;
+pub use self::grid::{Grid, Place};
 use crate::ids::NodeId;
 
 /// The root has this many replicas where there are enough nodes.
@@ -54,16 +56,20 @@ impl Default for Timing {
 }
 
 impl Timing {
+    #[inline]
     pub fn failover(&self) -> Duration {
         Duration::from_millis(self.failover_ms)
     }
     /// A link between cells counts as down after this: a little less than it takes for a lost request to be sent again.
+    #[inline]
     pub fn link_silence(&self) -> Duration {
         self.failover() * 7 / 10
     }
+    #[inline]
     pub fn settle(&self) -> Duration {
         Duration::from_millis(self.settle_ms)
     }
+    #[inline]
     pub fn fence(&self) -> Duration {
         Duration::from_millis(self.fence_ms)
     }
@@ -82,7 +88,7 @@ pub struct Layout {
     pub space_bytes: u64,
     #[serde(default)]
     pub timing: Timing,
-    /// How many [cells](crate::cells) the machines are grouped into. With none, every pair of processes talks directly.
+    /// How many cells the machines are grouped into. With none, every pair of processes talks directly.
     #[serde(default)]
     pub cells: u32,
 }
@@ -139,7 +145,7 @@ impl Layout {
     }
 
     /// The nodes, ordered so that neighbours differ in machine, and in domain where they can.
-    pub(crate) fn ring(&self) -> Vec<NodeId> {
+    pub fn ring(&self) -> Vec<NodeId> {
         let mut nodes_seen = BTreeMap::<&str, usize>::new();
         let mut in_domain = BTreeMap::<(usize, &str), usize>::new();
         let mut keyed = Vec::new();

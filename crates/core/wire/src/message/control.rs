@@ -5,22 +5,21 @@ use serde::{Deserialize, Serialize};
 use crate::activity::Activity;
 use crate::ceiling::Promised;
 use crate::copies::Voice;
-use crate::disk::Position;
 use crate::identity::{History, ProcessId};
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
-use crate::orders::Order;
-use crate::restores::Purpose;
 use crate::time::Time;
-use crate::view::{View, ViewUpdate};
+use crate::view::orders::Order;
+use crate::view::restores::Purpose;
+use crate::view::{Stray, View, ViewUpdate};
 
 /// How often compute nodes send a [`Beat`], and nodes a [`Report`].
 pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RootRequest {
-    /// To every replica of the root; see [`crate::stamps`]. The stamp must exceed `above`.
+    /// To every replica of the root; see the overlay's `stamps`. The stamp must exceed `above`.
     AskStamp { ask: u64, epoch: Option<Epoch>, above: Time },
     /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
     /// [admit](View::admits) the sender.
@@ -152,26 +151,6 @@ pub struct Led {
     pub strays: Vec<Stray>,
     /// The version that contested one of its slots, and when that slot was last written. It writes no more meanwhile.
     pub contested: Option<(u64, Time)>,
-}
-
-/// A slot that a home got or gave up in a move which the view lacks, since the root was forced on without it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stray {
-    pub slot: SlotId,
-    pub by_move: u64,
-    pub claim: StrayClaim,
-}
-
-/// What a home has of a slot by one move. The better claim is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum StrayClaim {
-    /// It gave the slot, and has dropped its pages.
-    Purged,
-    /// It was sent pages. They are all there only if the other home gave the slot.
-    Arriving,
-    /// It gave the slot, and still has its pages.
-    Kept,
-    Held,
 }
 
 /// The root's answer to a node's report.

@@ -9,18 +9,18 @@ mod repair;
 mod replication;
 mod section;
 
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{GroupId, HomeId, NodeId, Term};
+use crate::status::NodeStatus;
+use crate::time::Reading;
+use crate::view::View;
+use crate::view::forcing::Survivor;
 pub use control::*;
 pub use parcel::*;
 pub use repair::*;
 pub use replication::*;
 pub use section::*;
-use serde::{Deserialize, Serialize};
-
-use crate::forcing::Survivor;
-use crate::ids::{GroupId, HomeId, NodeId, Term};
-use crate::status::NodeStatus;
-use crate::time::Reading;
-use crate::view::View;
 
 /// Raised whenever the encoding of a message changes.
 pub const WIRE_VERSION: u32 = 7;
@@ -51,7 +51,7 @@ pub enum Message {
     },
     Status(Box<NodeStatus>),
     /// The operator's word that the root goes on from this replica's log alone, whatever is lost, and with what the nodes
-    /// still knew. Homes are forced by an [order](crate::orders::Step::Force).
+    /// still knew. Homes are forced by an [order](crate::view::orders::Step::Force).
     ForceRoot(Survivor, Box<View>),
     /// Other messages, on their way through the cells of a large cluster.
     Parcel(Parcel),

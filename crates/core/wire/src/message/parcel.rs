@@ -1,4 +1,4 @@
-//! Parcels: many processes' messages on their way through the [cells](crate::cells), in one.
+//! Parcels: many processes' messages on their way through the cells, in one.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -51,10 +51,12 @@ pub struct Address {
 }
 
 impl Address {
+    #[inline]
     pub fn of(node: NodeId) -> Address {
         Address { node, compute: None }
     }
 
+    #[inline]
     pub fn peer(self) -> Peer {
         self.compute.map_or(Peer::Node(self.node), Peer::Compute)
     }
@@ -106,6 +108,7 @@ impl Body<'_> {
 }
 
 impl Label {
+    #[inline]
     pub fn new(from: Address, to: Option<Address>) -> Label {
         Label { from, to, detoured: false, sidestepped: false }
     }
@@ -134,6 +137,7 @@ impl Label {
 }
 
 impl Parcel {
+    #[inline]
     pub fn letters(&self) -> impl Iterator<Item = (Label, &[u8])> {
         read_letters(&self.letters)
     }
@@ -161,6 +165,7 @@ pub enum Contents {
 
 impl Contents {
     /// None if it is malformed, or is itself a parcel.
+    #[inline]
     pub fn open(body: &[u8]) -> Option<Contents> {
         if body.is_empty() {
             return Some(Contents::LinkDown);

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Entry, Members, Outline, Position};
-use crate::ids::Term;
+use crate::disk::{Entry, Members, Outline};
+use crate::ids::{Position, Term};
 use crate::space::PageNo;
 
 /// What these say is true of the group's history whoever hears it, so they may be late, repeated, or meant for an earlier life.

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{CompareMessage, RepairMessage};
-use crate::disk::{Entry, Members, Position};
+use crate::disk::{Entry, Members};
 use crate::identity::Incarnation;
-use crate::ids::{GroupId, NodeId, Term};
+use crate::ids::{GroupId, NodeId, Position, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaMessage {
@@ -120,7 +120,7 @@ pub struct Account {
     pub has_served: bool,
     /// How many nodes its node knows of.
     pub nodes: u32,
-    pub leavers: crate::identity::Leavers,
+    pub leavers: crate::note::Leavers,
     pub view_version: u64,
     /// See [`Registration::version`](crate::identity::Registration::version).
     pub registered_at: Option<u64>,

@@ -1,13 +1,14 @@
 //! The messages of a section: read, prepare, decide, settle.
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::ceiling::Promised;
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
-use crate::planted::{Bug, planted};
+use crate::outcome::Outcome;
 use crate::serials::Serials;
 use crate::space::{Extent, LineMask, Lines, PageNo};
 use crate::time::{Reading, Span, Time};
@@ -129,6 +130,7 @@ pub struct Shipment {
 
 impl Shipment {
     /// Whether it belongs to a later move, or is the same home's later attempt at the same one.
+    #[inline]
     pub fn supersedes(&self, other: &Shipment) -> bool {
         let is_same_home = self.from == other.from || planted(Bug::AnyHomeShips);
         let is_later_attempt = is_same_home && (self.term, self.attempt) > (other.term, other.attempt);
@@ -209,6 +211,7 @@ pub enum When {
 }
 
 impl When {
+    #[inline]
     pub fn claims(self) -> bool {
         matches!(self, When::Latest { claim: Claim::Shared | Claim::Exclusive, .. })
     }
@@ -373,13 +376,4 @@ pub enum Testimony {
     /// Its yes is durable, with this proposed time.
     Prepared(Time),
     Decided(Decision),
-}
-
-/// The witness's answer. It is final, except that any answer may later become `Forgotten`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    Committed,
-    /// It did not commit and never will.
-    Aborted,
-    Forgotten,
 }

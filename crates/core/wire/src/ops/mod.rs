@@ -44,7 +44,8 @@ pub(crate) fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S:
 
 impl Op<'_> {
     /// None for a range of pages.
-    pub(crate) fn page(self) -> Option<PageNo> {
+    #[inline]
+    pub fn page(self) -> Option<PageNo> {
         match self {
             Op::Read(Lines { page, .. }) | Op::Write { page, .. } | Op::Add { page, .. } => Some(page),
             Op::Scatter { lines, .. } => Some(lines.page),
@@ -89,17 +90,20 @@ impl From<Ops<&[u8]>> for Ops {
 
 impl Ops {
     /// `packed` is whole ops out of [`OpsBuilder::into_packed`].
+    #[inline]
     pub fn from_packed(packed: &[u8]) -> Ops {
         Ops(packed.into())
     }
 }
 
 impl<B: AsRef<[u8]>> Ops<B> {
+    #[inline]
     pub fn borrowed(&self) -> Ops<&[u8]> {
         Ops(self.packed())
     }
 
     /// Stops at the first op that does not decode; [`Ops::is_valid`] tells whether there is one.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Op<'_>> + Clone {
         let mut rest = self.packed();
         std::iter::from_fn(move || take_op(&mut rest))
@@ -115,10 +119,12 @@ impl<B: AsRef<[u8]>> Ops<B> {
         true
     }
 
+    #[inline]
     pub fn packed(&self) -> &[u8] {
         self.0.as_ref()
     }
 
+    #[inline]
     pub fn len_bytes(&self) -> usize {
         self.packed().len()
     }
@@ -156,10 +162,12 @@ pub struct OpsBuilder(Vec<u8>);
 
 impl OpsBuilder {
     /// Appends to `buffer`.
+    #[inline]
     pub fn within(buffer: Vec<u8>) -> OpsBuilder {
         OpsBuilder(buffer)
     }
 
+    #[inline]
     pub fn len_bytes(&self) -> usize {
         self.0.len()
     }
@@ -188,10 +196,12 @@ impl OpsBuilder {
         }
     }
 
+    #[inline]
     pub fn finish(self) -> Ops {
         Ops::from_packed(&self.0)
     }
 
+    #[inline]
     pub fn into_packed(self) -> Vec<u8> {
         self.0
     }

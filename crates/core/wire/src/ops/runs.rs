@@ -54,6 +54,7 @@ impl<'a> Runs<'a> {
     }
 
     /// Writes them into a whole page.
+    #[inline]
     pub fn overlay(self, page: &mut [u8]) {
         let mut reader = self.reader();
         while let Some((start, bytes)) = reader.run() {
@@ -91,6 +92,7 @@ impl RunsBuilder {
         }
     }
 
+    #[inline]
     pub fn runs(&self) -> Runs<'_> {
         Runs(&self.packed)
     }

@@ -1,6 +1,6 @@
 //! `holdfast force`: the operator's word that a group which has lost its majority goes on from one replica.
 //!
-//! A home is forced through the root, which gives each such order a [generation](crate::identity::generation) of its own. So
+//! A home is forced through the root, which gives each such order a [generation] of its own. So
 //! of two orders the later wins, whatever the replicas knew of each other. The root has nobody above it, so forcing it begins a
 //! branch of the [history](crate::identity::History), and two branches never meet.
 //!
@@ -11,21 +11,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::Position;
+use super::orders::{Order, Step};
+use super::{Moved, View};
 use crate::identity::{ProcessId, generation};
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
-use crate::message::Outcome;
-use crate::orders::{Order, Step};
-use crate::status::{NodeStatus, ReplicaStatus};
+use crate::outcome::Outcome;
 use crate::time::Time;
-use crate::view::{Moved, View};
 
 /// Far more versions, epochs and stamps than a forced root can have lost, once it has taken in what the nodes knew.
-pub(crate) const FORCED_LEAP: u64 = 1 << 32;
+pub const FORCED_LEAP: u64 = 1 << 32;
 
 /// A time less than half a leap before `time`. It seldom changes, so a node can keep it on its disk.
-pub(crate) fn milestone_before(time: Time) -> Time {
+pub fn milestone_before(time: Time) -> Time {
     Time::of_stamp(time.stamp_count() - time.stamp_count() % (FORCED_LEAP / 2))
 }
 
@@ -41,12 +39,6 @@ pub struct Survivor {
     pub last: Position,
 }
 
-impl Survivor {
-    pub fn new(node: &NodeStatus, replica: &ReplicaStatus) -> Survivor {
-        Survivor { node: node.node, process: node.process, term: replica.term, last: replica.last }
-    }
-}
-
 /// The root's record of the homes that were forced on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forcing {
@@ -60,17 +52,17 @@ pub struct Forcing {
     /// For each home that was forced on, the next epoch at the time. It may have lost the commits of any earlier one.
     lost_below: BTreeMap<HomeId, Epoch>,
     /// How far the stamps had got when the root was last forced on, by the nodes' notes.
-    pub(crate) salvaged_time: Time,
+    pub salvaged_time: Time,
     /// The generation of the history since which the map may lack moves, until the root has heard from every home.
-    pub(crate) map_doubted_since: Option<u64>,
+    pub map_doubted_since: Option<u64>,
     /// The homes that have had no leader since the root was forced on. They may be on other nodes than the view says.
-    pub(crate) unplaced: BTreeSet<HomeId>,
+    pub unplaced: BTreeSet<HomeId>,
     /// A slot that a home which was lost turns out to have, and the version that said so.
-    pub(crate) contested: Option<(SlotId, u64)>,
+    pub contested: Option<(SlotId, u64)>,
 }
 
 impl Forcing {
-    pub(crate) fn is_map_in_doubt(&self) -> bool {
+    pub fn is_map_in_doubt(&self) -> bool {
         self.map_doubted_since.is_some() || self.contested.is_some()
     }
 }
@@ -83,14 +75,14 @@ impl View {
     }
 
     /// The generation of the order that would depose the group's leader of `term`.
-    pub(crate) fn order_against(&self, group: GroupId, term: Term) -> Option<u64> {
+    pub fn order_against(&self, group: GroupId, term: Term) -> Option<u64> {
         let GroupId::Home(home) = group else { return None };
         let &(_, ordered) = self.forcing.pending.get(&home)?;
         (ordered > generation(term) && !self.is_withdrawn(group, ordered)).then_some(ordered)
     }
 
     /// Whether the generation is that of an order which has not taken effect, and perhaps never will.
-    pub(crate) fn is_unconfirmed(&self, group: GroupId, ordered: u64) -> bool {
+    pub fn is_unconfirmed(&self, group: GroupId, ordered: u64) -> bool {
         let GroupId::Home(home) = group else { return false };
         self.forcing
             .pending
@@ -98,8 +90,16 @@ impl View {
             .is_some_and(|&(_, last)| self.generation_of(group) < ordered && ordered <= last)
     }
 
-    /// Whether the generation is that of an order which never will.
-    pub(crate) fn is_withdrawn(&self, group: GroupId, ordered: u64) -> bool {
+    /// Whether an order of at least this generation still asks that process to force the group on.
+    pub fn still_orders(&self, group: GroupId, generation: u64, process: ProcessId) -> bool {
+        let GroupId::Home(home) = group else { return false };
+        let pending = self.forcing.pending.get(&home);
+        pending.is_some_and(|(survivor, ordered)| *ordered >= generation && survivor.process == process)
+            && !self.is_withdrawn(group, generation)
+    }
+
+    /// Whether the generation is that of an order which never will take effect.
+    pub fn is_withdrawn(&self, group: GroupId, ordered: u64) -> bool {
         let GroupId::Home(home) = group else { return false };
         self.forcing
             .withdrawn
@@ -144,7 +144,7 @@ impl View {
     }
 
     /// Whether the home's leader of `term` may hold a slot that is yet to be found elsewhere: both it and the root may have lost the move.
-    pub(crate) fn may_hold_strays(&self, home: HomeId, term: Term) -> bool {
+    pub fn may_hold_strays(&self, home: HomeId, term: Term) -> bool {
         self.forcing.map_doubted_since.is_some_and(|since| self.is_forced_since(home, term, since))
             || self.contest_at(home).is_some()
     }
@@ -159,58 +159,23 @@ impl View {
         has_ordered || is_yet_to_hear || has_heard
     }
 
-    pub(crate) fn contest_at(&self, home: HomeId) -> Option<(SlotId, u64)> {
+    pub fn contest_at(&self, home: HomeId) -> Option<(SlotId, u64)> {
         self.forcing.contested.filter(|&(slot, _)| self.slots.get(slot as usize) == Some(&home))
     }
 
     /// Whether the root made that version of the view since it was last forced on.
-    pub(crate) fn is_of_this_history(&self, version: u64) -> bool {
+    pub fn is_of_this_history(&self, version: u64) -> bool {
         version >= FORCED_LEAP * self.history.generation()
     }
 
     /// What a witness may say of a try, given what its ledger says. One that was forced on cannot tell "no" from "lost".
-    pub(crate) fn vouched_outcome(&self, witness: HomeId, epoch: Epoch, outcome: Outcome) -> Outcome {
+    pub fn vouched_outcome(&self, witness: HomeId, epoch: Epoch, outcome: Outcome) -> Outcome {
         let may_be_lost = self.forcing.lost_below.get(&witness).is_some_and(|&below| epoch < below);
         if may_be_lost && outcome == Outcome::Aborted { Outcome::Forgotten } else { outcome }
     }
 
-    /// The replica that a group would go on from. An empty one on a former member does not stand in for data that is only away.
-    pub fn best_replica<'a>(
-        &self,
-        group: GroupId,
-        statuses: impl Iterator<Item = &'a NodeStatus>,
-    ) -> Option<(&'a NodeStatus, &'a ReplicaStatus)> {
-        let hosts: Vec<NodeId> = self.group(group)?.hosts().collect();
-        let all = statuses.flat_map(|status| status.replicas.iter().map(move |replica| (status, replica)));
-        let replicas =
-            all.filter(|(node, it)| it.group == group && (it.last.index > 0 || hosts.contains(&node.node)));
-        replicas.max_by_key(|(_, it)| (!self.is_withdrawn(group, generation(it.term)), it.last, it.applied))
-    }
-
-    /// For a root that is about to be forced on: puts each home where its replicas say that it is, and takes
-    /// the latest mark of a restore and the latest time.
-    pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
-        let statuses: Vec<_> = statuses.collect();
-        statuses.iter().for_each(|status| self.take_in_mark(status.restore_mark));
-        self.forcing.salvaged_time = statuses.iter().map(|status| status.milestone).max().unwrap_or_default();
-        for replica in statuses.iter().flat_map(|status| &status.replicas) {
-            let members: Vec<NodeId> = replica.members.all().collect();
-            if let GroupId::Home(home) = replica.group
-                && let Some(group) = self.homes.get_mut(home as usize)
-                && replica.members.changed_at > group.changed_at
-                && members.iter().all(|&node| (node as usize) < self.nodes.len())
-            {
-                // It may have a member too many, in mid-move, or too few, after it was forced on.
-                let spares = group.wanted.iter().filter(|node| !members.contains(node));
-                group.wanted = members.iter().chain(spares).copied().take(group.wanted.len()).collect();
-                group.members = members;
-                group.changed_at = replica.members.changed_at;
-            }
-        }
-    }
-
     /// The order that brings back the nodes which were away when the root was forced on, with whatever homes they hold.
-    pub(crate) fn recall(&self, added: &[NodeInfo], first_nodes: usize) -> Option<Order> {
+    pub fn recall(&self, added: &[NodeInfo], first_nodes: usize) -> Option<Order> {
         let forgotten = added.strip_prefix(&self.nodes[first_nodes..]).filter(|nodes| !nodes.is_empty())?;
         let steps =
             (self.nodes.len() as NodeId..).zip(forgotten).map(|(node, it)| Step::Add(node, it.clone()));
@@ -218,7 +183,7 @@ impl View {
     }
 
     /// Becomes the newer of the two views, with all the nodes and the latest members that either has.
-    pub(crate) fn take_in(&mut self, salvaged: &View) {
+    pub fn take_in(&mut self, salvaged: &View) {
         let mut older = salvaged.clone();
         if older.version >= self.version {
             std::mem::swap(self, &mut older);
@@ -239,8 +204,8 @@ mod tests {
     use crate::disk::Members;
     use crate::identity::first_term_of;
     use crate::layout::Layout;
-    use crate::restores::RestoreMark;
-    use crate::status::Standing;
+    use crate::note::RestoreMark;
+    use crate::status::{NodeStatus, ReplicaStatus, Standing};
     use crate::view::Change;
 
     const HOME: GroupId = GroupId::Home(0);

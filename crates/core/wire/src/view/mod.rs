@@ -3,18 +3,21 @@
 //! The root's log is a sequence of [`Change`]s. Every node and compute node keeps a copy of the [`View`],
 //! and brings it up to date by applying the same changes, so a copy may be old but is never wrong.
 
+pub mod forcing;
+pub mod orders;
+pub mod restores;
+mod whereabouts;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::Position;
-use crate::forcing::Forcing;
+use self::forcing::Forcing;
+use self::orders::{Duty, Order};
+use self::restores::Purpose;
 use crate::identity::{History, ProcessId, Registration, generation};
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, SlotId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::{Layout, NodeInfo};
-use crate::message::{Stray, StrayClaim};
-use crate::orders::{Duty, Order};
-use crate::restores::Purpose;
 use crate::space::{PageNo, slot_of};
 use crate::time::Time;
 
@@ -49,6 +52,7 @@ impl GroupView {
     }
 
     /// Every node that holds a replica or is about to.
+    #[inline]
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.members.iter().chain(self.wanted.iter().filter(|node| !self.members.contains(node))).copied()
     }
@@ -80,6 +84,26 @@ pub struct Moved {
     pub since: Time,
 }
 
+/// A slot that a home got or gave up in a move which the view lacks, since the root was forced on without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stray {
+    pub slot: SlotId,
+    pub by_move: u64,
+    pub claim: StrayClaim,
+}
+
+/// What a home has of a slot by one move. The better claim is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StrayClaim {
+    /// It gave the slot, and has dropped its pages.
+    Purged,
+    /// It was sent pages. They are all there only if the other home gave the slot.
+    Arriving,
+    /// It gave the slot, and still has its pages.
+    Kept,
+    Held,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// How many changes have been applied.
@@ -104,7 +128,7 @@ pub struct View {
     pub restoring: Option<u64>,
     /// The version that last set or cleared it, or that a forced root began with.
     pub restoring_as_of: u64,
-    /// The last epoch that was given to a [restore](crate::restores), or 0. While it is live, no other is.
+    /// The last epoch that was given to a [restore](crate::view::restores), or 0. While it is live, no other is.
     pub restorer: Epoch,
     pub root: GroupView,
     /// Indexed by [`HomeId`].
@@ -193,7 +217,7 @@ pub enum ViewUpdate {
 
 /// The changes that led up to a view's version, by which to bring other copies up to date.
 #[derive(Debug, Default)]
-pub(crate) struct RecentChanges(VecDeque<Change>);
+pub struct RecentChanges(VecDeque<Change>);
 
 impl RecentChanges {
     /// A copy that is further behind is replaced whole. Enough for a thousand homes and compute nodes to start.
@@ -272,10 +296,12 @@ impl View {
         self.logged_nodes as usize >= nodes || self.history.generation() > 0
     }
 
+    #[inline]
     pub fn home_of(&self, page: PageNo) -> HomeId {
         self.slots[slot_of(page, self.slots.len()) as usize]
     }
 
+    #[inline]
     pub fn group(&self, group: GroupId) -> Option<&GroupView> {
         match group {
             GroupId::Root => Some(&self.root),
@@ -308,11 +334,13 @@ impl View {
     }
 
     /// An epoch too new for this copy is not fenced.
+    #[inline]
     pub fn is_fenced(&self, epoch: Epoch) -> bool {
         epoch < self.next_epoch && !self.computes.contains_key(&epoch)
     }
 
     /// Never falls.
+    #[inline]
     pub fn ended_epochs(&self) -> u64 {
         self.next_epoch - 1 - self.computes.len() as u64
     }

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
 
-use crate::forcing::Survivor;
+use super::forcing::Survivor;
+use super::{Change, View};
 use crate::ids::{Epoch, HomeId, NodeId};
 use crate::layout::NodeInfo;
-use crate::planted::{Bug, planted};
-use crate::view::{Change, View};
 
 /// What a node is there for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub struct Order {
 pub enum Step {
     Add(NodeId, NodeInfo),
     Assign(NodeId, Duty),
-    /// The home goes on from this replica alone. See [`forcing`](crate::forcing).
+    /// The home goes on from this replica alone. See [`forcing`](crate::view::forcing).
     Force(HomeId, Survivor),
     /// Sets [`View::restoring`] to the backup's checksum.
     BeginRestore {
@@ -72,6 +72,7 @@ pub enum Step {
 }
 
 impl View {
+    #[inline]
     pub fn duty(&self, node: NodeId) -> Duty {
         self.duties.get(&node).copied().unwrap_or_default()
     }
@@ -147,7 +148,7 @@ impl View {
     }
 
     /// The root logs no other order. A sender's copy may list nodes that the root never added.
-    pub(crate) fn accepts(&self, order: &Order) -> bool {
+    pub fn accepts(&self, order: &Order) -> bool {
         let mut nodes = self.nodes.len() as NodeId;
         self.is_current(order)
             && order.steps.iter().all(|step| match *step {

@@ -13,11 +13,12 @@
 //! Steps 3 and 5 take effect only while its epoch is live. No other step clears the mark, so a restore that gives up, or
 //! that wakes after its fence, can neither write nor open the cluster.
 
+use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Serialize};
 
+use super::{ComputeView, View};
 use crate::ids::Epoch;
-use crate::planted::{Bug, planted};
-use crate::view::{ComputeView, View};
+use crate::note::RestoreMark;
 
 /// What a compute node joins for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,20 +29,12 @@ pub enum Purpose {
     Restore { after: Epoch },
 }
 
-/// [`View::restoring`], and when it was set or cleared. Every node notes it on its disk, since a root that is forced on may have
-/// lost either step: it would open a half-restored cluster, or call for the restore of one that is in use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RestoreMark {
-    pub restoring: Option<u64>,
-    pub as_of: u64,
-}
-
 impl View {
-    pub(crate) fn restore_mark(&self) -> RestoreMark {
+    pub fn restore_mark(&self) -> RestoreMark {
         RestoreMark { restoring: self.restoring, as_of: self.restoring_as_of }
     }
 
-    pub(crate) fn set_restoring(&mut self, restoring: Option<u64>) {
+    pub fn set_restoring(&mut self, restoring: Option<u64>) {
         self.restoring = restoring;
         self.restoring_as_of = self.version;
     }
@@ -68,7 +61,7 @@ impl View {
     }
 
     /// The root's leader has asked [`View::admits`] too, but other changes may have been in its log by then.
-    pub(crate) fn begin_epoch(&mut self, compute: &ComputeView, purpose: Purpose) {
+    pub fn begin_epoch(&mut self, compute: &ComputeView, purpose: Purpose) {
         if !self.admits(purpose) {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use holdfast_protocol::space::{MAX_SPACE_BYTES, RUN_BYTES};
+use holdfast_wire::space::{MAX_SPACE_BYTES, RUN_BYTES};
 use rand::Rng;
 
 use super::{Cluster, MIB};

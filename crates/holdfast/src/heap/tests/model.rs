@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::space::{MAX_SPACE_BYTES, RUN_BYTES};
+use holdfast_wire::space::{MAX_SPACE_BYTES, RUN_BYTES};
 use proptest::prelude::*;
 
 use super::plain::PlainTry;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use holdfast_protocol::space::{Extent, LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
+use holdfast_wire::space::{Extent, LINE_BYTES, OFFSET_LIMIT, RUN_BYTES};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::heap::books::PAGE;

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record, Remains, Replay};
-use holdfast_protocol::{GroupId, Now};
 use holdfast_storage::{Config, Disk, Identity, Result, Storage};
+use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record, Remains, Replay};
+use holdfast_wire::ids::Position;
+use holdfast_wire::{GroupId, Now};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::GroupId;
-use holdfast_protocol::disk::{DiskEvent, DiskOp, Entry, Members, Position, Record};
 use holdfast_storage::{Config, Disk, MemoryDisk, Storage};
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record};
+use holdfast_wire::ids::Position;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::Peer;
+use holdfast_wire::Peer;
 use mio::net::TcpListener;
 use mio::{Interest, Registry};
 

@@ -9,7 +9,7 @@ use std::collections::hash_map::Entry;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::{NodeId, Peer};
+use holdfast_wire::{NodeId, Peer};
 
 use super::{Endpoint, Event, Key};
 use crate::connection::{Failure, Stage};

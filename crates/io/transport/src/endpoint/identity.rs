@@ -4,8 +4,8 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::identity::{History, Kinship, ProcessId};
-use holdfast_protocol::{Message, NodeId, Peer, View};
+use holdfast_wire::identity::{History, Kinship, ProcessId};
+use holdfast_wire::{Message, NodeId, Peer, View};
 
 use super::{Endpoint, Event, Key};
 use crate::connection::{Failure, Stage};

@@ -4,7 +4,7 @@
 //! dial is older than the link. When two nodes' hellos cross, the dial of the lower number wins. No message
 //! is sent before the verdict, so the losing connection takes none with it.
 //!
-//! A compute node gets a new name with each link, so that a [copy](holdfast_protocol::copies) of it gets none of its answers.
+//! A compute node gets a new name with each link, so that a [copy](holdfast_wire::copies) of it gets none of its answers.
 //!
 //! A link whose other machine stops acknowledging is not left to TCP's back-off: we dial around it, and
 //! after a while drop it. A paused or busy process is different, since its kernel still answers; its link
@@ -13,10 +13,10 @@
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::copies::{connection_name, process_of};
-use holdfast_protocol::message::HomeReply;
-use holdfast_protocol::node::LinkSample;
-use holdfast_protocol::{Message, NodeId, Peer};
+use holdfast_wire::copies::{connection_name, process_of};
+use holdfast_wire::links::LinkSample;
+use holdfast_wire::message::HomeReply;
+use holdfast_wire::{Message, NodeId, Peer};
 
 use super::{Endpoint, Event, Key, spares, unique_number};
 use crate::connection::{Failure, Stage};

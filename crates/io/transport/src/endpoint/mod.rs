@@ -15,10 +15,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::identity::History;
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::message::WIRE_VERSION;
-use holdfast_protocol::{Message, NodeId, Peer};
+use holdfast_wire::identity::History;
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::message::WIRE_VERSION;
+use holdfast_wire::{Message, NodeId, Peer};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -32,7 +32,7 @@ use crate::greeting::{Hello, Mark};
 use crate::outbox::{BATCH_BYTES, Outbox, Pool};
 use crate::resolver::Resolver;
 use crate::tls::Credentials;
-use crate::{ClusterFile, Refusal, frames, socket};
+use crate::{ClusterFile, Counters, Refusal, Waker, frames, socket};
 
 /// One peer gets this many reads or writes of a batch each, and then it is the others' turn.
 const MAX_BATCHES_PER_TURN: usize = 8;
@@ -74,34 +74,6 @@ pub enum EndpointError {
     Listen(String, io::Error),
     #[error("cannot set up networking: {0}. Check the limit on open files")]
     Setup(#[from] io::Error),
-}
-
-/// Totals since the endpoint was made. A packet is one write or read; bytes include TLS's own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counters {
-    pub packets_sent: u64,
-    pub packets_received: u64,
-    pub bytes_sent: u64,
-    pub bytes_received: u64,
-    pub messages_sent: u64,
-    pub messages_received: u64,
-    /// Not even queued: the queue was full, or there was no way to reach the peer.
-    pub messages_dropped: u64,
-    pub links_made: u64,
-    /// Accepted connections that ended before they became a link.
-    pub strangers_refused: u64,
-    /// Dials that failed because the process or the machine could open no more files.
-    pub dials_out_of_files: u64,
-}
-
-/// Makes [`Endpoint::poll`] return, from any thread.
-#[derive(Clone, Debug)]
-pub struct Waker(Arc<mio::Waker>);
-
-impl Waker {
-    pub fn wake(&self) {
-        self.0.wake().expect("an eventfd can always be written");
-    }
 }
 
 /// Our dealings with one peer. A compute node has an entry only while it has a link.

@@ -4,12 +4,12 @@
 //! independently. So while a link is lossy, its stream also goes by *spares*, as [excerpts](crate::excerpts). A message is
 //! delivered from whichever brings it first, once, and in order. A spare may be closed at any time.
 //!
-//! A spare speaks under its link's name, which a [copy](holdfast_protocol::copies) of a program knows too. So a compute node
+//! A spare speaks under its link's name, which a [copy](holdfast_wire::copies) of a program knows too. So a compute node
 //! uses one only if it has heard the node on the link since the spare was connected.
 
 use std::time::Instant;
 
-use holdfast_protocol::{NodeId, Peer};
+use holdfast_wire::{NodeId, Peer};
 
 use super::{Endpoint, Event, Key};
 use crate::connection::{Connection, Failure, Spare, Stage};

@@ -4,7 +4,7 @@ use std::process::{Command, Output};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use holdfast_protocol::Peer;
+use holdfast_wire::Peer;
 use socket2::{Domain, SockFilter, Socket, Type};
 
 use super::{Process, cluster, deliver, numbered, run, run_for};

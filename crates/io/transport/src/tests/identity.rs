@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::identity::{History, ProcessId, Registration};
-use holdfast_protocol::{Peer, View};
+use holdfast_wire::identity::{History, ProcessId, Registration};
+use holdfast_wire::{Peer, View};
 
 use super::{Process, cluster, deliver, numbered, run, run_for};
 use crate::{ClusterFile, Endpoint, Event, Refusal};

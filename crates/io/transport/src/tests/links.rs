@@ -1,10 +1,10 @@
 use std::time::{Duration, Instant};
 
-use crate::{Endpoint, EndpointError, Event};
-use holdfast_protocol::Peer;
-use holdfast_protocol::message::MAX_MESSAGE_BYTES;
+use holdfast_wire::Peer;
+use holdfast_wire::message::MAX_MESSAGE_BYTES;
 
 use super::{PATIENCE, Process, cluster, deliver, numbered, run, run_for};
+use crate::{Endpoint, EndpointError, Event};
 
 #[test]
 fn messages_of_every_size_arrive_in_order_both_ways() {
@@ -158,9 +158,9 @@ fn the_waker_ends_a_poll() {
 
 #[test]
 fn only_a_followers_report_finds_a_process_by_the_name_that_it_has_elsewhere() {
-    use holdfast_protocol::ids::TryKey;
-    use holdfast_protocol::message::HomeReply;
-    use holdfast_protocol::{Message, Time};
+    use holdfast_wire::ids::TryKey;
+    use holdfast_wire::message::HomeReply;
+    use holdfast_wire::{Message, Time};
 
     let cluster = cluster(2);
     let (mut leader, mut follower) = (Process::node(&cluster, 0), Process::node(&cluster, 1));

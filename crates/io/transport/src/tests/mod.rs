@@ -12,11 +12,11 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
+use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::message::RootRequest;
+use holdfast_wire::{Layout, Message, Peer};
+
 use crate::{ClusterFile, Endpoint, Event};
-use holdfast_protocol::Peer;
-use holdfast_protocol::layout::NodeInfo;
-use holdfast_protocol::message::RootRequest;
-use holdfast_protocol::{Layout, Message};
 
 /// Generous, since it only bounds a test that is failing.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -1,10 +1,10 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
-use crate::{ClusterFile, Event, Refusal};
-use holdfast_protocol::Peer;
+use holdfast_wire::Peer;
 
 use super::{Process, cluster, deliver, numbered, run};
+use crate::{ClusterFile, Event, Refusal};
 
 fn connect(cluster: &ClusterFile) -> TcpStream {
     let stream = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();

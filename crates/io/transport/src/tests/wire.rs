@@ -5,8 +5,8 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
-use holdfast_protocol::message::{MAX_MESSAGE_BYTES, WIRE_VERSION};
-use holdfast_protocol::{Message, Peer};
+use holdfast_wire::message::{MAX_MESSAGE_BYTES, WIRE_VERSION};
+use holdfast_wire::{Message, Peer};
 use proptest::prelude::*;
 use rustls::{ClientConfig, ClientConnection, ServerConnection, StreamOwned};
 use serde::Serialize;

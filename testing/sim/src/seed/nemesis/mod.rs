@@ -6,9 +6,9 @@ mod twins;
 mod upheaval;
 mod wakers;
 
-use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, RootReply};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
 use holdfast_storage::{Disk, MemoryDisk};
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use strum::EnumIter;

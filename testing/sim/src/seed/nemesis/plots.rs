@@ -3,8 +3,8 @@
 //! Drawn one by one, faults seldom line up so: planted bugs that need a deposed leader or an old disk survived
 //! thousands of seeds without these. A plot fixes only the outline; who, when and for how long are still drawn.
 
-use holdfast_protocol::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
-use holdfast_protocol::{GroupId, Message, NodeId, Peer};
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use holdfast_protocol::disk::{DiskEvent, Outline, Position, Record, Remains, Replay};
-use holdfast_protocol::space::PageNo;
-use holdfast_protocol::{GroupId, NodeId, Peer};
 use holdfast_storage::{Condition, Disk, MemoryDisk, Storage, inspect};
+use holdfast_wire::disk::{DiskEvent, Outline, Record, Remains, Replay};
+use holdfast_wire::ids::Position;
+use holdfast_wire::space::PageNo;
+use holdfast_wire::{GroupId, NodeId, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

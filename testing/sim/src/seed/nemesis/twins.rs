@@ -1,7 +1,7 @@
 //! A machine that hangs is replaced under its name, and later wakes up beside its replacement.
 
-use holdfast_protocol::{NodeId, Peer};
 use holdfast_storage::MemoryDisk;
+use holdfast_wire::{NodeId, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

@@ -2,8 +2,8 @@
 //!
 //! Every bug that lost data needed several of these at once, and an ordinary storm lines them up in one seed of 100,000.
 
-use holdfast_protocol::message::ReplicaBody;
-use holdfast_protocol::{Message, NodeId, Peer};
+use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::{Message, NodeId, Peer};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 

@@ -1,7 +1,7 @@
 //! Faults after which a process acts on some things that are new and some that are old.
 
-use holdfast_protocol::message::{HomeRequest, RootReply};
-use holdfast_protocol::{GroupId, Message, Peer};
+use holdfast_wire::message::{HomeRequest, RootReply};
+use holdfast_wire::{GroupId, Message, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

@@ -1,9 +1,9 @@
 //! What somebody says, or believes, about some bytes over a span of time.
 
 use bytes::Bytes;
-use holdfast_protocol::space::Extent;
-use holdfast_protocol::time::Span;
-use holdfast_protocol::{Peer, Time};
+use holdfast_wire::space::Extent;
+use holdfast_wire::time::Span;
+use holdfast_wire::{Peer, Time};
 
 use super::history::History;
 use crate::Micros;

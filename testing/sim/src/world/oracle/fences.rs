@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::message::Grant;
-use holdfast_protocol::{Epoch, Time, View};
+use holdfast_wire::message::Grant;
+use holdfast_wire::{Epoch, Time, View};
 
 use super::history::Times;
 

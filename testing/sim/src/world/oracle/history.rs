@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::ids::TryKey;
-use holdfast_protocol::ops::{Op, Ops};
-use holdfast_protocol::space::{PAGE_BYTES, PageNo};
-use holdfast_protocol::{HomeId, Time};
+use holdfast_wire::ids::TryKey;
+use holdfast_wire::ops::{Op, Ops};
+use holdfast_wire::space::{PAGE_BYTES, PageNo};
+use holdfast_wire::{HomeId, Time};
 use rustc_hash::FxHashMap;
 
 pub type Page = [u8; PAGE_BYTES];

@@ -12,14 +12,14 @@ mod history;
 mod notices;
 mod scribbles;
 
-use holdfast_protocol::compute::Cache;
-use holdfast_protocol::ids::{TryId, TryKey};
-use holdfast_protocol::message::{Decision, HomeReply, HomeRequest, Period, RequestId, RootReply, When};
-use holdfast_protocol::planted::take_commits;
-use holdfast_protocol::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
-use holdfast_protocol::time::Span;
-use holdfast_protocol::view::SLOTS_PER_HOME;
-use holdfast_protocol::{HomeId, Message, Peer, View};
+use holdfast_client::Cache;
+use holdfast_server::planted::take_commits;
+use holdfast_wire::ids::{TryId, TryKey};
+use holdfast_wire::message::{Decision, HomeReply, HomeRequest, Period, RequestId, RootReply, When};
+use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
+use holdfast_wire::time::Span;
+use holdfast_wire::view::SLOTS_PER_HOME;
+use holdfast_wire::{HomeId, Message, Peer, View};
 use rustc_hash::FxHashMap;
 
 use self::claims::Claim;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::message::{FeedCursor, Notice};
-use holdfast_protocol::space::PageNo;
-use holdfast_protocol::{HomeId, Term};
+use holdfast_wire::message::{FeedCursor, Notice};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::{HomeId, Term};
 use rustc_hash::FxHashMap;
 
 use super::claims::Claim;

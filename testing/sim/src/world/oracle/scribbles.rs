@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::Time;
-use holdfast_protocol::compute::Failure;
-use holdfast_protocol::ids::{TryId, TryKey};
-use holdfast_protocol::space::PageNo;
+use holdfast_client::Failure;
+use holdfast_wire::Time;
+use holdfast_wire::ids::{TryId, TryKey};
+use holdfast_wire::space::PageNo;
 use rustc_hash::FxHashMap;
 
 use super::history::{History, Page, Times, ZEROES, add_to};
-use crate::load::{Scribble, Stroke};
+use crate::world::{Scribble, Stroke};
 
 pub fn judge(scribbles: &[Scribble], keys: &FxHashMap<TryId, TryKey>, times: &Times, history: &History) {
     let time_of = |it: &Scribble| times.get(keys.get(&it.id?)?).copied();

@@ -2,26 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use crate::context::Context;
-use crate::disk::{Entry, Members, Position};
-use crate::ids::GroupId;
-use crate::message::HeldState;
-use crate::replica::{Machine, membership};
-use crate::space::PageNo;
-use crate::time::Time;
+use holdfast_wire::disk::{Entry, Members};
+use holdfast_wire::ids::{GroupId, Position};
+use holdfast_wire::message::HeldState;
+use holdfast_wire::space::PageNo;
 
-pub(crate) struct Draft {
-    pub machine: Machine,
+use crate::host::Host;
+use crate::machine::StateMachine;
+use crate::replica::membership;
+
+pub(crate) struct Draft<M> {
+    pub machine: M,
     pub at: Position,
     pub members: Members,
     /// These may hold anything.
     pub lost: BTreeSet<PageNo>,
 }
 
-impl Draft {
+impl<M: StateMachine> Draft<M> {
     /// To be loaded from a stream.
-    pub fn empty(group: GroupId, cx: &Context) -> Draft {
-        let machine = Machine::empty(group, cx);
+    pub fn empty(group: GroupId, cx: &Host<M::Shared>) -> Draft<M> {
+        let machine = M::empty(group, cx);
         Draft { machine, at: Position::default(), members: Members::default(), lost: BTreeSet::new() }
     }
 
@@ -30,7 +31,7 @@ impl Draft {
     }
 
     /// The entry must be committed.
-    pub fn apply(&mut self, entry: &Entry, cx: &mut Context) {
+    pub fn apply(&mut self, entry: &Entry, cx: &mut Host<M::Shared>) {
         assert_eq!(entry.at.index, self.at.index + 1, "a gap in the log");
         if entry.reconfigures {
             self.members = membership::decode(&entry.data);
@@ -41,17 +42,13 @@ impl Draft {
     }
 
     /// Takes those of the `wanted` pages that are lost here and not there.
-    pub fn fill_from(&mut self, mut other: Draft, mut wanted: Vec<PageNo>) {
+    pub fn fill_from(&mut self, mut other: Draft<M>, mut wanted: Vec<PageNo>) {
         assert_eq!(self.at, other.at, "pages fit only as of the same entry");
         wanted.retain(|page| !other.lost.contains(page) && self.lost.remove(page));
-        if let (Some(ours), Some(theirs)) = (self.machine.as_home(), other.machine.as_home()) {
-            ours.state.get().take_pages(theirs.state.get(), &wanted);
-        }
+        self.machine.take_pages(&mut other.machine, &wanted);
     }
 
     pub fn zero_lost_pages(&mut self) {
-        if let Some(home) = self.machine.as_home() {
-            self.lost.iter().for_each(|&page| home.state.get().pages.write(page, 0, &[], Time::ZERO));
-        }
+        self.lost.iter().for_each(|&page| self.machine.zero_page(page));
     }
 }

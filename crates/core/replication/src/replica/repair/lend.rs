@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use holdfast_wire::disk::{DiskOp, Entry, Outline};
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::message::{HeldState, Inventory, RepairMessage, ReplicaBody, ReplicaMessage, StatePart};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::time::Now;
+
 use super::Damage;
-use crate::context::Context;
-use crate::disk::{DiskOp, Entry, Outline};
-use crate::identity::generation;
-use crate::ids::NodeId;
-use crate::message::{HeldState, Inventory, RepairMessage, ReplicaBody, ReplicaMessage, StatePart};
+use crate::host::Host;
+use crate::machine::{StateMachine, StreamId, Streamed};
+use crate::replica::Replica;
 use crate::replica::recovery::reply_as_absent;
-use crate::replica::{Machine, Replica, StreamId, Streamed};
-use crate::space::PageNo;
-use crate::time::Now;
 
 const IDLE_LOAN_TIMEOUT: Duration = Duration::from_secs(4);
 /// How many pages one message names at most.
@@ -39,20 +41,20 @@ struct Loan {
 }
 
 /// Answers for a group that this node has no replica of, so that the asker need not wait for it.
-pub(crate) fn offer_nothing(to: NodeId, asked: &ReplicaMessage, cx: &mut Context) {
+pub fn offer_nothing<S>(to: NodeId, asked: &ReplicaMessage, cx: &mut Host<S>) {
     if let ReplicaBody::Repair(RepairMessage::Ask { from }) = asked.body {
         let nothing = Box::new(Inventory { from, ..Inventory::default() });
         reply_as_absent(to, asked, ReplicaBody::Repair(RepairMessage::Inventory(nothing)), cx);
     }
 }
 
-impl Replica {
-    pub(super) fn lend_entries(&mut self, to: NodeId, from: u64, cx: &mut Context) {
+impl<M: StateMachine> Replica<M> {
+    pub(super) fn lend_entries(&mut self, to: NodeId, from: u64, cx: &mut Host<M::Shared>) {
         // Asking what there is must not hold up a request for entries.
         if self.lender.readers.get(&to).is_none_or(|&awaited| awaited == 0 && from > 0) {
             // One read answers all who wait for the same. Each of them may then ask again, so more would pile up on a slow disk.
             if !self.lender.readers.values().any(|&awaited| awaited == from) {
-                cx.disk_ops.push(DiskOp::Read { group: self.group, from, most_bytes: cx.config.chunk_bytes });
+                cx.disk.submit(DiskOp::Read { group: self.group, from, most_bytes: cx.settings.chunk_bytes });
             }
             self.lender.readers.insert(to, from);
         }
@@ -63,7 +65,7 @@ impl Replica {
         from: u64,
         outline: &Option<Outline>,
         entries: &[Entry],
-        cx: &mut Context,
+        cx: &mut Host<M::Shared>,
     ) {
         // The disk may still hold a log that was given up by force, which must not go out under a later term.
         let (term, is_of_term) = match &self.damage {
@@ -100,7 +102,7 @@ impl Replica {
     }
 
     /// The machine of [`Replica::held_state`]. If it is replaced, its streams break.
-    fn lent_machine(&mut self) -> Option<&mut Machine> {
+    fn lent_machine(&mut self) -> Option<&mut M> {
         match &mut self.damage {
             Some(Damage::Mending(mending)) => mending.draft.as_mut().map(|draft| &mut draft.machine),
             Some(Damage::Zeroed { .. }) => None,
@@ -114,15 +116,21 @@ impl Replica {
         stream: u64,
         part: u64,
         only: Vec<PageNo>,
-        cx: &mut Context,
+        cx: &mut Host<M::Shared>,
     ) {
         if part == 0 && self.lender.loans.get(&to).is_none_or(|loan| loan.stream != stream) {
             self.end_loan(to);
             let opening = cx.random();
             if let Some(machine) = self.lent_machine() {
                 machine.open_stream_of(opening, &only);
-                let loan =
-                    Loan { stream, opening, only, parts: VecDeque::new(), first_part: 0, asked_at: cx.now };
+                let loan = Loan {
+                    stream,
+                    opening,
+                    only,
+                    parts: VecDeque::new(),
+                    first_part: 0,
+                    asked_at: cx.clock.now,
+                };
                 self.lender.loans.insert(to, loan);
             }
         }
@@ -138,14 +146,14 @@ impl Replica {
         self.send_repair(to, RepairMessage::Part { stream, opening, part, content }, cx);
     }
 
-    fn part_of(&mut self, loan: &mut Loan, part: u64, cx: &Context) -> StatePart {
-        loan.asked_at = cx.now;
+    fn part_of(&mut self, loan: &mut Loan, part: u64, cx: &Host<M::Shared>) -> StatePart {
+        loan.asked_at = cx.clock.now;
         if part == loan.first_part + 1 && loan.parts.pop_front().is_some() {
             loan.first_part = part;
         }
         while loan.parts.is_empty() {
             let streamed =
-                self.lent_machine().map(|machine| machine.stream(loan.opening, cx.config.chunk_bytes));
+                self.lent_machine().map(|machine| machine.stream(loan.opening, cx.settings.chunk_bytes));
             match streamed {
                 Some(Streamed::More(chunks)) => loan.parts.extend(chunks.into_iter().map(StatePart::Chunk)),
                 Some(Streamed::Last(chunks)) => {
@@ -186,8 +194,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn end_idle_loans(&mut self, cx: &Context) {
-        let is_idle = |loan: &Loan| cx.now > loan.asked_at + IDLE_LOAN_TIMEOUT;
+    pub(super) fn end_idle_loans(&mut self, cx: &Host<M::Shared>) {
+        let is_idle = |loan: &Loan| cx.clock.now > loan.asked_at + IDLE_LOAN_TIMEOUT;
         while let Some((&peer, _)) = self.lender.loans.iter().find(|(_, loan)| is_idle(loan)) {
             self.end_loan(peer);
         }

@@ -12,31 +12,33 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use holdfast_wire::disk::{Entry, Outline, Record, Remains};
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
+use holdfast_wire::message::{HeldState, Inventory, RepairMessage, StatePart};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::status::{RepairStatus, ReplicaStatus};
+use holdfast_wire::time::Now;
+
 use super::lend::MAX_NAMED_PAGES;
 use super::{Damage, Draft};
-use crate::context::Context;
-use crate::disk::{Entry, Outline, Position, Record, Remains};
-use crate::identity::generation;
-use crate::ids::{GroupId, NodeId, Term};
-use crate::message::{HeldState, Inventory, RepairMessage, StatePart};
+use crate::host::Host;
+use crate::machine::StateMachine;
 use crate::replica::Stored;
-use crate::space::PageNo;
-use crate::status::{RepairStatus, ReplicaStatus};
-use crate::time::Now;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A peer that is silent for this long is not waited for. As often, what was asked in vain is asked again.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
-pub(crate) struct Mending {
+pub(crate) struct Mending<M> {
     group: GroupId,
     pub(super) remains: Remains,
     /// The term on the disk, which names the history that this replica belongs to.
     term: Term,
-    pub(super) draft: Option<Draft>,
+    pub(super) draft: Option<Draft<M>>,
     /// The entries of the disk's log that follow the draft.
     tail: VecDeque<Entry>,
-    fetch: Option<Fetch>,
+    fetch: Option<Fetch<M>>,
     /// This node is among them.
     sources: BTreeMap<NodeId, Source>,
     /// When each node was last asked, and for the entries from where.
@@ -59,21 +61,21 @@ struct Source {
 }
 
 /// A peer's state, on its way here or waiting to be merged.
-struct Fetch {
+struct Fetch<M> {
     source: NodeId,
     stream: u64,
     /// That of its first part.
     opening: Option<u64>,
     /// Empty: all of it.
     only: Vec<PageNo>,
-    draft: Draft,
+    draft: Draft<M>,
     /// `None` once it has all arrived.
     next_part: Option<u64>,
     ask_at: Now,
 }
 
-impl Mending {
-    pub fn new(group: GroupId, remains: Remains, draft: Option<Draft>) -> Mending {
+impl<M: StateMachine> Mending<M> {
+    pub fn new(group: GroupId, remains: Remains, draft: Option<Draft<M>>) -> Mending<M> {
         let logged_term = if let Some(Record::State { term, .. }) = remains.state { term } else { 0 };
         Mending {
             group,
@@ -157,7 +159,12 @@ impl Mending {
         outlines().filter(proves).find_map(|outline| outline.position(index))
     }
 
-    pub(super) fn handle_inventory(&mut self, from: NodeId, mut inventory: Inventory, cx: &mut Context) {
+    pub(super) fn handle_inventory(
+        &mut self,
+        from: NodeId,
+        mut inventory: Inventory,
+        cx: &mut Host<M::Shared>,
+    ) {
         if generation(inventory.term) != generation(self.term) {
             // Nothing of another history fits. Recovery deals with it.
             inventory = Inventory { leads: inventory.leads, from: inventory.from, ..Inventory::default() };
@@ -167,7 +174,7 @@ impl Mending {
         let earlier = self.sources.remove(&from).filter(|source| source.inventory.state == inventory.state);
         let lacks = earlier.as_ref().and_then(|source| source.lacks);
         let tried_below = earlier.map_or(0, |source| source.tried_below);
-        self.sources.insert(from, Source { inventory, heard_at: cx.now, lacks, tried_below });
+        self.sources.insert(from, Source { inventory, heard_at: cx.clock.now, lacks, tried_below });
 
         for entry in entries {
             self.take(entry, cx);
@@ -177,7 +184,7 @@ impl Mending {
         }
     }
 
-    fn take(&mut self, entry: Entry, cx: &mut Context) {
+    fn take(&mut self, entry: Entry, cx: &mut Host<M::Shared>) {
         let index = entry.at.index;
         if self.wanted() != Some(index) {
             return;
@@ -202,7 +209,7 @@ impl Mending {
     }
 
     /// Does what needs nothing from outside.
-    fn catch_up(&mut self, cx: &mut Context) {
+    fn catch_up(&mut self, cx: &mut Host<M::Shared>) {
         loop {
             self.merge_if_level();
             let Some(first) = self.tail.front().map(|entry| entry.at) else { return };
@@ -233,12 +240,12 @@ impl Mending {
         opening: u64,
         part: u64,
         content: StatePart,
-        cx: &mut Context,
+        cx: &mut Host<M::Shared>,
     ) {
-        let is_next = |fetch: &Fetch| fetch.stream == stream && fetch.next_part == Some(part);
+        let is_next = |fetch: &Fetch<M>| fetch.stream == stream && fetch.next_part == Some(part);
         let Some(mut fetch) = self.fetch.take_if(|fetch| is_next(fetch)) else { return };
         fetch.next_part = Some(part + 1);
-        fetch.ask_at = cx.now;
+        fetch.ask_at = cx.clock.now;
         match content {
             _ if *fetch.opening.get_or_insert(opening) != opening => {
                 return drop(self.sources.remove(&fetch.source));
@@ -263,8 +270,8 @@ impl Mending {
     }
 
     /// Returns the messages to send.
-    pub(super) fn advance(&mut self, cx: &mut Context) -> Vec<(NodeId, RepairMessage)> {
-        self.sources.retain(|&node, source| node == cx.me() || cx.now < source.heard_at + FORGET_AFTER);
+    pub(super) fn advance(&mut self, cx: &mut Host<M::Shared>) -> Vec<(NodeId, RepairMessage)> {
+        self.sources.retain(|&node, source| node == cx.me() || cx.clock.now < source.heard_at + FORGET_AFTER);
         self.fetch.take_if(|fetch| !self.sources.contains_key(&fetch.source));
         self.catch_up(cx);
 
@@ -282,24 +289,24 @@ impl Mending {
         }
         let mut messages = self.ask(cx);
         if let Some(fetch) = &mut self.fetch
-            && let Some(part) = fetch.next_part.filter(|_| cx.now >= fetch.ask_at)
+            && let Some(part) = fetch.next_part.filter(|_| cx.clock.now >= fetch.ask_at)
         {
-            fetch.ask_at = cx.now + ASK_AGAIN_AFTER;
+            fetch.ask_at = cx.clock.now + ASK_AGAIN_AFTER;
             let only = if part == 0 { fetch.only.clone() } else { Vec::new() };
             messages.push((fetch.source, RepairMessage::Fetch { stream: fetch.stream, part, only }));
         }
         messages
     }
 
-    fn is_lacked_by_all(&self, index: u64, cx: &Context) -> bool {
+    fn is_lacked_by_all(&self, index: u64, cx: &Host<M::Shared>) -> bool {
         self.sources.contains_key(&cx.me()) && self.sources.values().all(|source| source.lacks == Some(index))
     }
 
     /// Nothing that has been offered is of use.
-    fn rest(&mut self, cx: &Context) {
+    fn rest(&mut self, cx: &Host<M::Shared>) {
         self.has_done_what_it_can |= self.lacks_nothing() || self.is_led() || self.has_heard_all(cx);
-        if cx.now >= self.retry_at {
-            self.retry_at = cx.now + FORGET_AFTER;
+        if cx.clock.now >= self.retry_at {
+            self.retry_at = cx.clock.now + FORGET_AFTER;
             for source in self.sources.values_mut() {
                 source.lacks = None;
                 source.tried_below = 0;
@@ -316,15 +323,15 @@ impl Mending {
     }
 
     /// The voters of the newest state, which are those that recovery will wait for too.
-    fn has_heard_all(&self, cx: &Context) -> bool {
+    fn has_heard_all(&self, cx: &Host<M::Shared>) -> bool {
         let newest = self.states().max_by_key(|(_, state)| state.at);
         let voters = newest.map_or(cx.hosts(self.group).to_vec(), |(_, state)| state.members.voters.clone());
         voters.iter().chain([&cx.me()]).all(|voter| self.sources.contains_key(voter))
     }
 
-    fn begin_fetch(&mut self, cx: &mut Context) -> Option<Fetch> {
-        // A home that is led changes faster than it could be followed here, and its leader sends a copy anyway.
-        if self.is_led() && self.group != GroupId::Root {
+    fn begin_fetch(&mut self, cx: &mut Host<M::Shared>) -> Option<Fetch<M>> {
+        // A large group that is led changes faster than it could be followed here, and its leader sends a copy anyway.
+        if self.is_led() && !M::policy(self.group).is_small {
             return None;
         }
         let (source, only) = self.source_of_pages(cx).or_else(|| self.source_of_all(cx))?;
@@ -336,11 +343,11 @@ impl Mending {
             only,
             draft,
             next_part: Some(0),
-            ask_at: cx.now,
+            ask_at: cx.clock.now,
         })
     }
 
-    fn source_of_all(&self, cx: &Context) -> Option<(NodeId, Vec<PageNo>)> {
+    fn source_of_all(&self, cx: &Host<M::Shared>) -> Option<(NodeId, Vec<PageNo>)> {
         let is_better = |state: &HeldState| match &self.draft {
             None => true,
             // The draft's pages may be the only good ones, and a silent peer may have the entry that they need.
@@ -354,7 +361,7 @@ impl Mending {
         better.max_by_key(|(_, state)| (state.lost_pages == 0, state.at)).map(|(node, _)| (node, Vec::new()))
     }
 
-    fn source_of_pages(&mut self, cx: &Context) -> Option<(NodeId, Vec<PageNo>)> {
+    fn source_of_pages(&mut self, cx: &Host<M::Shared>) -> Option<(NodeId, Vec<PageNo>)> {
         // Pages are of no use to a draft that cannot get any further.
         let lost = &self.draft.as_ref().filter(|_| self.next_of_own_log().is_none())?.lost;
         let untried = self.sources.iter_mut().filter(|(node, source)| {
@@ -370,7 +377,7 @@ impl Mending {
     }
 
     /// Asks everybody what they have, now and then. Peers are asked for an entry only if this disk lacks it.
-    fn ask(&mut self, cx: &Context) -> Vec<(NodeId, RepairMessage)> {
+    fn ask(&mut self, cx: &Host<M::Shared>) -> Vec<(NodeId, RepairMessage)> {
         let mut nodes: BTreeSet<NodeId> = cx.hosts(self.group).into_iter().chain([cx.me()]).collect();
         nodes.extend(self.states().flat_map(|(_, state)| state.members.all()));
 
@@ -379,10 +386,11 @@ impl Mending {
         let mut messages = Vec::new();
         for node in nodes {
             let from = wanted.filter(|_| !lacks(node) && (node == cx.me() || lacks(cx.me()))).unwrap_or(0);
-            let is_due =
-                |&(at, before): &(Now, u64)| cx.now >= at + ASK_AGAIN_AFTER || (from != 0 && from != before);
+            let is_due = |&(at, before): &(Now, u64)| {
+                cx.clock.now >= at + ASK_AGAIN_AFTER || (from != 0 && from != before)
+            };
             if self.asked.get(&node).is_none_or(is_due) {
-                self.asked.insert(node, (cx.now, from));
+                self.asked.insert(node, (cx.clock.now, from));
                 messages.push((node, RepairMessage::Ask { from }));
             }
         }
@@ -390,7 +398,7 @@ impl Mending {
     }
 
     /// `may_vouch`: the replica has promised nothing since it started.
-    pub(super) fn into_stored(self, term: Term, may_vouch: bool, cx: &Context) -> Stored {
+    pub(super) fn into_stored(self, term: Term, may_vouch: bool, cx: &Host<M::Shared>) -> Stored<M> {
         let was_blank = !matches!(self.remains.state, Some(Record::State { blank: false, .. }));
         let is_whole = may_vouch && self.is_complete() && !was_blank;
         let mut draft = self.draft.expect("there is a draft to adopt");

@@ -17,22 +17,24 @@ mod mending;
 
 use std::collections::BTreeSet;
 
+use holdfast_wire::disk::{Members, Record, Remains};
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{NodeId, Position};
+use holdfast_wire::message::{RepairMessage, ReplicaBody};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::status::{RepairStatus, ReplicaStatus};
+
 pub(super) use self::draft::Draft;
 pub(super) use self::lend::Lender;
-pub(crate) use self::lend::offer_nothing;
+pub use self::lend::offer_nothing;
 pub(super) use self::mending::Mending;
-use super::{Machine, Replica, Stored};
-use crate::context::Context;
-use crate::disk::{Members, Position, Record, Remains};
-use crate::identity::generation;
-use crate::ids::{GroupId, NodeId};
-use crate::message::{RepairMessage, ReplicaBody};
-use crate::space::PageNo;
-use crate::status::{RepairStatus, ReplicaStatus};
+use super::{Replica, Stored};
+use crate::host::Host;
+use crate::machine::StateMachine;
 
 /// Why the disk's copy of a replica may be neither trusted nor replaced.
-pub(crate) enum Damage {
-    Mending(Box<Mending>),
+pub(crate) enum Damage<M> {
+    Mending(Box<Mending<M>>),
     /// Nothing of it is in memory, and there is no telling what it should hold.
     Unknown,
     /// The replica's state is as good as it will get, and is being saved. `is_whole`: it then stops being blank.
@@ -49,13 +51,13 @@ pub(crate) enum Damage {
     },
 }
 
-impl Replica {
+impl<M: StateMachine> Replica<M> {
     /// Whether this replica keeps out of everything but repairs, for now.
-    pub(super) fn is_withdrawn(&self, cx: &Context) -> bool {
+    pub(super) fn is_withdrawn(&self, cx: &Host<M::Shared>) -> bool {
         match &self.damage {
             Some(Damage::Mending(mending)) => !mending.has_done_what_it_can,
             // A full disk could keep the whole group waiting.
-            Some(Damage::Saving { .. }) => !cx.disk_low && !self.has_rejoined,
+            Some(Damage::Saving { .. }) => !cx.health.disk_low && !self.has_rejoined,
             Some(Damage::Zeroed { .. }) => true,
             Some(Damage::Unknown) | None => false,
         }
@@ -83,7 +85,7 @@ impl Replica {
         mending.draft.as_ref().filter(|_| !self.has_rejoined).map(|draft| &draft.members)
     }
 
-    pub(super) fn handle_repair(&mut self, from: NodeId, message: RepairMessage, cx: &mut Context) {
+    pub(super) fn handle_repair(&mut self, from: NodeId, message: RepairMessage, cx: &mut Host<M::Shared>) {
         match (message, &mut self.damage) {
             (RepairMessage::Ask { from: index }, _) => self.lend_entries(from, index, cx),
             (RepairMessage::Fetch { stream, part, only }, _) => self.lend_state(from, stream, part, only, cx),
@@ -102,7 +104,7 @@ impl Replica {
     }
 
     /// A replica's own disk is one more source.
-    pub(super) fn send_repair(&mut self, to: NodeId, message: RepairMessage, cx: &mut Context) {
+    pub(super) fn send_repair(&mut self, to: NodeId, message: RepairMessage, cx: &mut Host<M::Shared>) {
         if to == cx.me() {
             self.handle_repair(to, message, cx);
         } else {
@@ -110,7 +112,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn advance_repair(&mut self, tick: bool, cx: &mut Context) {
+    pub(super) fn advance_repair(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         if tick {
             self.end_idle_loans(cx);
         }
@@ -130,17 +132,20 @@ impl Replica {
                 messages.into_iter().for_each(|(to, message)| self.send_repair(to, message, cx));
             }
         }
-        // A node keeps the root's replica when the root leaves it, but is sent nothing more.
-        if self.group == GroupId::Root && cx.is_registered() && !cx.hosts(self.group).contains(&cx.me()) {
+        // A replica that is kept after its group has left is sent nothing more.
+        if self.policy().is_kept_after_leaving
+            && cx.identity.is_registered()
+            && !cx.hosts(self.group).contains(&cx.me())
+        {
             self.settle_for_remains(cx);
         }
         // It has all that its leader has committed, and the rest may need its acknowledgement.
-        let is_awaited = self.last().index > self.raft.raft.raft_log.committed;
+        let is_awaited = self.last().index > self.raft.committed();
         // The last attempt may have failed.
         let is_good = matches!(self.damage, Some(Damage::Saving { .. } | Damage::Zeroed { .. }))
             || self.own_entry(cx).is_some()
             || is_awaited;
-        if tick && is_good && !cx.disk_low {
+        if tick && is_good && !cx.health.disk_low {
             self.begin_checkpoint(true, cx);
         }
     }
@@ -171,7 +176,7 @@ impl Replica {
 
     /// The others have enough whole disks to go on, and `last` is their best log. A better draft is then saved, so that this
     /// replica can stand with it. It stays blank, since the files may hide more.
-    pub(super) fn outbid_with_draft(&mut self, last: Position, cx: &mut Context) {
+    pub(super) fn outbid_with_draft(&mut self, last: Position, cx: &mut Host<M::Shared>) {
         self.forget_draft_from_before_a_force();
         if let Some(Damage::Mending(mending)) = &self.damage
             && mending.has_all_it_knows_committed()
@@ -182,7 +187,7 @@ impl Replica {
     }
 
     /// Stops waiting for a repair, as the order of that generation says. Lost pages read as zero.
-    pub(super) fn settle_for_force(&mut self, generation: u64, cx: &mut Context) {
+    pub(super) fn settle_for_force(&mut self, generation: u64, cx: &mut Host<M::Shared>) {
         self.forget_draft_from_before_a_force();
         let last = self.last();
         match &mut self.damage {
@@ -203,17 +208,10 @@ impl Replica {
         Some(generation)
     }
 
-    fn mend_again_if_order_is_gone(&mut self, cx: &mut Context) {
-        let (Some(generation), GroupId::Home(home)) = (self.force_due_with_base(), self.group) else {
-            return;
-        };
-        let is_pending = cx
-            .view
-            .forcing
-            .pending
-            .get(&home)
-            .is_some_and(|(survivor, ordered)| *ordered >= generation && survivor.process == cx.process);
-        if is_pending && !cx.view.is_withdrawn(self.group, generation) {
+    fn mend_again_if_order_is_gone(&mut self, cx: &mut Host<M::Shared>) {
+        let Some(generation) = self.force_due_with_base() else { return };
+        // The view has no record of an order to force on the group that makes it.
+        if self.policy().makes_views || cx.view.still_orders(self.group, generation, cx.identity.process) {
             return;
         }
         let Some(Damage::Zeroed { remains, lost, .. }) = self.damage.take() else {
@@ -221,13 +219,13 @@ impl Replica {
         };
         self.stop(cx);
         let (at, members) = self.stream_end();
-        let machine = std::mem::replace(&mut self.machine, Machine::empty(self.group, cx));
+        let machine = std::mem::replace(&mut self.machine, M::empty(self.group, cx));
         let mending = Mending::new(self.group, *remains, Some(Draft { machine, at, members, lost }));
         self.start_over(Stored::damaged(self.group, self.term(), Damage::Mending(Box::new(mending)), cx), cx);
     }
 
     /// Stops waiting for a repair, and saves the best that there is.
-    fn settle_for_remains(&mut self, cx: &mut Context) {
+    fn settle_for_remains(&mut self, cx: &mut Host<M::Shared>) {
         self.forget_draft_from_before_a_force();
         match &self.damage {
             Some(Damage::Mending(mending)) if mending.last() > Some(self.last()) => self.adopt_draft(cx),
@@ -238,7 +236,7 @@ impl Replica {
         }
     }
 
-    fn adopt_draft(&mut self, cx: &mut Context) {
+    fn adopt_draft(&mut self, cx: &mut Host<M::Shared>) {
         self.end_all_loans();
         let Some(Damage::Mending(mending)) = self.damage.take() else {
             unreachable!("only mending has a draft")
@@ -248,14 +246,14 @@ impl Replica {
     }
 
     /// The state differs from a majority's. The disk keeps it until a good copy is durable, but never loads it again.
-    pub(super) fn give_up_state(&mut self, cx: &mut Context) {
+    pub(super) fn give_up_state(&mut self, cx: &mut Host<M::Shared>) {
         tracing::error!(group = %self.group, "this replica differs from a majority, and is copied afresh");
-        cx.replicas_outvoted += 1;
-        cx.records.push(Record::Forfeit { group: self.group, is_wrong: true });
+        cx.health.replicas_outvoted += 1;
+        cx.disk.log(Record::Forfeit { group: self.group, is_wrong: true });
         self.start_over(Stored::damaged(self.group, self.term(), Damage::Unknown, cx), cx);
     }
 
-    fn start_over(&mut self, stored: Stored, cx: &mut Context) {
+    fn start_over(&mut self, stored: Stored<M>, cx: &mut Host<M::Shared>) {
         self.stop(cx);
         let loose = std::mem::take(&mut self.loose);
         *self = Replica::start(Stored { loose, ..stored }, cx);
@@ -263,9 +261,9 @@ impl Replica {
 
     /// Stands in for the records of a damaged replica. Once it takes entries again, it makes promises that its old
     /// files know nothing of. So those must never count as whole, even if they can be read in full some day.
-    pub(super) fn log_while_damaged(&mut self, cx: &mut Context) {
+    pub(super) fn log_while_damaged(&mut self, cx: &mut Host<M::Shared>) {
         if self.has_rejoined && self.last().index > 0 {
-            cx.records.push(Record::Forfeit { group: self.group, is_wrong: false });
+            cx.disk.log(Record::Forfeit { group: self.group, is_wrong: false });
             if let Some(Damage::Saving { is_whole }) = &mut self.damage {
                 *is_whole = false;
             }
@@ -273,9 +271,9 @@ impl Replica {
     }
 
     /// A new base is being logged.
-    pub(super) fn end_damage(&mut self, cx: &Context) {
+    pub(super) fn end_damage(&mut self, cx: &Host<M::Shared>) {
         if self.damage.is_some() {
-            self.healed_batch = cx.batch;
+            self.healed_batch = cx.disk.batch();
         }
         self.needs_base = false;
         if let Some(Damage::Saving { is_whole: true }) = self.damage.take() {

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::context::Context;
+use holdfast_wire::ids::Epoch;
+use holdfast_wire::message::Acks;
+use holdfast_wire::serials::Serials;
+use holdfast_wire::time::Now;
+
 use crate::home::state::Command;
-use crate::ids::Epoch;
-use crate::message::Acks;
-use crate::serials::Serials;
-use crate::time::Now;
+use crate::host::Host;
 
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
@@ -31,11 +32,11 @@ impl UnloggedAcks {
         known.expired.insert_all(&acks.expired);
     }
 
-    pub fn take_due(&mut self, cx: &Context) -> Vec<Command> {
-        if cx.now < self.due_at {
+    pub fn take_due(&mut self, cx: &Host) -> Vec<Command> {
+        if cx.clock.now < self.due_at {
             return Vec::new();
         }
-        self.due_at = cx.now + LOG_EVERY;
+        self.due_at = cx.clock.now + LOG_EVERY;
         let mut commands = Vec::new();
         // The ledger of an invented epoch would never age.
         let begun =
@@ -53,8 +54,9 @@ impl UnloggedAcks {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::message::{decode, encode};
+
     use super::*;
-    use crate::message::{decode, encode};
 
     fn acks(ended: Serials, expired: Serials) -> Acks {
         Acks { epoch: 1, ended, expired }

@@ -3,21 +3,21 @@
 //! Saying too much is harmless, so a leader says "all" wherever it knows too little: a new one has only each page's
 //! last write time, and of a slot that has moved in it knows nothing from before the move.
 
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::message::{HomeReply, Period, Read, Refusal, RequestId, When};
+use holdfast_wire::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo};
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
 use super::Leader;
 use super::reads::Blocked;
-use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::State;
-use crate::ids::SlotId;
-use crate::message::{HomeReply, Period, Read, Refusal, RequestId, When};
-use crate::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo};
-use crate::time::Time;
+use crate::host::Host;
 
 impl Leader {
     /// From when this home has had the page, if it answers for it at the stamp.
-    fn held_from(&self, page: PageNo, stamp: Time, state: &State, cx: &Context) -> Result<Time, Blocked> {
+    fn held_from(&self, page: PageNo, stamp: Time, state: &State, cx: &Host) -> Result<Time, Blocked> {
         let span = self.answers_for(page, false, state, cx)?;
         (span.from..=span.until)
             .contains(&stamp)
@@ -31,7 +31,7 @@ impl Leader {
         request: RequestId,
         Period { since, stamp }: Period,
         state: &State,
-        cx: &Context,
+        cx: &Host,
     ) -> Result<HomeReply, Blocked> {
         let at = self.reach(stamp, state, cx)?.at_most(stamp);
         let (pages, tenures) = (&state.pages, &state.books.tenures);
@@ -62,7 +62,7 @@ impl Leader {
         pages: &[PageNo],
         max_bytes: u32,
         state: &State,
-        cx: &Context,
+        cx: &Host,
     ) -> Result<HomeReply, Blocked> {
         if !pages.iter().all(|&page| Extent::whole(page).is_valid()) {
             return Err(Blocked::Refused(Refusal::Malformed));

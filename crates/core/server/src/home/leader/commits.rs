@@ -2,18 +2,20 @@
 
 use std::time::Duration;
 
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::{Peer, TryKey};
+use holdfast_wire::message::{Decision, HomeReply, PATIENCE_STEP, Prepare, Refusal, Vote};
+use holdfast_wire::ops::Ops;
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::{Lines, PAGE_BYTES};
+use holdfast_wire::time::{Now, Time};
+
 use super::Leader;
 use super::settle::Settling;
-use crate::context::Context;
 use crate::home::locks::{Access, Mode, accesses};
 use crate::home::state::{Command, Report, State, Yes};
 use crate::home::tenure::Tenure;
-use crate::ids::{Peer, TryKey};
-use crate::message::{Decision, HomeReply, Outcome, PATIENCE_STEP, Prepare, Refusal, Vote};
-use crate::ops::Ops;
-use crate::planted::{Bug, planted};
-use crate::space::{Lines, PAGE_BYTES};
-use crate::time::{Now, Time};
+use crate::host::Host;
 
 /// The witness settles first, so that usually only one participant does.
 const WITNESS_HEAD_START: Duration = Duration::from_millis(100);
@@ -51,14 +53,14 @@ impl Open {
 
 impl Leader {
     /// Takes over the tries that earlier leaders prepared, locks first.
-    pub(super) fn inherit(&mut self, state: &State, cx: &Context) {
+    pub(super) fn inherit(&mut self, state: &State, cx: &Host) {
         for (&key, prepared) in &state.prepared {
             self.witnessed.extend(prepared.yes.witness.map(|witness| ((key.epoch, witness.serial), key)));
             if let Some(decision) = prepared.enacted {
                 self.batch.push(Command::Decide(key, decision));
                 continue;
             }
-            let mut open = Open { settle_at: cx.now, ..Open::new(&prepared.yes, None, cx.now) };
+            let mut open = Open { settle_at: cx.clock.now, ..Open::new(&prepared.yes, None, cx.clock.now) };
             if planted(Bug::ReadLocksLostOnFailover) {
                 open.ops = crate::planted::without_reads(&open.ops);
             }
@@ -67,7 +69,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn handle_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Context) {
+    pub(super) fn handle_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Host) {
         let (key, age) = (prepare.key, prepare.age);
         // This comes before any refusal: a no must never answer a repeat of a prepare that got a yes.
         if !self.take_order(&prepare, cx) {
@@ -97,7 +99,7 @@ impl Leader {
     }
 
     /// Whether this leader, and no other, is seeing the prepare for the first and last time.
-    fn take_order(&mut self, prepare: &Prepare, cx: &Context) -> bool {
+    fn take_order(&mut self, prepare: &Prepare, cx: &Host) -> bool {
         let TryKey { epoch, order, .. } = prepare.key;
         let named = self.is_named_in(prepare) || planted(Bug::PrepareAcceptedInAnyTerm);
         if !named || (epoch < self.orders_pruned_below && cx.view.is_fenced(epoch)) {
@@ -110,14 +112,17 @@ impl Leader {
     }
 
     /// Returns the time to propose.
-    fn validate(&mut self, prepare: &Prepare, state: &State, cx: &Context) -> Result<Time, Refusal> {
+    fn validate(&mut self, prepare: &Prepare, state: &State, cx: &Host) -> Result<Time, Refusal> {
         let epoch = prepare.key.epoch;
         if cx.view.is_fenced(epoch) && !planted(Bug::IgnoredFence) {
             return Err(Refusal::Fenced(epoch));
         }
         // A participant that does not exist could never be asked, and the locks would stay.
         let names_stranger = prepare.participants.iter().any(|to| to.home as usize >= cx.view.homes.len());
-        if !prepare.ops.is_valid() || names_stranger || cx.is_wild(prepare.after, self.clock) {
+        if !prepare.ops.is_valid()
+            || names_stranger
+            || cx.shared.lease.is_wild(prepare.after, self.clock, &cx.clock)
+        {
             return Err(Refusal::Malformed);
         }
         let is_closed = prepare.witness.is_some_and(|witness| {
@@ -151,7 +156,7 @@ impl Leader {
         self.clock = self.clock.max(prepare.after);
         let proposal = self.clock.next().ok_or(Refusal::Stale)?;
         // The epoch may have been fenced by then, and this node would not know.
-        if proposal >= cx.lease().extend(prepare.lease) && !planted(Bug::LeaseIgnored) {
+        if proposal >= cx.shared.lease.get().extend(prepare.lease) && !planted(Bug::LeaseIgnored) {
             return Err(Refusal::Stale);
         }
         Ok(proposal)
@@ -164,7 +169,7 @@ impl Leader {
         validate: bool,
         prepare: &Prepare,
         state: &State,
-        cx: &Context,
+        cx: &Host,
     ) -> Result<(), Refusal> {
         let slot = state.books.tenures.slot_of(lines.page);
         let Tenure::Held { since, .. } = state.books.tenures.of_slot(slot) else {
@@ -179,7 +184,7 @@ impl Leader {
         } else if self.locks.blocks(lines, mode)
             || (validate
                 && state.pages.get(lines.page).changed_at(lines.mask, prepare.read_at) > prepare.read_at)
-            || self.claims.refuses(lines, mode, prepare.age, cx.now)
+            || self.claims.refuses(lines, mode, prepare.age, cx.clock.now)
         {
             Err(Refusal::Conflict(lines.offset()))
         } else {
@@ -187,7 +192,7 @@ impl Leader {
         }
     }
 
-    fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Context) {
+    fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Host) {
         let Prepare { key, participants, witness, direct, patience, ops, .. } = prepare;
         for access in accesses(&ops) {
             match &access {
@@ -214,13 +219,14 @@ impl Leader {
         };
         self.witnessed.extend(witness.map(|witness| ((key.epoch, witness.serial), key)));
         let yes = Yes { key, proposal, participants, witness, report, ops };
-        let settle_at = cx.now + cx.config.layout.timing.settle() + PATIENCE_STEP * u32::from(patience);
+        let settle_at =
+            cx.clock.now + cx.shared.config.layout.timing.settle() + PATIENCE_STEP * u32::from(patience);
         self.open.insert(key, Open::new(&yes, Some(from), settle_at));
         self.batch.push(Command::Prepare(yes));
     }
 
     /// The yes is durable at a majority.
-    pub(super) fn vote_yes(&mut self, yes: &Yes, cx: &mut Context) {
+    pub(super) fn vote_yes(&mut self, yes: &Yes, cx: &mut Host) {
         if let Some(&Open { coordinator: Some(coordinator), decided: false, .. }) = self.open.get(&yes.key) {
             self.reply(coordinator, HomeReply::Vote(yes.key, Vote::Yes(yes.proposal)), cx);
         }
@@ -269,7 +275,7 @@ impl Leader {
         key: TryKey,
         decision: Decision,
         state: &mut State,
-        cx: &mut Context,
+        cx: &mut Host,
     ) {
         if self.open.contains_key(&key) {
             self.enact(key, decision, state);

@@ -5,21 +5,24 @@
 //! gather until that one commits, or until the next beat. All of a node's leaders keep the same beat, and so share packets.
 
 use bytes::Bytes;
+use holdfast_wire::time::Now;
 
 use super::Leader;
-use crate::context::Context;
-use crate::time::Now;
+use crate::host::Host;
 
 /// About one flush.
 const BEAT_US: u64 = 1000;
 
 impl Leader {
     /// The entries to append in this round.
-    pub(super) fn take_entries(&mut self, cx: &Context) -> Vec<Bytes> {
-        if self.batch.may_gather() && self.open.len() >= cx.config.busy_tries && cx.now < self.next_beat {
+    pub(super) fn take_entries(&mut self, cx: &Host) -> Vec<Bytes> {
+        if self.batch.may_gather()
+            && self.open.len() >= cx.shared.config.busy_tries
+            && cx.clock.now < self.next_beat
+        {
             return Vec::new();
         }
-        self.next_beat = Now::from_micros((cx.now.as_micros() as u64 + 1).next_multiple_of(BEAT_US));
+        self.next_beat = Now::from_micros((cx.clock.now.as_micros() as u64 + 1).next_multiple_of(BEAT_US));
         self.batch.take(&self.seat)
     }
 

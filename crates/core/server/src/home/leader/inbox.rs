@@ -3,16 +3,16 @@
 //! They are then handled in the order in which they came, so to the protocol this is only a slow network.
 
 use bytes::Bytes;
+use holdfast_wire::ids::{Peer, TryKey};
+use holdfast_wire::message::HomeRequest;
+use holdfast_wire::ops::Op;
+use holdfast_wire::space::{Extent, PageNo};
+use holdfast_wire::time::Time;
 
 use super::Leader;
-use crate::context::Context;
 use crate::home::state::{Command, State};
 use crate::home::warming::warm;
-use crate::ids::{Peer, TryKey};
-use crate::message::HomeRequest;
-use crate::ops::Op;
-use crate::space::{Extent, PageNo};
-use crate::time::Time;
+use crate::host::Host;
 
 /// Enough to overlap their misses, and few enough for what they fetch to stay in the cache.
 const MAX_WAITING_REQUESTS: usize = 128;
@@ -29,14 +29,14 @@ pub(super) struct Inbox {
 
 impl Leader {
     #[inline]
-    pub fn receive(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
+    pub fn receive(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Host) {
         self.inbox.requests.push((from, request));
         if self.inbox.requests.len() == MAX_WAITING_REQUESTS {
             self.empty_inbox(state, cx);
         }
     }
 
-    pub fn empty_inbox(&mut self, state: &mut State, cx: &mut Context) {
+    pub fn empty_inbox(&mut self, state: &mut State, cx: &mut Host) {
         if self.inbox.requests.is_empty() {
             return;
         }
@@ -67,7 +67,7 @@ impl Leader {
         decided.clear();
     }
 
-    pub fn apply_entry(&mut self, data: &Bytes, state: &mut State, cx: &mut Context) {
+    pub fn apply_entry(&mut self, data: &Bytes, state: &mut State, cx: &mut Host) {
         let mut commands = std::mem::take(&mut self.inbox.commands);
         commands.extend(self.batch.of_entry(data));
         for command in &commands {

@@ -1,6 +1,6 @@
 //! Prepares that have been on their way for so long that their program may be dead.
 //!
-//! A [lease](crate::lease) orders such a try before its fence, but a home that cannot hear the root would still accept it
+//! A [lease](holdfast_wire::lease) orders such a try before its fence, but a home that cannot hear the root would still accept it
 //! minutes after the crash. So each prepare echoes a reading of this node's clock, and one whose echo is old waits here until its
 //! coordinator has echoed a young one. A large try on a narrow link pays a round trip for that, and a dead program's is dropped.
 //!
@@ -9,12 +9,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use holdfast_wire::ids::{Epoch, Peer, TryId, TryKey};
+use holdfast_wire::message::{HomeReply, Prepare};
+use holdfast_wire::time::{Now, Reading};
+
 use super::Leader;
-use crate::context::Context;
 use crate::home::state::State;
-use crate::ids::{Epoch, Peer, TryId, TryKey};
-use crate::message::{HomeReply, Prepare};
-use crate::time::{Now, Reading};
+use crate::host::Host;
 
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(200);
 /// The echo may be queued behind other large tries.
@@ -31,13 +32,13 @@ pub(super) struct Held {
     challenge_at: Now,
 }
 
-fn is_young(echo: Reading, cx: &Context) -> bool {
-    cx.reading.since(echo) <= cx.config.max_echo_age
+fn is_young(echo: Reading, cx: &Host) -> bool {
+    cx.clock.reading.since(echo) <= cx.shared.config.max_echo_age
 }
 
 impl Leader {
     #[inline]
-    pub(super) fn screen_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Context) {
+    pub(super) fn screen_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Host) {
         let epoch = prepare.key.epoch;
         if prepare.echo.is_some_and(|echo| is_young(echo, cx)) {
             self.admit_latecomers(from, Some(epoch), state, cx);
@@ -47,8 +48,8 @@ impl Leader {
         self.receive_prepare(from, prepare, state, cx);
     }
 
-    fn hold(&mut self, from: Peer, prepare: Prepare, cx: &mut Context) {
-        let none = Held { prepares: Vec::new(), since: cx.now, challenge_at: cx.now };
+    fn hold(&mut self, from: Peer, prepare: Prepare, cx: &mut Host) {
+        let none = Held { prepares: Vec::new(), since: cx.clock.now, challenge_at: cx.clock.now };
         let held = self.latecomers.entry(from).or_insert(none);
         if held.prepares.len() < MAX_PREPARES {
             held.prepares.push(prepare);
@@ -56,13 +57,13 @@ impl Leader {
         self.challenge_latecomers(cx);
     }
 
-    pub(super) fn challenge_latecomers(&mut self, cx: &mut Context) {
+    pub(super) fn challenge_latecomers(&mut self, cx: &mut Host) {
         let mut latecomers = std::mem::take(&mut self.latecomers);
-        latecomers.retain(|_, held| !held.prepares.is_empty() && cx.now < held.since + MAX_WAIT);
+        latecomers.retain(|_, held| !held.prepares.is_empty() && cx.clock.now < held.since + MAX_WAIT);
         for (&coordinator, held) in &mut latecomers {
-            if cx.now >= held.challenge_at {
-                held.challenge_at = cx.now + CHALLENGE_INTERVAL;
-                self.reply(coordinator, HomeReply::Challenge(cx.reading), cx);
+            if cx.clock.now >= held.challenge_at {
+                held.challenge_at = cx.clock.now + CHALLENGE_INTERVAL;
+                self.reply(coordinator, HomeReply::Challenge(cx.clock.reading), cx);
             }
         }
         self.latecomers = latecomers;
@@ -74,7 +75,7 @@ impl Leader {
         echo: Reading,
         live: Option<Epoch>,
         state: &State,
-        cx: &mut Context,
+        cx: &mut Host,
     ) {
         if is_young(echo, cx) {
             self.admit_latecomers(from, live, state, cx);
@@ -83,7 +84,7 @@ impl Leader {
 
     /// Those of any other epoch are dropped.
     #[inline]
-    fn admit_latecomers(&mut self, from: Peer, live: Option<Epoch>, state: &State, cx: &mut Context) {
+    fn admit_latecomers(&mut self, from: Peer, live: Option<Epoch>, state: &State, cx: &mut Host) {
         let Some(held) = self.latecomers.remove(&from) else { return };
         for prepare in held.prepares.into_iter().filter(|prepare| Some(prepare.key.epoch) == live) {
             self.receive_prepare(from, prepare, state, cx);

@@ -22,6 +22,14 @@ mod unapplied;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use holdfast_replication::Seat;
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
+use holdfast_wire::message::{
+    Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, SlotPart, Way,
+};
+use holdfast_wire::status::ReplicaStatus;
+use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
 use self::commits::Open;
@@ -35,17 +43,10 @@ use self::unapplied::Unapplied;
 use super::claims::{Claims, Waiter};
 use super::feed::Feed;
 use super::locks::Locks;
-
 use super::state::{Command, State};
 use super::tenure::Tenure;
 use super::versions::Versions;
-use crate::ceiling::Promised;
-use crate::context::Context;
-use crate::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
-use crate::message::{Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, SlotPart, Way};
-use crate::replica::Seat;
-use crate::status::ReplicaStatus;
-use crate::time::{Now, Time};
+use crate::host::Host;
 
 /// How many lines' conflicts are counted.
 const MAX_HOT_LINES: usize = 256;
@@ -107,7 +108,7 @@ pub struct Leader {
 
 impl Leader {
     /// `stamp` is above every earlier leader's ceiling, and above every time in the log.
-    pub fn new(home: HomeId, term: Term, stamp: Time, state: &State, cx: &Context) -> Leader {
+    pub fn new(home: HomeId, term: Term, stamp: Time, state: &State, cx: &Host) -> Leader {
         tracing::info!(home, term, prepared = state.prepared.len(), "serving");
         let mut leader = Leader {
             home,
@@ -118,11 +119,11 @@ impl Leader {
             inbox: Inbox::default(),
             batch: Unapplied::default(),
             next_beat: Now::ZERO,
-            versions: Versions::new(stamp, cx.version_budget_bytes),
+            versions: Versions::new(stamp, cx.shared.version_budget_bytes),
             oldest_reader: None,
             locks: Locks::default(),
             claims: Claims::default(),
-            feed: Feed::new(term, cx.config.feed_changes),
+            feed: Feed::new(term, cx.shared.config.feed_changes),
             waiting: Waiting::default(),
             fresh_reads: Vec::new(),
             open: FxHashMap::default(),
@@ -134,7 +135,7 @@ impl Leader {
             askers: BTreeMap::new(),
             acks: Default::default(),
             strangers: Strangers::default(),
-            aged_at: (cx.now, Time::ZERO),
+            aged_at: (cx.clock.now, Time::ZERO),
             departure: None,
             next_freeze_at: Now::ZERO,
             shipments: 0,
@@ -152,8 +153,8 @@ impl Leader {
     }
 
     #[inline]
-    fn reply(&self, to: Peer, reply: HomeReply, cx: &mut Context) {
-        cx.send(to, Message::FromHome(self.home, reply));
+    fn reply(&self, to: Peer, reply: HomeReply, cx: &mut Host) {
+        cx.outbox.send(to, Message::FromHome(self.home, reply));
     }
 
     /// The latest time that this leader may promise anything about.
@@ -161,7 +162,7 @@ impl Leader {
         state.books.ceiling.cap(self.clock)
     }
 
-    fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Context) {
+    fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Host) {
         match request {
             HomeRequest::Inquire { .. }
             | HomeRequest::Testimony { .. }
@@ -170,7 +171,7 @@ impl Leader {
                 if matches!(from, Peer::Compute(_)) => {}
             // No coordinator in its right mind sends this, so the try is left to be settled.
             HomeRequest::Decide(key, Decision::Commit(time))
-                if cx.is_wild(time, self.clock)
+                if cx.shared.lease.is_wild(time, self.clock, &cx.clock)
                     || self.open.get(&key).is_some_and(|open| time < open.proposal) => {}
             // A claim is taken at once, since its release may be right behind it.
             HomeRequest::Read(id, read) if !read.when.claims() => self.fresh_reads.push(((from, id), read)),
@@ -188,7 +189,7 @@ impl Leader {
                 self.decide(key, decision, state)
             }
             HomeRequest::Release(age) => self.claims.release(age, |_| false),
-            HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.now)),
+            HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.clock.now)),
             HomeRequest::Acknowledge(acks) => self.acks.add(*acks),
             HomeRequest::AskOutcome(_, id) if self.holds_latecomer(from, id) => {}
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
@@ -196,7 +197,7 @@ impl Leader {
                 if let Some(testimony) = self.testify(key, term, asker, proposal, state) {
                     let answer = HomeRequest::Testimony { key, from: self.home, testimony };
                     let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
-                    cx.send(from, wrap(asker, answer));
+                    cx.outbox.send(from, wrap(asker, answer));
                 }
             }
             HomeRequest::Load(part) => self.handle_load(part, cx),
@@ -207,7 +208,7 @@ impl Leader {
         }
     }
 
-    fn apply(&mut self, command: Command, state: &mut State, cx: &mut Context) {
+    fn apply(&mut self, command: Command, state: &mut State, cx: &mut Host) {
         match &command {
             Command::Prepare(yes) => self.vote_yes(yes, cx),
             &Command::Decide(key, decision) => self.apply_decision(key, decision, state, cx),
@@ -245,15 +246,14 @@ impl Leader {
         }
     }
 
-    pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Context) {
+    pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Host) {
         // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
         self.clock = self.clock.max(pulse.latest.time());
         self.purge_given(&pulse.readers, state, cx);
-        self.versions.set_readers(&pulse.readers, cx.version_budget_bytes, &state.pages);
-        self.oldest_reader = self
-            .versions
-            .oldest_reader()
-            .map(|stamp| self.oldest_reader.filter(|known| known.0 == stamp).unwrap_or((stamp, cx.now)));
+        self.versions.set_readers(&pulse.readers, cx.shared.version_budget_bytes, &state.pages);
+        self.oldest_reader = self.versions.oldest_reader().map(|stamp| {
+            self.oldest_reader.filter(|known| known.0 == stamp).unwrap_or((stamp, cx.clock.now))
+        });
         if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.batch
                 .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
@@ -265,7 +265,7 @@ impl Leader {
         self.oldest_reader.map(|(_, since)| since)
     }
 
-    pub fn report(&mut self, led: &mut Led, state: &State, cx: &Context) {
+    pub fn report(&mut self, led: &mut Led, state: &State, cx: &Host) {
         led.settled_below = self.settled_below(state);
         led.load = self.load.drain().collect();
         led.strays = moves::strays(state, cx);
@@ -286,11 +286,11 @@ impl Leader {
             .fold(self.promised(state), Promised::at_most)
     }
 
-    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Context) -> Vec<Bytes> {
+    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Host) -> Vec<Bytes> {
         self.seat.clone_from(seat);
         self.empty_inbox(state, cx);
         if tick {
-            self.claims.lapse(cx.now, |waiter| self.waiting.holds(waiter));
+            self.claims.lapse(cx.clock.now, |waiter| self.waiting.holds(waiter));
             self.expire_waiting(state, cx);
             self.challenge_latecomers(cx);
             self.settle_overdue(state, cx);
@@ -303,7 +303,7 @@ impl Leader {
         self.advance_moves(tick, state, cx);
         self.serve_waiting(state, cx);
         self.serve_fresh_reads(state, cx);
-        let step = cx.config.ceiling_step;
+        let step = cx.shared.config.ceiling_step;
         if self.clock.stamp_count() + step / 2 >= self.logged_ceiling.stamp_count() {
             self.logged_ceiling = Time::of_stamp(self.clock.stamp_count() + step);
             self.batch.push(Command::Ceiling(self.logged_ceiling));
@@ -311,14 +311,14 @@ impl Leader {
         self.take_entries(cx)
     }
 
-    fn age(&mut self, cx: &Context) {
-        if cx.now >= self.aged_at.0 + cx.config.age_step {
+    fn age(&mut self, cx: &Host) {
+        if cx.clock.now >= self.aged_at.0 + cx.shared.config.age_step {
             // An epoch's day does not run while one of its tries is undecided.
             let undecided = self.witnessed.keys().map(|&(epoch, _)| epoch);
             let live: BTreeSet<Epoch> = cx.view.computes.keys().copied().chain(undecided).collect();
             let (live, next_epoch) = (Vec::from_iter(live), cx.view.next_epoch);
             self.batch.push(Command::Age { live, next_epoch, sweep_below: self.aged_at.1 });
-            self.aged_at = (cx.now, self.clock);
+            self.aged_at = (cx.clock.now, self.clock);
             self.orders.retain(|&epoch, _| !cx.view.is_fenced(epoch));
             self.orders_pruned_below = next_epoch;
         }

@@ -15,19 +15,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
+use holdfast_replication::{Pace, StreamId};
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{GroupId, HomeId, Peer, SlotId};
+use holdfast_wire::message::{HomeRequest, Message, Readers, RootReply, Shipment, SlotPart};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::time::{Now, Time};
+use holdfast_wire::view::{Move, Stray, StrayClaim};
 
 use super::Leader;
-use crate::context::Context;
 use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
-use crate::identity::generation;
-use crate::ids::{GroupId, HomeId, Peer, SlotId};
-use crate::message::{HomeRequest, Message, Readers, RootReply, Shipment, SlotPart, Stray, StrayClaim};
-use crate::planted::{Bug, planted};
-use crate::replica::{Pace, StreamId};
-use crate::space::PageNo;
-use crate::time::{Now, Time};
-use crate::view::Move;
+use crate::host::Host;
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
 const RESEND_AFTER: Duration = Duration::from_millis(200);
@@ -78,13 +78,7 @@ impl Leader {
 
     /// A zero names a range, not pages, so a coordinator with another map may count on this home for a slot that it does
     /// not hold. That can only be one that has left or is arriving, so other ranges need not wait for the maps to agree.
-    pub(super) fn may_zero(
-        &self,
-        pages: &Range<PageNo>,
-        map_version: u64,
-        state: &State,
-        cx: &Context,
-    ) -> bool {
+    pub(super) fn may_zero(&self, pages: &Range<PageNo>, map_version: u64, state: &State, cx: &Host) -> bool {
         let tenures = &state.books.tenures;
         let is_in_doubt =
             |(slot, tenure)| !matches!(tenure, Tenure::Held { .. }) && tenures.has_page_in(slot, pages);
@@ -97,7 +91,7 @@ impl Leader {
             && tenures.changed().all(is_settled)
     }
 
-    pub(super) fn advance_moves(&mut self, tick: bool, state: &mut State, cx: &mut Context) {
+    pub(super) fn advance_moves(&mut self, tick: bool, state: &mut State, cx: &mut Host) {
         if tick || self.map_version != cx.view.map_version {
             if std::mem::replace(&mut self.map_version, cx.view.map_version) != cx.view.map_version {
                 self.waiting.stir_all();
@@ -128,7 +122,7 @@ impl Leader {
     }
 
     /// A deposed leader may have a fresh view, and yet a state in which it holds a slot that its home gave away long ago.
-    fn is_source(&self, slot: SlotId, to: &Move, state: &State, cx: &Context) -> bool {
+    fn is_source(&self, slot: SlotId, to: &Move, state: &State, cx: &Host) -> bool {
         let Tenure::Held { by_move: came, .. } = state.books.tenures.of_slot(slot) else { return false };
         if planted(Bug::AnyHomeShips) {
             return to.home != self.home && came < to.number;
@@ -137,7 +131,7 @@ impl Leader {
         to.from == self.home && (last_move..to.number).contains(&came)
     }
 
-    fn begin_departure(&mut self, state: &mut State, cx: &mut Context) {
+    fn begin_departure(&mut self, state: &mut State, cx: &mut Host) {
         let Some((&slot, &to)) = cx.view.moves.iter().find(|&(&slot, to)| {
             self.departure.is_none()
                 && self.is_source(slot, to, state, cx)
@@ -158,26 +152,26 @@ impl Leader {
                 term: self.term,
                 attempt: self.shipments,
             },
-            pace: Pace { next_at: cx.now },
+            pace: Pace { next_at: cx.clock.now },
             // An empty first part makes the new home clear the slot, even if there is nothing to send.
             parts: VecDeque::from([Bytes::new()]),
             acknowledged: 0,
             sent: 0,
             receiver: None,
-            resend_at: cx.now + RESEND_AFTER,
-            progressed_at: cx.now,
+            resend_at: cx.clock.now + RESEND_AFTER,
+            progressed_at: cx.clock.now,
             phase: Phase::Streaming { freeze_after: self.next_freeze_at },
         });
     }
 
     /// Returns false if the stream has overrun, is stuck or is no longer wanted.
-    fn ship(&mut self, it: &mut Departure, state: &mut State, cx: &mut Context) -> bool {
+    fn ship(&mut self, it: &mut Departure, state: &mut State, cx: &mut Host) -> bool {
         if it.parts.is_empty() {
-            it.progressed_at = cx.now;
+            it.progressed_at = cx.clock.now;
         }
         // A forced root may have found the slot elsewhere.
         let is_called_off = cx.view.moves.get(&it.slot).is_none_or(|to| to.number != it.shipment.by_move);
-        if is_called_off || cx.now > it.progressed_at + START_OVER_AFTER {
+        if is_called_off || cx.clock.now > it.progressed_at + START_OVER_AFTER {
             state.pages.close_stream(SLOT_STREAM);
             self.waiting.stir_all();
             return false;
@@ -186,34 +180,34 @@ impl Leader {
         let is_frozen = matches!(it.phase, Phase::Frozen { .. });
         while !caught_up
             && it.parts.len() < MAX_PARTS_IN_FLIGHT
-            && (is_frozen || it.pace.take(cx.config.move_bytes_per_s, cx))
+            && (is_frozen || it.pace.take(cx.shared.config.move_bytes_per_s, cx))
         {
-            let Some((chunks, ended)) = state.pages.stream(SLOT_STREAM, cx.config.chunk_bytes) else {
+            let Some((chunks, ended)) = state.pages.stream(SLOT_STREAM, cx.shared.config.chunk_bytes) else {
                 return false;
             };
             it.parts.extend(chunks);
             caught_up = ended;
         }
         if caught_up {
-            it.pace.next_at = it.pace.next_at.max(cx.now + PATCH_INTERVAL);
+            it.pace.next_at = it.pace.next_at.max(cx.clock.now + PATCH_INTERVAL);
         }
         match it.phase {
             Phase::Streaming { freeze_after }
-                if caught_up && cx.now >= freeze_after && it.receiver.is_some() =>
+                if caught_up && cx.clock.now >= freeze_after && it.receiver.is_some() =>
             {
-                it.phase = Phase::Frozen { until: cx.now + FREEZE_LIMIT };
+                it.phase = Phase::Frozen { until: cx.clock.now + FREEZE_LIMIT };
             }
             Phase::Frozen { .. } if caught_up && it.parts.is_empty() && !self.is_locked(it.slot, state) => {
                 self.give(it, state, cx);
             }
-            Phase::Frozen { until } if cx.now > until => {
-                it.phase = Phase::Streaming { freeze_after: cx.now + FREEZE_LIMIT };
+            Phase::Frozen { until } if cx.clock.now > until => {
+                it.phase = Phase::Streaming { freeze_after: cx.clock.now + FREEZE_LIMIT };
                 self.waiting.stir_all();
             }
             _ => {}
         }
-        if cx.now >= it.resend_at {
-            it.resend_at = cx.now + RESEND_AFTER;
+        if cx.clock.now >= it.resend_at {
+            it.resend_at = cx.clock.now + RESEND_AFTER;
             if !it.parts.is_empty() {
                 (it.sent, it.receiver) = (0, None);
             }
@@ -233,7 +227,7 @@ impl Leader {
                 bytes: bytes.clone(),
             });
             match it.receiver {
-                Some(receiver) => cx.send(receiver, Message::ToHome(it.to, load)),
+                Some(receiver) => cx.outbox.send(receiver, Message::ToHome(it.to, load)),
                 None => cx.send_to_hosts(GroupId::Home(it.to), &Message::ToHome(it.to, load)),
             }
             it.sent += 1;
@@ -245,9 +239,9 @@ impl Leader {
         self.locks.has_zeroes() || self.locks.pages().any(|page| state.books.tenures.slot_of(page) == slot)
     }
 
-    fn give(&mut self, it: &mut Departure, state: &mut State, cx: &Context) {
+    fn give(&mut self, it: &mut Departure, state: &mut State, cx: &Host) {
         // Far enough ahead that no stamp reaches it before the map changes, yet below every home's ceiling.
-        let since = Time::of_stamp(self.clock.stamp_count() + cx.config.ceiling_step / 16 + 1);
+        let since = Time::of_stamp(self.clock.stamp_count() + cx.shared.config.ceiling_step / 16 + 1);
         self.feed.note_departure(|page| state.books.tenures.slot_of(page) == it.slot, since);
         let Tenure::Held { since: from, .. } = state.books.tenures.of_slot(it.slot) else {
             unreachable!("only this leader gives the slot away")
@@ -257,7 +251,7 @@ impl Leader {
         self.giving = Some((it.slot, tenure));
         state.pages.close_stream(SLOT_STREAM);
         it.phase = Phase::Giving;
-        self.next_freeze_at = cx.now + BETWEEN_MOVES;
+        self.next_freeze_at = cx.clock.now + BETWEEN_MOVES;
     }
 
     /// The slot's tenure as of the end of the log, where that is less than what is applied.
@@ -267,19 +261,19 @@ impl Leader {
             .map_or_else(|| state.books.tenures.of_slot(slot), |it| it.1)
     }
 
-    pub(super) fn handle_loaded(&mut self, from: Peer, shipment: Shipment, parts: u64, cx: &Context) {
+    pub(super) fn handle_loaded(&mut self, from: Peer, shipment: Shipment, parts: u64, cx: &Host) {
         let Some(it) = self.departure.as_mut().filter(|it| it.shipment == shipment) else { return };
         it.receiver = Some(from);
         while it.acknowledged < parts && it.parts.pop_front().is_some() {
             it.acknowledged += 1;
-            it.progressed_at = cx.now;
+            it.progressed_at = cx.clock.now;
             it.sent = it.sent.saturating_sub(1);
-            it.resend_at = cx.now + RESEND_AFTER;
+            it.resend_at = cx.clock.now + RESEND_AFTER;
         }
     }
 
     /// Logs the part only if the root has ordered that very move. Its place within the move is checked when it is applied.
-    pub(super) fn handle_load(&mut self, part: SlotPart, cx: &mut Context) {
+    pub(super) fn handle_load(&mut self, part: SlotPart, cx: &mut Host) {
         let claimed = Move { number: part.shipment.by_move, from: part.shipment.from, home: self.home };
         let is_trusted = planted(Bug::AnyHomeShips) || planted(Bug::ShipperTrusted);
         if cx.view.moves.get(&part.slot) != Some(&claimed) && !is_trusted {
@@ -291,7 +285,7 @@ impl Leader {
     }
 
     /// Tells the old home how much has arrived.
-    pub(super) fn acknowledge_load(&self, slot: SlotId, state: &State, cx: &mut Context) {
+    pub(super) fn acknowledge_load(&self, slot: SlotId, state: &State, cx: &mut Host) {
         if let Tenure::Arriving { shipment, parts } = state.books.tenures.of_slot(slot) {
             let from = shipment.from;
             cx.send_to_hosts(
@@ -301,7 +295,7 @@ impl Leader {
         }
     }
 
-    fn take_arrivals(&mut self, state: &State, cx: &Context) {
+    fn take_arrivals(&mut self, state: &State, cx: &Host) {
         for (slot, tenure) in state.books.tenures.changed() {
             // A zero that was prepared before the slot came must not be enacted on it.
             if let (Tenure::Arriving { shipment, .. }, Some(moved)) = (tenure, cx.view.moved.get(&slot))
@@ -320,7 +314,7 @@ impl Leader {
     /// A home that the operator forced on may have lost the record of a move that the root has completed. Whatever it
     /// still has of the slot is then the best there is. The same goes for a slot that a forced root has found here, and
     /// for one whose move was called off.
-    fn catch_up_with_map(&mut self, state: &State, cx: &Context) {
+    fn catch_up_with_map(&mut self, state: &State, cx: &Host) {
         for (&slot, moved) in &cx.view.moved {
             let known = match state.books.tenures.of_slot(slot) {
                 Tenure::Never => 0,
@@ -344,7 +338,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn answer_contest(&self, state: &State, cx: &Context) -> Option<(u64, Time)> {
+    pub(super) fn answer_contest(&self, state: &State, cx: &Host) -> Option<(u64, Time)> {
         let (slot, version) = cx.view.contest_at(self.home)?;
         let tenures = &state.books.tenures;
         if !self.awaits_map || self.is_locked(slot, state) {
@@ -366,7 +360,7 @@ impl Leader {
     }
 
     /// Drops the pages of given slots that no reader can need any more.
-    pub(super) fn purge_given(&mut self, readers: &Readers, state: &State, cx: &Context) {
+    pub(super) fn purge_given(&mut self, readers: &Readers, state: &State, cx: &Host) {
         let oldest = readers.older.first().map_or(readers.horizon, |&oldest| oldest);
         for (slot, tenure) in state.books.tenures.changed() {
             if let Tenure::Given { by_move, since, kept: true, .. } = tenure
@@ -386,11 +380,11 @@ impl Leader {
     }
 }
 
-fn anything_was_forced(cx: &Context) -> bool {
+fn anything_was_forced(cx: &Host) -> bool {
     cx.view.history.generation() > 0 || cx.view.forcing.losses > 0
 }
 
-pub(super) fn strays(state: &State, cx: &Context) -> Vec<Stray> {
+pub(super) fn strays(state: &State, cx: &Host) -> Vec<Stray> {
     let strays = state.books.tenures.changed().filter_map(|(slot, tenure)| match tenure {
         Tenure::Held { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Held }),
         // One that only caught up with the map held the slot at no time, and has kept nothing of worth.

@@ -6,20 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::ids::{Age, Peer};
+use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Read, Refusal, RequestId, When};
+use holdfast_wire::space::{Lines, PageNo};
+use holdfast_wire::time::{Now, Span, Time};
 use smallvec::{SmallVec, smallvec};
 
 use super::Leader;
-use crate::ceiling::Promised;
-use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::locks::{Access, Mode};
 use crate::home::state::State;
 use crate::home::tenure::Tenure;
-use crate::ids::{Age, Peer};
-use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Read, Refusal, RequestId, When};
-use crate::planted::{Bug, planted};
-use crate::space::{Lines, PageNo};
-use crate::time::{Now, Span, Time};
+use crate::host::Host;
 
 /// After this a read stops waiting for older sections, and any other request is dropped, to be sent again.
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -80,15 +80,9 @@ pub(super) enum Blocked {
 }
 
 impl Leader {
-    pub(super) fn handle_read(
-        &mut self,
-        waiter: Waiter,
-        request: HomeRequest,
-        state: &State,
-        cx: &mut Context,
-    ) {
+    pub(super) fn handle_read(&mut self, waiter: Waiter, request: HomeRequest, state: &State, cx: &mut Host) {
         let earlier = self.waiting.take(waiter).map(|parked| (parked.since, parked.dismissed));
-        let (since, dismissed) = earlier.unwrap_or((cx.now, false));
+        let (since, dismissed) = earlier.unwrap_or((cx.clock.now, false));
         self.attempt(waiter, Parked { request, since, pages: PageList::new(), dismissed }, state, cx);
         if earlier.is_some() && self.is_queued(waiter) {
             self.reply(waiter.0, HomeReply::Queued(waiter.1), cx);
@@ -108,7 +102,7 @@ impl Leader {
             && !all_lines().any(|lines| self.locks.blocks(lines, Mode::Write))
     }
 
-    pub(super) fn serve_fresh_reads(&mut self, state: &State, cx: &mut Context) {
+    pub(super) fn serve_fresh_reads(&mut self, state: &State, cx: &mut Host) {
         let mut reads = std::mem::take(&mut self.fresh_reads);
         let extents = reads.iter().flat_map(|(_, read)| &read.extents).copied();
         state.pages.warm(extents.filter(|extent| extent.is_valid()), self.versions.horizon());
@@ -118,11 +112,11 @@ impl Leader {
         self.fresh_reads = reads;
     }
 
-    fn attempt(&mut self, waiter: Waiter, mut parked: Parked, state: &State, cx: &mut Context) {
+    fn attempt(&mut self, waiter: Waiter, mut parked: Parked, state: &State, cx: &mut Host) {
         let (peer, id) = waiter;
         if let HomeRequest::Read(_, Read { when: When::Latest { claim: claim @ Claim::IfStarved, .. }, .. }) =
             &mut parked.request
-            && cx.now > parked.since + MAX_WAIT_OUT_OF_LINE
+            && cx.clock.now > parked.since + MAX_WAIT_OUT_OF_LINE
         {
             *claim = Claim::IfContended;
         }
@@ -136,7 +130,7 @@ impl Leader {
                     .reach(*at, state, cx)
                     .and_then(|_| self.check_unchanged(*read_at, lines, state, cx))
                 {
-                    Ok(()) if cx.now >= parked.since + MAX_WATCH => Ok(HomeReply::Confirmed {
+                    Ok(()) if cx.clock.now >= parked.since + MAX_WATCH => Ok(HomeReply::Confirmed {
                         request: id,
                         until: self.promised(state).at_most(*read_at),
                     }),
@@ -174,8 +168,8 @@ impl Leader {
     }
 
     /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
-    pub(super) fn reach(&mut self, time: Time, state: &State, cx: &Context) -> Result<Promised, Blocked> {
-        if cx.is_wild(time, self.clock) {
+    pub(super) fn reach(&mut self, time: Time, state: &State, cx: &Host) -> Result<Promised, Blocked> {
+        if cx.shared.lease.is_wild(time, self.clock, &cx.clock) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
         self.clock = self.clock.max(time);
@@ -188,7 +182,7 @@ impl Leader {
         page: PageNo,
         for_latest: bool,
         state: &State,
-        cx: &Context,
+        cx: &Host,
     ) -> Result<Span, Blocked> {
         let slot = state.books.tenures.slot_of(page);
         match self.tenure(slot, state) {
@@ -222,7 +216,7 @@ impl Leader {
         read: &Read,
         dismissed: bool,
         state: &State,
-        cx: &Context,
+        cx: &Host,
     ) -> Result<HomeReply, Blocked> {
         let len: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
         if len > MAX_READ_BYTES || !read.extents.iter().all(|extent| extent.is_valid()) {
@@ -244,9 +238,9 @@ impl Leader {
         }
         let mut span = Span { from: held.from, until: self.reach(time, state, cx)?.at_most(held.until) };
         if let When::Latest { age, claim: Claim::IfStarved, .. } = read.when {
-            self.take_turn(waiter, read, age, Claim::IfContended, true, cx.now)?;
+            self.take_turn(waiter, read, age, Claim::IfContended, true, cx.clock.now)?;
         } else if let When::Latest { age, claim, .. } = read.when {
-            self.take_turn(waiter, read, age, claim, dismissed, cx.now)?;
+            self.take_turn(waiter, read, age, claim, dismissed, cx.clock.now)?;
         } else {
             for &extent in &read.extents {
                 span.until = self.holds_until(extent.into(), time, span.until)?;
@@ -278,13 +272,7 @@ impl Leader {
         Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
     }
 
-    fn peek(
-        &mut self,
-        waiter: Waiter,
-        read: &Read,
-        state: &State,
-        cx: &Context,
-    ) -> Result<HomeReply, Blocked> {
+    fn peek(&mut self, waiter: Waiter, read: &Read, state: &State, cx: &Host) -> Result<HomeReply, Blocked> {
         let mut bytes = Vec::new();
         for &extent in &read.extents {
             self.answers_for(extent.page, true, state, cx)?;
@@ -333,7 +321,7 @@ impl Leader {
         read_at: Time,
         lines: &[Lines],
         state: &State,
-        cx: &Context,
+        cx: &Host,
     ) -> Result<(), Blocked> {
         for &lines in lines {
             if read_at < self.answers_for(lines.page, true, state, cx)?.from {
@@ -353,7 +341,7 @@ impl Leader {
         at: Time,
         lines: &[Lines],
         state: &State,
-        cx: &Context,
+        cx: &Host,
     ) -> Result<HomeReply, Blocked> {
         self.check_unchanged(read_at, lines, state, cx)?;
         let until = self.reach(at, state, cx)?;
@@ -374,7 +362,7 @@ impl Leader {
         self.waiting.stir_pages(pages);
     }
 
-    pub(super) fn serve_waiting(&mut self, state: &State, cx: &mut Context) {
+    pub(super) fn serve_waiting(&mut self, state: &State, cx: &mut Host) {
         for waiter in std::mem::take(&mut self.claims.dismissed) {
             if let Some(parked) = self.waiting.requests.get_mut(&waiter) {
                 parked.dismissed = true;
@@ -395,10 +383,10 @@ impl Leader {
         }
     }
 
-    pub(super) fn expire_waiting(&mut self, state: &State, cx: &mut Context) {
+    pub(super) fn expire_waiting(&mut self, state: &State, cx: &mut Host) {
         let is_due = |parked: &Parked| match parked.request {
-            HomeRequest::Watch { .. } => cx.now >= parked.since + MAX_WATCH,
-            _ => cx.now >= parked.since + MAX_WAIT,
+            HomeRequest::Watch { .. } => cx.clock.now >= parked.since + MAX_WATCH,
+            _ => cx.clock.now >= parked.since + MAX_WAIT,
         };
         let due: Vec<Waiter> =
             self.waiting.requests.iter().filter(|(_, p)| is_due(p)).map(|(&w, _)| w).collect();

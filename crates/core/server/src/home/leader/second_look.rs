@@ -6,15 +6,16 @@
 //! and the decided tries in its way are enacted. To the protocol that is only a slow message. The epoch's later
 //! prepares must stay behind it, so it is done only for a coordinator that is lightly loaded.
 //!
-//! A prepare also waits here if the stamps have just leapt past its [lease](crate::lease), and the node is about to hear
+//! A prepare also waits here if the stamps have just leapt past its [lease](holdfast_wire::lease), and the node is about to hear
 //! whose fence that was. Otherwise each program that ends would cost the others their tries.
 
+use holdfast_wire::ids::{Peer, TryKey};
+use holdfast_wire::message::Prepare;
+
 use super::Leader;
-use crate::context::Context;
 use crate::home::locks::{Access, Locks, accesses};
 use crate::home::state::State;
-use crate::ids::{Peer, TryKey};
-use crate::message::Prepare;
+use crate::host::Host;
 
 const MAX_SET_ASIDE: usize = 64;
 
@@ -27,7 +28,7 @@ fn is_locked_out(prepare: &Prepare, locks: &Locks) -> bool {
 }
 
 impl Leader {
-    pub(super) fn receive_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Context) {
+    pub(super) fn receive_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Host) {
         if self.set_aside.len() == MAX_SET_ASIDE {
             std::mem::take(&mut self.set_aside)
                 .into_iter()
@@ -43,10 +44,11 @@ impl Leader {
         prepare: Prepare,
         must_wait: bool,
         state: &State,
-        cx: &mut Context,
+        cx: &mut Host,
     ) {
-        let awaits_lease =
-            self.clock >= prepare.lease && self.clock >= cx.lease().until.time() && cx.expects_lease();
+        let awaits_lease = self.clock >= prepare.lease
+            && self.clock >= cx.shared.lease.get().until.time()
+            && cx.shared.lease.expects_renewal(&cx.clock);
         cx.awaiting_view |= awaits_lease;
         if must_wait
             || awaits_lease
@@ -65,7 +67,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn take_second_look(&mut self, state: &State, cx: &mut Context) {
+    pub(super) fn take_second_look(&mut self, state: &State, cx: &mut Host) {
         if self.set_aside.is_empty() {
             return;
         }

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
+use holdfast_wire::message::{Decision, HomeReply, HomeRequest, Message, Participant, Testimony, Way};
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::time::Time;
+
 use super::Leader;
-use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::{Command, State};
-use crate::identity::generation;
-use crate::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
-use crate::message::{Decision, HomeReply, HomeRequest, Message, Outcome, Participant, Testimony, Way};
-use crate::planted::{Bug, planted};
-use crate::time::Time;
+use crate::host::Host;
 
 /// Inquiries are repeated, less and less often, until the asked home has a leader again.
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -26,17 +28,18 @@ pub(super) struct Settling {
 
 impl Leader {
     /// The connection to this coordinator has closed, so it is probably dead.
-    pub fn hurry_tries_of(&mut self, coordinator: Peer, cx: &Context) {
-        self.claims.note_disconnected(coordinator, cx.now);
+    pub fn hurry_tries_of(&mut self, coordinator: Peer, cx: &Host) {
+        self.claims.note_disconnected(coordinator, cx.clock.now);
         self.latecomers.remove(&coordinator);
         for open in self.open.values_mut().filter(|open| open.coordinator == Some(coordinator)) {
-            open.settle_at =
-                open.settle_at.min(cx.now + if open.serial.is_some() { Duration::ZERO } else { FIRST_RETRY });
+            open.settle_at = open
+                .settle_at
+                .min(cx.clock.now + if open.serial.is_some() { Duration::ZERO } else { FIRST_RETRY });
         }
     }
 
     /// The home has a leader again, so the tries that wait for its word need not wait for their next turn.
-    pub fn inquire_again(&mut self, home: HomeId, state: &mut State, cx: &mut Context) {
+    pub fn inquire_again(&mut self, home: HomeId, state: &mut State, cx: &mut Host) {
         let awaits = |settling: &Settling| settling.unheard.iter().any(|other| other.home == home);
         let waiting = self
             .open
@@ -47,28 +50,29 @@ impl Leader {
         }
     }
 
-    pub(super) fn settle_overdue(&mut self, state: &mut State, cx: &mut Context) {
+    pub(super) fn settle_overdue(&mut self, state: &mut State, cx: &mut Host) {
         let overdue = self.open.iter().filter(|(key, open)| {
             !open.decided
-                && (cx.now >= open.settle_at || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
+                && (cx.clock.now >= open.settle_at
+                    || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
         });
         for key in overdue.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.settle(key, state, cx);
         }
     }
 
-    pub(super) fn settle(&mut self, key: TryKey, state: &mut State, cx: &mut Context) {
+    pub(super) fn settle(&mut self, key: TryKey, state: &mut State, cx: &mut Host) {
         let Some(open) = self.open.get_mut(&key) else { return };
         // This home's own yes has to be durable before it can count.
         let Some(yes) = state.prepared.get(&key).map(|prepared| &prepared.yes) else {
-            open.settle_at = cx.now;
+            open.settle_at = cx.clock.now;
             return;
         };
         let settling = open.settling.get_or_insert_with(|| {
             let unheard = yes.participants.iter().filter(|other| other.home != self.home).collect();
             Box::new(Settling { unheard, largest_proposal: yes.proposal, retry: FIRST_RETRY })
         });
-        open.settle_at = cx.now + settling.retry;
+        open.settle_at = cx.clock.now + settling.retry;
         let way = if settling.retry == FIRST_RETRY { Way::Straight } else { Way::AnyWay };
         settling.retry = LAST_RETRY.min(settling.retry * 2);
         // A home that was forced on may have lost a decision that its mark once vouched for, and that the others have
@@ -121,7 +125,7 @@ impl Leader {
         from: HomeId,
         testimony: Testimony,
         state: &mut State,
-        cx: &mut Context,
+        cx: &mut Host,
     ) {
         let open = self.open.get_mut(&key).filter(|open| !open.decided);
         let Some(settling) = open.and_then(|open| open.settling.as_mut()) else { return };
@@ -145,13 +149,7 @@ impl Leader {
         self.decide(key, decision, state);
     }
 
-    pub(super) fn handle_ask_outcome(
-        &mut self,
-        asker: Waiter,
-        id: TryId,
-        state: &mut State,
-        cx: &mut Context,
-    ) {
+    pub(super) fn handle_ask_outcome(&mut self, asker: Waiter, id: TryId, state: &mut State, cx: &mut Host) {
         let TryId { epoch, serial, witness } = id;
         if witness != self.home {
             return;
@@ -196,7 +194,7 @@ impl Leader {
         serial: u64,
         outcome: Option<Outcome>,
         tag: Option<u32>,
-        cx: &mut Context,
+        cx: &mut Host,
     ) {
         let Some(outcome) = outcome else { return };
         let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);

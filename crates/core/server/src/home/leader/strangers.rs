@@ -3,14 +3,15 @@
 //! Closing such an id would leave a record that never ages if the epoch is invented. So the question waits for a view
 //! that is newer than itself, which a stamp proves. An epoch that this view still lacks had not begun.
 
+use holdfast_wire::ids::{NodeId, TryId};
+use holdfast_wire::message::{Grant, HomeReply, Mandate, Refusal};
+use holdfast_wire::time::Time;
+
 use super::Leader;
-use crate::context::Context;
 use crate::home::claims::Waiter;
 use crate::home::state::State;
-use crate::ids::{NodeId, TryId};
-use crate::message::{Grant, HomeReply, Mandate, Refusal};
+use crate::host::Host;
 use crate::stamps::StampAsk;
-use crate::time::Time;
 
 /// Any more are dropped, and asked again.
 const MAX_QUESTIONS: usize = 1024;
@@ -37,7 +38,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn answer_strangers(&mut self, state: &mut State, cx: &mut Context) {
+    pub(super) fn answer_strangers(&mut self, state: &mut State, cx: &mut Host) {
         let Strangers { questions, stamp } = &mut self.strangers;
         if questions.is_empty() {
             return;

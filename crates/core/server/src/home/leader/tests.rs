@@ -4,12 +4,14 @@ mod reads;
 
 use std::time::Duration;
 
+use holdfast_wire::layout::{Layout, NodeInfo};
+use holdfast_wire::message::Readers;
+use holdfast_wire::space::{Extent, PAGES_PER_RUN};
+use holdfast_wire::view::{Move, Moved};
+
 use super::*;
-use crate::context::Config;
-use crate::layout::{Layout, NodeInfo};
-use crate::message::Readers;
-use crate::space::{Extent, PAGES_PER_RUN};
-use crate::view::{Move, Moved};
+use crate::config::Config;
+use crate::host::new_host;
 
 const FORCED_TERM: Term = 1 << 32;
 const START: Time = Time::of_stamp(100);
@@ -19,21 +21,21 @@ const NO_READERS: Readers = Readers { horizon: Time::of_stamp(1 << 20), older: V
 struct Bench {
     leader: Leader,
     state: State,
-    cx: Context,
+    cx: Host,
 }
 
 impl Bench {
     fn new(term: Term) -> Bench {
         let nodes = vec![NodeInfo { address: "node:1".into(), domain: String::new() }];
         let config = Config::new(0, Layout::new(nodes, 2, 1, 1 << 40), 0);
-        let cx = Context::new(Config { chunk_bytes: 1, ..config });
+        let cx = new_host(Config { chunk_bytes: 1, ..config });
         let state = State::new(0, 2);
         Bench { leader: Leader::new(0, term, START, &state, &cx), state, cx }
     }
 
     /// Returns the entries that it has logged.
     fn advance(&mut self, by: Duration) -> Vec<Bytes> {
-        self.cx.now += by;
+        self.cx.clock.now += by;
         self.leader.advance(&Seat::default(), true, &mut self.state, &mut self.cx)
     }
 
@@ -133,6 +135,6 @@ fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     bench.leader.versions.write(&mut bench.state.pages, Extent::whole(0), &[], None, Time(START.0 + 1));
     bench.leader.clock = NO_READERS.horizon;
     bench.leader.versions.set_readers(&NO_READERS, usize::MAX, &bench.state.pages);
-    (0..2).for_each(|_| bench.advance_and_apply(bench.cx.config.age_step));
+    (0..2).for_each(|_| bench.advance_and_apply(bench.cx.shared.config.age_step));
     assert_eq!((bench.leader.orders.len(), bench.state.pages.known().count()), (0, 0));
 }

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use holdfast_replication::{Batch, Seat};
 
 use crate::home::state::Command;
-use crate::replica::{Batch, Seat};
 
 /// Bounded as the uncommitted log is: by the tries that are open, until a leader without a majority steps down.
 #[derive(Default)]
@@ -77,8 +77,9 @@ impl Unapplied {
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::time::Time;
+
     use super::*;
-    use crate::time::Time;
 
     #[test]
     fn each_entry_brings_the_commands_that_it_holds() {

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use holdfast_wire::ids::{Age, Peer};
+use holdfast_wire::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Message, Read, Refusal, When};
+use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use holdfast_wire::time::{Span, Time};
+
 use super::{Bench, START};
 use crate::home::leader::reads::MAX_WAITING_REQUESTS;
 use crate::home::locks::{Access, Mode};
 use crate::home::tenure::Tenure;
-use crate::ids::{Age, Peer};
-use crate::message::{Claim, HomeReply, HomeRequest, MAX_READ_BYTES, Message, Read, Refusal, When};
-use crate::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
-use crate::time::{Span, Time};
 
 const READER: Peer = Peer::Compute(1);
 /// The first pages of slots 0 and 2.
@@ -65,7 +66,7 @@ impl Bench {
 
     fn answer_after(&mut self, pause: Duration) -> Option<HomeReply> {
         self.advance_and_apply(pause);
-        self.cx.messages.drain(..).find_map(|letter| match letter {
+        self.cx.outbox.messages.drain(..).find_map(|letter| match letter {
             (READER, Message::FromHome(_, reply)) => Some(reply),
             _ => None,
         })
@@ -77,7 +78,7 @@ impl Bench {
     }
 
     fn claim_for_an_older_section(&mut self) {
-        self.leader.claims.place(word(P).into(), OLDER, Claim::Exclusive, None, self.cx.now);
+        self.leader.claims.place(word(P).into(), OLDER, Claim::Exclusive, None, self.cx.clock.now);
     }
 
     fn give_slot_0(&mut self) {
@@ -233,7 +234,7 @@ fn a_read_stops_waiting_for_an_older_section_in_the_end() {
     bench.claim_for_an_older_section();
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
     let answered_after = (1..100).find(|_| {
-        bench.leader.claims.renew(OLDER, bench.cx.now);
+        bench.leader.claims.renew(OLDER, bench.cx.clock.now);
         bench.answer_after(Duration::from_millis(100)).is_some()
     });
     assert_eq!(answered_after, Some(50));
@@ -339,7 +340,7 @@ fn a_turn_that_has_come_holds_up_even_an_older_section() {
 fn the_claims_of_a_compute_node_go_with_its_connection() {
     let mut bench = Bench::serving();
     assert!(bench.ask(read(latest(Claim::Exclusive), &[P])).is_some());
-    bench.leader.claims.note_disconnected(READER, bench.cx.now);
+    bench.leader.claims.note_disconnected(READER, bench.cx.clock.now);
     bench.round();
     assert!(bench.leader.claims.is_empty());
 }

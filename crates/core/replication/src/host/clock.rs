@@ -1,0 +1,43 @@
+//! A node's own time.
+
+use std::time::Duration;
+
+use holdfast_wire::time::{Now, Reading};
+
+/// A longer gap between two rounds means that this node was paused, and does not count against its peers.
+const MAX_STEP: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub struct Clock {
+    /// Time spent awake. It stands still while this node is paused, so that it never blames a peer for that.
+    pub now: Now,
+    /// Runs through pauses.
+    pub reading: Reading,
+    /// The driver's clock at the last call.
+    driver_now: Now,
+}
+
+impl Clock {
+    pub fn starting_at(driver_now: Now) -> Clock {
+        Clock { now: Now::ZERO, reading: Reading::of(driver_now), driver_now }
+    }
+
+    /// Returns how far the driver's clock has moved on.
+    #[inline]
+    pub fn follow(&mut self, driver_now: Now) -> Duration {
+        if driver_now == self.driver_now {
+            return Duration::ZERO;
+        }
+        let step = driver_now.saturating_sub(self.driver_now);
+        self.now += step.min(MAX_STEP);
+        self.reading = Reading::of(driver_now);
+        self.driver_now = driver_now;
+        step
+    }
+
+    /// What the driver's clock will show when `at` has come.
+    #[inline]
+    pub fn driver_time_of(&self, at: Now) -> Now {
+        self.driver_now + at.saturating_sub(self.now)
+    }
+}

@@ -1,0 +1,56 @@
+//! How a node is doing. The node judges that; its replicas act on it, and pass it on to their peers.
+
+use std::time::Duration;
+
+/// Why a node should hand over what it leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ailment {
+    /// The operator is about to stop it.
+    Resting,
+    FullDisk,
+    NoRoot,
+    LostPackets,
+    StuckDisk,
+}
+
+#[derive(Debug)]
+pub struct Health {
+    /// The disk is quick and has room, and the root is heard from.
+    pub fit: bool,
+    /// Lately it lost packets, had a slow disk, or was catching up after an absence.
+    pub strained: bool,
+    /// It is losing packets on most of its links.
+    pub lossy: bool,
+    pub ailment: Option<Ailment>,
+    /// How much longer than usual a silence must last to count, because the root's pulses have been late.
+    pub slack: Duration,
+    pub disk_low: bool,
+    /// Too much awaits the disk for followers to take more entries.
+    pub disk_behind: bool,
+    /// Part of the log could not be read, so the disk may hold a replica that it seems not to.
+    pub disk_in_doubt: bool,
+    /// Something on the disk was written and cannot be read, so this is no first start.
+    pub has_remains: bool,
+    /// A replica's state has contradicted its log, or differed from another's.
+    pub has_met_contradiction: bool,
+    /// How often a replica here has differed from a majority.
+    pub replicas_outvoted: u64,
+}
+
+impl Health {
+    pub(super) fn new() -> Health {
+        Health {
+            fit: true,
+            strained: false,
+            lossy: false,
+            ailment: None,
+            slack: Duration::ZERO,
+            disk_low: false,
+            disk_behind: false,
+            disk_in_doubt: false,
+            has_remains: false,
+            has_met_contradiction: false,
+            replicas_outvoted: 0,
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Which of its node's processes this is, and which history it belongs to.
+
+use holdfast_wire::identity::{Incarnation, ProcessId};
+use holdfast_wire::note::Note;
+
+/// Why a node must stop at once. It sends and writes nothing more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Another process has started as this node since.
+    Replaced,
+    /// Its peers have seen it do what it does not remember, so its machine was put back to a snapshot. It must start afresh.
+    RolledBack,
+}
+
+#[derive(Debug)]
+pub struct Identity {
+    pub process: ProcessId,
+    /// The version of the view that registered this process, once this node has seen that. Its view is then newer than its start.
+    pub registered_at: Option<u64>,
+    /// The same in any history. A forced root may have forgotten this process, but versions still put it before its successors.
+    pub last_registered_at: Option<u64>,
+    pub note: Note,
+    pub ending: Option<Ending>,
+    incarnations: u64,
+}
+
+impl Identity {
+    pub(super) fn new(process: ProcessId, note: Note) -> Identity {
+        Identity {
+            process,
+            registered_at: None,
+            last_registered_at: None,
+            note,
+            ending: None,
+            incarnations: 0,
+        }
+    }
+
+    #[inline]
+    pub fn is_registered(&self) -> bool {
+        self.registered_at.is_some()
+    }
+
+    pub(crate) fn new_incarnation(&mut self) -> Incarnation {
+        self.incarnations += 1;
+        Incarnation { process: self.process, serial: self.incarnations }
+    }
+}

@@ -1,0 +1,124 @@
+//! What all the replicas of a node share. The node fills in the inputs, and drains the outputs after each round.
+
+mod clock;
+mod disk_queue;
+mod health;
+mod identity;
+mod outbox;
+
+use std::time::Duration;
+
+use holdfast_wire::View;
+use holdfast_wire::identity::ProcessId;
+use holdfast_wire::ids::{GroupId, NodeId, Peer, Position};
+use holdfast_wire::message::Message;
+use holdfast_wire::note::Note;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use smallvec::SmallVec;
+
+pub use self::clock::Clock;
+pub use self::disk_queue::DiskQueue;
+pub use self::health::{Ailment, Health};
+pub use self::identity::{Ending, Identity};
+pub use self::outbox::Outbox;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub node: NodeId,
+    /// Must be fresh at each start: it is what tells this process from the earlier ones.
+    pub seed: u64,
+    /// Followers replace a leader that has been silent for this long.
+    pub failover: Duration,
+    /// The size of one piece of a checkpoint or copy.
+    pub chunk_bytes: usize,
+    /// Throttles, so that checkpoints and copies do not crowd out commits.
+    pub checkpoint_bytes_per_s: u64,
+    pub copy_bytes_per_s: u64,
+}
+
+/// How the node's memory is shared among its replicas.
+#[derive(Debug)]
+pub struct Budget {
+    /// How many replicas this node has, and at least 1.
+    pub replica_count: usize,
+    /// Each replica's share for its log.
+    pub log_bytes: usize,
+    /// The one large group whose copy this node is receiving; a copy doubles that group's memory for a while.
+    pub receiving: Option<GroupId>,
+}
+
+/// `S` is what the node's state machines share besides. Replicas only pass it on.
+pub struct Host<S> {
+    pub settings: Settings,
+    pub clock: Clock,
+    pub identity: Identity,
+    pub health: Health,
+    pub budget: Budget,
+    pub view: View,
+    /// Set by whoever waits for a newer view, to have the node ask sooner.
+    pub awaiting_view: bool,
+    pub disk: DiskQueue,
+    pub outbox: Outbox,
+    pub shared: S,
+    rng: SmallRng,
+}
+
+impl<S> Host<S> {
+    pub fn new(settings: Settings, log_budget_bytes: usize, note: Note, view: View, shared: S) -> Host<S> {
+        let mut rng = SmallRng::seed_from_u64(settings.seed);
+        Host {
+            clock: Clock::default(),
+            identity: Identity::new(ProcessId(rng.random()), note),
+            health: Health::new(),
+            budget: Budget { replica_count: 1, log_bytes: log_budget_bytes, receiving: None },
+            view,
+            awaiting_view: false,
+            disk: DiskQueue::new(),
+            outbox: Outbox::new(settings.node),
+            shared,
+            rng,
+            settings,
+        }
+    }
+
+    #[inline]
+    pub fn me(&self) -> NodeId {
+        self.settings.node
+    }
+
+    #[inline]
+    pub fn failover(&self) -> Duration {
+        self.settings.failover
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.rng.random()
+    }
+
+    /// Every node that may lead the group.
+    pub fn hosts(&self, group: GroupId) -> SmallVec<[NodeId; 6]> {
+        self.view.hosts_of(group, &self.identity.note)
+    }
+
+    pub fn send_to_hosts(&mut self, group: GroupId, message: &Message) {
+        for node in self.hosts(group) {
+            self.outbox.send(Peer::Node(node), message.clone());
+        }
+    }
+
+    /// Where the view wants the group's replicas, preferred leader first.
+    pub(crate) fn wanted(&self, group: GroupId) -> &[NodeId] {
+        self.view.group(group).map_or(&[], |group| &group.wanted)
+    }
+
+    /// The group's last change of members that this node has heard of.
+    pub(crate) fn last_change(&self, group: GroupId) -> Position {
+        self.view.last_change_of(group, &self.identity.note)
+    }
+
+    /// Whether the group may have acknowledged anything, as far as this node knows.
+    pub(crate) fn has_served(&self, group: GroupId) -> bool {
+        self.view.has_served(group, &self.identity.note, self.health.has_remains)
+    }
+}

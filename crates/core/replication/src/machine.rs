@@ -1,0 +1,183 @@
+//! What a group replicates, and the little that a replica must know about it.
+
+use bytes::Bytes;
+use holdfast_wire::View;
+use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
+use holdfast_wire::message::{Digest, Malformed, encode};
+use holdfast_wire::space::PageNo;
+use holdfast_wire::status::ReplicaStatus;
+use holdfast_wire::time::Now;
+use serde::Serialize;
+
+use crate::host::Host;
+
+/// Machines that have applied the same entries hold the same state.
+///
+/// The bulk of that state may be in numbered pages, which are lost, lent and compared one by one. So no entry may let one
+/// page's bytes decide anything about another page, or about the rest of the state.
+pub trait StateMachine: Sized {
+    /// What the machines of one node share, as [`Host::shared`].
+    type Shared;
+
+    fn policy(group: GroupId) -> Policy;
+
+    /// The members that the group is founded with.
+    fn first_voters(group: GroupId, cx: &Host<Self::Shared>) -> Vec<NodeId>;
+
+    /// The state before the first entry.
+    fn empty(group: GroupId, cx: &Host<Self::Shared>) -> Self;
+
+    /// Applies a committed entry.
+    fn apply(&mut self, data: &Bytes, cx: &mut Host<Self::Shared>);
+
+    /// This replica counts, and has flushed the entry in the entry's own term. If a majority has, the entry is committed.
+    fn report_held(&self, data: &[u8], cx: &mut Host<Self::Shared>);
+
+    /// How the entries have contradicted each other, if they have. The replica is then given up.
+    fn contradiction(&self) -> Option<&'static str>;
+
+    /// This replica is elected and has applied all that earlier leaders logged.
+    fn lead(&mut self, term: Term, cx: &mut Host<Self::Shared>);
+
+    fn follow(&mut self);
+
+    /// Whether it leads, and is ready for requests.
+    fn is_serving(&self) -> bool;
+
+    /// Ends a leader's round, and returns the entries to append.
+    fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host<Self::Shared>) -> Vec<Bytes>;
+
+    fn next_wake(&self) -> Option<Now>;
+
+    /// Since when some reader has relied on what only this leader has.
+    fn read_since(&self) -> Option<Now>;
+
+    /// Whether a group with a single voter may take `second` as its next.
+    fn may_take_second_voter(&self, second: NodeId) -> bool;
+
+    /// Begins a walk over the state, which may go on changing.
+    fn open_stream(&mut self, stream: StreamId);
+
+    /// A stream with only these pages, or with all if none is named.
+    fn open_stream_of(&mut self, stream: StreamId, pages: &[PageNo]);
+
+    fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed;
+
+    fn close_stream(&mut self, stream: StreamId);
+
+    /// Takes in the next chunk of a stream.
+    fn load(&mut self, chunk: &[u8]) -> Result<(), Malformed>;
+
+    /// How many pages it holds.
+    fn pages(&self) -> u64;
+
+    /// Of some pages from `from` on, and of the state that is not in pages.
+    fn digest(&self, from: PageNo) -> Digest;
+
+    /// Replaces these pages by those of a machine that has applied exactly the same entries.
+    fn take_pages(&mut self, other: &mut Self, pages: &[PageNo]);
+
+    fn zero_page(&mut self, page: PageNo);
+
+    /// The view as of the last applied entry, if the group [makes views](Policy::makes_views).
+    fn own_view(&self) -> Option<&View>;
+
+    /// The version that [`StateMachine::own_view`] would have at most, once these entries were applied.
+    fn own_view_version_after<'a>(&self, entries: impl Iterator<Item = &'a [u8]>) -> Option<u64>;
+
+    /// Adds its own figures.
+    fn describe(&self, status: &mut ReplicaStatus);
+}
+
+/// How one group needs to be treated differently from another.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// Views are made from its log, so no view can tell it anything about itself that its logs could not.
+    pub makes_views: bool,
+    /// A copy of its state takes no time or memory to speak of.
+    pub is_small: bool,
+    /// While the disk is behind, it may leave committed entries unapplied.
+    pub may_lag: bool,
+    /// A node keeps its replica when the group has moved away.
+    pub is_kept_after_leaving: bool,
+}
+
+/// An entry is closed once it is this large.
+const ENTRY_BYTES: usize = 256 << 10;
+
+/// The commands that a leader has decided on in this round, to be appended in order at its end.
+#[derive(Debug, Default)]
+pub struct Batch {
+    open: Vec<u8>,
+    closed: Vec<Bytes>,
+}
+
+impl Batch {
+    /// Returns whether the command has filled its entry.
+    pub fn push(&mut self, command: &impl Serialize) -> bool {
+        encode(command, &mut self.open);
+        let is_full = self.open.len() >= ENTRY_BYTES;
+        if is_full {
+            self.closed.push(std::mem::take(&mut self.open).into());
+        }
+        is_full
+    }
+
+    /// Makes sure that the entry which the next command joins begins with `marker`.
+    pub fn begin_with(&mut self, marker: &impl Serialize) {
+        let mut prefix = Vec::new();
+        encode(marker, &mut prefix);
+        if !self.open.starts_with(&prefix) {
+            self.open.splice(..0, prefix);
+        }
+    }
+
+    /// Nothing while the seat [holds entries back](Seat::holds_entries).
+    pub fn take(&mut self, seat: &Seat) -> Vec<Bytes> {
+        if seat.holds_entries() {
+            return Vec::new();
+        }
+        if !self.open.is_empty() {
+            self.closed.push(Bytes::copy_from_slice(&self.open));
+            self.open.clear();
+        }
+        std::mem::take(&mut self.closed)
+    }
+}
+
+/// What a leader needs to know of its group.
+#[derive(Clone, Debug, Default)]
+pub struct Seat {
+    /// Each with the entry that admits it.
+    pub voters: smallvec::SmallVec<[(NodeId, Option<Position>); 5]>,
+    /// A change of the configuration is in the log and not applied.
+    pub reconfiguring: bool,
+    /// That change is of the voters.
+    pub changing_voters: bool,
+    /// Leadership is being handed over, so new work would only be lost.
+    pub handing_over: bool,
+    /// No majority has room on its disks.
+    pub out_of_room: bool,
+}
+
+impl Seat {
+    /// A successor whose log is behind would lose its election. And the former voters could commit an entry together with
+    /// the change before it, while a recovery election that knows of the change counts whole disks among the new ones.
+    #[inline]
+    pub fn holds_entries(&self) -> bool {
+        self.handing_over || self.changing_voters
+    }
+}
+
+/// Names one walk over a machine's state.
+pub type StreamId = u64;
+
+/// The next part of a stream.
+#[derive(Debug)]
+pub enum Streamed {
+    More(Vec<Bytes>),
+    /// With these, the stream equals the state as it is now.
+    Last(Vec<Bytes>),
+    /// The stream fell too far behind the writes, and is closed.
+    Overrun,
+}

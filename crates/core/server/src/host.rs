@@ -1,0 +1,81 @@
+//! What a node's homes and root share, beyond what any replica needs.
+
+use holdfast_replication::host::{Clock, Settings};
+use holdfast_wire::View;
+use holdfast_wire::lease::Lease;
+use holdfast_wire::message::BEAT_INTERVAL;
+use holdfast_wire::time::{Now, Reading, Time};
+
+use crate::config::Config;
+
+/// Constant fences skip half as many.
+const MAX_STAMPS_PER_S: u64 = 1 << 20;
+
+pub(crate) type Host = holdfast_replication::host::Host<Shared>;
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub lease: HeldLease,
+    /// Each leader's share of the memory budget for old versions.
+    pub version_budget_bytes: usize,
+}
+
+pub(crate) fn new_host(config: Config) -> Host {
+    let settings = Settings {
+        node: config.id,
+        seed: config.seed,
+        failover: config.layout.timing.failover(),
+        chunk_bytes: config.chunk_bytes,
+        checkpoint_bytes_per_s: config.checkpoint_bytes_per_s,
+        copy_bytes_per_s: config.copy_bytes_per_s,
+    };
+    let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
+    let view = View::knowing(&config.layout, added);
+    let note = config.note.clone();
+    let budget_bytes = config.memory_budget_bytes;
+    let shared = Shared { config, lease: HeldLease::default(), version_budget_bytes: budget_bytes / 4 };
+    Host::new(settings, budget_bytes / 16, note, view, shared)
+}
+
+/// How much of its log a follower applies at a time.
+pub(crate) fn chore_bytes(cx: &Host) -> usize {
+    (cx.settings.chunk_bytes * 2).min(cx.budget.log_bytes / 4).max(1)
+}
+
+/// The node's latest lease. It holds for every epoch that the node's view does not fence.
+#[derive(Default)]
+pub(crate) struct HeldLease {
+    lease: Lease,
+    renewed_at: Now,
+    /// The same moment, by a clock that runs through pauses.
+    reading: Reading,
+}
+
+impl HeldLease {
+    pub fn get(&self) -> &Lease {
+        &self.lease
+    }
+
+    /// The root gave `lease` when its view had this version. An older `view` may lack a fence that the lease leaves out.
+    pub fn renew(&mut self, lease: Lease, view_version: u64, view: &View, clock: &Clock) {
+        if view.version >= view_version && lease.until >= self.lease.until {
+            self.lease = lease;
+            self.renewed_at = clock.now;
+            self.reading = clock.reading;
+        }
+    }
+
+    /// Whether no root can have issued `time`, to judge by a home's logical time and by how long the root has not been heard.
+    #[inline]
+    pub fn is_wild(&self, time: Time, homes_time: Time, clock: &Clock) -> bool {
+        time.is_wild_beside(homes_time) && {
+            let missed = clock.reading.since(self.reading).as_secs().saturating_mul(MAX_STAMPS_PER_S);
+            Time::of_stamp(time.stamp_count().saturating_sub(missed)).is_wild_beside(homes_time)
+        }
+    }
+
+    /// Whether the root has been answering this node's reports, so that a newer lease is only a round trip away.
+    pub fn expects_renewal(&self, clock: &Clock) -> bool {
+        clock.now < self.renewed_at + BEAT_INTERVAL * 2
+    }
+}

@@ -1,0 +1,18 @@
+//! What the transport can tell a node about its links.
+
+use std::time::Duration;
+
+use crate::ids::NodeId;
+
+/// The packets that carried data to another node during one [`LinkSample::INTERVAL`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkSample {
+    pub node: NodeId,
+    pub sent: u32,
+    /// Without those that turned out to have arrived the first time.
+    pub sent_again: u32,
+}
+
+impl LinkSample {
+    pub const INTERVAL: Duration = Duration::from_millis(100);
+}

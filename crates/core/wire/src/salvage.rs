@@ -1,0 +1,50 @@
+//! What `holdfast force` makes of the nodes' statuses.
+
+use crate::identity::generation;
+use crate::ids::{GroupId, NodeId};
+use crate::status::{NodeStatus, ReplicaStatus};
+use crate::view::View;
+use crate::view::forcing::Survivor;
+
+impl Survivor {
+    pub fn new(node: &NodeStatus, replica: &ReplicaStatus) -> Survivor {
+        Survivor { node: node.node, process: node.process, term: replica.term, last: replica.last }
+    }
+}
+
+impl View {
+    /// The replica that a group would go on from. An empty one on a former member does not stand in for data that is only away.
+    pub fn best_replica<'a>(
+        &self,
+        group: GroupId,
+        statuses: impl Iterator<Item = &'a NodeStatus>,
+    ) -> Option<(&'a NodeStatus, &'a ReplicaStatus)> {
+        let hosts: Vec<NodeId> = self.group(group)?.hosts().collect();
+        let all = statuses.flat_map(|status| status.replicas.iter().map(move |replica| (status, replica)));
+        let replicas =
+            all.filter(|(node, it)| it.group == group && (it.last.index > 0 || hosts.contains(&node.node)));
+        replicas.max_by_key(|(_, it)| (!self.is_withdrawn(group, generation(it.term)), it.last, it.applied))
+    }
+
+    /// For a root that is about to be forced on: puts each home where its replicas say that it is, and takes
+    /// the latest mark of a restore and the latest time.
+    pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
+        let statuses: Vec<_> = statuses.collect();
+        statuses.iter().for_each(|status| self.take_in_mark(status.restore_mark));
+        self.forcing.salvaged_time = statuses.iter().map(|status| status.milestone).max().unwrap_or_default();
+        for replica in statuses.iter().flat_map(|status| &status.replicas) {
+            let members: Vec<NodeId> = replica.members.all().collect();
+            if let GroupId::Home(home) = replica.group
+                && let Some(group) = self.homes.get_mut(home as usize)
+                && replica.members.changed_at > group.changed_at
+                && members.iter().all(|&node| (node as usize) < self.nodes.len())
+            {
+                // It may have a member too many, in mid-move, or too few, after it was forced on.
+                let spares = group.wanted.iter().filter(|node| !members.contains(node));
+                group.wanted = members.iter().chain(spares).copied().take(group.wanted.len()).collect();
+                group.members = members;
+                group.changed_at = replica.members.changed_at;
+            }
+        }
+    }
+}

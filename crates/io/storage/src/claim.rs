@@ -1,0 +1,62 @@
+//! Whose directory this is.
+//!
+//! The identity is the *name* of an empty file, so damaged blocks cannot change it. If that file is lost,
+//! the log's checksums still show whether the directory is ours, since the identity seeds them.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::disk::Disk;
+use crate::error::{Doing, Error, Result};
+use crate::identity::{FORMAT, Identity};
+use crate::names::{Directory, Listing};
+use crate::scan;
+
+impl Identity {
+    fn file_name(self) -> String {
+        format!("holdfast-format-{FORMAT}-cluster-{:032x}-node-{}", self.cluster, self.node)
+    }
+
+    /// `None` if this is not an identity file's name.
+    fn parse(name: &str) -> Option<Result<Identity>> {
+        let (format, rest) = name.strip_prefix("holdfast-format-")?.split_once('-')?;
+        let format = format.parse().ok()?;
+        if format != FORMAT {
+            return Some(Err(Error::OtherFormat(format)));
+        }
+        let (cluster, node) = rest.strip_prefix("cluster-")?.split_once("-node-")?;
+        Some(Ok(Identity { cluster: u128::from_str_radix(cluster, 16).ok()?, node: node.parse().ok()? }))
+    }
+
+    pub(crate) fn found_in(listing: &Listing) -> impl Iterator<Item = Result<Identity>> {
+        listing.others.iter().filter_map(|name| Identity::parse(name))
+    }
+
+    pub(crate) fn directory(self, disk: Arc<dyn Disk>) -> Directory {
+        Directory::new(disk, xxh3_64_with_seed(&self.cluster.to_le_bytes(), self.node.into()))
+    }
+
+    /// Checks that the directory is this node's or nobody's, and marks it as this node's.
+    pub(crate) fn claim(self, directory: &Directory, listing: &Listing) -> Result<()> {
+        let mut marked = false;
+        for found in Identity::found_in(listing) {
+            match found? {
+                found if found.cluster != self.cluster => {
+                    return Err(Error::OtherCluster { found, wanted: self });
+                }
+                found if found.node != self.node => return Err(Error::OtherNode { found, wanted: self }),
+                _ => marked = true,
+            }
+        }
+        if !marked {
+            let empty = listing.segments.is_empty() && listing.checkpoints.is_empty();
+            if !empty && !scan::has_own_frame(directory, listing)? {
+                return Err(Error::NoIdentity);
+            }
+            directory.disk.create(&self.file_name()).doing("create", self.file_name())?;
+        }
+        // An earlier life may have been killed with names unflushed, and this one will rely on them.
+        directory.flush_names()
+    }
+}

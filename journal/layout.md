@@ -1,0 +1,46 @@
+# The layout
+
+## The problem
+One crate, `protocol`, held the client, the server, the overlay and the wire's types. Twelve of its 23 modules imported each other in one circle.
+Every user's program built Raft and protobuf, which it never ran. The replica matched on "home or root" all over, reached into the Raft library's
+fields from most of its files, and shared a `Context` of two dozen fields with the homes. The folders said nothing of the architecture.
+
+The split had to change no behaviour, so that it needed no new review of the protocol.
+
+## Showing that nothing changed
+The simulator already hashed every packet. We added the disk's ops and events and the programs' history, and `scripts/same-runs` compares those
+digests between two commits for 940 seeds in nine modes. They hash encodings and not `Debug` output, so renaming something leaves them alone.
+All were the same, and so was the golden trace. That pins the order of the random numbers too, which is why a host still has one generator and not one for each part.
+
+It says nothing of what the simulator does not run: the transport, the library's threads and the commands. There we only moved items, and relied on the tests.
+
+## How a state machine gets what it needs
+A replica calls its machine from deep inside, when it applies an entry or changes its role. The home then wants the clock and the outbox, which the
+replica has too, and the lease, which the replica should not know of.
+
+1. **Two arguments,** the host and the machine's own environment. Nearly every method of the replica and of a home's leader would carry both.
+2. **The server's context derefs to the host.** The smallest change. But a borrow through `Deref` takes the whole value, and much of the code reads the view while it writes to the outbox.
+3. **Chosen: `Host<S>`,** made of parts, with one field of a type that the machine names and that replication never opens.
+
+The parts are `Settings`, `Clock`, `Identity`, `Health`, `Budget`, `DiskQueue` and `Outbox`. The server's `Shared` has its `Config`, the lease and the budget for old versions.
+The overlay's relay took the context only for the time, the view and one random number, and now takes those.
+
+## The root is not just another group
+Views are made from the root's log, so its recovery cannot ask a view who its members are, or which process is current. Those rules carry safety, and
+belong beside the other conditions of a recovery election. Moving them behind the trait would have split one argument over two crates. So they stayed, and ask the machine
+for its `own_view`. The other differences were four yes-or-no questions, which are now a `Policy`. Replication still reads the `View`, but never looks inside a `GroupId`.
+
+## The adapter
+The library is used well beyond its interface: we set its applied index, its vote, its role and its followers' progress. Each of those is now a named method
+of `consensus::Raft`, and those that write to its fields stand together, so an upgrade of the library has one page to check.
+
+## What was hard
+- **Circles made by one small type.** `Position` lived with the disk's records, `Outcome` with the messages, and the chunk's format with the homes, though storage reads it. Each moved down.
+- **The view.** `forcing`, `orders` and `restores` are all methods of `View` and types inside it. They became its submodules; no order among them would have been true.
+- **The other crates had circles too:** `admin`, `chaos`, `holdfast`, `sim`, `storage`, `transport` and the freight example. Most were again one misplaced type. In the library a space
+  begins sections and a section names its space, by design, so those are one module, and the heap's algorithms no longer know of either.
+- **Privacy.** What was `pub(crate)` in the wire's types is public wherever the server or the client uses it. The compiler no longer keeps a client from raising a `Ceiling`.
+- **Inlining.** Only release builds have LTO, so the small functions of the wire and of the adapter are marked `#[inline]`.
+  Twelve seeds of the simulator, built without LTO, took 6.42 billion instructions before and 6.40 after.
+
+`testing/structure` keeps all this true.
