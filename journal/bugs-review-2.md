@@ -192,6 +192,20 @@ We followed a dropped commit through the admission queue, a fence, `retry` and t
 
 Left as it is, by reading: if a commit's future and its try are dropped with the id never taken, and the commit then ends as unknown, the try stays a gap though nobody can ask about it. That costs a few bytes, and no answer.
 
+### A seventh reading of outcomes and copies
+| what | why it was missed | fix |
+|---|---|---|
+| **A copy in doubt was told of the other copy's commit,** if one of its threads had asked about the id before any had drawn it, and took the answer only after another's try under that id had ended as unknown. That old answer ended the doubt. | Every test asked about an id after it was drawn. | Only an answer about an id that has been drawn ends a doubt. |
+
+That is the fifth such fault in five readings, and they have one cause. The coordinator believed the witness unless its own records knew better, so each lapse in them was a wrong answer.
+Now it believes "committed", for an id that it has drawn, only with evidence: a bit set when it saw that commit succeed, or a tag that matches. A lapse then gives "forgotten".
+The bits of successes are kept like those of losses, and each epoch's counters for two days, to tell which ids were drawn.
+
+Reading "committed" from the acknowledged tries that have no loss would need no new bits, but it is the same argument from absence. The price, by arithmetic, is about 130 bytes for
+512 commits, for five minutes: 19 MB at 250,000 sections/s. An ended epoch keeps its last five minutes for two days. The serials that have expired no longer decide any answer that the counters would not, and could go.
+
+Left as it is, by reading: the evidence belongs to an attachment. A copy that detaches, attaches again and then asks is a third program.
+
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `testing/sim/tests/suite`.
 

@@ -39,10 +39,11 @@ pub struct Witnesses {
     pub root_heard_at: Now,
 }
 
-/// What is put off until a try has its result. A loss must wait with the acknowledgement, since the two expire together.
+/// What is put off until a try has its result. A loss or a success waits with the acknowledgement, to outlast it.
 #[derive(Clone, Copy, Default)]
 pub struct Unreceived {
     pub is_lost: bool,
+    pub has_committed: bool,
     is_acknowledged: bool,
 }
 
@@ -143,10 +144,20 @@ impl<T> Coordinator<T> {
         }
     }
 
+    pub(super) fn note_success(&mut self, id: TryId) {
+        match self.witnesses.unreceived.get_mut(&id) {
+            Some(unreceived) => unreceived.has_committed = true,
+            None => self.successes.insert(id, self.awake),
+        }
+    }
+
     pub(super) fn note_received(&mut self, id: TryId) {
         let Some(unreceived) = self.witnesses.unreceived.remove(&id) else { return };
         if unreceived.is_lost {
             self.note_loss(id);
+        }
+        if unreceived.has_committed {
+            self.note_success(id);
         }
         if unreceived.is_acknowledged {
             self.acknowledge(id);
@@ -190,10 +201,13 @@ impl<T> Coordinator<T> {
             is_recent || is_live || !account.ended.gaps().is_empty()
         });
         // After the marks, so that the tries whose bits are dropped have expired.
-        self.losses.expire(self.membership.epoch, root_heard_at, self.awake, |epoch, witness| {
-            let account = self.witnesses.accounts.get(&(epoch, witness));
-            account.map(|account| account.expired.clone()).unwrap_or_default()
-        });
+        for tries in [&mut self.successes, &mut self.losses] {
+            tries.expire(self.membership.epoch, root_heard_at, self.awake, |epoch, witness| {
+                let account = self.witnesses.accounts.get(&(epoch, witness));
+                account.map(|account| account.expired.clone()).unwrap_or_default()
+            });
+        }
+        self.drawn.expire(self.membership.epoch, self.awake);
         for (epoch, witness) in due {
             self.send_acks(epoch, witness);
         }

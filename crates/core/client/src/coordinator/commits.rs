@@ -325,16 +325,24 @@ impl<T> Coordinator<T> {
         }
     }
 
+    /// Whether a try of this process has or had the id, or it is too old to tell.
+    pub(super) fn may_be_own(&self, id: TryId) -> bool {
+        self.shared.has_had_epoch(id.epoch) && (self.drawn.may_contain(id) || self.losses.has_expired(id))
+    }
+
     /// What a witness's answer about an id means here. If this process has a try with that id, the program asks about that
-    /// one, and not about a [copy](holdfast_wire::copies)'s.
+    /// one, and not about a [copy](holdfast_wire::copies)'s. So "committed" needs evidence: that try's success, or its tag.
     pub(super) fn outcome_here(&self, id: TryId, answer: Outcome, tag: Option<u32>) -> Outcome {
-        if answer != Outcome::Committed || !self.shared.has_had_epoch(id.epoch) {
+        if answer != Outcome::Committed || !self.may_be_own(id) {
             return answer;
         }
         let Commits { unstamped, unrouted, oversize, sent, doubted, .. } = &self.commits;
         let unreceived = self.witnesses.unreceived(id);
         if self.losses.contains(id) || unreceived.is_some_and(|it| it.is_lost) {
             return Outcome::Aborted;
+        }
+        if self.successes.contains(id) || unreceived.is_some_and(|it| it.has_committed) {
+            return Outcome::Committed;
         }
         let under_way = || sent.iter().find(|(_, sent)| sent.id == id).map(|(key, _)| key.tag);
         if let Some(own) = doubted.get(&id).copied().or_else(under_way) {
@@ -343,13 +351,7 @@ impl<T> Coordinator<T> {
         // The witness refuses a second try under the id.
         let mut unsent = unstamped.iter().chain(unrouted).chain(oversize);
         let is_unsent = self.tries.has_id(id) || unsent.any(|unsent| unsent.commit.id == id);
-        if is_unsent {
-            Outcome::Aborted
-        } else if unreceived.is_none() && self.losses.has_expired(id) {
-            Outcome::Forgotten
-        } else {
-            answer
-        }
+        if is_unsent { Outcome::Aborted } else { Outcome::Forgotten }
     }
 
     fn decide(&mut self, key: TryKey, decision: Decision, result: Result<Done, Failure>) {
@@ -376,8 +378,10 @@ impl<T> Coordinator<T> {
     }
 
     fn end_commit(&mut self, ticket: T, caller: Caller, id: TryId, result: Result<Done, Failure>) {
-        if result.as_ref().is_err_and(|&failure| failure != Failure::Unknown) {
-            self.note_loss(id);
+        match result {
+            Ok(_) => self.note_success(id),
+            Err(Failure::Unknown) => {}
+            Err(_) => self.note_loss(id),
         }
         if !self.commits.doubted.contains_key(&id) || planted(Bug::DoubtAcknowledged) {
             self.acknowledge(id);

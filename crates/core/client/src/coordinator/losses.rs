@@ -1,10 +1,14 @@
-//! The ids of this process's tries that ended without committing.
+//! What this process remembers of its own tries: which ids it has drawn, which of them committed, and which never will.
 //!
 //! A [copy](holdfast_wire::copies) of the program may have committed under the same ids, and the witness tells of that commit. A program
 //! that asks about its own try must not take it for its own. The witness may keep that commit for any time, since
-//! acknowledgements can be lost. So where the bits have been dropped, the coordinator itself says that the outcome is forgotten.
+//! acknowledgements can be lost. So an id that was drawn here has committed only if this process knows so, and whatever is
+//! missing from these records can at worst turn an answer into "forgotten".
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Epoch, HomeId, TryId};
@@ -18,19 +22,54 @@ const BLOCK_BITS: u64 = 512;
 
 type BlockKey = (HomeId, u64);
 
+/// The tries that ended without committing.
+pub type Losses = RecentTries;
+/// The tries that were seen to commit, or whose tags a witness gave with "committed".
+pub type Successes = RecentTries;
+
+/// The ids that this process has drawn.
 #[derive(Default)]
-pub struct Losses {
-    by_epoch: BTreeMap<Epoch, EpochLosses>,
+pub struct Drawn {
+    /// Each epoch's next serials, which its tries may still raise after a fence, and when it was last seen to be live.
+    by_epoch: BTreeMap<Epoch, (Arc<[AtomicU64]>, Now)>,
+}
+
+impl Drawn {
+    pub fn begin_epoch(&mut self, epoch: Epoch, next_serials: Arc<[AtomicU64]>, awake: Now) {
+        self.by_epoch.insert(epoch, (next_serials, awake));
+    }
+
+    /// For an id of an epoch that this process has had. Days after that ended, any id may have been drawn.
+    pub fn may_contain(&self, id: TryId) -> bool {
+        self.by_epoch.get(&id.epoch).is_none_or(|(next_serials, _)| {
+            next_serials.get(id.witness as usize).is_some_and(|next| id.serial < next.load(Relaxed))
+        })
+    }
+
+    pub fn expire(&mut self, live: Option<Epoch>, awake: Now) {
+        self.by_epoch.retain(|&epoch, (_, live_at)| {
+            if live == Some(epoch) {
+                *live_at = awake;
+            }
+            awake < *live_at + KEEP_ONCE_ENDED
+        });
+    }
+}
+
+/// A set of tries, each kept for longer than a witness must keep its outcome.
+#[derive(Default)]
+pub struct RecentTries {
+    by_epoch: BTreeMap<Epoch, EpochTries>,
     /// The epochs below this one ended days ago.
     expired_below: Epoch,
 }
 
 #[derive(Default)]
-struct EpochLosses {
+struct EpochTries {
     blocks: BTreeMap<BlockKey, Block>,
     /// For each witness, tries whose outcomes need not be kept. They cover the bits that have been dropped.
     expired: BTreeMap<HomeId, Serials>,
-    /// When the epoch was last seen to be live, or last lost a try. By the time spent awake, as are all times here.
+    /// When the epoch was last seen to be live, or last had a try added. By the time spent awake, as are all times here.
     active_at: Now,
 }
 
@@ -46,25 +85,25 @@ fn locate(id: TryId) -> (BlockKey, usize, u64) {
     (key, (id.serial % BLOCK_BITS / 64) as usize, 1 << (id.serial % 64))
 }
 
-impl Losses {
+impl RecentTries {
     pub fn insert(&mut self, id: TryId, awake: Now) {
         let (key, word, mask) = locate(id);
-        let losses = self.by_epoch.entry(id.epoch).or_default();
-        losses.active_at = awake;
-        let block = losses.blocks.entry(key).or_default();
+        let tries = self.by_epoch.entry(id.epoch).or_default();
+        tries.active_at = awake;
+        let block = tries.blocks.entry(key).or_default();
         block.words[word] |= mask;
         block.changed_at = awake;
     }
 
     pub fn contains(&self, id: TryId) -> bool {
         let (key, word, mask) = locate(id);
-        let block = self.by_epoch.get(&id.epoch).and_then(|losses| losses.blocks.get(&key));
+        let block = self.by_epoch.get(&id.epoch).and_then(|tries| tries.blocks.get(&key));
         block.is_some_and(|block| block.words[word] & mask != 0)
     }
 
-    /// If so, it can no longer be told whether the try was lost.
+    /// If so, it can no longer be told whether the try was in the set.
     pub fn has_expired(&self, id: TryId) -> bool {
-        let expired = self.by_epoch.get(&id.epoch).and_then(|losses| losses.expired.get(&id.witness));
+        let expired = self.by_epoch.get(&id.epoch).and_then(|tries| tries.expired.get(&id.witness));
         id.epoch < self.expired_below || expired.is_some_and(|serials| serials.contains(id.serial))
     }
 
@@ -77,12 +116,12 @@ impl Losses {
         awake: Now,
         expired_at: impl Fn(Epoch, HomeId) -> Serials,
     ) {
-        self.by_epoch.retain(|&epoch, losses| {
+        self.by_epoch.retain(|&epoch, tries| {
             if live == Some(epoch) {
-                losses.active_at = awake;
-                losses.drop_old_blocks(root_heard_at, |witness| expired_at(epoch, witness));
+                tries.active_at = awake;
+                tries.drop_old_blocks(root_heard_at, |witness| expired_at(epoch, witness));
             }
-            let is_kept = awake < losses.active_at + KEEP_ONCE_ENDED;
+            let is_kept = awake < tries.active_at + KEEP_ONCE_ENDED;
             if !is_kept {
                 self.expired_below = self.expired_below.max(epoch + 1);
             }
@@ -91,7 +130,7 @@ impl Losses {
     }
 }
 
-impl EpochLosses {
+impl EpochTries {
     fn drop_old_blocks(&mut self, root_heard_at: Now, expired_at: impl Fn(HomeId) -> Serials) {
         self.blocks.retain(|&(witness, _), block| {
             let is_kept = root_heard_at < block.changed_at + KEEP_WHILE_LIVE;

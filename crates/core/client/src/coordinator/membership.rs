@@ -192,6 +192,7 @@ impl<T> Coordinator<T> {
                     (self.membership.epoch, self.membership.last_epoch) = (Some(epoch), epoch);
                     self.uplink.iter_mut().for_each(|uplink| uplink.draw(epoch, &self.view, self.now));
                     self.shared.begin_epoch(epoch, &self.view);
+                    self.drawn.begin_epoch(epoch, self.shared.chart().serials.clone(), self.awake);
                     self.beat_now();
                     self.sweep_now();
                 }

@@ -36,7 +36,7 @@ use rustc_hash::FxBuildHasher;
 use self::acks::Witnesses;
 use self::admission::Admission;
 use self::commits::Commits;
-use self::losses::Losses;
+use self::losses::{Drawn, Losses, Successes};
 use self::membership::Membership;
 use self::notices::Notices;
 use self::open_tries::OpenTries;
@@ -109,6 +109,8 @@ pub struct Coordinator<T> {
     uplink: Option<Uplink>,
     tries: OpenTries,
     witnesses: Witnesses,
+    drawn: Drawn,
+    successes: Successes,
     losses: Losses,
     admission: Admission<T>,
     patience: Patience,
@@ -140,6 +142,8 @@ impl<T> Coordinator<T> {
             routes: Routes::new(view.homes.len()),
             tries: OpenTries::default(),
             witnesses: Witnesses::default(),
+            drawn: Drawn::default(),
+            successes: Successes::default(),
             losses: Losses::default(),
             admission: Admission::new(config.tries_in_flight),
             patience: Patience::default(),

@@ -89,9 +89,15 @@ impl<T> Coordinator<T> {
         {
             let told = *outcome;
             *outcome = self.outcome_here(id, told, *tag);
+            let is_own = self.may_be_own(id);
+            if is_own && *outcome == Outcome::Committed {
+                // The tag goes when the doubt ends, and the program may ask again.
+                self.note_success(id);
+            }
             // If a copy of the program has used the id, later answers must be put right as well. "Forgotten" does not rule
-            // that out, and may have overtaken the answer to an earlier question.
-            ends_doubt = *outcome == told && told != Outcome::Forgotten;
+            // that out, and may have overtaken the answer to an earlier question. And an answer about an id that is yet to
+            // be drawn says nothing of the try that will have it.
+            ends_doubt = is_own && *outcome == told && told != Outcome::Forgotten;
         }
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
         if round.unanswered == round.sheet.questions.len() {

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use holdfast_wire::ids::TryKey;
+use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::layout::NodeInfo;
 use holdfast_wire::lease::Lease;
 use holdfast_wire::message::{Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
@@ -419,4 +419,107 @@ fn nothing_stays_of_an_ended_epoch_once_its_doubts_are_over() {
     let coordinator = &mut bench.0.borrow_mut().coordinator;
     coordinator.acknowledge(id);
     assert!(coordinator.witnesses.is_empty() && coordinator.commits.doubted.is_empty());
+}
+
+/// The first id that a try which writes at offset 0 draws.
+const FIRST_ID: TryId = TryId { epoch: 1, witness: 0, serial: 0 };
+
+impl Bench {
+    /// Asks about an id, and has the witness say "committed". The program receives that when the result is called.
+    fn hear_committed(&self, id: TryId, tag: Option<u32>) -> impl FnOnce() -> Outcome {
+        let mut port = self.clone();
+        let mut asking = Box::pin(async move { crate::outcome(&mut port, id).await });
+        assert!(asking.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        let coordinator = &mut self.0.borrow_mut().coordinator;
+        let request = *coordinator.questions.keys().next().unwrap();
+        coordinator.handle_answer(id.witness, request, HomeReply::Outcome(request, Outcome::Committed, tag));
+        let completion = coordinator.completions.pop().unwrap();
+        move || {
+            self.0.borrow_mut().coordinator.completions.push(completion);
+            self.run(asking).unwrap()
+        }
+    }
+
+    fn told_if_committed(&self, id: TryId, tag: Option<u32>) -> Outcome {
+        self.hear_committed(id, tag)()
+    }
+
+    /// Leaves the try with [`FIRST_ID`] in doubt. Returns its tag.
+    fn doubt_first_try(&self) -> u32 {
+        self.0.borrow_mut().votes = false;
+        let mut attempt = self.begin_writing(&[0]);
+        assert_eq!(attempt.id(), FIRST_ID);
+        assert_eq!(self.run(attempt.commit()), Err(Failure::Unknown));
+        self.0.borrow().prepares[0].key.tag
+    }
+
+    fn pass_days(&self, days: u64) {
+        self.0.borrow_mut().coordinator.awake += Duration::from_secs(days * 24 * 3600);
+        self.wait(1);
+    }
+
+    fn move_to_next_epoch(&self) {
+        self.0.borrow_mut().coordinator.membership.epoch = Some(FIRST_ID.epoch + 1);
+    }
+}
+
+/// One thread has found a copy's id in the space, and is slow to take the answer. Another draws the same id meanwhile.
+#[test]
+fn an_answer_from_before_an_id_was_drawn_does_not_end_the_doubt_about_it() {
+    let bench = Bench::new();
+    let receive = bench.hear_committed(FIRST_ID, None);
+    let tag = bench.doubt_first_try();
+    assert_eq!(receive(), Outcome::Committed);
+    assert_eq!(bench.told_if_committed(FIRST_ID, None), Outcome::Forgotten);
+    assert_eq!(bench.told_if_committed(FIRST_ID, Some(!tag)), Outcome::Aborted);
+}
+
+#[test]
+fn a_try_of_which_the_coordinator_has_lost_track_is_forgotten_and_not_committed() {
+    let bench = Bench::new();
+    bench.doubt_first_try();
+    bench.0.borrow_mut().coordinator.commits.doubted.clear();
+    assert_eq!(bench.told_if_committed(FIRST_ID, None), Outcome::Forgotten);
+}
+
+#[test]
+fn an_id_that_was_not_drawn_here_is_answered_as_the_witness_says() {
+    let bench = Bench::new();
+    bench.doubt_first_try();
+    let others =
+        [TryId { serial: 1, ..FIRST_ID }, TryId { witness: 1, ..FIRST_ID }, TryId { epoch: 9, ..FIRST_ID }];
+    assert_eq!(others.map(|id| bench.told_if_committed(id, None)), [Outcome::Committed; 3]);
+    bench.move_to_next_epoch();
+    bench.pass_days(1);
+    assert_eq!(others.map(|id| bench.told_if_committed(id, None)), [Outcome::Committed; 3]);
+}
+
+#[test]
+fn a_success_is_remembered_for_minutes_or_past_a_fence_for_a_day_and_not_for_ever() {
+    for is_fenced in [false, true] {
+        let bench = Bench::new();
+        bench.commit(bench.begin_writing(&[0]));
+        let told = || bench.0.borrow().coordinator.outcome_here(FIRST_ID, Outcome::Committed, None);
+        bench.wait(125);
+        if is_fenced {
+            bench.move_to_next_epoch();
+            bench.pass_days(1);
+        }
+        assert_eq!(told(), Outcome::Committed);
+        bench.pass_days(2);
+        bench.wait(20);
+        assert_eq!(told(), Outcome::Forgotten);
+    }
+}
+
+#[test]
+fn a_try_in_doubt_is_known_by_its_tag_however_late_and_stays_committed_without_it() {
+    let bench = Bench::new();
+    let tag = bench.doubt_first_try();
+    bench.move_to_next_epoch();
+    bench.pass_days(30);
+    assert_eq!(bench.told_if_committed(FIRST_ID, Some(tag)), Outcome::Committed);
+    assert!(bench.0.borrow().coordinator.commits.doubted.is_empty());
+    bench.wait(125);
+    assert_eq!(bench.told_if_committed(FIRST_ID, None), Outcome::Committed);
 }
