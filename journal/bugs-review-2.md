@@ -116,6 +116,10 @@ Left: if a forced root has forgotten both processes of a node, nothing orders th
 Read without a finding, and not staged: the fifth reading's fix; a pair that grows to three voters and shrinks again, with an old or empty disk at each step; admissions among
 four and five voters; a node that is removed and added again without a restart; two orders to force one home. Cells were not read.
 
+On real processes, `a_lone_root_that_has_grown_is_not_revived_by_its_first_directory` failed in 3 runs of 23 on a busy machine, once without this fix. Its last read found home 2 unavailable.
+In the two failures whose logs we kept, the directory had been copied while the write was only prepared there, and in none of 15 passing runs. That is an old disk of a home with one replica, which
+the assumptions exclude. We suppose that the other homes had dropped their record of the commit, but did not trace it. The test now waits for the write to be decided before it takes the copy.
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

@@ -399,6 +399,8 @@ fn grow_and_put_the_first_directory_back(root: &[NodeId]) {
     let is_lone = root.len() == 1;
     if is_lone {
         put(&attach(folder), 20);
+        // A copy in which the write is only prepared would block its lines, once the other homes have forgotten the commit.
+        cluster.wait_for("the write's end", |status| status.homes.iter().all(|it| it.group.prepared == 0));
     }
     cluster.kill(0);
     let copy = Command::new("cp").arg("-a").arg(cluster.dir(0)).arg(aside(&cluster, 0)).status();
