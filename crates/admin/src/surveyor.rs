@@ -220,7 +220,7 @@ impl Surveyor {
         }
     }
 
-    /// What has arrived since the last survey may be from a life that has ended.
+    /// What has arrived since the last survey may be from an incarnation that has ended.
     fn discard_late_answers(&mut self) {
         let mut heard = true;
         while std::mem::take(&mut heard) {

@@ -176,7 +176,7 @@ fn take_turn(
     operator: &mut Operator,
     cluster_file: &Path,
     checksum: u64,
-    patience: Duration,
+    timeout: Duration,
 ) -> anyhow::Result<Turn> {
     let began = Instant::now();
     loop {
@@ -187,7 +187,7 @@ fn take_turn(
         }
         match view.computes.first_key_value() {
             Some((&epoch, other)) if view.is_restorer(epoch) => {
-                ensure!(began.elapsed() < patience, "another restore is running: {}", other.name);
+                ensure!(began.elapsed() < timeout, "another restore is running: {}", other.name);
             }
             Some((_, other)) => {
                 ensure!(
@@ -198,7 +198,7 @@ fn take_turn(
             }
             None => match Turn::take(cluster_file, view.restorer) {
                 // The view was old. A newer one will tell who was first.
-                Err(BackupError::LostTurn) if began.elapsed() < patience => {}
+                Err(BackupError::LostTurn) if began.elapsed() < timeout => {}
                 taken => return Ok(taken?),
             },
         }

@@ -38,7 +38,7 @@ impl Bell {
     }
 
     /// How long the lane may sleep.
-    pub fn patience(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         if self.has_sleepers() { RING_AGAIN_AFTER } else { Duration::MAX }
     }
 
@@ -107,7 +107,7 @@ mod tests {
         assert_eq!(awake(), 1);
         bell.pass_on();
         assert_eq!(awake(), 1 + PASSED_ON);
-        while bell.patience() == RING_AGAIN_AFTER {
+        while bell.timeout() == RING_AGAIN_AFTER {
             bell.ring(&mut Vec::new());
         }
         assert_eq!(awake(), sleepers.len());

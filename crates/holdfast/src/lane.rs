@@ -61,12 +61,12 @@ pub(crate) struct Lane {
 /// Holds at most a request and a few notes for each section.
 #[derive(Default)]
 struct Inbox {
-    letters: Vec<Letter>,
+    submissions: Vec<Submission>,
     asleep: bool,
     closed: bool,
 }
 
-enum Letter {
+enum Submission {
     Request(Arc<Mailbox>, Request),
     Note(Note),
 }
@@ -113,19 +113,19 @@ impl Lane {
     }
 
     fn run(&self, mut endpoint: Endpoint, mut pacer: Pacer, mut coordinator: Coordinator<Arc<Mailbox>>) {
-        let (mut letters, mut view_version) = (Vec::new(), 0);
+        let (mut submissions, mut view_version) = (Vec::new(), 0);
         let mut has_been_crowded = false;
         let (mut completions, mut wakers) = (Vec::new(), Vec::new());
         loop {
             let closed = {
                 let mut inbox = lock(&self.inbox.0);
-                std::mem::swap(&mut inbox.letters, &mut letters);
+                std::mem::swap(&mut inbox.submissions, &mut submissions);
                 inbox.asleep = false;
                 inbox.closed
             };
             let now = self.origin.elapsed();
             coordinator.set_newest_name(endpoint.newest_name());
-            submit(&mut letters, &mut coordinator, now);
+            submit(&mut submissions, &mut coordinator, now);
             if closed {
                 coordinator.leave();
             }
@@ -156,11 +156,11 @@ impl Lane {
     fn listen(&self, endpoint: &mut Endpoint, coordinator: &mut Coordinator<Arc<Mailbox>>) {
         let may_sleep = {
             let mut inbox = lock(&self.inbox.0);
-            inbox.asleep = inbox.letters.is_empty() && !inbox.closed;
+            inbox.asleep = inbox.submissions.is_empty() && !inbox.closed;
             inbox.asleep
         };
         let timeout = if may_sleep {
-            coordinator.next_wake().saturating_sub(self.origin.elapsed()).min(self.bell.0.patience())
+            coordinator.next_wake().saturating_sub(self.origin.elapsed()).min(self.bell.0.timeout())
         } else {
             Duration::ZERO
         };
@@ -179,12 +179,12 @@ impl Lane {
         });
     }
 
-    fn post(&self, letter: Letter, urgent: bool) {
+    fn post(&self, submission: Submission, urgent: bool) {
         if !self.process.is_current() {
             return;
         }
         let mut inbox = lock(&self.inbox.0);
-        inbox.letters.push(letter);
+        inbox.submissions.push(submission);
         if urgent && std::mem::take(&mut inbox.asleep) {
             drop(inbox);
             self.waker.wake();
@@ -221,15 +221,15 @@ impl Lane {
     }
 }
 
-fn submit(letters: &mut Vec<Letter>, coordinator: &mut Coordinator<Arc<Mailbox>>, now: Now) {
-    let mut letters = letters.drain(..);
-    while let Some(letter) = letters.next() {
-        if let Some(Letter::Request(_, next)) = letters.as_slice().first() {
+fn submit(submissions: &mut Vec<Submission>, coordinator: &mut Coordinator<Arc<Mailbox>>, now: Now) {
+    let mut submissions = submissions.drain(..);
+    while let Some(submission) = submissions.next() {
+        if let Some(Submission::Request(_, next)) = submissions.as_slice().first() {
             next.warm();
         }
-        match letter {
-            Letter::Request(mailbox, request) => coordinator.submit(now, mailbox, request),
-            Letter::Note(note) => coordinator.tell(now, note),
+        match submission {
+            Submission::Request(mailbox, request) => coordinator.submit(now, mailbox, request),
+            Submission::Note(note) => coordinator.tell(now, note),
         }
     }
 }
@@ -308,7 +308,7 @@ impl Port for LanePort {
             return Completion::failed(FORKED);
         }
         let mailbox = self.mailbox.take().unwrap_or_default();
-        self.lane.post(Letter::Request(mailbox.clone(), request), true);
+        self.lane.post(Submission::Request(mailbox.clone(), request), true);
         let completion = poll_fn(|context| {
             let mut delivery = lock(&mailbox);
             let Some(completion) = delivery.completion.take() else {
@@ -325,7 +325,7 @@ impl Port for LanePort {
 
     fn tell(&mut self, note: Note) {
         let urgent = note.is_urgent();
-        self.lane.post(Letter::Note(note), urgent);
+        self.lane.post(Submission::Note(note), urgent);
     }
 
     fn take_scratch(&mut self) -> Scratch {

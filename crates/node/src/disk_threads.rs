@@ -25,7 +25,7 @@ const QUIET: Duration = Duration::from_secs(1);
 /// How often batches that wait for a segment or for room are tried again.
 const RETRY: Duration = Duration::from_millis(2);
 /// A disk that hangs must not keep the node from stopping.
-const STOP_PATIENCE: Duration = Duration::from_secs(2);
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Batch = (u64, Vec<Record>);
 /// A [`DiskOp::Read`].
@@ -125,7 +125,7 @@ impl DiskThreads {
     /// Lets the threads finish what they were given, and waits for them.
     pub fn stop(self) -> Result<()> {
         drop((self.log, self.checkpoints, self.reader));
-        let deadline = Instant::now() + STOP_PATIENCE;
+        let deadline = Instant::now() + STOP_TIMEOUT;
         while let Ok(answer) = self.answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
             answer?;
         }
@@ -147,12 +147,12 @@ fn run_log(
 ) -> Result<()> {
     let mut is_mark_flushed = true;
     loop {
-        let patience = match log.is_idle() {
+        let timeout = match log.is_idle() {
             false => RETRY,
             true if log.is_marked() => QUIET,
             true => LULL,
         };
-        match batches.recv_timeout(patience) {
+        match batches.recv_timeout(timeout) {
             Ok((batch, records)) => log.append(batch, records),
             Err(RecvTimeoutError::Timeout) if log.is_idle() && !log.is_marked() => {
                 log.mark_end_lazily()?;
@@ -195,7 +195,7 @@ fn run_keeper(mut keeper: Keeper, nudges: &Receiver<()>, answers: &Answers) -> R
     let origin = Instant::now();
     loop {
         keeper.tend(origin.elapsed())?.into_iter().for_each(|event| answers.send(Ok(event)));
-        if nudges.recv_timeout(keeper.patience()) == Err(RecvTimeoutError::Disconnected) {
+        if nudges.recv_timeout(keeper.timeout()) == Err(RecvTimeoutError::Disconnected) {
             return Ok(());
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Microseconds on the recorders' clock.
 pub type Micros = u64;
 
-/// One thread in one life of one process.
+/// One thread in one incarnation of one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientId {
     pub process: u16,

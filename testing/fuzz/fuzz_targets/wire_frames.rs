@@ -24,13 +24,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let whole = split(stream, usize::MAX);
     assert_eq!(split(stream, usize::from(cut) + 1), whole);
 
-    let mark = Mark { life: 1, dials: 0 };
+    let mark = Mark { incarnation: 1, dials: 0 };
     let ours = Hello {
         wire_version: WIRE_VERSION,
         cluster: ClusterId([0; 16]),
         from: Peer::Node(0),
         mark,
-        spare_for: None,
+        hedge_for: None,
         history: Default::default(),
         process: Default::default(),
         registered_at: None,

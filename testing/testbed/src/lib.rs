@@ -22,7 +22,7 @@ pub use build::{binary, build};
 pub use skip::skip;
 
 /// Generous, since it only bounds a test that is failing.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 25;
 
 pub struct Cluster {
@@ -91,7 +91,7 @@ impl Cluster {
         self.nodes.dir(node)
     }
 
-    /// All that the node has printed, in all its lives.
+    /// All that the node has printed, in all its incarnations.
     pub fn log(&self, node: NodeId) -> String {
         self.nodes.log_tail(node, usize::MAX)
     }
@@ -156,7 +156,7 @@ impl Cluster {
     }
 
     pub fn wait_for(&mut self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             self.assert_none_died();
             match self.try_status() {

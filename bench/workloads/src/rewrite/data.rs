@@ -27,7 +27,7 @@ const MIN_BYTES: u64 = 1 << 20;
 const LOAD_RECORDS: u64 = 4 * STRIPE_RECORDS;
 const SCAN_RECORDS: u64 = 16 * STRIPE_RECORDS;
 /// How long no piece may get done before the missing ones are taken to be a dead process's.
-pub const PIECE_PATIENCE: Duration = Duration::from_secs(3);
+pub const PIECE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub struct Data<'a> {
@@ -61,7 +61,7 @@ impl<'a> Data<'a> {
             records: Addr((base.0 + header_bytes).next_multiple_of(STRIPE_BYTES)),
         };
         let job = Job { space, addr: base + Directory::BYTES, tasks: data.pieces.count(), owner: None };
-        job.share("loading", part, PIECE_PATIENCE, |piece| data.load(piece).map(|()| Vec::new()))?;
+        job.share("loading", part, PIECE_TIMEOUT, |piece| data.load(piece).map(|()| Vec::new()))?;
         Ok(data)
     }
 

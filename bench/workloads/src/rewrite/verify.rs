@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::audit::{Finding, Sums, audit};
-use super::data::{Data, PIECE_PATIENCE};
+use super::data::{Data, PIECE_TIMEOUT};
 use super::ledger::Files;
 use super::picks::{Picker, Plan};
 use super::record::{LANES, Lane};
@@ -78,7 +78,7 @@ impl<'a> Verifier<'a> {
             return Ok(());
         }
         let owners = self.owners()?;
-        run.check_job(self.data.pieces.count()).share("verifying", self.part, PIECE_PATIENCE, |piece| {
+        run.check_job(self.data.pieces.count()).share("verifying", self.part, PIECE_TIMEOUT, |piece| {
             Ok(postcard::to_stdvec(&self.data.scan(piece, audited.and_then(lane_of), &owners)?)?)
         })
     }

@@ -12,7 +12,7 @@ use holdfast::{Error, Section, SectionId, Space};
 use super::Lap;
 
 /// How long the benchmark's own bookkeeping waits for the cluster.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Keeps a thread from spinning on a call that fails at once.
 const BREATHER: Duration = Duration::from_millis(10);
 
@@ -27,12 +27,12 @@ pub fn commit_once<T>(
 
 /// [`commit_once`] for a section that is not measured.
 pub fn update<T>(space: &Space, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
-    commit_once(space, &mut Lap::new(Instant::now() + PATIENCE), body)
+    commit_once(space, &mut Lap::new(Instant::now() + TIMEOUT), body)
 }
 
 /// [`update`] for a read-only section.
 pub fn look<T>(space: &Space, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
-    persist(space, Space::begin_read_only, &mut Lap::new(Instant::now() + PATIENCE), body)
+    persist(space, Space::begin_read_only, &mut Lap::new(Instant::now() + TIMEOUT), body)
 }
 
 fn persist<T>(

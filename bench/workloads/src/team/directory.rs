@@ -45,7 +45,7 @@ pub(super) struct Head {
     padding: [u64; 3],
 }
 
-/// One life of one part.
+/// One incarnation of one part.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Seat {

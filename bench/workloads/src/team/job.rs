@@ -67,12 +67,12 @@ impl Job<'_> {
         self.look(|section| get(section, line(self.addr, 1)))
     }
 
-    /// Helps until every task is done. `patience` is how long nothing may happen before tasks are done again.
+    /// Helps until every task is done. `timeout` is how long nothing may happen before tasks are done again.
     pub fn share(
         &self,
         label: &'static str,
         part: Part,
-        patience: Duration,
+        timeout: Duration,
         work: impl Fn(u64) -> Result<Vec<u8>> + Sync,
     ) -> Result<()> {
         if self.done()? == self.tasks {
@@ -90,7 +90,7 @@ impl Job<'_> {
             if done != seen {
                 (seen, since) = (done, Instant::now());
                 bar.set_position(done);
-            } else if since.elapsed() < patience {
+            } else if since.elapsed() < timeout {
                 thread::sleep(part.poll_period());
             } else {
                 self.do_missing(Part::WHOLE, perform)?;

@@ -1,7 +1,7 @@
 //! One run by many processes, which meet in the space and have no other channel.
 //!
 //! Each process is started with `--part i/n`. The first opens a [`Run`] in the [`Directory`], and all take a
-//! seat in it. When all parts are there, or patience runs out, one sets the start. While they run, each publishes
+//! seat in it. When all parts are there, or a timeout passes, one sets the start. While they run, each publishes
 //! its threads' progress and its measurement, so little is lost with a part that dies; one that restarts takes a
 //! new seat and runs for the time that is left. At the end they wait for each other, share the checking, and one
 //! writes the report that all print.
@@ -39,7 +39,7 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(15);
 /// The same, by this process's own clock, in case the wall clocks disagree.
 const WATCHED_SILENCE: Duration = Duration::from_secs(2);
 /// How long one part may take over the report before another starts on it too.
-const REPORT_PATIENCE: Duration = Duration::from_secs(60);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Part {
@@ -202,7 +202,7 @@ impl<'a> Member<'a> {
         Ok((now + wait).checked_sub(missed).unwrap_or(now))
     }
 
-    /// Waits until every seat has finished, has been taken over by a later life of its part, or is silent.
+    /// Waits until every seat has finished, has been taken over by a later incarnation of its part, or is silent.
     fn await_others(&self) -> Result<()> {
         let (mut seen, mut since) = (Vec::new(), Instant::now());
         loop {
@@ -235,7 +235,7 @@ impl<'a> Member<'a> {
     /// A run that is not verified stays open, so that later runs find the fault too.
     pub fn agree(&self, write: impl Fn() -> Result<Report> + Sync) -> Result<Report> {
         let job = self.run.report_job();
-        job.share("reporting", job.volunteer(self.teaming.part)?, REPORT_PATIENCE, |_| {
+        job.share("reporting", job.volunteer(self.teaming.part)?, REPORT_TIMEOUT, |_| {
             Ok(serde_json::to_vec(&write()?)?)
         })?;
         let report: Report = serde_json::from_slice(&job.results()?[0])?;

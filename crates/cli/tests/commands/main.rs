@@ -23,7 +23,7 @@ use holdfast_admin::local::tie_to_starter;
 use serde_json::Value;
 
 /// Generous, since it only bounds a test that is failing.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// `holdfast` with these words, run in `folder`, where a testbed keeps `cluster.toml`.
 fn command(folder: &Path, words: &str) -> Command {
@@ -60,7 +60,7 @@ fn status_json(folder: &Path) -> Value {
 }
 
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));

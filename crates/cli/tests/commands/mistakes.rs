@@ -20,7 +20,7 @@ impl Stepped {
     /// Runs it a millisecond at a time, so that it is stopped just after `reached` has come true.
     pub fn until(folder: &Path, words: &str, mut reached: impl FnMut() -> bool) -> Stepped {
         let mut stepped = Stepped(Background(command(folder, words).spawn().unwrap()));
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             stepped.signal(Signal::STOP);
             if reached() {

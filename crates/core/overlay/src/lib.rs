@@ -2,30 +2,30 @@
 //!
 //! With a thousand peers, each pair has too little to say to fill a packet. So the machines stand in a [`Grid`](holdfast_wire::layout::Grid), whose
 //! rows are the **cells**, and one node of each machine is its **gateway**. A gateway is linked only to its row and its
-//! column. Each round it sends each of them one parcel, with the letters of all its machine's processes and
+//! column. Each round it sends each of them one message batch, with the envelopes of all its machine's processes and
 //! those that are passing through; two such hops reach any machine. The driver paces the rounds by the packets that they
-//! send, so parcels leave at once under a light load, and fill under a heavy one. Raft's own messages keep their direct links.
+//! send, so message batches leave at once under a light load, and fill under a heavy one. Raft's own messages keep their direct links.
 //!
-//! - `links`: the parcels' heartbeats, which say within a third of a second that a way is blocked
-//! - `receipts`: the parcels' echoes, which say within 20 ms that a busy link has stalled, and soon that a quiet one has
+//! - `links`: the message batches' heartbeats, which say within a third of a second that a way is blocked
+//! - `receipts`: the message batches' echoes, which say within 20 ms that a busy link has stalled, and soon that a quiet one has
 //! - `router`: a node's part. It takes the other corner of the grid, a detour, or in the end a direct link
-//! - `laggards`: which corners are so slow that the other is the better way
+//! - `stragglers`: which corners are so slow that the other is the better way
 //! - `uplink`: a compute node's part. It talks to one node only, and takes another when that fails it
 //! - `relay`: one gateway of each cell merges the cell's stamps, beats and reports for the root
 //! - `stamps`: when the root's answers add up to a stamp, for a relay and for whoever asks directly
 //!
 //! All of it may lose, delay, repeat and reorder messages, as any network may, and can do nothing worse.
 
-mod laggards;
 mod links;
 mod receipts;
 mod relay;
 mod router;
 mod stamps;
+mod stragglers;
 mod uplink;
 
-pub use self::laggards::Lag;
 pub use self::relay::Relay;
 pub use self::router::Router;
 pub use self::stamps::Tally;
+pub use self::stragglers::Lag;
 pub use self::uplink::Uplink;

@@ -1,6 +1,6 @@
-//! The links that parcels travel on: what waits for each, and whether it works.
+//! The links that message batches travel on: what waits for each, and whether it works.
 //!
-//! Whoever relies on a link *watches* it, and then both ends send a parcel at least every heartbeat. Each parcel says
+//! Whoever relies on a link *watches* it, and then both ends send a message batch at least every heartbeat. Each message batch says
 //! how long ago its sender heard from its receiver, so a link counts as up only while it works both ways.
 
 use std::time::Duration;
@@ -8,14 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::Timing;
-use holdfast_wire::message::{Body, Label, Message, Offer, Parcel};
+use holdfast_wire::message::{Body, Label, Message, MessageBatch, Offer};
 use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
 use crate::receipts::{ECHO_DELAY, Receipts};
 
-/// A parcel is closed once it holds this much. All leave with the round, so nothing piles up here.
-const PARCEL_BYTES: usize = 128 << 10;
+/// A message batch is closed once it holds this much. All leave with the round, so nothing piles up here.
+const MESSAGE_BATCH_BYTES: usize = 128 << 10;
 
 #[derive(Debug, Default)]
 struct Link {
@@ -26,21 +26,21 @@ struct Link {
     up_until: Now,
     offer: Offer,
     heartbeat_at: Now,
-    letters: Vec<u8>,
-    /// How much the last parcel held. The next is given room for more, so that it seldom has to grow.
+    envelopes: Vec<u8>,
+    /// How much the last message batch held. The next is given room for more, so that it seldom has to grow.
     last_bytes: usize,
-    /// Parcels that were closed in this round.
+    /// Message batches that were closed in this round.
     closed: Vec<Bytes>,
     echo_us: u64,
-    /// Kept only for links that letters could go round.
+    /// Kept only for links that envelopes could go round.
     receipts: Option<Receipts>,
 }
 
 impl Link {
-    fn close_parcel(&mut self) {
-        if !self.letters.is_empty() {
-            self.last_bytes = self.letters.len();
-            self.closed.push(std::mem::take(&mut self.letters).into());
+    fn close_message_batch(&mut self) {
+        if !self.envelopes.is_empty() {
+            self.last_bytes = self.envelopes.len();
+            self.closed.push(std::mem::take(&mut self.envelopes).into());
         }
     }
 }
@@ -89,22 +89,22 @@ impl Links {
         up.filter_map(|(&peer, _)| if let Peer::Node(node) = peer { Some(node) } else { None }).min()
     }
 
-    pub fn hear(&mut self, from: Peer, parcel: &Parcel, now: Now) {
+    pub fn hear(&mut self, from: Peer, message_batch: &MessageBatch, now: Now) {
         let link = self.links.entry(from).or_default();
         if link.heard_at.replace(now).is_none_or(|at| now > at + self.silence) {
             link.heartbeat_at = now;
         }
-        if parcel.watches {
+        if message_batch.watches {
             link.watched_until = now + self.silence;
         }
-        if let Some(ago) = parcel.heard_ms_ago.map(|ms| Duration::from_millis(ms.into())) {
+        if let Some(ago) = message_batch.heard_ms_ago.map(|ms| Duration::from_millis(ms.into())) {
             link.up_until = link.up_until.max((now + self.silence).saturating_sub(ago));
         }
-        (link.offer, link.echo_us) = (parcel.offer, parcel.sent_at_us);
-        if parcel.wants_echo {
+        (link.offer, link.echo_us) = (message_batch.offer, message_batch.sent_at_us);
+        if message_batch.wants_echo {
             link.heartbeat_at = link.heartbeat_at.min(now + ECHO_DELAY);
         }
-        link.receipts.iter_mut().for_each(|it| it.note_echo(Now::from_micros(parcel.echo_us), now));
+        link.receipts.iter_mut().for_each(|it| it.note_echo(Now::from_micros(message_batch.echo_us), now));
     }
 
     /// The connection has closed.
@@ -116,12 +116,12 @@ impl Links {
 
     pub fn post(&mut self, to: Peer, label: Label, body: Body) {
         let link = self.links.entry(to).or_default();
-        if link.letters.is_empty() {
-            link.letters.reserve(PARCEL_BYTES.min(link.last_bytes * 2));
+        if link.envelopes.is_empty() {
+            link.envelopes.reserve(MESSAGE_BATCH_BYTES.min(link.last_bytes * 2));
         }
-        label.write(body, &mut link.letters);
-        if link.letters.len() >= PARCEL_BYTES {
-            link.close_parcel();
+        label.write(body, &mut link.envelopes);
+        if link.envelopes.len() >= MESSAGE_BATCH_BYTES {
+            link.close_message_batch();
         }
     }
 
@@ -137,7 +137,7 @@ impl Links {
         self.receipts(node).is_some_and(|receipts| receipts.has_stalled_lately(now))
     }
 
-    /// From those of these links that have just stalled, takes the letters that may not have arrived or have yet to leave.
+    /// From those of these links that have just stalled, takes the envelopes that may not have arrived or have yet to leave.
     pub fn take_overdue(&mut self, nodes: &[NodeId]) -> Vec<Bytes> {
         let heard = nodes.iter().filter_map(|&node| self.links.get(&Peer::Node(node))?.heard_at);
         let (listened_at, mut overdue) = (heard.max().unwrap_or_default(), Vec::new());
@@ -146,37 +146,37 @@ impl Links {
                 && let Some(sent) =
                     link.receipts.get_or_insert_default().take_overdue(listened_at, self.heartbeat)
             {
-                link.close_parcel();
+                link.close_message_batch();
                 overdue.extend(sent.into_iter().chain(link.closed.drain(..)));
             }
         }
         overdue
     }
 
-    /// Makes parcels of all that waits, and of the heartbeats that are due.
+    /// Makes message batches of all that waits, and of the heartbeats that are due.
     pub fn send(&mut self, offer: Offer, now: Now, out: &mut Vec<(Peer, Message)>) {
         self.links.retain(|&to, link| {
             let is_watched = link.watched || now < link.watched_until;
-            link.close_parcel();
+            link.close_message_batch();
             if link.closed.is_empty() && is_watched && now >= link.heartbeat_at {
                 link.closed.push(Bytes::new());
             }
-            for letters in link.closed.drain(..) {
+            for envelopes in link.closed.drain(..) {
                 link.heartbeat_at = now + self.heartbeat;
-                let receipts = link.receipts.as_mut().filter(|_| !letters.is_empty());
-                let parcel = Parcel {
+                let receipts = link.receipts.as_mut().filter(|_| !envelopes.is_empty());
+                let message_batch = MessageBatch {
                     heard_ms_ago: link
                         .heard_at
                         .and_then(|at| now.saturating_sub(at).as_millis().try_into().ok()),
                     watches: link.watched,
-                    // Rounded up, so that its echo covers this parcel.
+                    // Rounded up, so that its echo covers this message batch.
                     sent_at_us: now.as_nanos().div_ceil(1000) as u64,
                     echo_us: link.echo_us,
-                    wants_echo: receipts.is_some_and(|it| it.note_sent(&letters, now)),
+                    wants_echo: receipts.is_some_and(|it| it.note_sent(&envelopes, now)),
                     offer,
-                    letters,
+                    envelopes,
                 };
-                out.push((to, Message::Parcel(parcel)));
+                out.push((to, Message::MessageBatch(message_batch)));
             }
             is_watched || link.heard_at.is_some_and(|at| now < at + self.silence)
         });

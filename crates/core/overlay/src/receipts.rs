@@ -1,7 +1,7 @@
 //! Noticing within milliseconds that a link has stalled.
 //!
-//! One lost packet holds up a link for a retransmission timeout, and a section crosses some thirty links. So each parcel
-//! says when it was sent, and echoes that of the last one heard. The sender keeps its letters until the echo comes. If it
+//! One lost packet holds up a link for a retransmission timeout, and a section crosses some thirty links. So each message batch
+//! says when it was sent, and echoes that of the last one heard. The sender keeps its envelopes until the echo comes. If it
 //! is overdue they are sent another way, and the first copies arrive late or never, as on any network.
 
 use std::collections::VecDeque;
@@ -10,28 +10,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_wire::time::Now;
 
-/// A link with longer gaps between its parcels asks for no echo, which would need a packet of its own. It waits for a heartbeat's.
+/// A link with longer gaps between its message batches asks for no echo, which would need a packet of its own. It waits for a heartbeat's.
 const BUSY_GAP: Duration = Duration::from_millis(5);
-/// How long an echo that was asked for waits for letters to travel with.
+/// How long an echo that was asked for waits for envelopes to travel with.
 pub const ECHO_DELAY: Duration = Duration::from_millis(5);
-const LEAST_PATIENCE: Duration = Duration::from_millis(20);
-const PATIENCE_IN_WAITS: u32 = 4;
-const LONGEST_PATIENCE: Duration = Duration::from_millis(320);
+const LEAST_TIMEOUT: Duration = Duration::from_millis(20);
+const TIMEOUT_IN_WAITS: u32 = 4;
+const LONGEST_TIMEOUT: Duration = Duration::from_millis(320);
 /// Lost packets come in spells.
 const DISTRUST_FOR: Duration = Duration::from_secs(1);
-/// A link with more on its way is full rather than stalled, and small letters must not overtake its large ones.
+/// A link with more on its way is full rather than stalled, and small envelopes must not overtake its large ones.
 const MAX_KEPT_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub struct Receipts {
-    /// The letters that await their echo, oldest first.
+    /// The envelopes that await their echo, oldest first.
     kept: VecDeque<(Now, Bytes)>,
     kept_bytes: usize,
-    /// When letters were last sent, when some last were that are not kept, and the latest such time that was echoed.
+    /// When envelopes were last sent, when some last were that are not kept, and the latest such time that was echoed.
     sent_at: Now,
     unkept_at: Now,
     echoed: Now,
-    /// When letters were last sent without asking for a prompt echo.
+    /// When envelopes were last sent without asking for a prompt echo.
     unhurried_at: Now,
     mean_gap: Duration,
     mean_wait: Duration,
@@ -57,16 +57,16 @@ impl Default for Receipts {
 
 impl Receipts {
     /// Returns whether to ask for a prompt echo.
-    pub fn note_sent(&mut self, letters: &Bytes, now: Now) -> bool {
+    pub fn note_sent(&mut self, envelopes: &Bytes, now: Now) -> bool {
         let gap = now.saturating_sub(std::mem::replace(&mut self.sent_at, now));
         self.mean_gap = (self.mean_gap * 7 + gap.min(BUSY_GAP * 4)) / 8;
         let is_busy = self.mean_gap < BUSY_GAP;
         if !is_busy {
             self.unhurried_at = now;
         }
-        if self.kept_bytes + letters.len() <= MAX_KEPT_BYTES {
-            self.kept_bytes += letters.len();
-            self.kept.push_back((now, letters.clone()));
+        if self.kept_bytes + envelopes.len() <= MAX_KEPT_BYTES {
+            self.kept_bytes += envelopes.len();
+            self.kept.push_back((now, envelopes.clone()));
         } else {
             (self.unkept_at, self.kept_bytes) = (now, 0);
             self.kept.clear();
@@ -84,7 +84,7 @@ impl Receipts {
             self.mean_wait = (self.mean_wait * 31 + (now - sent_at)) / 32;
         }
         let arrived = self.kept.partition_point(|(sent_at, _)| *sent_at <= echo);
-        self.kept_bytes -= self.kept.drain(..arrived).map(|(_, letters)| letters.len()).sum::<usize>();
+        self.kept_bytes -= self.kept.drain(..arrived).map(|(_, envelopes)| envelopes.len()).sum::<usize>();
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -95,19 +95,19 @@ impl Receipts {
         self.stalled_at > Now::ZERO && now < self.stalled_at + DISTRUST_FOR
     }
 
-    /// If the link has just stalled, all the letters that may not have arrived. `listened_at` is when another link was
+    /// If the link has just stalled, all the envelopes that may not have arrived. `listened_at` is when another link was
     /// last heard: this node may be the one that is late.
     pub fn take_overdue(&mut self, listened_at: Now, heartbeat: Duration) -> Option<Vec<Bytes>> {
         let sent_at = self.kept.front()?.0;
-        let patience = (self.mean_wait * PATIENCE_IN_WAITS).clamp(LEAST_PATIENCE, LONGEST_PATIENCE);
+        let timeout = (self.mean_wait * TIMEOUT_IN_WAITS).clamp(LEAST_TIMEOUT, LONGEST_TIMEOUT);
         let least = if sent_at <= self.unhurried_at { heartbeat * 2 } else { Duration::ZERO };
-        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < sent_at + patience.max(least) {
+        if self.is_stalled() || self.echoed < self.unkept_at || listened_at < sent_at + timeout.max(least) {
             return None;
         }
         // In case the link is only slower than it was, the next time takes twice as long.
-        self.mean_wait = patience * 2 / PATIENCE_IN_WAITS;
+        self.mean_wait = timeout * 2 / TIMEOUT_IN_WAITS;
         (self.stalled_at, self.kept_bytes) = (self.sent_at, 0);
-        Some(self.kept.drain(..).map(|(_, letters)| letters).collect())
+        Some(self.kept.drain(..).map(|(_, envelopes)| envelopes).collect())
     }
 }
 
@@ -117,7 +117,7 @@ mod tests {
 
     const HEARTBEAT: Duration = Duration::from_millis(75);
 
-    /// A link that has sent a parcel of this size each millisecond up to the 100th, with echoes up to the 70th.
+    /// A link that has sent a message batch of this size each millisecond up to the 100th, with echoes up to the 70th.
     fn behind(bytes: usize) -> Receipts {
         let (mut receipts, at) = (Receipts::default(), Now::from_millis);
         for ms in 1..=100 {
@@ -128,10 +128,10 @@ mod tests {
     }
 
     #[test]
-    fn overdue_letters_come_back_once_and_their_echo_ends_the_stall() {
+    fn overdue_envelopes_come_back_once_and_their_echo_ends_the_stall() {
         let (mut receipts, at) = (behind(100), Now::from_millis);
         assert_eq!(receipts.take_overdue(at(80), HEARTBEAT), None);
-        assert_eq!(receipts.take_overdue(at(100), HEARTBEAT).map(|letters| letters.len()), Some(30));
+        assert_eq!(receipts.take_overdue(at(100), HEARTBEAT).map(|envelopes| envelopes.len()), Some(30));
         assert_eq!(receipts.take_overdue(at(200), HEARTBEAT), None);
         receipts.note_echo(at(99), at(300));
         assert!(receipts.is_stalled());

@@ -1,29 +1,31 @@
-//! A node's part in carrying letters: its own, its compute nodes', and as a gateway everybody's.
+//! A node's part in carrying envelopes: its own, its compute nodes', and as a gateway everybody's.
 //!
 //! The usual way is the sender's gateway, the corner in its cell, the receiver's gateway, and the receiver. Each node on
 //! it looks only at its own links. If the first corner is down, or lags, it takes the other. If the next node is
-//! down, or the only corner loses packets, it hands the letter to any neighbour, which sends it straight to its address;
-//! with no neighbour left, to any node that it hears, and with none it sends the letter there itself. A node whose
-//! gateway is down acts as its own. A letter whose next link has only stalled sidesteps it, by way of a third machine in
+//! down, or the only corner loses packets, it hands the envelope to any neighbour, which sends it straight to its address;
+//! with no neighbour left, to any node that it hears, and with none it sends the envelope there itself. A node whose
+//! gateway is down acts as its own. An envelope whose next link has only stalled sidesteps it, by way of a third machine in
 //! that line.
 //!
-//! Nodes that were added stand outside the grid, and those that were removed leave gaps in it. Some letters then always go
+//! Nodes that were added stand outside the grid, and those that were removed leave gaps in it. Some envelopes then always go
 //! straight to their address, so those links are watched too, and gone round if they are down.
 //!
-//! Letters keep their order for as long as no link changes.
+//! Envelopes keep their order for as long as no link changes.
 
 use std::time::Duration;
 
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::{Grid, Layout, Place};
-use holdfast_wire::message::{Address, Body, HomeRequest, Label, Message, Offer, Parcel, read_letters};
+use holdfast_wire::message::{
+    Address, Body, HomeRequest, Label, Message, MessageBatch, Offer, read_envelopes,
+};
 use holdfast_wire::time::Now;
 use holdfast_wire::view::View;
 use holdfast_wire::view::orders::Duty;
 use rustc_hash::FxHashMap;
 
-use crate::laggards::Laggards;
 use crate::links::Links;
+use crate::stragglers::Stragglers;
 
 /// Longer than any request waits for its answer.
 const KEEP_ADDRESSES_FOR: Duration = Duration::from_secs(60);
@@ -42,7 +44,7 @@ pub struct Router {
     /// The gateways of this machine's cell and column.
     neighbours: Vec<NodeId>,
     links: Links,
-    laggards: Laggards,
+    stragglers: Stragglers,
     /// Each neighbour whose link has stalled, and the one to go by instead.
     sidesteps: Vec<(NodeId, NodeId)>,
     /// The next node towards each address, and whether that is a detour. Worked out afresh after each tick.
@@ -55,7 +57,7 @@ pub struct Router {
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
     gateway: Option<NodeId>,
     reaches_most: bool,
-    /// Where each compute node's last letter was handed in, and when it came.
+    /// Where each compute node's last envelope was handed in, and when it came.
     addresses: FxHashMap<u64, (NodeId, Now)>,
     /// When each of the compute nodes that are attached here last wrote to each node.
     contacts: FxHashMap<(u64, NodeId), Now>,
@@ -74,7 +76,7 @@ enum Trouble {
 }
 
 /// Raft must not depend on a third node to elect a leader, and a slot's pages fill their own packets.
-fn goes_by_letter(message: &Message) -> bool {
+fn goes_by_envelope(message: &Message) -> bool {
     !matches!(
         message,
         Message::Replica(_) | Message::ToHome(_, HomeRequest::Load { .. } | HomeRequest::Loaded { .. })
@@ -91,7 +93,7 @@ impl Router {
             neighbours: Vec::new(),
             grid,
             links: Links::new(&layout.timing),
-            laggards: Laggards::default(),
+            stragglers: Stragglers::default(),
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
             has_gaps: false,
@@ -108,7 +110,7 @@ impl Router {
         Some(router)
     }
 
-    /// Stops calling the gateways that the operator has removed. Letters find their way round them as if they were down.
+    /// Stops calling the gateways that the operator has removed. Envelopes find their way round them as if they were down.
     pub fn follow_view(&mut self, view: &View, now: Now) {
         let is_member = |node: &NodeId| view.duty(*node) != Duty::Removed;
         self.has_gaps = view.node_ids().any(|node| is_member(&node) != self.grid.place_of(node).is_some());
@@ -149,7 +151,7 @@ impl Router {
             }
             self.down_until.retain(|_, until| now < *until);
             let lag = |&node: &NodeId| Some((self.links.offer(Peer::Node(node), now)?.lag_us, node));
-            self.laggards.review(self.neighbours.iter().filter_map(lag).collect(), now);
+            self.stragglers.review(self.neighbours.iter().filter_map(lag).collect(), now);
         }
     }
 
@@ -176,7 +178,7 @@ impl Router {
             (self.links.offer(Peer::Node(node), now).is_some_and(|it| it.lossy), Trouble::LosesPackets),
             (self.links.is_stalled(node), Trouble::Stalled),
             (self.links.has_stalled_lately(node, now), Trouble::StalledLately),
-            (self.laggards.contains(node), Trouble::Lags),
+            (self.stragglers.contains(node), Trouble::Lags),
         ];
         troubles.into_iter().find_map(|(has, trouble)| has.then_some(trouble)).unwrap_or(Trouble::None)
     }
@@ -185,7 +187,7 @@ impl Router {
         self.reaches_most
     }
 
-    /// Whether letters are likely to be lost here, even though the root may be heard: the last link can be the relay's.
+    /// Whether envelopes are likely to be lost here, even though the root may be heard: the last link can be the relay's.
     pub fn is_poorly_linked(&self, now: Now) -> bool {
         let gateway = self.gateway.and_then(|gateway| self.links.offer(Peer::Node(gateway), now));
         !self.reaches_most || gateway.is_some_and(|offer| offer.lossy)
@@ -203,11 +205,11 @@ impl Router {
         })
     }
 
-    pub fn hear(&mut self, from: Peer, parcel: &Parcel, now: Now) {
-        self.links.hear(from, parcel, now);
+    pub fn hear(&mut self, from: Peer, message_batch: &MessageBatch, now: Now) {
+        self.links.hear(from, message_batch, now);
     }
 
-    /// Sends a letter on that came from `sender`, or returns its label if it is for this node.
+    /// Sends an envelope on that came from `sender`, or returns its label if it is for this node.
     pub fn sort(&mut self, sender: Peer, mut label: Label, body: &[u8], now: Now) -> Option<Label> {
         if let Peer::Compute(compute) = sender {
             label.from = Address { node: self.me, compute: Some(compute) };
@@ -222,7 +224,7 @@ impl Router {
         Some(label)
     }
 
-    /// Returns false if the letter is for this node.
+    /// Returns false if the envelope is for this node.
     pub fn forward(&mut self, mut label: Label, body: Body, now: Now) -> bool {
         let next = match label.to {
             None => self.towards_relay(now).map(Peer::Node),
@@ -331,7 +333,7 @@ impl Router {
         }
     }
 
-    /// Takes from a round's messages those that travel as letters. A compute node is answered the way that it asked.
+    /// Takes from a round's messages those that travel as envelopes. A compute node is answered the way that it asked.
     pub fn collect(&mut self, messages: &mut Vec<(Peer, Message)>, now: Now) {
         messages.retain(|(to, message)| {
             let address = match *to {
@@ -342,7 +344,7 @@ impl Router {
             };
             let label = Label::new(Address::of(self.me), address);
             !(address.is_some()
-                && goes_by_letter(message)
+                && goes_by_envelope(message)
                 && self.forward(label, Body::Message(message), now))
         });
     }
@@ -353,7 +355,7 @@ impl Router {
         if !overdue.is_empty() {
             self.review_ways(now);
         }
-        for (label, body) in overdue.iter().flat_map(|letters| read_letters(letters)) {
+        for (label, body) in overdue.iter().flat_map(|envelopes| read_envelopes(envelopes)) {
             self.forward(label, Body::Sealed(body), now);
         }
         self.links.send(offer, now, out);
@@ -374,23 +376,23 @@ mod tests {
         let mut router = Router::new(5, &layout, &View::initial(&layout), Now::ZERO).unwrap();
         let now = Now::from_secs(10);
         for node in [2, 8, 3, 4].into_iter().filter(|node| !down.contains(node)) {
-            let parcel = Parcel {
+            let message_batch = MessageBatch {
                 heard_ms_ago: Some(0),
                 watches: true,
                 sent_at_us: 0,
                 echo_us: 0,
                 wants_echo: false,
                 offer: offer(node),
-                letters: Default::default(),
+                envelopes: Default::default(),
             };
-            router.hear(Peer::Node(node), &parcel, now);
+            router.hear(Peer::Node(node), &message_batch, now);
         }
         router.tick(now);
         router.next_node(to, &mut Label::new(Address::of(5), None), now)
     }
 
     #[test]
-    fn letters_go_through_a_lossy_node_only_if_they_must() {
+    fn envelopes_go_through_a_lossy_node_only_if_they_must() {
         let lossy =
             |nodes: &'static [NodeId]| move |it| Offer { lossy: nodes.contains(&it), ..Offer::default() };
         assert_eq!(next_towards(1, &[], lossy(&[])), 2);
@@ -401,7 +403,7 @@ mod tests {
     }
 
     #[test]
-    fn letters_go_round_a_corner_that_lags() {
+    fn envelopes_go_round_a_corner_that_lags() {
         assert_eq!(
             next_towards(1, &[], |it| Offer { lag_us: if it == 2 { 5000 } else { 300 }, ..Offer::default() }),
             4

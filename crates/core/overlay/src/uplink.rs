@@ -1,14 +1,14 @@
 //! A compute node's one link into the cells.
 //!
-//! It hands all its letters to the gateway of its own machine. If no node runs there, the epochs spread such compute
+//! It hands all its envelopes to the gateway of its own machine. If no node runs there, the epochs spread such compute
 //! nodes evenly over the gateways. When that node fails it, it goes on to the next, and comes back when it can. A node that
-//! still answers is left only for one that has answered too, since letters to a dead one would be lost.
+//! still answers is left only for one that has answered too, since envelopes to a dead one would be lost.
 
 use std::time::Duration;
 
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::{Grid, Layout, Place};
-use holdfast_wire::message::{Address, Body, Label, Message, Offer, Parcel};
+use holdfast_wire::message::{Address, Body, Label, Message, MessageBatch, Offer};
 use holdfast_wire::time::Now;
 use holdfast_wire::view::View;
 use holdfast_wire::view::orders::Duty;
@@ -19,7 +19,7 @@ use crate::links::Links;
 const SHORTEST_TRY: Duration = Duration::from_millis(20);
 /// How long a candidate has to show that it is better. While the root is down, none is.
 const CANDIDACY: Duration = Duration::from_millis(250);
-/// The first choice must have been good for this long to be gone back to: each change may reorder some letters.
+/// The first choice must have been good for this long to be gone back to: each change may reorder some envelopes.
 const PROBATION: Duration = Duration::from_secs(1);
 /// The first two may share a machine. If the next two lose packets as well, they probably all do.
 const CHOICES_WHEN_LOSSY: usize = 4;
@@ -165,8 +165,8 @@ impl Uplink {
         self.candidate = Some((node, since));
     }
 
-    pub fn hear(&mut self, from: Peer, parcel: &Parcel, now: Now) {
-        self.links.hear(from, parcel, now);
+    pub fn hear(&mut self, from: Peer, message_batch: &MessageBatch, now: Now) {
+        self.links.hear(from, message_batch, now);
     }
 
     pub fn handle_link_down(&mut self, peer: Peer) {
@@ -179,7 +179,7 @@ impl Uplink {
         self.links.post(Peer::Node(self.node), label, Body::Message(message));
     }
 
-    /// Replaces a round's messages by parcels.
+    /// Replaces a round's messages by message batches.
     pub fn pack(&mut self, messages: &mut Vec<(Peer, Message)>, now: Now) {
         for (to, message) in messages.drain(..) {
             if let Peer::Node(node) = to {
@@ -206,10 +206,14 @@ mod tests {
             let mut sent = Vec::new();
             uplink.pack(&mut sent, now);
             for (to, message) in sent {
-                if let (Peer::Node(node), Message::Parcel(parcel)) = (to, message)
+                if let (Peer::Node(node), Message::MessageBatch(message_batch)) = (to, message)
                     && let Some(offer) = offers[node as usize]
                 {
-                    uplink.hear(to, &Parcel { heard_ms_ago: Some(0), watches: false, offer, ..parcel }, now);
+                    uplink.hear(
+                        to,
+                        &MessageBatch { heard_ms_ago: Some(0), watches: false, offer, ..message_batch },
+                        now,
+                    );
                 }
             }
             used.push(uplink.node);

@@ -12,7 +12,7 @@ pub type NodeId = u32;
 pub type HomeId = u32;
 /// A slot's number, from 0.
 pub type SlotId = u32;
-/// A Raft term. Only one life of one node ever leads a group in a given term.
+/// A Raft term. Only one incarnation of one node ever leads a group in a given term.
 pub type Term = u64;
 /// One membership of one compute node, from joining to being fenced. Never 0, never reused.
 pub type Epoch = u64;

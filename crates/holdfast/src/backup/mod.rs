@@ -27,7 +27,7 @@ const MAX_ROUNDS_UNWRITTEN: usize = 4;
 const MAX_PASSES_WITHOUT_GAIN: u32 = 12;
 /// Sections that fail before they have fetched anything are spaced out, and tried for this long.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -124,7 +124,7 @@ fn copy(
                     return Err(BackupError::Outrun);
                 }
             }
-            Err(error) if fetched_at.elapsed() > PATIENCE || space.0.is_shut_out() => {
+            Err(error) if fetched_at.elapsed() > TIMEOUT || space.0.is_shut_out() => {
                 return Err(error.into());
             }
             Err(Error::Conflict(_) | Error::Fenced | Error::Unavailable(_)) => {

@@ -12,14 +12,14 @@ use rand::Rng;
 
 use super::block::Block;
 use super::books::{Books, CELL, GRANULE, PAGE, widen};
-use super::lane::Lane;
 use super::memory::{Bytes, Memory, Sight};
 use super::patch::{Hold, Kind, Patch};
+use super::stripe::Stripe;
 use super::survey;
 use crate::{Result, chance};
 
-/// How many lanes a small block tries, and how many patches in each, before the whole space is searched.
-const MAX_LANES_TRIED: u64 = 8;
+/// How many stripes a small block tries, and how many patches in each, before the whole space is searched.
+const MAX_STRIPES_TRIED: u64 = 8;
 const MAX_PATCHES_TRIED: usize = 32;
 /// How many gaps found by peeking may turn out to be taken, before the search is made exact.
 const MAX_GAPS_TRIED: usize = 4;
@@ -31,7 +31,7 @@ const BULK_BLOCKS: u64 = 2;
 /// What the tries of one process share: hints, and nothing that the heap depends on.
 pub(crate) struct Heap {
     pub(crate) books: Books,
-    lanes: Vec<Lane>,
+    stripes: Vec<Stripe>,
     turn: AtomicU64,
     /// How many districts, beyond that of the lowest gap, large blocks choose among.
     crowding: AtomicU64,
@@ -39,20 +39,20 @@ pub(crate) struct Heap {
 
 impl Heap {
     pub fn new(books: Books) -> Arc<Heap> {
-        let lanes = (0..books.lanes).map(|_| Lane::default()).collect();
+        let stripes = (0..books.stripes).map(|_| Stripe::default()).collect();
         Arc::new(Heap {
             books,
-            lanes,
+            stripes,
             turn: AtomicU64::new(chance::rng().random::<u32>().into()),
             crowding: 0.into(),
         })
     }
 
-    /// Tries take the lanes in turn. A tiny space uses only the few that hold its last runs.
-    fn next_lane(&self) -> u64 {
+    /// Tries take the stripes in turn. A tiny space uses only the few that hold its last runs.
+    fn next_stripe(&self) -> u64 {
         let runs = self.books.bytes / RUN_BYTES;
-        let back = self.turn.fetch_add(1, Ordering::Relaxed) % (runs / 32).clamp(1, self.books.lanes);
-        runs.saturating_sub(1 + back) % self.books.lanes
+        let back = self.turn.fetch_add(1, Ordering::Relaxed) % (runs / 32).clamp(1, self.books.stripes);
+        runs.saturating_sub(1 + back) % self.books.stripes
     }
 
     /// Where to look instead of at the `lowest` gap, if anywhere.
@@ -72,28 +72,28 @@ impl Heap {
         self.crowding.store(crowding, Ordering::Relaxed);
     }
 
-    fn lane_of(&self, patch: &Patch) -> &Lane {
-        &self.lanes[self.books.leaf(patch.start).lane as usize]
+    fn stripe_of(&self, patch: &Patch) -> &Stripe {
+        &self.stripes[self.books.leaf(patch.start).stripe as usize]
     }
 }
 
 /// One try's use of the heap. Dropping it returns its patches.
 pub(crate) struct Allocator {
     heap: Arc<Heap>,
-    /// At most one of each kind in each lane.
+    /// At most one of each kind in each stripe.
     patches: Vec<Patch>,
     /// Peeks cannot see what this try has filled, so it keeps scouts away from those runs,
     filled: Vec<Hold>,
     /// and looks for gaps only above the last that it took.
     gaps_from: u64,
     /// Where its blocks go when they need be near nothing.
-    lane: Option<u64>,
+    stripe: Option<u64>,
     blocks: u64,
 }
 
 impl Drop for Allocator {
     fn drop(&mut self) {
-        self.patches.drain(..).for_each(|patch| self.heap.lane_of(&patch).give_back(patch));
+        self.patches.drain(..).for_each(|patch| self.heap.stripe_of(&patch).give_back(patch));
     }
 }
 
@@ -108,7 +108,7 @@ pub(super) fn alignment(rounded_len: u64) -> u64 {
 
 impl Allocator {
     pub fn new(heap: Arc<Heap>) -> Allocator {
-        Allocator { heap, patches: Vec::new(), filled: Vec::new(), gaps_from: 0, lane: None, blocks: 0 }
+        Allocator { heap, patches: Vec::new(), filled: Vec::new(), gaps_from: 0, stripe: None, blocks: 0 }
     }
 
     pub fn books(&self) -> Books {
@@ -131,12 +131,12 @@ impl Allocator {
         let Some(len) = rounded(len).filter(|&len| len <= books.bytes) else { return Ok(None) };
         self.blocks += 1;
         if let Some(kind) = Kind::for_len(len) {
-            let first = self.first_lane(near);
-            for back in 0..books.lanes.min(MAX_LANES_TRIED) {
-                let lane = (first + books.lanes - back) % books.lanes;
-                if let Some(start) = self.alloc_in_lane(memory, lane, kind, len).await? {
+            let first = self.first_stripe(near);
+            for back in 0..books.stripes.min(MAX_STRIPES_TRIED) {
+                let stripe = (first + books.stripes - back) % books.stripes;
+                if let Some(start) = self.alloc_in_stripe(memory, stripe, kind, len).await? {
                     if near.is_none() {
-                        self.lane = Some(lane);
+                        self.stripe = Some(stripe);
                     }
                     return Ok(Some(start));
                 }
@@ -165,8 +165,8 @@ impl Allocator {
     pub fn foresee_alloc(&mut self, len: u64, near: Option<u64>) -> Vec<Bytes> {
         let mut foresee = || {
             let len = rounded(len)?;
-            let lane = self.first_lane(near);
-            let patch = self.patch_with_room(lane, Kind::for_len(len)?, len)?;
+            let stripe = self.first_stripe(near);
+            let patch = self.patch_with_room(stripe, Kind::for_len(len)?, len)?;
             let mut ranges = Block::new(self.books(), patch.suggest(len)?).evidence();
             // The whole patch, since the caller may foresee several blocks.
             ranges.push(self.books().entries(&patch.data()));
@@ -176,39 +176,41 @@ impl Allocator {
         foresee().unwrap_or_default()
     }
 
-    fn first_lane(&mut self, near: Option<u64>) -> u64 {
+    fn first_stripe(&mut self, near: Option<u64>) -> u64 {
         match near {
-            Some(near) => self.books().leaf(near).lane,
-            None => *self.lane.get_or_insert_with(|| self.heap.next_lane()),
+            Some(near) => self.books().leaf(near).stripe,
+            None => *self.stripe.get_or_insert_with(|| self.heap.next_stripe()),
         }
     }
 
     /// The try's own patch, which the caller must put back, or else one from the stock.
-    fn patch_with_room(&mut self, lane: u64, kind: Kind, len: u64) -> Option<Patch> {
+    fn patch_with_room(&mut self, stripe: u64, kind: Kind, len: u64) -> Option<Patch> {
         let books = self.books();
-        let own =
-            self.patches.iter().position(|patch| patch.kind == kind && books.leaf(patch.start).lane == lane);
+        let own = self
+            .patches
+            .iter()
+            .position(|patch| patch.kind == kind && books.leaf(patch.start).stripe == stripe);
         if let Some(patch) = own.map(|index| self.patches.swap_remove(index)) {
             if patch.suggest(len).is_some() {
                 return Some(patch);
             }
             self.filled.push(patch.hold);
         }
-        self.heap.lanes[lane as usize].borrow(kind, len)
+        self.heap.stripes[stripe as usize].borrow(kind, len)
     }
 
-    async fn alloc_in_lane(
+    async fn alloc_in_stripe(
         &mut self,
         memory: &mut impl Memory,
-        lane: u64,
+        stripe: u64,
         kind: Kind,
         len: u64,
     ) -> Result<Option<u64>> {
         let books = self.books();
         for _ in 0..MAX_PATCHES_TRIED {
-            let patch = match self.patch_with_room(lane, kind, len) {
+            let patch = match self.patch_with_room(stripe, kind, len) {
                 Some(patch) => Some(patch),
-                None => self.heap.lanes[lane as usize].scout(&books, lane, memory, kind, len).await,
+                None => self.heap.stripes[stripe as usize].scout(&books, stripe, memory, kind, len).await,
             };
             let Some((data, mut patch)) = patch.and_then(|patch| Some((patch.suggest(len)?, patch))) else {
                 break;
@@ -229,8 +231,8 @@ impl Allocator {
                 return Ok(Some(data.start));
             }
             match met_stranger || len == RUN_BYTES {
-                true => self.heap.lane_of(&patch).note_stranger(&books),
-                false => self.heap.lane_of(&patch).forget(),
+                true => self.heap.stripe_of(&patch).note_stranger(&books),
+                false => self.heap.stripe_of(&patch).forget(),
             }
             self.filled.push(patch.hold);
             if taken {

@@ -29,32 +29,32 @@ impl Block {
         let parts = [data.start..head_end, head_end.max(runs.end * RUN_BYTES)..data.end];
         let parts = parts.into_iter().filter(|part| !part.is_empty()).collect();
         let mut block = Block { books, data, parts, stretches: Vec::new() };
-        for run in runs.clone().take(books.lanes as usize) {
-            block.cover_lane(run % books.lanes, &runs);
+        for run in runs.clone().take(books.stripes as usize) {
+            block.cover_stripe(run % books.stripes, &runs);
         }
         block
     }
 
-    /// Covers one lane's share of `runs`, leaving the middle to the next level wherever whole bands fit.
-    fn cover_lane(&mut self, lane: u64, runs: &Range<u64>) {
+    /// Covers one stripe's share of `runs`, leaving the middle to the next level wherever whole bands fit.
+    fn cover_stripe(&mut self, stripe: u64, runs: &Range<u64>) {
         let books = self.books;
-        let mut nodes = books.rows_before(lane, runs.start)..books.rows_before(lane, runs.end);
-        let mut bands = runs.start.div_ceil(books.lanes)..runs.end / books.lanes;
+        let mut nodes = books.rows_before(stripe, runs.start)..books.rows_before(stripe, runs.end);
+        let mut bands = runs.start.div_ceil(books.stripes)..runs.end / books.stripes;
         for level in 0..books.levels {
             bands = bands.start.div_ceil(FAN_OUT)..bands.end / FAN_OUT;
             if bands.is_empty() || level + 1 == books.levels {
-                return self.cover(level, lane, nodes);
+                return self.cover(level, stripe, nodes);
             }
-            self.cover(level, lane, nodes.start..bands.start * FAN_OUT);
-            self.cover(level, lane, bands.end * FAN_OUT..nodes.end);
+            self.cover(level, stripe, nodes.start..bands.start * FAN_OUT);
+            self.cover(level, stripe, bands.end * FAN_OUT..nodes.end);
             nodes = bands.clone();
         }
     }
 
-    fn cover(&mut self, level: u32, lane: u64, mut nodes: Range<u64>) {
+    fn cover(&mut self, level: u32, stripe: u64, mut nodes: Range<u64>) {
         while !nodes.is_empty() {
             let end = nodes.end.min((nodes.start + 1).next_multiple_of(FAN_OUT));
-            self.stretches.push((Node { level, lane, index: nodes.start }, end - nodes.start));
+            self.stretches.push((Node { level, stripe, index: nodes.start }, end - nodes.start));
             nodes.start = end;
         }
     }

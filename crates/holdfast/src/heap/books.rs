@@ -4,11 +4,11 @@
 //! start of a block and its length, or the inside of a block. So one line of entries describes a *cell* of
 //! 512 bytes.
 //!
-//! **Trees.** Run `r` belongs to *lane* `r % homes`, in *row* `r / homes`, so a lane is what one home was
-//! given at the start. Each lane has a tree over its rows, kept on that home. A node has a *mark*, which says
+//! **Trees.** Run `r` belongs to *stripe* `r % homes`, in *row* `r / homes`, so a stripe is what one home was
+//! given at the start. Each stripe has a tree over its rows, kept on that home. A node has a *mark*, which says
 //! that one block covers all of it, and a *count* of the bytes in use below it. Nothing is recorded below a
 //! mark, save a block's first entries, which is why a block costs nothing per byte. The nodes of one level and
-//! index in all the lanes make a *band*, which is one stretch of addresses. Above the runs, only whole bands
+//! index in all the stripes make a *band*, which is one stretch of addresses. Above the runs, only whole bands
 //! are marked.
 
 use holdfast_wire::Layout;
@@ -44,17 +44,17 @@ pub(crate) const RESTORE_PAGE: u64 = ROOT_SHELF - PAGE;
 pub(crate) struct Books {
     /// A whole number of runs.
     pub(super) bytes: u64,
-    pub(super) lanes: u64,
+    pub(super) stripes: u64,
     pub(super) slots: u64,
     /// Of each tree, from the runs at level 0. The top level is one family.
     pub(super) levels: u32,
 }
 
-/// A node of a lane's tree.
+/// A node of a stripe's tree.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Node {
     pub level: u32,
-    pub lane: u64,
+    pub stripe: u64,
     pub index: u64,
 }
 
@@ -76,7 +76,7 @@ impl Books {
     pub fn new(space_bytes: u64, homes: u64, slots: u64) -> Books {
         let rows = (space_bytes / RUN_BYTES).div_ceil(homes);
         let levels = 1 + rows.saturating_sub(1).checked_ilog(FAN_OUT).unwrap_or(0);
-        Books { bytes: space_bytes / RUN_BYTES * RUN_BYTES, lanes: homes, slots, levels }
+        Books { bytes: space_bytes / RUN_BYTES * RUN_BYTES, stripes: homes, slots, levels }
     }
 
     pub fn of(layout: &Layout) -> Books {
@@ -100,7 +100,7 @@ impl Books {
     /// The counts and marks of a node's children. Read them with [`Family`].
     pub(super) fn family(&self, parent: Node) -> Bytes {
         let shelf = TREE_SHELF + u64::from(parent.level - 1) * TREE_LEVEL_BYTES;
-        let start = self.shelved(shelf, parent.lane, parent.index * PAGE);
+        let start = self.shelved(shelf, parent.stripe, parent.index * PAGE);
         start..start + FAMILY_BYTES
     }
 
@@ -112,22 +112,22 @@ impl Books {
         self.family(node.parent()).start + FAN_OUT * 8 + node.index % FAN_OUT
     }
 
-    /// The imaginary parent of a lane's top level.
-    pub(super) fn top(&self, lane: u64) -> Node {
-        Node { level: self.levels, lane, index: 0 }
+    /// The imaginary parent of a stripe's top level.
+    pub(super) fn top(&self, stripe: u64) -> Node {
+        Node { level: self.levels, stripe, index: 0 }
     }
 
-    /// A *district* is as much of the space as one line of marks in each lane describes. Large blocks in different
+    /// A *district* is as much of the space as one line of marks in each stripe describes. Large blocks in different
     /// districts do not conflict.
     pub(super) fn district_bytes(&self) -> u64 {
-        LINE_BYTES as u64 * self.lanes * RUN_BYTES
+        LINE_BYTES as u64 * self.stripes * RUN_BYTES
     }
 
     /// A byte, always zero, on which those who want a large block near `offset` take turns. It has a line to itself.
     pub(super) fn turnstile(&self, offset: u64) -> Bytes {
         let (district, line) = (offset / self.district_bytes(), LINE_BYTES as u64);
-        let nth = district / self.lanes % ((PAGE - FAMILY_BYTES) / line);
-        let at = self.family(self.top(district % self.lanes)).end + nth * line;
+        let nth = district / self.stripes % ((PAGE - FAMILY_BYTES) / line);
+        let at = self.family(self.top(district % self.stripes)).end + nth * line;
         at..at + 1
     }
 
@@ -141,29 +141,29 @@ impl Books {
     /// The node of the run that holds `offset`.
     pub(super) fn leaf(&self, offset: u64) -> Node {
         let run = offset / RUN_BYTES;
-        Node { level: 0, lane: run % self.lanes, index: run / self.lanes }
+        Node { level: 0, stripe: run % self.stripes, index: run / self.stripes }
     }
 
     /// The addresses that a mark on this node stands for: its run or its band, cut to the space.
     pub(super) fn extent(&self, node: Node) -> Bytes {
         let (start, len) = match node.level {
-            0 => ((node.index * self.lanes + node.lane) * RUN_BYTES, RUN_BYTES),
+            0 => ((node.index * self.stripes + node.stripe) * RUN_BYTES, RUN_BYTES),
             _ => {
-                let band = node.rows() * self.lanes * RUN_BYTES;
+                let band = node.rows() * self.stripes * RUN_BYTES;
                 (node.index * band, band)
             }
         };
         start.min(self.bytes)..(start + len).min(self.bytes)
     }
 
-    /// How many of a lane's rows come before run number `run`.
-    pub(super) fn rows_before(&self, lane: u64, run: u64) -> u64 {
-        run.saturating_sub(lane).div_ceil(self.lanes)
+    /// How many of a stripe's rows come before run number `run`.
+    pub(super) fn rows_before(&self, stripe: u64, run: u64) -> u64 {
+        run.saturating_sub(stripe).div_ceil(self.stripes)
     }
 
     /// The bytes of the space that lie under a node.
     pub(super) fn capacity(&self, node: Node) -> u64 {
-        let rows = self.rows_before(node.lane, self.bytes / RUN_BYTES);
+        let rows = self.rows_before(node.stripe, self.bytes / RUN_BYTES);
         rows.saturating_sub(node.index * node.rows()).min(node.rows()) * RUN_BYTES
     }
 }

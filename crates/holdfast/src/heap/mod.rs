@@ -6,7 +6,7 @@
 //!
 //! - [`books`]: where the books lie and what they mean
 //! - [`block`]: entering one block, and striking it out
-//! - [`allocator`], [`lane`], [`patch`]: choosing where, from hints that keep tries apart
+//! - [`allocator`], [`stripe`], [`patch`]: choosing where, from hints that keep tries apart
 //! - [`survey`]: searching and walking the whole space
 //! - [`roots`]: names for the ways into the data
 //! - [`transcript`]: reading and writing the books for a backup
@@ -16,10 +16,10 @@
 pub(crate) mod allocator;
 mod block;
 pub(crate) mod books;
-mod lane;
 pub(crate) mod memory;
 mod patch;
 pub(crate) mod roots;
+mod stripe;
 pub(crate) mod survey;
 #[cfg(test)]
 mod tests;

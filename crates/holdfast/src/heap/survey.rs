@@ -46,7 +46,7 @@ impl Survey {
         let data = books.extent(node);
         let ranges = match node.level {
             0 => vec![books.entries(&data)],
-            _ => (0..books.lanes).map(|lane| books.family(Node { lane, ..node })).collect(),
+            _ => (0..books.stripes).map(|stripe| books.family(Node { stripe, ..node })).collect(),
         };
         let Some(bytes) = self.sight.look(memory, &ranges).await? else {
             self.ahead.clear();
@@ -61,8 +61,8 @@ impl Survey {
         }
         for nth in (0..FAN_OUT).rev() {
             let families = bytes.chunks(FAMILY_BYTES as usize).enumerate().rev();
-            let children = families.map(|(lane, family)| {
-                let child = Node { lane: lane as u64, ..node.child(nth) };
+            let children = families.map(|(stripe, family)| {
+                let child = Node { stripe: stripe as u64, ..node.child(nth) };
                 (child, Family(family).free_bytes(&books, child))
             });
             if node.level == 1 {

@@ -56,7 +56,7 @@ impl Identity {
             }
             directory.disk.create(&self.file_name()).doing("create", self.file_name())?;
         }
-        // An earlier life may have been killed with names unflushed, and this one will rely on them.
+        // An earlier incarnation may have been killed with names unflushed, and this one will rely on them.
         directory.flush_names()
     }
 }

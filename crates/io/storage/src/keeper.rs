@@ -27,7 +27,7 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A checkpoint that is under way is probably the one that was asked for.
 const ASK_AGAIN_WHILE_WRITING: Duration = Duration::from_secs(20);
 /// While a checkpoint is about to free room, writers are kept waiting for this long before they are refused.
-const TRIMMING_PATIENCE: Duration = Duration::from_secs(1);
+const TRIMMING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
     directory: Directory,
@@ -77,7 +77,7 @@ impl Keeper {
     }
 
     /// The period, or less while it waits for a neighbour.
-    pub fn patience(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         if self.sharing.awaits_turn() { LOOK_FOR_TURN_EVERY } else { Keeper::PERIOD }
     }
 
@@ -137,7 +137,7 @@ impl Keeper {
         }
         if let Some(old) = take_trimmed(ledger) {
             let outgrown = old.bytes < budget.segment_bytes / 4;
-            // After damage, an earlier life's file may hold anything, even frames for the number it would get.
+            // After damage, an earlier incarnation's file may hold anything, even frames for the number it would get.
             let inherited = old.number < self.first_own_segment;
             if full || inherited || (!short_of_spares && (over_limit || outgrown)) {
                 return Some(Chore::RemoveSegment(old));
@@ -239,7 +239,7 @@ impl Keeper {
             || self.sharing.notes.iter().chain([&budget.note]).any(|it| it.passing_bytes + it.urgency > 0);
         let will_pass = is_trimming && budget.fits_a_log() && !self.low;
         let low = match self.stuck_since {
-            Some(since) => !will_pass || now >= since + TRIMMING_PATIENCE,
+            Some(since) => !will_pass || now >= since + TRIMMING_TIMEOUT,
             None => !will_pass && budget.is_low(ledger, self.low),
         };
         if std::mem::replace(&mut self.low, low) != low {
@@ -263,10 +263,10 @@ impl Keeper {
     /// The group whose checkpoint is due, unless it was only just asked for, or it is a neighbour's turn.
     fn ask(&mut self, ledger: &Ledger, budget: &Budget, due: Option<GroupId>, now: Now) -> Option<GroupId> {
         let is_writing = ledger.unnamed_checkpoint_bytes() > 0;
-        let patience = if is_writing { ASK_AGAIN_WHILE_WRITING } else { ASK_AGAIN };
+        let timeout = if is_writing { ASK_AGAIN_WHILE_WRITING } else { ASK_AGAIN };
         let is_replaced = |place: Place| ledger.catalogue.bases.values().all(|base| base.place != place);
         let is_over =
-            self.asked.take_if(|(place, when)| is_replaced(*place) || now >= *when + patience).is_some();
+            self.asked.take_if(|(place, when)| is_replaced(*place) || now >= *when + timeout).is_some();
         let neighbours = self.directory.disk.neighbours();
         if let Some(neighbours) =
             neighbours.filter(|_| !is_writing && self.asked.is_none() && (is_over || due.is_none()))

@@ -60,14 +60,14 @@ pub enum Stage {
     AwaitingVerdict(NodeId),
     /// The mark is the other end's: its dials up to there are void.
     Link(Peer, Mark),
-    Spare(Peer, Spare),
+    Hedge(Peer, Hedge),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Spare {
+pub enum Hedge {
     Connecting,
     AwaitingHello,
-    /// The listener has said hello, and the link has yet to [vouch](Connection::link_heard) for the spare.
+    /// The listener has said hello, and the link has yet to [vouch](Connection::link_heard) for the hedge.
     AwaitingLink,
     Dialled,
     Accepted,
@@ -75,16 +75,16 @@ pub enum Spare {
 
 impl Stage {
     pub fn carries_messages(self) -> bool {
-        matches!(self, Stage::Link(..) | Stage::Spare(_, Spare::Dialled | Spare::Accepted))
+        matches!(self, Stage::Link(..) | Stage::Hedge(_, Hedge::Dialled | Hedge::Accepted))
     }
 }
 
-/// How far a link or a spare has got in the link's two streams.
+/// How far a link or a hedge has got in the link's two streams.
 #[derive(Default)]
 pub struct Offsets {
     pub written: u64,
     pub read: u64,
-    /// What a spare last said had been delivered.
+    /// What a hedge last said had been delivered.
     pub told: u64,
 }
 
@@ -120,7 +120,7 @@ pub struct Connection {
     pub history: Option<History>,
     /// Likewise, if it is a node.
     pub process: Option<ProcessId>,
-    /// Of a compute node's spare: what its link had [heard](Connection::heard) once it was connected. Until that
+    /// Of a compute node's hedge: what its link had [heard](Connection::heard) once it was connected. Until that
     /// changes, this process may be a [copy](holdfast_wire::copies) whose link has gone on with another.
     pub link_heard: Option<Heard>,
     pub offsets: Offsets,
@@ -282,7 +282,7 @@ impl Connection {
     /// so call it sparingly.
     pub fn check(&mut self, now: Instant) -> Duration {
         let delivery = socket::delivery(&self.stream);
-        if (self.is_lossy() || matches!(self.stage, Stage::Spare(..)))
+        if (self.is_lossy() || matches!(self.stage, Stage::Hedge(..)))
             && delivery.bytes_per_s < CRAWL_BYTES_PER_S
         {
             socket::forget_congestion(&self.stream);

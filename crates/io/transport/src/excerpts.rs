@@ -1,6 +1,6 @@
 //! Excerpts: frames that carry a piece of a link's stream, and say where it belongs.
 //!
-//! While a link has spares, what it sends is kept until the other end says that it has been delivered. Each connection
+//! While a link has hedges, what it sends is kept until the other end says that it has been delivered. Each connection
 //! works through that at its own pace, and skips what a quicker one has brought meanwhile. If nothing is ever said to
 //! have been delivered, the link carries everything as usual.
 
@@ -75,7 +75,7 @@ impl Tail {
         self.end - self.start() < WINDOW_BYTES
     }
 
-    /// Whether all that went before has been delivered. If not, a spare's excerpts might come too soon, and be dropped.
+    /// Whether all that went before has been delivered. If not, a hedge's excerpts might come too soon, and be dropped.
     pub fn follows_on(&self) -> bool {
         self.delivered >= self.start()
     }

@@ -14,8 +14,8 @@ pub struct Hello {
     pub cluster: ClusterId,
     pub from: Peer,
     pub mark: Mark,
-    /// From a dialler that does not want a new link, but a spare for the one whose dialler had this mark.
-    pub spare_for: Option<Mark>,
+    /// From a dialler that does not want a new link, but a hedge for the one whose dialler had this mark.
+    pub hedge_for: Option<Mark>,
     /// Empty from a command, and from a program or a node that has yet to learn it.
     pub history: History,
     /// From a node that the root has registered: its place among that node's processes.
@@ -28,7 +28,7 @@ pub struct Hello {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     /// Drawn at random when the process starts.
-    pub life: u64,
+    pub incarnation: u64,
     /// How many hellos it has sent as a dialler.
     pub dials: u64,
 }

@@ -1,4 +1,4 @@
-//! TCP sockets, tuned so that the kernel's patience does not become the cluster's.
+//! TCP sockets, tuned so that the kernel's long timeouts do not become the cluster's.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};

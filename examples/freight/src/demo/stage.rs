@@ -24,11 +24,11 @@ pub const WORKERS: usize = 3;
 pub const REPORT_MS: u64 = 20;
 const MAX_UNREAD_REPORTS: usize = 1 << 16;
 const RATE_PRINTED_EVERY: Duration = Duration::from_secs(3);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One process that was a worker.
 #[derive(Default)]
-pub struct Life {
+pub struct Incarnation {
     pub worker: usize,
     pub last: Progress,
     pub was_killed: bool,
@@ -46,7 +46,7 @@ pub struct Fault {
 #[derive(Default)]
 pub struct Record {
     pub length: Duration,
-    pub lives: Vec<Life>,
+    pub incarnations: Vec<Incarnation>,
     /// Each report of new dispatches: when, by which worker, and how many.
     pub dispatches: Vec<(Duration, usize, u64)>,
     pub faults: Vec<Fault>,
@@ -61,19 +61,24 @@ impl Record {
     }
 
     pub fn slowest_ms(&self) -> u64 {
-        self.lives.iter().filter(|life| !life.was_paused).map(|life| life.last.slowest_ms).max().unwrap_or(0)
+        self.incarnations
+            .iter()
+            .filter(|incarnation| !incarnation.was_paused)
+            .map(|incarnation| incarnation.last.slowest_ms)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Compares what the workers were told with what the space holds.
     pub fn problems(&self, snapshot: &Snapshot) -> Vec<String> {
-        let judge = |Life { worker, last, was_killed, .. }: &Life| {
+        let judge = |Incarnation { worker, last, was_killed, .. }: &Incarnation| {
             let committed = snapshot.crews.get(&last.crew).into_iter().flatten().sum::<i64>() as u64;
             let right = committed == last.dispatched || (*was_killed && committed > last.dispatched);
             (!right).then(|| {
                 format!("worker {worker} reported {} dispatches, and has {committed}", last.dispatched)
             })
         };
-        self.lives.iter().filter_map(judge).collect()
+        self.incarnations.iter().filter_map(judge).collect()
     }
 }
 
@@ -88,7 +93,7 @@ impl Drop for Process {
 }
 
 pub struct Stage {
-    /// Each worker's present process, and its place in the record's lives.
+    /// Each worker's present process, and its place in the record's incarnations.
     workers: Vec<(Process, usize)>,
     live_page: Option<Process>,
     nodes: LocalNodes,
@@ -102,7 +107,7 @@ pub struct Stage {
     unprinted: (Duration, u64),
 }
 
-/// A line from a life's process and when it came, or `None` when its output ends.
+/// A line from an incarnation's process and when it came, or `None` when its output ends.
 type Report = (usize, Option<(Instant, Progress)>);
 
 impl Stage {
@@ -217,13 +222,18 @@ impl Stage {
 
     /// Takes in the workers' reports until the run is `until` old and, on a slow machine, every worker is at work.
     pub fn watch_until(&mut self, until: Duration, interrupted: &AtomicBool) -> Result<()> {
-        while self.started.elapsed() < until || self.record.lives.iter().any(|life| life.last.dispatched == 0)
+        while self.started.elapsed() < until
+            || self.record.incarnations.iter().any(|incarnation| incarnation.last.dispatched == 0)
         {
-            ensure!(self.started.elapsed() < until + PATIENCE, "a worker has dispatched nothing");
+            ensure!(self.started.elapsed() < until + TIMEOUT, "a worker has dispatched nothing");
             ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-            if let Ok((life, report)) = self.reports.1.recv_timeout(Duration::from_millis(REPORT_MS)) {
-                let life_ended = self.take_in(life, report);
-                ensure!(!life_ended, "worker {} ended by itself", self.record.lives[life].worker);
+            if let Ok((incarnation, report)) = self.reports.1.recv_timeout(Duration::from_millis(REPORT_MS)) {
+                let incarnation_ended = self.take_in(incarnation, report);
+                ensure!(
+                    !incarnation_ended,
+                    "worker {} ended by itself",
+                    self.record.incarnations[incarnation].worker
+                );
             }
             let (since, count) = self.unprinted;
             let elapsed = self.started.elapsed() - since;
@@ -241,8 +251,9 @@ impl Stage {
         (0..WORKERS).try_for_each(|worker| self.signal(worker, Signal::TERM).map(drop))?;
         let mut running = WORKERS;
         while running > 0 {
-            let (life, report) = self.reports.1.recv_timeout(PATIENCE).context("a worker did not stop")?;
-            running -= usize::from(self.take_in(life, report));
+            let (incarnation, report) =
+                self.reports.1.recv_timeout(TIMEOUT).context("a worker did not stop")?;
+            running -= usize::from(self.take_in(incarnation, report));
         }
         for (worker, (process, _)) in self.workers.iter_mut().enumerate() {
             ensure!(process.0.wait()?.success(), "worker {worker} failed");
@@ -253,12 +264,12 @@ impl Stage {
     }
 
     /// Says whether this was the end of a worker that we did not kill.
-    fn take_in(&mut self, life: usize, report: Option<(Instant, Progress)>) -> bool {
-        let life = &mut self.record.lives[life];
-        let Some((at, progress)) = report else { return !life.was_killed };
-        let new = progress.dispatched - std::mem::replace(&mut life.last, progress).dispatched;
+    fn take_in(&mut self, incarnation: usize, report: Option<(Instant, Progress)>) -> bool {
+        let incarnation = &mut self.record.incarnations[incarnation];
+        let Some((at, progress)) = report else { return !incarnation.was_killed };
+        let new = progress.dispatched - std::mem::replace(&mut incarnation.last, progress).dispatched;
         if new > 0 {
-            self.record.dispatches.push((at - self.started, life.worker, new));
+            self.record.dispatches.push((at - self.started, incarnation.worker, new));
             self.unprinted.1 += new;
         }
         false
@@ -271,24 +282,24 @@ impl Stage {
         command.arg("--cluster").arg(self.cluster_file()).stdout(Stdio::piped());
         let mut child = local::tie_to_starter(&mut command).spawn()?;
         let lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
-        let (life, reports) = (self.record.lives.len(), self.reports.0.clone());
-        self.record.lives.push(Life { worker, ..Life::default() });
+        let (incarnation, reports) = (self.record.incarnations.len(), self.reports.0.clone());
+        self.record.incarnations.push(Incarnation { worker, ..Incarnation::default() });
         thread::spawn(move || {
             let progress = lines.map_while(|line| serde_json::from_str(&line.ok()?).ok());
             let mut all = progress.map(|progress| Some((Instant::now(), progress))).chain([None]);
-            all.try_for_each(|report| reports.send((life, report)))
+            all.try_for_each(|report| reports.send((incarnation, report)))
         });
-        Ok((Process(child), life))
+        Ok((Process(child), incarnation))
     }
 
-    fn signal(&mut self, worker: usize, signal: Signal) -> Result<&mut Life> {
-        let (process, life) = &self.workers[worker];
+    fn signal(&mut self, worker: usize, signal: Signal) -> Result<&mut Incarnation> {
+        let (process, incarnation) = &self.workers[worker];
         kill_process(Pid::from_child(&process.0), signal)?;
-        Ok(&mut self.record.lives[*life])
+        Ok(&mut self.record.incarnations[*incarnation])
     }
 
     fn await_health(&mut self) -> Result<Value> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             if let Some(&(node, exit)) = self.nodes.reap().first() {
                 anyhow::bail!("node {node} ended by itself ({exit}):\n{}", self.nodes.log_tail(node, 20));

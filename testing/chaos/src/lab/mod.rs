@@ -36,7 +36,7 @@ const LOGS: &str = "logs";
 /// Under `DISKS`: the cluster file as it was before any node was added.
 pub const FIRST_CLUSTER_FILE: &str = "first.toml";
 /// How long anything may take that no promise puts a figure on.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 const PORT: u16 = 7000;
 /// With this many removed nodes, one of them is the next to be added.
 const MOST_RETIRED: usize = 2;
@@ -340,8 +340,8 @@ impl<'a> Lab<'a> {
 
     pub fn await_exit(&mut self, host: Host) -> Result<ExitStatus> {
         let mut child = self.machine(host).child.take().with_context(|| format!("{host} is not running"))?;
-        poll(PATIENCE, || Ok(child.try_wait()?))?
-            .with_context(|| format!("{host} did not stop in {PATIENCE:?}"))
+        poll(TIMEOUT, || Ok(child.try_wait()?))?
+            .with_context(|| format!("{host} did not stop in {TIMEOUT:?}"))
     }
 
     /// The first process that has ended without being told to.
@@ -368,7 +368,7 @@ impl<'a> Lab<'a> {
     }
 
     pub fn await_status(&mut self, what: &str, holds: impl Fn(&Status) -> bool) -> Result<Status> {
-        let found = poll(PATIENCE, || {
+        let found = poll(TIMEOUT, || {
             self.check_alive()?;
             let output = self.status_command().arg("--json").output()?;
             if !output.status.success() {
@@ -379,7 +379,7 @@ impl<'a> Lab<'a> {
         })?;
         found.with_context(|| {
             let last = run(&mut self.status_command()).unwrap_or_else(|error| error.to_string());
-            format!("the cluster was not {what} after {PATIENCE:?}:\n{last}")
+            format!("the cluster was not {what} after {TIMEOUT:?}:\n{last}")
         })
     }
 
@@ -387,8 +387,8 @@ impl<'a> Lab<'a> {
     pub fn await_recorder(&mut self, host: Host) -> Result<()> {
         let process = self.process_on(host).context("no recorder was started")?;
         let history = crate::record::history_path(&self.dir.join(RECORDS), process);
-        poll(PATIENCE, || self.check_alive().map(|()| history.exists().then_some(())))?
-            .with_context(|| format!("{host} did not attach in {PATIENCE:?}"))
+        poll(TIMEOUT, || self.check_alive().map(|()| history.exists().then_some(())))?
+            .with_context(|| format!("{host} did not attach in {TIMEOUT:?}"))
     }
 
     fn status_command(&self) -> Command {

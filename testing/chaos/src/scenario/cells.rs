@@ -26,7 +26,7 @@ impl Trial<'_, '_> {
         self.pick_member(relays.collect())
     }
 
-    /// Letters have to go by the other corner, or through a neighbour.
+    /// Envelopes have to go by the other corner, or through a neighbour.
     pub(super) fn cut_grid_link(&mut self) -> Result<()> {
         let (gateway, grid) = (self.gateway(), self.grid());
         let place = gateway.node().and_then(|node| grid.place_of(node as u32));

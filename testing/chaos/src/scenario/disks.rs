@@ -172,7 +172,7 @@ impl Trial<'_, '_> {
         Ok(())
     }
 
-    /// Copies a running node's disk, and then lets the same life of the node acknowledge more.
+    /// Copies a running node's disk, and then lets the same incarnation of the node acknowledge more.
     pub(super) fn copy_disk(&mut self, node: Host) -> Result<()> {
         self.lab.signal(node, Signal::STOP)?;
         // A call that was under way still finishes.

@@ -14,7 +14,7 @@ use super::majorities::hosts;
 use super::orders::number;
 use super::trial::{A_WHILE, Trial, names};
 use crate::lab::status::Status;
-use crate::lab::{FIRST_CLUSTER_FILE, Host, Lab, PATIENCE, disk, network, poll};
+use crate::lab::{FIRST_CLUSTER_FILE, Host, Lab, TIMEOUT, disk, network, poll};
 
 /// The exit statuses of a command that refuses, and of a node that a later process has replaced.
 const REFUSED: i32 = 1;
@@ -53,13 +53,13 @@ impl Mistake {
 
     /// Leaves it paused just after `reached` has come true.
     fn step_until(&self, mut reached: impl FnMut() -> bool) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             self.signal(Signal::STOP)?;
             if reached() {
                 return Ok(());
             }
-            ensure!(Instant::now() < deadline, "the command had no effect in {PATIENCE:?}");
+            ensure!(Instant::now() < deadline, "the command had no effect in {TIMEOUT:?}");
             self.signal(Signal::CONT)?;
             thread::sleep(STEP);
         }
@@ -68,7 +68,7 @@ impl Mistake {
     /// Lets it run to its end. It must give one of these reasons.
     fn await_refusal(mut self, reasons: &[&str]) -> Result<()> {
         self.signal(Signal::CONT)?;
-        let status = poll(PATIENCE, || Ok(self.0.try_wait()?))?;
+        let status = poll(TIMEOUT, || Ok(self.0.try_wait()?))?;
         let status = status.with_context(|| format!("a command that should say {reasons:?} still runs"))?;
         let mut said = String::new();
         self.0.stderr.take().expect("it is piped").read_to_string(&mut said)?;
@@ -165,7 +165,7 @@ impl Trial<'_, '_> {
         let before = refusals()?;
         self.restart(&[node])?;
         self.hold(A_WHILE)?;
-        poll(PATIENCE, || Ok((refusals()? > before).then_some(())))?
+        poll(TIMEOUT, || Ok((refusals()? > before).then_some(())))?
             .with_context(|| format!("{node} talks to nodes of another history"))?;
         self.lab.await_status(&format!("refusing {node}"), |status| {
             let problem = status.node(id(node)).and_then(|node| node.problem.as_ref());

@@ -72,7 +72,7 @@ pub enum Scenario {
     TimerJump,
     /// A leader restarts with nothing
     EmptyDisk,
-    /// A leader restarts with a copy from earlier in its life
+    /// A leader restarts with a copy from earlier in its incarnation
     OldDisk,
     /// A leader restarts with damaged blocks
     DamagedDisk,

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use super::trial::{A_WHILE, Trial};
 use crate::lab::mover::Mover;
-use crate::lab::{Host, PATIENCE, poll};
+use crate::lab::{Host, TIMEOUT, poll};
 
 /// Enough that any node leads the old home of some, and the new home of others.
 const BURST: usize = 24;
@@ -46,12 +46,12 @@ impl Trial<'_, '_> {
         let mut mover = self.lab.mover()?;
         let (before, _) = mover.look();
         work(self, &mut mover)?;
-        let ended = poll(PATIENCE, || {
+        let ended = poll(TIMEOUT, || {
             self.lab.check_alive()?;
             let (ended, under_way) = mover.look();
             Ok((under_way == 0).then_some(ended))
         })?;
-        let ended = ended.with_context(|| format!("slots were still moving after {PATIENCE:?}"))?;
+        let ended = ended.with_context(|| format!("slots were still moving after {TIMEOUT:?}"))?;
         self.require_effect(ended - before, "slots moved");
         Ok(())
     }

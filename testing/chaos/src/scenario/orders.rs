@@ -7,7 +7,7 @@ use rand::Rng;
 use rustix::process::Signal;
 
 use super::trial::{A_WHILE, Trial};
-use crate::lab::{Host, Lab, PATIENCE};
+use crate::lab::{Host, Lab, TIMEOUT};
 
 impl Trial<'_, '_> {
     pub(super) fn add_and_remove(&mut self, leaver: Host) -> Result<()> {
@@ -64,7 +64,7 @@ impl Trial<'_, '_> {
             self.hold(A_WHILE)?;
             self.lab.signal(victim, Signal::CONT)?;
         }
-        let timeout = PATIENCE * self.lab.nodes().len() as u32 / 3;
+        let timeout = TIMEOUT * self.lab.nodes().len() as u32 / 3;
         self.lab.operate(&[order, &["--timeout", &timeout.as_secs().to_string()]].concat())?;
         self.lab.check_alive()
     }

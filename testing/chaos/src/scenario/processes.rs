@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use super::trial::{A_WHILE, SILENCE, Trial, now};
 use crate::lab::shim::Knob;
-use crate::lab::{Host, PATIENCE, poll};
+use crate::lab::{Host, TIMEOUT, poll};
 
 /// Just over the time within which a silent compute node's sections must be settled.
 const DEAD_COMPUTE: Duration = Duration::from_millis(5500);
@@ -28,10 +28,10 @@ impl Trial<'_, '_> {
     pub(super) fn await_quiet(&mut self) -> Result<Vec<u64>> {
         // Leaders may still be moving back after the last fault, some only after a probation of several seconds.
         let mut mover = self.lab.mover()?;
-        poll(PATIENCE, || Ok(mover.has_preferred_leaders().then_some(())))?
+        poll(TIMEOUT, || Ok(mover.has_preferred_leaders().then_some(())))?
             .context("the preferred leaders did not get their places back")?;
         let mut terms = self.status.terms();
-        poll(PATIENCE, || {
+        poll(TIMEOUT, || {
             self.hold(A_WHILE)?;
             let before = std::mem::replace(&mut terms, self.lab.await_whole(|_| true)?.terms());
             Ok((before == terms).then_some(()))

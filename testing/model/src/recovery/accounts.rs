@@ -87,7 +87,7 @@ impl World {
         let floor = self.weigh(scope, asker, answering).expect("the accounts suffice");
         let node = self[asker].node;
         let nodes = self.nodes_of(answering.iter());
-        // Whoever hears of the new life forgets the last one's acknowledgements, and voids the elections under way.
+        // Whoever hears of the new incarnation forgets the last one's acknowledgements, and voids the elections under way.
         for process in &mut self.processes {
             process.campaign.take_if(|campaign| campaign.votes.minus(nodes) != campaign.votes);
         }

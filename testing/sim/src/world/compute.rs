@@ -16,7 +16,7 @@ use super::{Death, Input, Process, World, unpack};
 use crate::{Micros, SECOND};
 
 /// How long [`World::finish`] waits.
-const PATIENCE: Micros = 60 * SECOND;
+const JOB_TIMEOUT: Micros = 60 * SECOND;
 
 pub(super) struct Compute {
     pub coordinator: Coordinator<Ticket>,
@@ -171,7 +171,7 @@ impl World {
 
     /// Runs until the job is done, which it must be within a minute.
     pub fn finish<T>(&mut self, job: Job<T>) -> T {
-        self.run_until(PATIENCE, |_| job.is_done());
+        self.run_until(JOB_TIMEOUT, |_| job.is_done());
         job.0.take().unwrap_or_else(|| panic!("no progress: a program is stuck\n{}", self.describe()))
     }
 

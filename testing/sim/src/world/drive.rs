@@ -24,8 +24,8 @@ pub struct Drive {
     /// When the last op ends that began while the disk was slow.
     pub slow_until: Micros,
     pub(super) storage: Option<Storage>,
-    /// Counts the node's starts, so that a chore of an earlier life is known.
-    pub(super) life: u64,
+    /// Counts the node's starts, so that a chore of an earlier incarnation is known.
+    pub(super) incarnation: u64,
     flushing: bool,
     stalls_checkpoints: bool,
     /// A failure of the disk is expected, and stops the node as it stops the server.
@@ -50,7 +50,7 @@ impl Drive {
             stalled_until: 0,
             slow_until: 0,
             storage: None,
-            life: 0,
+            incarnation: 0,
             flushing: false,
             stalls_checkpoints: false,
             failing: false,
@@ -74,7 +74,7 @@ impl Drive {
 
     /// Gets `changes` steps further with what is queued, and stops. Returns whether that was in mid-write.
     pub(super) fn stop(&mut self, now: Now, changes: u64) -> bool {
-        self.life += 1;
+        self.incarnation += 1;
         self.stalls_checkpoints = false;
         (self.flushing, self.failing) = (false, false);
         self.disk.fail_after(changes);
@@ -87,7 +87,7 @@ impl Drive {
     }
 
     fn perform(&mut self, chore: Chore, now: Now) -> holdfast_storage::Result<Vec<DiskEvent>> {
-        let storage = self.storage.as_mut().expect("the chore is of this life");
+        let storage = self.storage.as_mut().expect("the chore is of this incarnation");
         match chore {
             Chore::File => {
                 Ok(Vec::from_iter(storage.submit(self.file_ops.pop_front().expect("one is queued"))?))
@@ -166,7 +166,7 @@ impl World {
     }
 
     pub(super) fn begin_chore(&mut self, node: NodeId, chore: Chore) {
-        let Drive { latency, stalled_until, life, .. } = *self.drive(node);
+        let Drive { latency, stalled_until, incarnation, .. } = *self.drive(node);
         let takes = match chore {
             Chore::Tend => Keeper::PERIOD.as_micros() as Micros,
             _ if self.setup.jitter => latency + self.rng.random_range(0..=latency),
@@ -176,12 +176,12 @@ impl World {
         if latency > self.setup.disk_latency {
             self.drive(node).slow_until = self.drive(node).slow_until.max(ends_at);
         }
-        self.schedule(ends_at, Event::Disk { node, life, chore });
+        self.schedule(ends_at, Event::Disk { node, incarnation, chore });
     }
 
-    pub(super) fn do_chore(&mut self, node: NodeId, life: u64, chore: Chore) {
+    pub(super) fn do_chore(&mut self, node: NodeId, incarnation: u64, chore: Chore) {
         let machine = &mut self.machines[node as usize];
-        if machine.drive.life != life {
+        if machine.drive.incarnation != incarnation {
             return;
         }
         let now = machine.process.clock.read(self.now);

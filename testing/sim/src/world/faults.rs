@@ -10,7 +10,7 @@ use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::Rng;
 
 use super::trace::Brief;
-use super::{Chore, Letter, Process, World};
+use super::{Chore, Envelope, Process, World};
 use crate::{Micros, Seen};
 
 /// How far a dying node may still get with the writes that it had queued.
@@ -132,7 +132,7 @@ impl World {
             GroupId::Root => {
                 view.salvage(statuses.iter());
                 let message = Message::ForceRoot(survivor, Box::new(view));
-                self.deliver(&Letter { from: operator, to: Peer::Node(survivor.node), message });
+                self.deliver(&Envelope { from: operator, to: Peer::Node(survivor.node), message });
             }
             GroupId::Home(home) => self.order(&view, vec![Step::Force(home, survivor)]),
         }

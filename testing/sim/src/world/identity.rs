@@ -82,7 +82,7 @@ impl World {
             (&mut self.machines[node as usize], self.twins.get_mut(&node).expect("it has one"));
         std::mem::swap(machine, twin);
         // What was scheduled for either is void.
-        machine.drive.life = machine.drive.life.max(twin.drive.life) + 1;
+        machine.drive.incarnation = machine.drive.incarnation.max(twin.drive.incarnation) + 1;
         machine.process.round_at = Micros::MAX;
         if machine.node.is_some() {
             machine.drive.chores().into_iter().for_each(|chore: Chore| self.begin_chore(node, chore));

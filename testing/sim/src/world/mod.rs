@@ -14,12 +14,12 @@ mod drive;
 mod faults;
 mod health;
 mod identity;
+mod message_batches;
 mod mover;
 mod names;
 mod network;
 mod operator;
 mod oracle;
-mod parcels;
 mod program;
 mod scribble;
 mod script;
@@ -54,7 +54,7 @@ pub use self::operator::Operator;
 pub use self::oracle::Oracle;
 pub use self::program::{Books, Program};
 pub use self::scribble::{Scribble, Stroke};
-pub use self::script::Letter;
+pub use self::script::Envelope;
 pub use self::trace::{Brief, Trace, raft_kind};
 pub use self::traffic::Traffic;
 use self::wiretap::Wiretap;
@@ -69,7 +69,7 @@ const LONGEST_PAUSE: Micros = 8_000;
 /// How often [`World::run_until`] looks at its condition.
 const POLL_PERIOD: Micros = 50_000;
 
-type Filter = Box<dyn FnMut(&Letter) -> bool>;
+type Filter = Box<dyn FnMut(&Envelope) -> bool>;
 
 pub struct World {
     pub mover: Option<Mover>,
@@ -103,12 +103,12 @@ pub struct World {
     wiretap: Wiretap,
     /// Takes the messages that it likes off the wire, into `intercepted`.
     interceptor: Option<Filter>,
-    intercepted: Vec<Letter>,
+    intercepted: Vec<Envelope>,
     /// The last few requests to homes, if they are kept, for faults that repeat them much later.
-    pub echoes: Option<std::collections::VecDeque<Letter>>,
+    pub echoes: Option<std::collections::VecDeque<Envelope>>,
     /// Stops the world once a message that it likes is sent, which is then `ambushed`.
     ambush: Option<Filter>,
-    ambushed: Option<Letter>,
+    ambushed: Option<Envelope>,
 }
 
 struct Machine {
@@ -155,7 +155,7 @@ enum Input {
 enum Event {
     Arrive(Peer, Input),
     Round(Peer),
-    Disk { node: NodeId, life: u64, chore: Chore },
+    Disk { node: NodeId, incarnation: u64, chore: Chore },
 }
 
 impl Process {
@@ -249,7 +249,7 @@ impl World {
             match self.events.remove(place) {
                 Event::Arrive(to, input) => self.arrive(to, input),
                 Event::Round(peer) => self.round(peer),
-                Event::Disk { node, life, chore } => self.do_chore(node, life, chore),
+                Event::Disk { node, incarnation, chore } => self.do_chore(node, incarnation, chore),
             }
         }
     }
@@ -357,7 +357,7 @@ impl World {
                 Input::History(history) => later_history = Some(history),
                 Input::Packet(from, packet) => unpack(&packet, |message| {
                     match &message {
-                        Message::Parcel(parcel) => parcels::arriving(parcel, id)
+                        Message::MessageBatch(message_batch) => message_batches::arriving(message_batch, id)
                             .for_each(|message| self.wiretap.see_arrive(&message, node.view())),
                         _ => self.wiretap.see_arrive(&message, node.view()),
                     }
@@ -376,7 +376,7 @@ impl World {
         later_history.iter().for_each(|history| node.handle_history(history));
         node.advance(now);
         self.oracle.iter_mut().for_each(|oracle| oracle.look_at_node(node.view()));
-        // Rounds take no time here, so the nodes take turns at saying that they lag a little, and letters change their ways.
+        // Rounds take no time here, so the nodes take turns at saying that they lag a little, and envelopes change their ways.
         let lags = (u64::from(id) + now.as_secs() / 3).is_multiple_of(16);
         node.note_round(std::time::Duration::from_millis(lags.into()));
         if note != node.note() && !*note_is_stuck {
@@ -404,15 +404,15 @@ impl World {
         let greeting = self.greeting_of(from);
         for (to, mut message) in messages {
             assert_ne!(from, to, "a process sent itself {message:?}");
-            if let Message::Parcel(parcel) = &mut message {
-                self.search(from, to, parcel);
+            if let Message::MessageBatch(message_batch) = &mut message {
+                self.search(from, to, message_batch);
             }
-            let letter = Letter { from, to, message };
+            let envelope = Envelope { from, to, message };
             if let Peer::Node(node) = to {
                 self.start_added(node as usize + 1);
             }
             let may_dial = matches!(to, Peer::Node(_)) && self.knows_address(from, to);
-            if !self.lets_pass(&letter) || !may_dial && !self.network.has_dialled(to, from) {
+            if !self.lets_pass(&envelope) || !may_dial && !self.network.has_dialled(to, from) {
                 continue;
             }
             let shared = packets.iter().position(|(peer, _)| *peer == to && !self.network.weather.reorders);
@@ -422,7 +422,7 @@ impl World {
                 packets.push((to, packet));
                 packets.len() - 1
             });
-            message::encode(&letter.message, &mut packets[index].1);
+            message::encode(&envelope.message, &mut packets[index].1);
         }
         let pause = LONGEST_PAUSE.min(self.setup.pause_per_packet * packets.len() as Micros);
         self.process(from).rests_until = self.now + pause;
@@ -430,17 +430,17 @@ impl World {
     }
 
     /// Shows a message to all who listen. Returns false if it is intercepted.
-    fn lets_pass(&mut self, letter: &Letter) -> bool {
-        let &Letter { from, to, ref message } = letter;
+    fn lets_pass(&mut self, envelope: &Envelope) -> bool {
+        let &Envelope { from, to, ref message } = envelope;
         self.say(format_args!("{} > {} {}", Brief(from), Brief(to), Brief(message)));
         if let Err(contradiction) = self.wiretap.hear(from, to, message, &mut self.coverage)
             && !self.wiretap.tolerant
         {
             panic!("{contradiction}, from {}", Brief(from));
         }
-        self.oracle.iter_mut().for_each(|oracle| oracle.hear(letter, self.now));
-        self.traffic.iter_mut().for_each(|traffic| traffic.count_message(letter));
-        !self.waylay(letter)
+        self.oracle.iter_mut().for_each(|oracle| oracle.hear(envelope, self.now));
+        self.traffic.iter_mut().for_each(|traffic| traffic.count_message(envelope));
+        !self.waylay(envelope)
     }
 
     fn post(&mut self, from: Peer, to: Peer, packet: Vec<u8>) {

@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Letter, World};
+use super::{Envelope, World};
 use crate::Seen;
 
 pub struct Mover {
@@ -38,8 +38,8 @@ impl Mover {
 }
 
 impl World {
-    pub(super) fn consider_a_move(&mut self, letter: &Letter) {
-        let Message::ToHome(_, request) = &letter.message else { return };
+    pub(super) fn consider_a_move(&mut self, envelope: &Envelope) {
+        let Message::ToHome(_, request) = &envelope.message else { return };
         if matches!(request, HomeRequest::Loaded { .. }) {
             self.coverage.note(Seen::SlotShipped);
         }
@@ -52,7 +52,7 @@ impl World {
         let homes = self.setup.layout.homes;
         let (slot, to) = (first_slot(op, homes), mover.rng.random_range(0..homes));
         if mover.moved.as_mut().is_none_or(|moved| moved.insert(slot)) && !self.books.borrow().closing {
-            self.send_move(letter.from, slot, to);
+            self.send_move(envelope.from, slot, to);
         }
     }
 
@@ -64,13 +64,13 @@ impl World {
     fn send_move(&mut self, from: Peer, slot: SlotId, to: HomeId) {
         let message = Message::ToRoot(RootRequest::MoveSlot { slot, to });
         for node in self.nodes().filter(|&node| self.is_up(Peer::Node(node))).collect::<Vec<_>>() {
-            self.deliver(&Letter { from, to: Peer::Node(node), message: message.clone() });
+            self.deliver(&Envelope { from, to: Peer::Node(node), message: message.clone() });
         }
     }
 
     /// One that a prepare among the echoes touches.
     pub fn busy_slot(&mut self) -> Option<SlotId> {
-        let prepares = self.echoes.iter().flatten().filter_map(|letter| match &letter.message {
+        let prepares = self.echoes.iter().flatten().filter_map(|envelope| match &envelope.message {
             Message::ToHome(_, HomeRequest::Prepare(prepare)) => Some(prepare),
             _ => None,
         });

@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Death, Letter, Machine, World};
+use super::{Death, Envelope, Machine, World};
 use crate::{MILLI, Micros, Seen};
 
 const MAX_ADDED: usize = 6;
@@ -104,7 +104,7 @@ impl World {
         self.say(format_args!("*** the operator orders {steps:?}"));
         let message = Message::ToRoot(RootRequest::Order(view.order(steps)));
         for node in self.nodes().filter(|&node| self.is_up(Peer::Node(node))).collect::<Vec<_>>() {
-            self.deliver(&Letter { from, to: Peer::Node(node), message: message.clone() });
+            self.deliver(&Envelope { from, to: Peer::Node(node), message: message.clone() });
         }
     }
 

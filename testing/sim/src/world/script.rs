@@ -11,7 +11,7 @@ use crate::Micros;
 const MAX_ECHOES: usize = 128;
 
 #[derive(Clone, Debug)]
-pub struct Letter {
+pub struct Envelope {
     pub from: Peer,
     pub to: Peer,
     pub message: Message,
@@ -23,8 +23,8 @@ impl World {
     pub fn run_until_sent(
         &mut self,
         limit: Micros,
-        wanted: impl FnMut(&Letter) -> bool + 'static,
-    ) -> Option<Letter> {
+        wanted: impl FnMut(&Envelope) -> bool + 'static,
+    ) -> Option<Envelope> {
         self.ambush = Some(Box::new(wanted));
         self.run_for(limit);
         self.ambush = None;
@@ -32,22 +32,22 @@ impl World {
     }
 
     /// From now on the messages that are `wanted` don't arrive, and are kept.
-    pub fn intercept(&mut self, wanted: impl FnMut(&Letter) -> bool + 'static) {
+    pub fn intercept(&mut self, wanted: impl FnMut(&Envelope) -> bool + 'static) {
         self.interceptor = Some(Box::new(wanted));
     }
 
-    pub fn intercepted(&self) -> &[Letter] {
+    pub fn intercepted(&self) -> &[Envelope] {
         &self.intercepted
     }
 
     /// Returns what was kept.
-    pub fn stop_intercepting(&mut self) -> Vec<Letter> {
+    pub fn stop_intercepting(&mut self) -> Vec<Envelope> {
         self.interceptor = None;
         std::mem::take(&mut self.intercepted)
     }
 
     /// Hands a message to its receiver now, whatever the state of the network.
-    pub fn deliver(&mut self, Letter { from, to, message }: &Letter) {
+    pub fn deliver(&mut self, Envelope { from, to, message }: &Envelope) {
         self.say(format_args!("*** {} > {} at last: {}", Brief(*from), Brief(*to), Brief(message)));
         let mut packet = vec![ANY_HISTORY];
         message::encode(message, &mut packet);
@@ -55,18 +55,18 @@ impl World {
     }
 
     /// Shows a message to the ambush and the interceptor. Returns whether it was intercepted.
-    pub(super) fn waylay(&mut self, letter: &Letter) -> bool {
-        self.consider_a_move(letter);
-        if let (Some(echoes), Message::ToHome(..)) = (&mut self.echoes, &letter.message) {
+    pub(super) fn waylay(&mut self, envelope: &Envelope) -> bool {
+        self.consider_a_move(envelope);
+        if let (Some(echoes), Message::ToHome(..)) = (&mut self.echoes, &envelope.message) {
             echoes.truncate(MAX_ECHOES - 1);
-            echoes.push_front(letter.clone());
+            echoes.push_front(envelope.clone());
         }
-        if self.ambushed.is_none() && self.ambush.as_mut().is_some_and(|wanted| wanted(letter)) {
-            self.ambushed = Some(letter.clone());
+        if self.ambushed.is_none() && self.ambush.as_mut().is_some_and(|wanted| wanted(envelope)) {
+            self.ambushed = Some(envelope.clone());
         }
-        let intercepted = self.interceptor.as_mut().is_some_and(|wanted| wanted(letter));
+        let intercepted = self.interceptor.as_mut().is_some_and(|wanted| wanted(envelope));
         if intercepted {
-            self.intercepted.push(letter.clone());
+            self.intercepted.push(envelope.clone());
         }
         intercepted
     }

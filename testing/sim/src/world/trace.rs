@@ -140,9 +140,9 @@ impl fmt::Display for Brief<&Message> {
                     body => write!(f, "{body:?}"),
                 }
             }
-            Message::Parcel(parcel) => {
-                let (letters, ago) = (parcel.letters().count(), parcel.heard_ms_ago);
-                write!(f, "Parcel of {letters}, heard {ago:?} ms ago, {:?}", parcel.offer)
+            Message::MessageBatch(message_batch) => {
+                let (envelopes, ago) = (message_batch.envelopes().count(), message_batch.heard_ms_ago);
+                write!(f, "MessageBatch of {envelopes}, heard {ago:?} ms ago, {:?}", message_batch.offer)
             }
             other => write!(f, "{other:?}"),
         }

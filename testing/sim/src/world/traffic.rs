@@ -3,7 +3,7 @@
 use holdfast_wire::{Message, Peer};
 use rustc_hash::FxHashMap;
 
-use super::Letter;
+use super::Envelope;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Flow {
@@ -22,10 +22,10 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub(super) fn count_message(&mut self, letter: &Letter) {
-        match letter.message {
+    pub(super) fn count_message(&mut self, envelope: &Envelope) {
+        match envelope.message {
             Message::ToHome(..) | Message::FromHome(..) => self.section_messages += 1,
-            Message::FromRoot(_) => *self.root_replies.entry(letter.from).or_default() += 1,
+            Message::FromRoot(_) => *self.root_replies.entry(envelope.from).or_default() += 1,
             _ => {}
         }
     }

@@ -73,11 +73,11 @@ impl Wiretap {
                 }
                 Ok(())
             }
-            Message::Parcel(parcel) => {
-                if parcel.letters().any(|(label, _)| label.detoured) {
+            Message::MessageBatch(message_batch) => {
+                if message_batch.envelopes().any(|(label, _)| label.detoured) {
                     coverage.note(Seen::Detour);
                 }
-                if parcel.letters().any(|(label, _)| label.sidestepped) {
+                if message_batch.envelopes().any(|(label, _)| label.sidestepped) {
                     coverage.note(Seen::Sidestep);
                 }
                 Ok(())

@@ -53,7 +53,7 @@ fn copy_while_in_doubt(change: fn(&mut Try<Program>, u64)) -> [u64; 2] {
     let (mut world, a, b) = stage();
     [X, Y].into_iter().for_each(|at| write(&mut world, a, at, 7));
     let backup = Backup::after_one_pass(&mut world, b);
-    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
     let committed = world.perform(a, async move |program| {
         let mut attempt = program.begin(Mode::Writing);
         [X, Y].into_iter().for_each(|at| change(&mut attempt, at));

@@ -1,7 +1,7 @@
 //! A program that has the cluster's key may write what it likes. But nonsense from it must not stop the others.
 
 use holdfast_client::{self as client, Failure, Mode};
-use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, SECOND, World, load};
 use holdfast_wire::ids::TryId;
 use holdfast_wire::message::{
@@ -14,7 +14,7 @@ use crate::stage::*;
 
 fn tell_all(world: &mut World, from: Peer, message: &Message) {
     for node in world.nodes() {
-        world.deliver(&Letter { from, to: Peer::Node(node), message: message.clone() });
+        world.deliver(&Envelope { from, to: Peer::Node(node), message: message.clone() });
     }
     world.run_for(10 * MILLI);
 }
@@ -33,7 +33,7 @@ fn assert_serves(world: &mut World, peer: Peer) {
 /// A real prepare for home 0, which no node has seen and whose coordinator is dead.
 fn stolen_prepare(world: &mut World, peer: Peer) -> Prepare {
     let mut attempt = write_both(world, peer);
-    world.intercept(|letter| is_prepare(letter, 0));
+    world.intercept(|envelope| is_prepare(envelope, 0));
     world.spawn(peer, async move |_| attempt.commit().await);
     world.run_for(10 * MILLI);
     world.kill(peer, Death::PowerLoss);
@@ -68,12 +68,12 @@ fn a_wild_time_does_not_use_up_the_stamps() {
 
 fn next_stamp(world: &mut World, peer: Peer) -> Time {
     world.spawn(peer, async |program| get(&mut program.begin(Mode::ReadOnly), X).await);
-    let stamp = |letter: &Letter| match &letter.message {
+    let stamp = |envelope: &Envelope| match &envelope.message {
         Message::FromRoot(RootReply::Stamp { grant, .. }) => grant.as_ref().map(|grant| grant.stamp),
         _ => None,
     };
-    let letter = world.run_until_sent(SECOND, move |letter| stamp(letter).is_some());
-    letter.as_ref().and_then(stamp).expect("the root grants a stamp").time()
+    let envelope = world.run_until_sent(SECOND, move |envelope| stamp(envelope).is_some());
+    envelope.as_ref().and_then(stamp).expect("the root grants a stamp").time()
 }
 
 /// The stamps leap with each new leader.
@@ -151,7 +151,7 @@ fn an_id_of_an_epoch_that_has_not_begun_is_refused_and_leaves_no_record() {
 #[test]
 fn an_id_of_an_epoch_that_its_witness_has_not_heard_of_is_answered() {
     let (mut world, a, _) = stage();
-    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Pulse(_))));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_))));
     let newcomer = world.attach();
     world.perform(newcomer, async |program| load::join(&program).await);
     let id = TryId { epoch: 3, witness: 1, serial: 0 };

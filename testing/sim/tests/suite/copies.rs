@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program, Snapshot};
+use holdfast_sim::world::{Death, Envelope, Program, Snapshot};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_wire::ids::TryId;
 use holdfast_wire::message::{HomeReply, HomeRequest, Prepare, RootRequest};
@@ -63,10 +63,10 @@ fn read_words(world: &mut World, copy: u64) -> [u64; 2] {
 }
 
 /// Both copies send their prepares under one id, and die. Returns those, each copy's to home 0 and then to home 1.
-fn two_copies_prepares() -> (World, u64, [[Letter; 2]; 2]) {
+fn two_copies_prepares() -> (World, u64, [[Envelope; 2]; 2]) {
     let (mut world, original, snapshot, _) = about_to_commit();
-    world.intercept(|letter| {
-        matches!(letter.from, Peer::Compute(_)) && (is_prepare(letter, 0) || is_prepare(letter, 1))
+    world.intercept(|envelope| {
+        matches!(envelope.from, Peer::Compute(_)) && (is_prepare(envelope, 0) || is_prepare(envelope, 1))
     });
     world.pause(original);
     // It is not heard before it dies, or the epoch would be fenced.
@@ -81,14 +81,14 @@ fn two_copies_prepares() -> (World, u64, [[Letter; 2]; 2]) {
     (world, number(copy), [original, copy].map(|from| [0, 1].map(|home| find(from, home))))
 }
 
-fn prepare_in(letter: &mut Letter) -> &mut Prepare {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut letter.message else { unreachable!() };
+fn prepare_in(envelope: &mut Envelope) -> &mut Prepare {
+    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut envelope.message else { unreachable!() };
     prepare
 }
 
 /// As if the copy had committed something else first.
-fn make_later(prepares: &mut [Letter; 2]) {
-    prepares.iter_mut().for_each(|letter| prepare_in(letter).key.order += 1);
+fn make_later(prepares: &mut [Envelope; 2]) {
+    prepares.iter_mut().for_each(|envelope| prepare_in(envelope).key.order += 1);
 }
 
 #[test]
@@ -127,14 +127,14 @@ pub fn an_id_that_was_said_to_have_aborted_is_closed_to_a_copy() {
 /// The one that committed may not have learnt so yet.
 #[test]
 fn a_copy_that_lost_does_not_let_the_witness_forget_the_others_commit() {
-    let acknowledges = |letter: &Letter| matches!(&letter.message, Message::ToHome(0, HomeRequest::Acknowledge(acks)) if acks.ended.contains(0));
+    let acknowledges = |envelope: &Envelope| matches!(&envelope.message, Message::ToHome(0, HomeRequest::Acknowledge(acks)) if acks.ended.contains(0));
     let (mut world, _, snapshot, results) = about_to_commit();
     world.intercept(acknowledges);
     world.run_for(30 * MILLI);
     let copy = world.resume_copy(snapshot, 50 * MILLI);
     world.run_for(30 * SECOND);
     assert!(matches!(results.borrow()[&number(copy)], Err(Failure::Conflict(_) | Failure::Fenced)));
-    assert!(world.intercepted().iter().all(|letter| letter.from != copy));
+    assert!(world.intercepted().iter().all(|envelope| envelope.from != copy));
 }
 
 #[test]
@@ -142,8 +142,8 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
     // Before the witness has logged the original's acknowledgement, and after.
     for (later, is_told) in [(30 * MILLI, true), (2 * SECOND, false)] {
         let (mut world, _, snapshot, results) = about_to_commit();
-        world.intercept(move |letter| {
-            is_told && matches!(letter.message, Message::ToHome(_, HomeRequest::Acknowledge(_)))
+        world.intercept(move |envelope| {
+            is_told && matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_)))
         });
         world.run_for(later);
         assert_eq!(results.borrow()[&0], Ok(()));
@@ -161,8 +161,8 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
 /// Two of its threads ask, one just before the witness forgets and one just after, and the answers cross.
 #[test]
 fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
-    fn answer_in(letter: &Letter) -> Option<(u64, Outcome)> {
-        let Message::FromHome(_, HomeReply::Outcome(request, outcome, _)) = letter.message else {
+    fn answer_in(envelope: &Envelope) -> Option<(u64, Outcome)> {
+        let Message::FromHome(_, HomeReply::Outcome(request, outcome, _)) = envelope.message else {
             return None;
         };
         Some((request, outcome))
@@ -174,15 +174,15 @@ fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
     world.run_for(QUICK_DAY * 3 / 4);
     assert_eq!([0, number(copy)].map(|copy| results.borrow()[&copy]), [Ok(()), Err(Failure::Unknown)]);
 
-    world.intercept(move |letter| letter.to == copy && answer_in(letter).is_some());
+    world.intercept(move |envelope| envelope.to == copy && answer_in(envelope).is_some());
     let first = world.spawn(copy, async move |program| load::outcome(&program, id).await);
-    let says_forgotten = |letter: &Letter| matches!(answer_in(letter), Some((_, Outcome::Forgotten)));
+    let says_forgotten = |envelope: &Envelope| matches!(answer_in(envelope), Some((_, Outcome::Forgotten)));
     assert!(world.run_until(QUICK_DAY / 2, |world| world.intercepted().iter().any(says_forgotten)));
     let late = world.stop_intercepting().remove(0);
     let (request, told) = answer_in(&late).unwrap();
     assert_eq!(told, Outcome::Committed);
 
-    world.intercept(move |letter| answer_in(letter).is_some_and(|(answered, _)| answered == request));
+    world.intercept(move |envelope| answer_in(envelope).is_some_and(|(answered, _)| answered == request));
     let second = world.perform(copy, async move |program| load::outcome(&program, id).await);
     assert_eq!(second, Some(Outcome::Forgotten));
     world.run_for(10 * MILLI);
@@ -258,8 +258,8 @@ fn a_copy_that_asks_long_after_its_lost_try_is_not_told_of_the_others_commit() {
     let (id, snapshot) = (id.borrow().unwrap(), world.take_snapshot(original));
     world.run_for(30 * MILLI);
     world.kill(original, Death::PowerLoss);
-    world.intercept(|letter| {
-        matches!(&letter.message, Message::ToHome(_, HomeRequest::Acknowledge(acks)) if acks.expired.bound() > 0)
+    world.intercept(|envelope| {
+        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(acks)) if acks.expired.bound() > 0)
     });
     let copy = world.resume_copy(snapshot, MILLI);
     world.run_for(320 * SECOND);
@@ -316,14 +316,14 @@ fn a_program_that_asks_while_its_commit_is_under_way_is_told_how_that_ends() {
         let (mut world, program, other) = stage();
         let mut attempt = write_both(&mut world, program);
         let id = attempt.id();
-        world.intercept(move |letter| if commits { is_yes(letter) } else { is_prepare(letter, 1) });
+        world.intercept(move |envelope| if commits { is_yes(envelope) } else { is_prepare(envelope, 1) });
         let commit = world.spawn(program, async move |_| attempt.commit().await);
         world.run_for(10 * MILLI);
         let ask = async move |program| load::outcome(&program, id).await;
         let expected = Some(if commits { Outcome::Committed } else { Outcome::Aborted });
         assert_eq!(world.perform(program, ask), expected);
         assert!(!commit.is_done());
-        world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+        world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
         assert_eq!(world.finish(commit).is_ok(), commits);
         assert_eq!([program, other].map(|asker| world.perform(asker, ask)), [expected; 2]);
         assert_eq!(read(&mut world, other, [X, Y]), Ok([u64::from(commits); 2]));
@@ -333,17 +333,19 @@ fn a_program_that_asks_while_its_commit_is_under_way_is_told_how_that_ends() {
 #[test]
 fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
     let (mut world, original, snapshot, results) = about_to_commit();
-    world.intercept(move |letter| match letter.message {
+    world.intercept(move |envelope| match envelope.message {
         Message::ToHome(_, HomeRequest::Acknowledge(_)) => true,
-        Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::AskOutcome(..)) => letter.from != original,
+        Message::ToHome(_, HomeRequest::Prepare(_) | HomeRequest::AskOutcome(..)) => {
+            envelope.from != original
+        }
         // Or the fence might come before the copy's prepares.
-        Message::ToRoot(RootRequest::Beat(_)) => letter.from == original,
+        Message::ToRoot(RootRequest::Beat(_)) => envelope.from == original,
         _ => false,
     });
     world.run_for(30 * MILLI);
     assert_eq!(results.borrow()[&0], Ok(()));
     let copy = world.resume_copy(snapshot, MILLI);
-    let question_in = |letter: &Letter| match letter.message {
+    let question_in = |envelope: &Envelope| match envelope.message {
         Message::ToHome(_, HomeRequest::AskOutcome(request, id)) => Some((request, id)),
         _ => None,
     };
@@ -351,12 +353,12 @@ fn a_copy_that_asks_while_its_commit_is_under_way_is_not_told_of_the_others() {
     // The coordinator's own question stays unanswered, so the commit stays under way.
     let held = world.stop_intercepting();
     let (request, id) = held.iter().find_map(question_in).unwrap();
-    world.intercept(move |letter| question_in(letter) == Some((request, id)));
+    world.intercept(move |envelope| question_in(envelope) == Some((request, id)));
     let outcome = world.perform(copy, async move |program| load::outcome(&program, id).await);
     assert_eq!(outcome, Some(Outcome::Aborted));
     assert!(!results.borrow().contains_key(&number(copy)));
     world.stop_intercepting();
-    held.iter().for_each(|letter| world.deliver(letter));
+    held.iter().for_each(|envelope| world.deliver(envelope));
     world.run_for(2 * SECOND);
     assert!(results.borrow()[&number(copy)].is_err());
     assert_eq!([read_words(&mut world, 0), read_words(&mut world, number(copy))], [[1, 1], [0, 0]]);
@@ -416,8 +418,8 @@ fn late_beats_under_an_earlier_name_fence_nobody() {
     let program = world.attach();
     write(&mut world, program, X, 1);
     let epoch = world.epoch_of(program);
-    let is_beat = move |letter: &Letter| {
-        letter.from == program && matches!(letter.message, Message::ToRoot(RootRequest::Beat(_)))
+    let is_beat = move |envelope: &Envelope| {
+        envelope.from == program && matches!(envelope.message, Message::ToRoot(RootRequest::Beat(_)))
     };
     let mut beats = Vec::new();
     for name in 1..=3 {
@@ -437,7 +439,7 @@ fn copies_of_a_fenced_or_joining_program_are_given_different_epochs() {
     for is_joining in [false, true] {
         for mut world in with_and_without_cells() {
             let original = world.attach_copyable(2, 0, async |_, _| {});
-            let is_join = |letter: &Letter| matches!(&letter.message, Message::ToRoot(RootRequest::Join { history, .. }) if history.is_founded());
+            let is_join = |envelope: &Envelope| matches!(&envelope.message, Message::ToRoot(RootRequest::Join { history, .. }) if history.is_founded());
             assert!(world.run_until_sent(SECOND, is_join).is_some());
             world.run_for(if is_joining { 0 } else { SECOND });
             let snapshots = [(); 2].map(|()| world.take_snapshot(original));

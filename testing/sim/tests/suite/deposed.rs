@@ -1,7 +1,7 @@
 //! A leader that has been deposed, and does not know it, has stale state beside a fresh view.
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::ids::SlotId;
 use holdfast_wire::message::{
@@ -37,8 +37,8 @@ fn increment_y(world: &mut World, peer: Peer) {
     assert_eq!(world.perform(peer, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
 }
 
-fn is_loaded(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
+fn is_loaded(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
 }
 
 #[test]
@@ -50,10 +50,10 @@ pub fn a_deposed_leader_cannot_poison_a_cache() {
     world.cut(&links);
     world.pause(deposed);
     // `a` gets stamps, but the news of the new leader is late.
-    world.intercept(move |letter| {
-        letter.to == a
-            && letter.from != deposed
-            && !matches!(letter.message, Message::FromRoot(RootReply::Stamp { .. }))
+    world.intercept(move |envelope| {
+        envelope.to == a
+            && envelope.from != deposed
+            && !matches!(envelope.message, Message::FromRoot(RootReply::Stamp { .. }))
     });
     write(&mut world, b, Y, 100);
     world.resume(deposed);
@@ -64,7 +64,7 @@ pub fn a_deposed_leader_cannot_poison_a_cache() {
         put(&mut attempt, Y + 512, 7);
         attempt.commit().await
     });
-    assert!(world.run_until_sent(SECOND, |letter| is_prepare(letter, 1)).is_some());
+    assert!(world.run_until_sent(SECOND, |envelope| is_prepare(envelope, 1)).is_some());
     world.run_for(5 * MILLI);
     // The old reader asks what has changed, at a time under that ceiling. Its own answer is right.
     assert_eq!(world.perform(a, async move |_| get(&mut old_reader, Y).await), Ok(0));
@@ -92,11 +92,11 @@ fn a_slot_that_was_never_given_cannot_poison_a_cache() {
     let acknowledgements = world.stop_intercepting();
 
     // Node 2's appends for home 1 are slow. Node 0 dies, so the root fails over and the stamps leap.
-    world.intercept(|letter| match &letter.message {
-        Message::Replica(it) if it.group == GroupId::Home(1) && letter.from == Peer::Node(2) => {
+    world.intercept(|envelope| match &envelope.message {
+        Message::Replica(it) if it.group == GroupId::Home(1) && envelope.from == Peer::Node(2) => {
             matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty())
         }
-        _ => is_loaded(letter),
+        _ => is_loaded(envelope),
     });
     world.kill(Peer::Node(0), Death::Killed);
     world.run_for(300 * MILLI);
@@ -104,7 +104,7 @@ fn a_slot_that_was_never_given_cannot_poison_a_cache() {
     acknowledgements.iter().filter(|it| it.to == Peer::Node(2)).for_each(|it| world.deliver(it));
     world.run_for(20 * MILLI);
     let job = world.spawn(a, async move |_| get(&mut old_reader, Y).await);
-    let lists_a_page = |letter: &Letter| match &letter.message {
+    let lists_a_page = |envelope: &Envelope| match &envelope.message {
         Message::FromHome(1, HomeReply::Notice(_, notice)) => notice.changed.iter().flatten().count() > 0,
         _ => false,
     };
@@ -155,7 +155,7 @@ fn count_values(world: &mut World) -> [u64; 3] {
 
 fn order_move(world: &mut World, from: Peer, slot: SlotId, to: HomeId) {
     let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Letter { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
+    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
 }
 
 fn await_arrival(world: &mut World, at: HomeId) {
@@ -211,7 +211,7 @@ pub fn a_deposed_leader_cannot_displace_a_later_move() {
 pub fn a_home_takes_a_slot_only_from_the_home_that_the_move_names() {
     let (mut world, a, _) = stage_with(Setup::new(9, 3, 3));
     write_all(&mut world, a, 2);
-    let is_load = |letter: &Letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Load(_)));
+    let is_load = |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_)));
     world.intercept(is_load);
     order_move(&mut world, a, SLOT, 0);
     world.run_for(500 * MILLI);
@@ -219,7 +219,7 @@ pub fn a_home_takes_a_slot_only_from_the_home_that_the_move_names() {
     let send_part = |world: &mut World, shipment| {
         let part = SlotPart { slot: SLOT, shipment, part: 0, bytes: Vec::new().into() };
         let message = Message::ToHome(0, HomeRequest::Load(part));
-        world.deliver(&Letter { from: Peer::Node(3), to: Peer::Node(0), message });
+        world.deliver(&Envelope { from: Peer::Node(3), to: Peer::Node(0), message });
     };
     // Had either been logged, the true shipment would not be let in.
     send_part(&mut world, Shipment { by_move, from: 1, term: 9, attempt: 1 });

@@ -3,7 +3,7 @@
 //! The tests know nothing of the disk's format. They find what to damage by the data's own bytes.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
 use holdfast_wire::identity::generation;
@@ -75,9 +75,9 @@ impl Scene {
     /// Node 1 logs nothing after it, until the test stops intercepting.
     fn commit_last(&mut self) -> usize {
         let mut has_passed = false;
-        self.world.intercept(move |letter| {
-            is_raft(letter, "append")
-                && letter.to == Peer::Node(1)
+        self.world.intercept(move |envelope| {
+            is_raft(envelope, "append")
+                && envelope.to == Peer::Node(1)
                 && std::mem::replace(&mut has_passed, true)
         });
         self.commit(0)
@@ -196,18 +196,19 @@ fn a_fetch_that_is_repeated_after_its_source_was_mended_gets_every_page() {
     scene.flip(1, "checkpoint", first + 6);
     // Node 2 is silent, node 0 gets no part, and node 1 gets none before it has sent one.
     let mut has_lent = false;
-    scene.world.intercept(move |letter| {
-        let Message::Replica(message) = &letter.message else { return false };
+    scene.world.intercept(move |envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
         let is_part = matches!(message.body, ReplicaBody::Repair(RepairMessage::Part { .. }));
-        has_lent |= is_part && letter.from == Peer::Node(1);
-        (message.group == HOME && letter.from == Peer::Node(2))
-            || (is_part && (letter.to == Peer::Node(0) || !has_lent))
+        has_lent |= is_part && envelope.from == Peer::Node(1);
+        (message.group == HOME && envelope.from == Peer::Node(2))
+            || (is_part && (envelope.to == Peer::Node(0) || !has_lent))
     });
     scene.restart_all();
     assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 1).repair.is_none()));
-    assert!(scene.world.stop_intercepting().iter().any(|letter| letter.from == Peer::Node(1)));
-    scene.world.intercept(|letter| {
-        letter.from == Peer::Node(2) && matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+    assert!(scene.world.stop_intercepting().iter().any(|envelope| envelope.from == Peer::Node(1)));
+    scene.world.intercept(|envelope| {
+        envelope.from == Peer::Node(2)
+            && matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
     });
     assert!(scene.world.run_until(5 * SECOND, |world| replica_of(world, 0).repair.is_none()));
     scene.world.stop_intercepting();
@@ -398,7 +399,7 @@ fn a_log_that_becomes_readable_again_still_counts_after_its_node_has_gone_on() {
 fn files_that_a_replica_has_gone_on_without_never_count_as_whole() {
     // The leader never hears that node 4 has an entry. So it keeps its whole log, and node 1 needs no copy.
     let mut world = World::new(Setup::new(7, 1, 5), 1);
-    world.intercept(|letter| letter.from == Peer::Node(4) && is_raft(letter, "appended"));
+    world.intercept(|envelope| envelope.from == Peer::Node(4) && is_raft(envelope, "appended"));
     world.run_for(3 * SECOND);
     let mut scene = Scene { peer: world.attach(), world, commits: Vec::new() };
     scene.commit_to_all();
@@ -409,7 +410,7 @@ fn files_that_a_replica_has_gone_on_without_never_count_as_whole() {
     let has_joined = |world: &World| replica_of(world, 1).last == replica_of(world, 0).last;
     scene.world.run_for(SECOND);
     assert!(scene.world.run_until(5 * SECOND, has_joined));
-    scene.world.intercept(|letter| matches!(letter.to, Peer::Node(3 | 4)) && is_raft(letter, "append"));
+    scene.world.intercept(|envelope| matches!(envelope.to, Peer::Node(3 | 4)) && is_raft(envelope, "append"));
     let before = replica_of(&scene.world, 1).last;
     let job = scene.world.spawn(scene.peer, async |program| {
         run(&program, Mode::Writing, async |attempt| attempt.write(0, &label(99))).await
@@ -473,7 +474,7 @@ fn a_replica_that_logs_nothing_helps_to_commit_nothing() {
     assert!(scene.world.run_until(5 * SECOND, has_joined));
     scene.commit(0);
 
-    scene.world.intercept(|letter| letter.to == Peer::Node(2) && is_raft(letter, "append"));
+    scene.world.intercept(|envelope| envelope.to == Peer::Node(2) && is_raft(envelope, "append"));
     let number = scene.commits.len();
     let job = scene.world.spawn(scene.peer, async move |program| {
         run(&program, Mode::Writing, async |attempt| attempt.write(place(number, 0), &label(number))).await
@@ -503,17 +504,17 @@ fn a_replica_that_logs_again_helps_to_commit_nothing_before_its_base_is_flushed(
     scene.commit(0);
 
     // Only one append arrives, again and again: the answer to a new entry would wait for that entry's own flush.
-    scene.world.intercept(|letter| is_of_home(letter) && is_raft(letter, "append"));
+    scene.world.intercept(|envelope| is_of_home(envelope) && is_raft(envelope, "append"));
     scene.world.spawn(scene.peer, async move |program| {
         run(&program, Mode::Writing, async |attempt| attempt.add(COUNTER, 1)).await
     });
-    let is_for_node_1 = |letter: &Letter| {
-        letter.to == Peer::Node(1)
-            && matches!(&letter.message, Message::Replica(it) if it.group == HOME
+    let is_for_node_1 = |envelope: &Envelope| {
+        envelope.to == Peer::Node(1)
+            && matches!(&envelope.message, Message::Replica(it) if it.group == HOME
                 && matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty()))
     };
     scene.world.run_for(50 * MILLI);
-    let append = scene.world.intercepted().iter().find(|letter| is_for_node_1(letter)).unwrap().clone();
+    let append = scene.world.intercepted().iter().find(|envelope| is_for_node_1(envelope)).unwrap().clone();
     let applied = scene.replica(0).applied;
     assert!(scene.replica(1).repair.is_some());
     assert!((0..500).any(|_| {
@@ -529,7 +530,7 @@ fn a_replica_that_logs_again_helps_to_commit_nothing_before_its_base_is_flushed(
 fn a_pair_goes_on_once_its_damaged_replica_logs_again() {
     let mut scene = Scene::with(Setup::new(3, 1, 2));
     scene.commit_to_all();
-    scene.world.intercept(|letter| is_raft(letter, "append"));
+    scene.world.intercept(|envelope| is_raft(envelope, "append"));
     for nth in 1..4 {
         scene.world.spawn(scene.peer, async move |program| {
             let body = async |attempt: &mut Try<Program>| attempt.write(nth << 18, &[1; 200 << 10]);
@@ -542,8 +543,8 @@ fn a_pair_goes_on_once_its_damaged_replica_logs_again() {
     scene.hide_log_end(1);
     // The leader goes back to one append at a time when one is lost.
     let mut large = 0;
-    scene.world.intercept(move |letter| {
-        let Message::Replica(message) = &letter.message else { return false };
+    scene.world.intercept(move |envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
         let ReplicaBody::Raft(raft) = &message.body else { return false };
         let is_large = raft.entries.iter().any(|entry| entry.data.len() > 100 << 10);
         large += u32::from(is_large);
@@ -609,8 +610,8 @@ fn a_commit_that_a_damaged_disk_knows_of_and_no_disk_has_blocks_its_home() {
     }
 }
 
-fn is_of_home(letter: &Letter) -> bool {
-    matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+fn is_of_home(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
 }
 
 /// Node 0 hears of the forced leader's term. Only then does node 1 bring the page that completes its files, of the log that was given up.
@@ -633,23 +634,25 @@ fn files_from_before_a_force_are_not_mended_into_the_log_after_it() {
     scene.world.force(HOME);
     assert!(scene.world.run_until(10 * SECOND, |world| world.leader(HOME) == Some(2)));
 
-    scene.world.intercept(|letter| {
+    scene.world.intercept(|envelope| {
         let is_copy =
-            matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Copy { .. }));
-        letter.to == Peer::Node(0) && (is_raft(letter, "append") || is_copy && is_of_home(letter))
+            matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Copy { .. }));
+        envelope.to == Peer::Node(0) && (is_raft(envelope, "append") || is_copy && is_of_home(envelope))
     });
     scene.world.start(0);
     assert!(
         scene.world.run_until(10 * SECOND, |world| replica_of(world, 0).term == replica_of(world, 2).term)
     );
-    scene.world.intercept(|letter| is_of_home(letter) && [letter.from, letter.to].contains(&Peer::Node(2)));
+    scene
+        .world
+        .intercept(|envelope| is_of_home(envelope) && [envelope.from, envelope.to].contains(&Peer::Node(2)));
     scene.world.start(1);
     scene.world.run_for(5 * SECOND);
     scene.world.stop_intercepting();
     scene.assert_all_served();
 }
 
-/// Node 0's directory is put together from copies: of one life, of a life after an old copy was put back, and of one after a wipe.
+/// Node 0's directory is put together from copies: of one incarnation, of an incarnation after an old copy was put back, and of one after a wipe.
 #[test]
 fn files_of_different_times_in_one_directory_lose_nothing() {
     for seed in 0..100 {
@@ -780,8 +783,8 @@ impl Scene {
     /// Has a bit of the next commit flip in a follower's memory, before any checksum is made of it.
     fn commit_wrongly_at(&mut self, followers: &[NodeId]) {
         let (number, victims) = (self.commits.len(), followers.to_vec());
-        self.world.intercept(move |letter| {
-            victims.iter().any(|&node| letter.to == Peer::Node(node)) && is_raft(letter, "append")
+        self.world.intercept(move |envelope| {
+            victims.iter().any(|&node| envelope.to == Peer::Node(node)) && is_raft(envelope, "append")
         });
         let peer = self.peer;
         self.commits.push(0);
@@ -794,9 +797,9 @@ impl Scene {
         });
         self.world.run_for(5 * MILLI);
         self.world.tolerate_differences();
-        for mut letter in self.world.stop_intercepting() {
-            spoil(&mut letter, number);
-            self.world.deliver(&letter);
+        for mut envelope in self.world.stop_intercepting() {
+            spoil(&mut envelope, number);
+            self.world.deliver(&envelope);
         }
         assert_eq!(self.world.finish(job), Ok(()));
     }
@@ -809,8 +812,8 @@ impl Scene {
     }
 }
 
-fn spoil(letter: &mut Letter, commit: usize) {
-    let Message::Replica(message) = &mut letter.message else { unreachable!() };
+fn spoil(envelope: &mut Envelope, commit: usize) {
+    let Message::Replica(message) = &mut envelope.message else { unreachable!() };
     let ReplicaBody::Raft(raft) = &mut message.body else { unreachable!() };
     for entry in &mut raft.entries {
         let mut data = entry.data.to_vec();
@@ -847,7 +850,7 @@ fn a_leader_that_differs_gives_way_to_the_majority() {
     scene.world.mend(&cut);
     assert!(scene.world.run_until(5 * SECOND, |world| world.leader(HOME) == Some(1)));
     // It stays the leader, since the preferred one does not hear that it should take over.
-    scene.world.intercept(|letter| is_raft(letter, "take-over"));
+    scene.world.intercept(|envelope| is_raft(envelope, "take-over"));
     scene.world.start(0);
     scene.world.run_for(10 * SECOND);
     scene.world.stop_intercepting();
@@ -972,15 +975,16 @@ fn loose_entries_are_given_up_once_a_later_term_begins() {
     scene.flip_in_the_last_frame(0, first);
     scene.flip_in_the_last_frame(1, first + 1);
     scene.restart_all();
-    let repair_in = |letter: &Letter| match &letter.message {
+    let repair_in = |envelope: &Envelope| match &envelope.message {
         Message::Replica(it) if it.group == HOME => match &it.body {
             ReplicaBody::Repair(repair) => Some(repair.clone()),
             _ => None,
         },
         _ => None,
     };
-    let is_ask = move |letter: &Letter| matches!(repair_in(letter), Some(RepairMessage::AskLoose { .. }));
-    let is_answer = move |letter: &Letter| matches!(repair_in(letter), Some(RepairMessage::Loose(_)));
+    let is_ask =
+        move |envelope: &Envelope| matches!(repair_in(envelope), Some(RepairMessage::AskLoose { .. }));
+    let is_answer = move |envelope: &Envelope| matches!(repair_in(envelope), Some(RepairMessage::Loose(_)));
     let ask = scene.world.run_until_sent(5 * SECOND, is_ask).unwrap();
     let count_lent = |world: &mut World| {
         world.intercept(is_answer);
@@ -1002,7 +1006,7 @@ fn entries_behind_a_bad_one_in_the_last_frame_outlast_checkpoints_and_restarts()
     scene.flip_in_the_last_frame(0, first);
     scene.flip_in_the_last_frame(1, first + 1);
     // The home holds no election meanwhile.
-    scene.world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+    scene.world.intercept(|envelope| matches!(&envelope.message, Message::Replica(it) if it.group == HOME));
     for has_checkpoint in [false, true] {
         scene.restart_all();
         scene.world.run_for(2 * SECOND);
@@ -1039,7 +1043,7 @@ impl Scene {
         scene.world.kill(Peer::Node(0), Death::Killed);
         scene.world.mend(&cut);
         assert!(scene.world.run_until(5 * SECOND, |world| world.leader(HOME) == Some(1)));
-        scene.world.intercept(|letter| is_raft(letter, "take-over"));
+        scene.world.intercept(|envelope| is_raft(envelope, "take-over"));
         scene.world.drive(0).disk = MemoryDisk::new(0);
         scene.world.start(0);
         scene.world.run_for(100 * MILLI);
@@ -1113,12 +1117,12 @@ fn a_replica_that_is_still_mending_neither_answers_nor_sends_a_probe() {
     lose_all_power(&mut scene.world);
     scene.flip(1, "", first);
     scene.world.intercept(
-        |letter| matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Repair(_))),
+        |envelope| matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Repair(_))),
     );
     scene.restart_all();
-    let takes_part = |letter: &Letter| {
-        letter.from == Peer::Node(1)
-            && matches!(&letter.message, Message::Replica(it)
+    let takes_part = |envelope: &Envelope| {
+        envelope.from == Peer::Node(1)
+            && matches!(&envelope.message, Message::Replica(it)
                 if it.group == HOME && matches!(it.body, ReplicaBody::Probe { .. } | ReplicaBody::Account { .. }))
     };
     assert!(scene.world.run_until_sent(SECOND, takes_part).is_none());
@@ -1179,15 +1183,15 @@ fn a_replica_that_logs_nothing_does_not_offer_to_stand() {
     assert!(scene.world.run_until(5 * SECOND, has_joined));
     scene.world.kill(Peer::Node(0), Death::Killed);
     scene.world.start(0);
-    let account_in = |letter: &Letter| match &letter.message {
-        Message::Replica(it) if it.group == HOME && letter.from == Peer::Node(1) => match &it.body {
+    let account_in = |envelope: &Envelope| match &envelope.message {
+        Message::Replica(it) if it.group == HOME && envelope.from == Peer::Node(1) => match &it.body {
             ReplicaBody::Account { account, .. } => Some(account.clone()),
             _ => None,
         },
         _ => None,
     };
-    let letter = scene.world.run_until_sent(5 * SECOND, move |letter| account_in(letter).is_some());
-    let account = account_in(&letter.unwrap()).unwrap();
+    let envelope = scene.world.run_until_sent(5 * SECOND, move |envelope| account_in(envelope).is_some());
+    let account = account_in(&envelope.unwrap()).unwrap();
     assert!(account.last.index > 0 && account.voters.is_empty(), "{account:?}");
 }
 
@@ -1198,11 +1202,11 @@ impl Scene {
     fn with_a_commit_that_a_later_term_carried() -> (Scene, [NodeId; 2]) {
         let mut scene = Scene::new();
         scene.commit_to_all();
-        let is_cut_off = |letter: &Letter, node| {
-            matches!(&letter.message, Message::Replica(it) if it.group == HOME)
-                && [letter.from, letter.to].contains(&Peer::Node(node))
+        let is_cut_off = |envelope: &Envelope, node| {
+            matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
+                && [envelope.from, envelope.to].contains(&Peer::Node(node))
         };
-        scene.world.intercept(move |letter| is_cut_off(letter, 0) || is_raft(letter, "append"));
+        scene.world.intercept(move |envelope| is_cut_off(envelope, 0) || is_raft(envelope, "append"));
         let number = scene.commits.len();
         scene.commits.push(0);
         let job = scene.world.spawn(scene.peer, async move |program| {
@@ -1217,7 +1221,7 @@ impl Scene {
         assert!(scene.world.run_until(5 * SECOND, |world| rival(world).is_some()));
         let rival = rival(&scene.world).unwrap();
         scene.world.stop_intercepting();
-        scene.world.intercept(move |letter| is_cut_off(letter, rival));
+        scene.world.intercept(move |envelope| is_cut_off(envelope, rival));
         let has_committed = |it: ReplicaStatus| it.last.term > term && it.applied == it.last.index;
         let deadline = scene.world.now() + 5 * SECOND;
         while !has_committed(scene.replica(0)) {
@@ -1285,7 +1289,7 @@ fn intact_entries_of_an_old_last_frame_are_found_when_its_read_errors_have_passe
     scene.flip(0, "log", first);
     scene.world.disk(0).refuse_block(&name, at);
     // The home holds no election meanwhile.
-    scene.world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+    scene.world.intercept(|envelope| matches!(&envelope.message, Message::Replica(it) if it.group == HOME));
     scene.restart_all();
     scene.world.run_for(3 * SECOND);
     lose_all_power(&mut scene.world);

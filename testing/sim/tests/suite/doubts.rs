@@ -40,7 +40,7 @@ fn commit_at_home_0(world: &mut World, peer: Peer) -> TryId {
 fn leave_in_doubt_at_home_1(world: &mut World, peer: Peer) -> TryId {
     let mut attempt = write_both(world, peer);
     let id = attempt.id();
-    world.intercept(|letter| is_yes(letter) || is_settling(letter));
+    world.intercept(|envelope| is_yes(envelope) || is_settling(envelope));
     let commit = world.spawn(peer, async move |_| attempt.commit().await);
     world.run_for(SECOND / 10);
     for node in [3, 4] {
@@ -63,7 +63,7 @@ pub fn an_outcome_outlasts_a_majority_that_is_away_for_minutes() {
         world.run_for(200 * SECOND);
         commit_at_home_0(&mut world, a);
         assert_eq!(ask(&mut world, b, later), Forgotten, "the try in doubt holds back no other");
-        world.intercept(move |letter| letter.to == a);
+        world.intercept(move |envelope| envelope.to == a);
         start_all(&mut world, [3, 4]);
         await_whole(&mut world);
         assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
@@ -131,7 +131,7 @@ fn an_outcome_outlasts_its_owner_being_cut_off_and_fenced_for_days() {
         let earlier = commit_at_home_0(&mut world, a);
         let mut attempt = write_both(&mut world, a);
         let id = attempt.id();
-        world.intercept(move |letter| if arrives { is_yes(letter) } else { is_prepare(letter, 0) });
+        world.intercept(move |envelope| if arrives { is_yes(envelope) } else { is_prepare(envelope, 0) });
         let commit = world.spawn(a, async move |_| attempt.commit().await);
         world.run_for(SECOND / 100);
         let links = world.isolate(&[a]);
@@ -175,8 +175,9 @@ fn a_commit_that_waits_for_days_gets_its_answer() {
 fn a_fenced_compute_node_that_has_not_heard_of_it_lets_nothing_be_forgotten() {
     let (mut world, a, b) = stage();
     let id = commit_at_home_0(&mut world, a);
-    world.intercept(move |letter| {
-        letter.to == a || letter.from == a && matches!(letter.message, holdfast_wire::Message::ToRoot(_))
+    world.intercept(move |envelope| {
+        envelope.to == a
+            || envelope.from == a && matches!(envelope.message, holdfast_wire::Message::ToRoot(_))
     });
     world.run_for(200 * SECOND);
     assert_eq!(ask(&mut world, b, id), Committed);

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use holdfast_client::{Failure, Mode};
-use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
 use holdfast_wire::message::{ReplicaBody, RootReply, RootRequest};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
@@ -40,9 +40,9 @@ fn stage_word(setup: Setup) -> (World, Peer, Peer) {
     (world, a, b)
 }
 
-fn is_news_from_root(letter: &Letter) -> bool {
-    matches!(letter.message, Message::FromRoot(RootReply::Pulse(_) | RootReply::CellPulse(_)))
-        && matches!(letter.to, Peer::Node(_))
+fn is_news_from_root(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_) | RootReply::CellPulse(_)))
+        && matches!(envelope.to, Peer::Node(_))
 }
 
 fn is_fenced(world: &World) -> bool {
@@ -63,18 +63,18 @@ fn part_home_2_from_the_root(world: &mut World) -> Vec<(Peer, Peer)> {
 }
 
 /// Has `peer` commit a 1 to [`W`], and returns the prepare, which has not arrived.
-fn hold_a_prepare(world: &mut World, peer: Peer) -> Letter {
-    world.intercept(|letter| is_prepare(letter, 2));
+fn hold_a_prepare(world: &mut World, peer: Peer) -> Envelope {
+    world.intercept(|envelope| is_prepare(envelope, 2));
     world.spawn(peer, async |program| {
         let mut attempt = program.begin(Mode::Writing);
         put(&mut attempt, W, 1);
         attempt.commit().await
     });
-    world.run_until_sent(SECOND, |letter| is_prepare(letter, 2)).expect("a prepare is sent");
+    world.run_until_sent(SECOND, |envelope| is_prepare(envelope, 2)).expect("a prepare is sent");
     world.stop_intercepting().remove(0)
 }
 
-fn assert_too_late(world: &mut World, prepare: &Letter) {
+fn assert_too_late(world: &mut World, prepare: &Envelope) {
     assert_eq!(world.leader(GroupId::Home(2)).map(Peer::Node), Some(prepare.to), "its leader still leads");
     world.deliver(prepare);
     let yes = world.run_until_sent(SECOND, is_yes);
@@ -134,7 +134,7 @@ fn a_try_that_saw_the_aftermath_of_a_fence_at_one_home_closes_the_others() {
     world.run_for(2 * SECOND);
     let (mut attempt, old) = open_and_get(&mut world, b, Mode::Writing, W);
     assert_eq!(old, 5);
-    world.intercept(move |letter| letter.to == b && matches!(letter.message, Message::FromRoot(_)));
+    world.intercept(move |envelope| envelope.to == b && matches!(envelope.message, Message::FromRoot(_)));
     assert!(world.run_until(P3_BOUND, is_fenced));
     let taken_over = X + 2 * PAGE_BYTES as u64;
     write(&mut world, heir, taken_over, 7);
@@ -194,8 +194,8 @@ fn a_fenced_program_cannot_speak_up_for_its_late_prepare() {
     let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
     let prepare = hold_a_prepare(&mut world, a);
     part_home_2_from_the_root(&mut world);
-    world.intercept(move |letter| {
-        letter.from == a && (is_settling(letter) || matches!(letter.message, Message::ToRoot(_)))
+    world.intercept(move |envelope| {
+        envelope.from == a && (is_settling(envelope) || matches!(envelope.message, Message::ToRoot(_)))
     });
     assert!(world.run_until(P3_BOUND, is_fenced));
     assert_too_late(&mut world, &prepare);
@@ -207,7 +207,7 @@ fn a_program_that_slept_through_its_fence_cannot_speak_up_for_its_late_prepare()
     let (mut world, a, _) = stage_word(Setup::new(9, 3, 3));
     let prepare = hold_a_prepare(&mut world, a);
     part_home_2_from_the_root(&mut world);
-    let is_answer = move |it: &Letter| it.to == a && matches!(it.message, Message::FromRoot(_));
+    let is_answer = move |it: &Envelope| it.to == a && matches!(it.message, Message::FromRoot(_));
     world.intercept(move |it| is_answer(it) || is_settling(it));
     world.run_for(200 * MILLI);
     world.pause(a);
@@ -216,7 +216,7 @@ fn a_program_that_slept_through_its_fence_cannot_speak_up_for_its_late_prepare()
     let old_answers: Vec<_> = world.stop_intercepting().into_iter().filter(is_answer).collect();
     assert!(!old_answers.is_empty());
     world.intercept(move |it| it.from == a && (is_settling(it) || matches!(it.message, Message::ToRoot(_))));
-    old_answers.iter().for_each(|letter| world.deliver(letter));
+    old_answers.iter().for_each(|envelope| world.deliver(envelope));
     world.resume(a);
     assert_too_late(&mut world, &prepare);
 }
@@ -228,8 +228,8 @@ fn a_live_programs_slow_prepare_commits_at_a_home_that_cannot_hear_the_root() {
     part_home_2_from_the_root(&mut world);
     let leader = Peer::Node(world.leader(GroupId::Home(2)).unwrap());
     write(&mut world, a, W, 5);
-    world.intercept(move |letter| {
-        letter.from == a && letter.to == leader && matches!(letter.message, Message::ToHome(..))
+    world.intercept(move |envelope| {
+        envelope.from == a && envelope.to == leader && matches!(envelope.message, Message::ToHome(..))
     });
     let writer = world.spawn(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);
@@ -238,8 +238,8 @@ fn a_live_programs_slow_prepare_commits_at_a_home_that_cannot_hear_the_root() {
     });
     world.run_for(6 * SECOND);
     let queue = world.stop_intercepting();
-    assert!(queue.iter().any(|letter| is_prepare(letter, 2)) && queue.iter().any(is_settling));
-    queue.iter().for_each(|letter| world.deliver(letter));
+    assert!(queue.iter().any(|envelope| is_prepare(envelope, 2)) && queue.iter().any(is_settling));
+    queue.iter().for_each(|envelope| world.deliver(envelope));
     assert_eq!(world.finish(writer), Ok(()));
     assert_eq!(read(&mut world, b, [W]), Ok([1]));
 }
@@ -274,7 +274,7 @@ fn an_idle_home_that_has_not_heard_the_root_for_days_still_serves() {
     for step in 1..=3 {
         let ask = RootRequest::AskStamp { ask: 0, epoch: None, above: Time::of_stamp(step << 35) };
         for _ in 0..2 {
-            world.deliver(&Letter { from: a, to: root, message: Message::ToRoot(ask.clone()) });
+            world.deliver(&Envelope { from: a, to: root, message: Message::ToRoot(ask.clone()) });
             world.run_for(300 * MILLI);
         }
     }
@@ -321,8 +321,8 @@ fn a_fence_holds_through_cells() {
     write(&mut world, a, W, 5);
     let prepare = hold_a_prepare(&mut world, a);
     let members = world.view().unwrap().homes[2].members.clone();
-    world.intercept(move |letter| {
-        is_news_from_root(letter) && members.iter().any(|&node| letter.to == Peer::Node(node))
+    world.intercept(move |envelope| {
+        is_news_from_root(envelope) && members.iter().any(|&node| envelope.to == Peer::Node(node))
     });
     world.kill(a, Death::PowerLoss);
     assert!(world.run_until(P3_BOUND, is_fenced));
@@ -364,7 +364,7 @@ fn a_dead_copys_write_is_not_applied_long_after_the_original_has_left() {
     let snapshot = world.take_snapshot(original);
 
     part_home_2_from_the_root(&mut world);
-    world.intercept(|letter| is_prepare(letter, 2));
+    world.intercept(|envelope| is_prepare(envelope, 2));
     world.detach(original);
     let copy = world.resume_copy(snapshot, 30 * MILLI);
     world.kill(copy, Death::PowerLoss);
@@ -469,7 +469,7 @@ pub fn a_dead_programs_try_is_settled_in_time_though_its_fence_cannot_be_logged(
     let (mut world, a, b) = stage_nine();
     let prepare = hold_a_prepare(&mut world, a);
     world.kill(a, Death::PowerLoss);
-    world.intercept(|letter| match &letter.message {
+    world.intercept(|envelope| match &envelope.message {
         Message::Replica(it) if it.group == GroupId::Root => {
             matches!(&it.body, ReplicaBody::Raft(raft) if !raft.entries.is_empty())
         }
@@ -497,8 +497,8 @@ pub fn a_failover_of_the_root_does_not_put_a_fence_off() {
 #[test]
 pub fn a_dead_programs_last_beats_do_not_put_its_fence_off() {
     let (mut world, a, _) = stage_nine();
-    let is_beat = move |letter: &Letter| {
-        letter.from == a && matches!(letter.message, Message::ToRoot(RootRequest::Beat(_)))
+    let is_beat = move |envelope: &Envelope| {
+        envelope.from == a && matches!(envelope.message, Message::ToRoot(RootRequest::Beat(_)))
     };
     world.run_for(SECOND);
     world.intercept(is_beat);

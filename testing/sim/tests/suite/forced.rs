@@ -3,7 +3,7 @@
 //! The root and home 0 are on nodes 0 to 2, home 1 on nodes 3 to 5, and home 2 on nodes 6 to 8.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::generation;
@@ -29,7 +29,7 @@ fn stage_three_homes() -> (World, Peer) {
 
 fn tell_root(world: &mut World, from: Peer, request: RootRequest) {
     let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Letter { from, to: root, message: Message::ToRoot(request) });
+    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(request) });
 }
 
 /// From home 1 to home 2.
@@ -46,8 +46,8 @@ fn fresh_read(world: &mut World, at: u64) -> u64 {
     read(world, newcomer, [at]).expect("the home serves")[0]
 }
 
-fn is_between(letter: &Letter, one: &[NodeId], other: &[NodeId]) -> bool {
-    let (Peer::Node(from), Peer::Node(to)) = (letter.from, letter.to) else { return false };
+fn is_between(envelope: &Envelope, one: &[NodeId], other: &[NodeId]) -> bool {
+    let (Peer::Node(from), Peer::Node(to)) = (envelope.from, envelope.to) else { return false };
     (one.contains(&from) && other.contains(&to)) || (one.contains(&to) && other.contains(&from))
 }
 
@@ -63,7 +63,7 @@ fn force_root_from_node_2(world: &mut World, reached: NodeId) {
     let survivor = Survivor::new(node, replica);
     view.salvage(statuses.iter());
     world.forget_the_past();
-    world.deliver(&Letter {
+    world.deliver(&Envelope {
         from: Peer::Node(3),
         to: Peer::Node(2),
         message: Message::ForceRoot(survivor, view),
@@ -98,20 +98,20 @@ fn force_home_0(world: &mut World) {
 #[test]
 fn a_slot_is_not_given_by_a_leader_whose_log_was_given_up() {
     let (mut world, a) = stage_three_homes();
-    let says_given = |letter: &Letter| match &letter.message {
+    let says_given = |envelope: &Envelope| match &envelope.message {
         Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.given.is_empty()),
         _ => false,
     };
-    world.intercept(move |letter| says_given(letter) || is_between(letter, &[3, 4], &[5]));
+    world.intercept(move |envelope| says_given(envelope) || is_between(envelope, &[3, 4], &[5]));
     order_y_moved(&mut world, a);
     assert!(world.run_until_sent(SECOND, says_given).is_some());
     [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
     world.run_for(2 * SECOND);
 
     // The survivor ships the slot again, which takes a while.
-    world.intercept(|letter| match &letter.message {
+    world.intercept(|envelope| match &envelope.message {
         Message::ToHome(_, HomeRequest::Load(part)) => part.part > 0,
-        _ => is_between(letter, &[3, 4], &[5]),
+        _ => is_between(envelope, &[3, 4], &[5]),
     });
     force_home_from(&mut world, 1, 5);
     world.run_for(SECOND);
@@ -128,8 +128,8 @@ fn a_slot_is_not_given_by_a_leader_whose_log_was_given_up() {
 #[test]
 fn a_slot_is_not_given_to_a_home_that_was_forced_on_without_its_pages() {
     let (mut world, a) = stage_three_homes();
-    world.intercept(|letter| {
-        is_prepare(letter, 2) || is_settling(letter) || is_between(letter, &[6, 7], &[8])
+    world.intercept(|envelope| {
+        is_prepare(envelope, 2) || is_settling(envelope) || is_between(envelope, &[6, 7], &[8])
     });
     world.spawn(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);
@@ -155,9 +155,9 @@ fn a_forced_root_finds_a_slot_where_its_pages_are() {
     let (mut world, a) = stage_three_homes();
     world.kill(Peer::Node(2), Death::Killed);
     let mut has_shipped = false;
-    world.intercept(move |letter| {
-        has_shipped |= matches!(letter.message, Message::ToHome(_, HomeRequest::Load(_)));
-        has_shipped && matches!((letter.to, &letter.message), (Peer::Node(6..), Message::FromRoot(_)))
+    world.intercept(move |envelope| {
+        has_shipped |= matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_)));
+        has_shipped && matches!((envelope.to, &envelope.message), (Peer::Node(6..), Message::FromRoot(_)))
     });
     order_y_moved(&mut world, a);
     assert!(world.run_until(SECOND, has_y_moved));
@@ -206,7 +206,7 @@ fn a_forced_root_starts_above_the_times_that_the_nodes_have_noted() {
         holdfast_sim::load::join(&program).await;
         run(&program, Mode::ReadOnly, async |attempt| get(attempt, W).await).await
     });
-    let stamp_in = |letter: &Letter| match &letter.message {
+    let stamp_in = |envelope: &Envelope| match &envelope.message {
         Message::FromRoot(RootReply::Stamp { grant: Some(grant), .. }) => Some(grant.stamp.time()),
         _ => None,
     };
@@ -238,7 +238,7 @@ fn force_a_stale_root(reached: NodeId) -> World {
         (0..2).for_each(|node| world.lose_note(node));
     }
     force_root_from_node_2(&mut world, reached);
-    world.intercept(|letter| matches!((letter.from, letter.to), (Peer::Node(3..6), _)));
+    world.intercept(|envelope| matches!((envelope.from, envelope.to), (Peer::Node(3..6), _)));
     world
 }
 
@@ -347,7 +347,7 @@ fn forcing_a_lost_home_takes_back_no_written_slot_that_is_moving_on() {
     world.run_for(3 * SECOND);
     let writer = world.attach();
     write(&mut world, writer, Y, 20);
-    world.intercept(|letter| match &letter.message {
+    world.intercept(|envelope| match &envelope.message {
         Message::ToRoot(RootRequest::Report(report)) => {
             report.led.iter().any(|led| !led.given.is_empty() && led.contested.is_none())
         }
@@ -356,7 +356,7 @@ fn forcing_a_lost_home_takes_back_no_written_slot_that_is_moving_on() {
     tell_root(&mut world, writer, RootRequest::MoveSlot { slot: 1, to: 0 });
     assert!(world.run_until(2 * SECOND, |world| !world.intercepted().is_empty()));
     force_home_from(&mut world, 2, 8);
-    let answers_contest = |letter: &Letter| match &letter.message {
+    let answers_contest = |envelope: &Envelope| match &envelope.message {
         Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| led.contested.is_some()),
         _ => false,
     };
@@ -380,7 +380,7 @@ fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {
     force_home_0(&mut world);
     force_home_from(&mut world, 1, 5);
     world.run_for(3 * SECOND);
-    world.intercept(|letter| match &letter.message {
+    world.intercept(|envelope| match &envelope.message {
         Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.strays.is_empty()),
         _ => false,
     });
@@ -390,14 +390,14 @@ fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {
     assert_eq!(read(&mut world, reader, [X, Z, Y]), Ok([0, 0, 1]));
     world.stop_intercepting();
 
-    let answers_contest = |letter: &Letter| match &letter.message {
+    let answers_contest = |envelope: &Envelope| match &envelope.message {
         Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| led.contested.is_some()),
         _ => false,
     };
     assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
-    world.intercept(move |letter| match letter.message {
-        Message::FromRoot(RootReply::Beaten { .. }) => letter.to == reader,
-        Message::FromRoot(_) => matches!(letter.to, Peer::Node(3..6)),
+    world.intercept(move |envelope| match envelope.message {
+        Message::FromRoot(RootReply::Beaten { .. }) => envelope.to == reader,
+        Message::FromRoot(_) => matches!(envelope.to, Peer::Node(3..6)),
         _ => false,
     });
     assert!(world.run_until(SECOND, has_y_moved));

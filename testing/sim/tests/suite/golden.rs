@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Brief, Letter, Program, raft_kind};
+use holdfast_sim::world::{Brief, Envelope, Program, raft_kind};
 use holdfast_sim::{MILLI, Setup};
 use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
 use holdfast_wire::{Message, Peer};
@@ -64,12 +64,12 @@ fn one_commit_follows_the_golden_trace() {
     let sent = Rc::new(RefCell::new(Vec::new()));
     let (mut trace, mut returned) = (String::new(), None);
     for step in 0..14 {
-        let letters = sent.clone();
-        world.run_until_sent(if step == 0 { STEP / 2 } else { STEP }, move |letter| {
-            letters.borrow_mut().push(letter.clone());
+        let envelopes = sent.clone();
+        world.run_until_sent(if step == 0 { STEP / 2 } else { STEP }, move |envelope| {
+            envelopes.borrow_mut().push(envelope.clone());
             false
         });
-        for Letter { from, to, message } in sent.take() {
+        for Envelope { from, to, message } in sent.take() {
             if let Some(gist) = gist(&message) {
                 steps.entry((step, gist, from)).or_default().push(to);
             }

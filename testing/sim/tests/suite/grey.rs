@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use holdfast_client::Mode;
-use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::message::{ReplicaBody, RootReply};
@@ -95,16 +95,16 @@ fn nobody_hands_over_when_a_loss_that_all_suffer_comes_back() {
     assert_eq!(terms(&world), before);
 }
 
-/// The elections in a minute in which each letter is a segment, and each link repeats this share of them at random.
+/// The elections in a minute in which each envelope is a segment, and each link repeats this share of them at random.
 fn elections_under(setup: Setup, is_busy: bool, percent: impl Fn([NodeId; 2]) -> u32) -> u64 {
     let (mut world, a, _) = stage_with(setup);
     if is_busy {
         keep_busy(&mut world, a);
     }
-    let letters = Rc::new(RefCell::new(BTreeMap::<[NodeId; 2], u32>::new()));
-    let counted = letters.clone();
-    world.intercept(move |letter| {
-        if let (Peer::Node(from), Peer::Node(to)) = (letter.from, letter.to) {
+    let envelopes = Rc::new(RefCell::new(BTreeMap::<[NodeId; 2], u32>::new()));
+    let counted = envelopes.clone();
+    world.intercept(move |envelope| {
+        if let (Peer::Node(from), Peer::Node(to)) = (envelope.from, envelope.to) {
             *counted.borrow_mut().entry([from, to]).or_default() += 1;
         }
         false
@@ -115,9 +115,9 @@ fn elections_under(setup: Setup, is_busy: bool, percent: impl Fn([NodeId; 2]) ->
     let before = elections(&world);
     for _ in 0..600 {
         world.run_for(100 * MILLI);
-        let letters = letters.take();
+        let envelopes = envelopes.take();
         for me in world.nodes() {
-            let samples = letters.range([me, 0]..[me + 1, 0]).map(|(&link, &count)| {
+            let samples = envelopes.range([me, 0]..[me + 1, 0]).map(|(&link, &count)| {
                 let sent_again =
                     (0..count).filter(|_| world.rng.random_ratio(percent(link), 100)).count() as u32;
                 LinkSample { node: link[1], sent: count + sent_again, sent_again }
@@ -246,10 +246,10 @@ fn a_waking_node_is_not_sent_the_log_once_for_each_heartbeat_that_it_slept_throu
     let missed = world.replicas()[&HOME].iter().map(|(_, it)| it.last.index).max().unwrap() as usize;
     let sent = Rc::new(Cell::new(0));
     let count = sent.clone();
-    world.intercept(move |letter| {
-        if let Message::Replica(message) = &letter.message
+    world.intercept(move |envelope| {
+        if let Message::Replica(message) = &envelope.message
             && let ReplicaBody::Raft(raft) = &message.body
-            && (letter.to, message.group) == (Peer::Node(0), HOME)
+            && (envelope.to, message.group) == (Peer::Node(0), HOME)
         {
             count.set(count.get() + raft.entries.len());
         }
@@ -268,7 +268,8 @@ fn tries_in_doubt_are_settled_as_soon_as_the_silent_home_has_a_new_leader() {
         world.pause(Peer::Node(2));
         world.run_for(lead * MILLI);
         world.spawn(a, async move |_| attempt.commit().await);
-        let serves = |letter: &Letter| matches!(letter.message, Message::Leads(GroupId::Home(1), 2.., _));
+        let serves =
+            |envelope: &Envelope| matches!(envelope.message, Message::Leads(GroupId::Home(1), 2.., _));
         assert!(world.run_until_sent(SECOND, serves).is_some());
         let is_settled =
             |world: &World| world.replicas()[&HOME].iter().any(|(at, it)| (*at, it.prepared) == (0, 0));
@@ -282,7 +283,7 @@ fn a_lossy_leader_steps_down_even_if_it_cannot_get_through_to_its_successor() {
     keep_busy(&mut world, a);
     world.run_for(SECOND);
     lose_packets(&mut world, &[0], 300 * MILLI);
-    world.intercept(|letter| (letter.from, letter.to) == (Peer::Node(0), Peer::Node(1)));
+    world.intercept(|envelope| (envelope.from, envelope.to) == (Peer::Node(0), Peer::Node(1)));
     lose_packets(&mut world, &[0], 400 * MILLI);
     assert_eq!(world.leader(HOME), Some(2));
 }
@@ -294,8 +295,8 @@ fn a_lossy_leader_steps_down_even_if_its_only_sound_follower_has_fallen_behind()
     world.run_for(SECOND);
     lose_packets(&mut world, &[1], SECOND);
     lose_packets(&mut world, &[], 2 * SECOND);
-    world.intercept(|letter| {
-        (letter.from, letter.to) == (Peer::Node(0), Peer::Node(2)) && is_raft(letter, "append")
+    world.intercept(|envelope| {
+        (envelope.from, envelope.to) == (Peer::Node(0), Peer::Node(2)) && is_raft(envelope, "append")
     });
     lose_packets(&mut world, &[0], 700 * MILLI);
     assert!(world.leader(HOME).is_some_and(|leader| leader != 0));
@@ -318,7 +319,7 @@ fn a_hand_back_that_failed_does_not_keep_a_lossy_leader_in_its_place() {
     world.pause(Peer::Node(0));
     world.run_for(2 * SECOND);
     world.resume(Peer::Node(0));
-    let is_hand_back = |letter: &Letter| is_raft(letter, "take-over") && letter.to == Peer::Node(0);
+    let is_hand_back = |envelope: &Envelope| is_raft(envelope, "take-over") && envelope.to == Peer::Node(0);
     world.intercept(is_hand_back);
     assert!(world.run_until_sent(10 * SECOND, is_hand_back).is_some());
     lose_packets(&mut world, &[1], 800 * MILLI);
@@ -333,7 +334,7 @@ fn a_replica_that_is_catching_up_does_not_depose_the_leader_after_a_hand_over() 
         world.run_for(SECOND);
         world.kill(Peer::Node(4), Death::PowerLoss);
         world.run_for(100 * MILLI);
-        world.intercept(|letter| letter.to == Peer::Node(4) && is_raft(letter, "append"));
+        world.intercept(|envelope| envelope.to == Peer::Node(4) && is_raft(envelope, "append"));
         world.start(4);
         world.run_for(100 * MILLI + lead * MILLI);
         let term = |world: &World| world.replicas()[&HOME].iter().map(|(_, it)| it.term).max().unwrap();
@@ -347,7 +348,7 @@ fn a_replica_that_is_catching_up_does_not_depose_the_leader_after_a_hand_over() 
 fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
     let (mut world, ..) = stage();
     world.run_for(SECOND);
-    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Pulse(_))));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_))));
     world.run_for(SECOND);
     world.stop_intercepting();
     lose_packets(&mut world, &[0], 600 * MILLI);
@@ -358,8 +359,8 @@ fn a_lossy_leader_hands_over_even_while_its_followers_miss_the_root() {
 fn a_leader_whose_pulses_are_only_late_stays_for_a_while() {
     let (mut world, ..) = stage();
     world.run_for(SECOND);
-    world.intercept(|letter| {
-        letter.to == Peer::Node(2) && matches!(letter.message, Message::FromRoot(RootReply::Pulse(_)))
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(2) && matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_)))
     });
     world.run_for(3 * SECOND);
     assert_eq!(world.leader(GroupId::Home(1)), Some(2));
@@ -372,10 +373,10 @@ fn two_leaders_that_cannot_reach_each_other_settle_through_their_followers() {
     let (mut world, a, b) = stage();
     let attempt = write_both(&mut world, a);
     let leaders = [Peer::Node(0), Peer::Node(2)];
-    world.intercept(move |letter| {
-        let between_leaders = leaders.contains(&letter.from) && leaders.contains(&letter.to);
-        (between_leaders && matches!(letter.message, Message::ToHome(..) | Message::PassOn(..)))
-            || (letter.from == a && (is_decision(letter, 0) || is_decision(letter, 1)))
+    world.intercept(move |envelope| {
+        let between_leaders = leaders.contains(&envelope.from) && leaders.contains(&envelope.to);
+        (between_leaders && matches!(envelope.message, Message::ToHome(..) | Message::PassOn(..)))
+            || (envelope.from == a && (is_decision(envelope, 0) || is_decision(envelope, 1)))
     });
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let committed_at = world.now();

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use holdfast_client::{Failure, Mode};
 use holdfast_overlay::Tally;
 use holdfast_server::node::Ending;
-use holdfast_sim::world::{Death, Letter, World};
+use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk, inspect};
 use holdfast_wire::disk::Members;
@@ -57,14 +57,14 @@ fn standing(world: &World, group: GroupId, node: NodeId) -> Option<Standing> {
     world.replicas().remove(&group)?.into_iter().find(|(at, _)| *at == node).map(|(_, it)| it.standing)
 }
 
-fn is_of_home_with(letter: &Letter, node: NodeId) -> bool {
-    matches!(&letter.message, Message::Replica(it) if it.group == HOME)
-        && [letter.from, letter.to].contains(&Peer::Node(node))
+fn is_of_home_with(envelope: &Envelope, node: NodeId) -> bool {
+    matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
+        && [envelope.from, envelope.to].contains(&Peer::Node(node))
 }
 
 /// So that a twin does not learn that it is one.
-fn is_from_root_to(letter: &Letter, node: NodeId) -> bool {
-    letter.to == Peer::Node(node) && matches!(letter.message, Message::FromRoot(_))
+fn is_from_root_to(envelope: &Envelope, node: NodeId) -> bool {
+    envelope.to == Peer::Node(node) && matches!(envelope.message, Message::FromRoot(_))
 }
 
 /// Forces the root on, and then each home.
@@ -83,7 +83,7 @@ fn stage_a_twin() -> World {
     replace(&mut world, 0);
     world.run_for(SECOND);
     await_whole(&mut world);
-    world.intercept(|letter| is_of_home_with(letter, 2));
+    world.intercept(|envelope| is_of_home_with(envelope, 2));
     write(&mut world, a, X, 2);
     world
 }
@@ -91,7 +91,7 @@ fn stage_a_twin() -> World {
 #[test]
 pub fn a_twin_that_wakes_up_makes_no_majority() {
     let mut world = stage_a_twin();
-    world.intercept(|letter| is_of_home_with(letter, 1) || is_from_root_to(letter, 0));
+    world.intercept(|envelope| is_of_home_with(envelope, 1) || is_from_root_to(envelope, 0));
     world.swap_twins(0);
     world.run_for(3 * SECOND);
     assert_ne!(fresh_read(&mut world, X), Ok(1));
@@ -108,7 +108,7 @@ pub fn a_twin_does_not_stand_in_for_its_successor_in_a_recovery_election() {
     let mut world = stage_a_twin();
     kill(&mut world, [1]);
     wipe(&mut world, [1]);
-    world.intercept(|letter| is_from_root_to(letter, 0));
+    world.intercept(|envelope| is_from_root_to(envelope, 0));
     world.swap_twins(0);
     world.start(1);
     world.run_for(3 * SECOND);
@@ -142,11 +142,11 @@ pub fn a_deposed_leader_and_a_newcomer_make_no_majority() {
     let (mut world, a, _) = stage();
     write(&mut world, a, X, 1);
     world.pause(Peer::Node(0));
-    world.intercept(|letter| is_of_home_with(letter, 0));
+    world.intercept(|envelope| is_of_home_with(envelope, 0));
     write(&mut world, a, X, 2);
     kill(&mut world, [1]);
     wipe(&mut world, [1]);
-    world.intercept(|letter| is_of_home_with(letter, 2));
+    world.intercept(|envelope| is_of_home_with(envelope, 2));
     world.start(1);
     world.run_for(SECOND);
     world.resume(Peer::Node(0));
@@ -163,18 +163,18 @@ pub fn a_voter_in_a_recovery_election_leaves_its_former_quorums() {
     let (mut world, a, _) = stage();
     write(&mut world, a, X, 1);
     // Node 0 gets the best log. Node 1 stays up, and never hears from it as the winner.
-    world.intercept(|letter| is_raft(letter, "append") || is_raft(letter, "ping"));
+    world.intercept(|envelope| is_raft(envelope, "append") || is_raft(envelope, "ping"));
     world.spawn(a, async |program| run(&program, Mode::Writing, async |it| it.write(Z, &[1])).await);
     world.run_for(20 * MILLI);
     kill(&mut world, [0]);
     replace(&mut world, 2);
     world.start(0);
-    world.intercept(|letter| {
-        letter.to == Peer::Node(1) && (is_raft(letter, "append") || is_raft(letter, "ping"))
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(1) && (is_raft(envelope, "append") || is_raft(envelope, "ping"))
     });
     fresh_write(&mut world, X, 2);
 
-    world.intercept(|letter| is_of_home_with(letter, 0) || is_from_root_to(letter, 2));
+    world.intercept(|envelope| is_of_home_with(envelope, 0) || is_from_root_to(envelope, 2));
     world.swap_twins(2);
     world.run_for(3 * SECOND);
     assert_ne!(fresh_read(&mut world, X), Ok(1));
@@ -188,7 +188,7 @@ pub fn a_voter_in_a_recovery_election_leaves_its_former_quorums() {
 pub fn two_empty_disks_and_one_that_was_behind_are_lost() {
     let (mut world, a, _) = stage();
     write(&mut world, a, X, 1);
-    world.intercept(|letter| is_of_home_with(letter, 2));
+    world.intercept(|envelope| is_of_home_with(envelope, 2));
     write(&mut world, a, X, 2);
     kill(&mut world, [0, 1]);
     wipe(&mut world, [0, 1]);
@@ -240,17 +240,17 @@ fn a_home_that_has_moved_twice_is_not_revived_by_its_first_members() {
             world.describe()
         );
         world.run_for(SECOND);
-        world.intercept(|letter| is_from_root_to(letter, 8));
+        world.intercept(|envelope| is_from_root_to(envelope, 8));
     }
     write(&mut world, a, word, 2);
 
     kill(&mut world, [6]);
     give_disk(&mut world, 6, old);
-    world.intercept(move |letter| {
+    world.intercept(move |envelope| {
         let is_with_heirs =
-            [11, 12].map(Peer::Node).iter().any(|heir| [letter.from, letter.to].contains(heir));
-        is_from_root_to(letter, 8)
-            || is_with_heirs && matches!(&letter.message, Message::Replica(it) if it.group == home)
+            [11, 12].map(Peer::Node).iter().any(|heir| [envelope.from, envelope.to].contains(heir));
+        is_from_root_to(envelope, 8)
+            || is_with_heirs && matches!(&envelope.message, Message::Replica(it) if it.group == home)
     });
     start_all(&mut world, [6, 7]);
     world.run_for(4 * SECOND);
@@ -344,7 +344,7 @@ fn a_program_of_another_history_is_refused() {
 pub fn a_program_does_not_outlive_a_forced_home() {
     let (mut world, a, _) = stage();
     write(&mut world, a, X, 1);
-    world.intercept(|letter| is_of_home_with(letter, 2));
+    world.intercept(|envelope| is_of_home_with(envelope, 2));
     write(&mut world, a, X, 100);
     (0..20).for_each(|_| assert_eq!(read(&mut world, a, [X]), Ok([100])));
     kill(&mut world, [0, 1]);
@@ -404,7 +404,7 @@ fn an_order_to_force_that_came_too_late_is_void_for_good() {
     world.force(HOME);
     world.run_for(SECOND);
     let named = world.view().unwrap().forcing.pending[&0].0.node;
-    world.intercept(move |letter| is_of_home_with(letter, named));
+    world.intercept(move |envelope| is_of_home_with(envelope, named));
     write(&mut world, a, X, 2);
     world.run_for(3 * SECOND);
     world.stop_intercepting();
@@ -506,9 +506,9 @@ fn a_forced_root_costs_the_home_that_it_has_forgotten_no_unreadable_file() {
 fn a_root_replica_that_missed_its_removal_is_taken_back() {
     let (mut world, ..) = stage_with(Setup::new(3, 1, 3));
     world.run_for(2 * SECOND);
-    world.intercept(|letter| {
-        letter.to == Peer::Node(2)
-            && matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Root)
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(2)
+            && matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Root)
     });
     resize(&mut world, 3, &[0, 1, 2]);
     await_removal(&mut world, &[0, 1, 2]);
@@ -547,17 +547,17 @@ fn a_pair_recovers_with_an_emptied_member_that_a_forced_root_has_forgotten() {
 #[test]
 fn a_process_that_was_seen_further_on_than_it_is_starts_afresh() {
     let (mut world, ..) = stage();
-    let is_raft_to_1 = |it: &Letter| {
+    let is_raft_to_1 = |it: &Envelope| {
         it.to == Peer::Node(1)
             && matches!(&it.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Raft(_)))
     };
-    let mut letter = world.run_until_sent(SECOND, is_raft_to_1).unwrap();
-    let Message::Replica(message) = &mut letter.message else { unreachable!() };
+    let mut envelope = world.run_until_sent(SECOND, is_raft_to_1).unwrap();
+    let Message::Replica(message) = &mut envelope.message else { unreachable!() };
     assert!(message.seen_batch > 0);
     // As its peers would say if its machine had lost its last thousand flushes, and its memory of them.
     message.seen_batch += 1000;
     world.expected_ending = Some(Ending::RolledBack);
-    world.deliver(&letter);
+    world.deliver(&envelope);
     assert!(world.run_until(10 * MILLI, |world| !world.is_up(Peer::Node(1))));
 }
 
@@ -568,9 +568,9 @@ fn stage_an_unheard_force() -> World {
     let links = world.isolate(&[Peer::Node(6), Peer::Node(7)]);
     let Some(5) = world.leader(GroupId::Home(1)) else { panic!("{}", world.describe()) };
     world.run_for(2 * SECOND);
-    world.intercept(|letter| {
+    world.intercept(|envelope| {
         let is_forced = |led: &Led| generation(led.term) > 0;
-        matches!(&letter.message, Message::ToRoot(RootRequest::Report(it)) if it.led.iter().any(is_forced))
+        matches!(&envelope.message, Message::ToRoot(RootRequest::Report(it)) if it.led.iter().any(is_forced))
     });
     // The operator cannot reach the others either.
     let status = world.node(5).unwrap().status(false);
@@ -596,7 +596,7 @@ fn a_force_that_failed_does_not_undo_what_the_home_has_done_since() {
             world.start(5);
         } else {
             // A replica that restarts probes the survivor before the root has told that of anything.
-            world.intercept(|letter| is_from_root_to(letter, 5));
+            world.intercept(|envelope| is_from_root_to(envelope, 5));
             world.resume(Peer::Node(5));
             kill(&mut world, [6]);
             world.start(6);
@@ -622,25 +622,24 @@ fn a_forced_root_wants_as_many_replicas_of_a_home_as_ever() {
 #[test]
 fn two_twins_do_not_recover_with_a_log_that_admits_their_successors() {
     let (mut world, a, _) = stage_with(Setup::new(10, 2, 3));
-    let is_of_home =
-        |letter: &Letter| matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(1));
+    let is_of_home = |envelope: &Envelope| matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(1));
     write(&mut world, a, Y, 1);
-    world.intercept(|letter| is_from_root_to(letter, 7));
+    world.intercept(|envelope| is_from_root_to(envelope, 7));
     // Node 6 would learn of the first replacement, if it did not hang at the same time.
     let disks = [5, 6].map(|node| (node, world.drive(node).disk.copy()));
     disks.into_iter().for_each(|(node, disk)| world.replace_hung(node, disk));
     start_all(&mut world, [5, 6]);
     write(&mut world, a, Y, 1);
     world.run_for(SECOND);
-    world.intercept(move |letter| {
-        is_from_root_to(letter, 7) || is_of_home(letter) && letter.to == Peer::Node(7)
+    world.intercept(move |envelope| {
+        is_from_root_to(envelope, 7) || is_of_home(envelope) && envelope.to == Peer::Node(7)
     });
     write(&mut world, a, Y, 2);
 
     // The twins cannot reach each other, or one would go on leading the other.
-    world.intercept(|letter| {
-        let are_twins = [letter.from, letter.to].iter().all(|end| [5, 6].map(Peer::Node).contains(end));
-        are_twins || (5..8).any(|node| is_from_root_to(letter, node))
+    world.intercept(|envelope| {
+        let are_twins = [envelope.from, envelope.to].iter().all(|end| [5, 6].map(Peer::Node).contains(end));
+        are_twins || (5..8).any(|node| is_from_root_to(envelope, node))
     });
     [5, 6].into_iter().for_each(|node| world.swap_twins(node));
     world.run_for(5 * SECOND);
@@ -674,9 +673,9 @@ fn twins_that_slept_through_a_force_of_the_root_do_not_replace_their_successors(
         }
         (0..forces_after).for_each(|_| force_the_root(&mut world));
         assert_eq!(world.view().unwrap().history.generation(), forces_before + forces_after);
-        world.intercept(|letter| {
-            letter.to == Peer::Node(7)
-                && matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(1))
+        world.intercept(|envelope| {
+            envelope.to == Peer::Node(7)
+                && matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(1))
         });
         fresh_write(&mut world, Y, 2);
 
@@ -707,7 +706,7 @@ fn a_twin_that_slept_through_a_force_of_the_root_does_not_vote_in_its_recovery()
     world.run_for(2 * SECOND);
     await_whole(&mut world);
     let old = world.drive(0).disk.copy();
-    world.intercept(|letter| crosses(letter, &[1]));
+    world.intercept(|envelope| crosses(envelope, &[1]));
     let next_epoch = |world: &World| world.view().unwrap().next_epoch;
     let epoch = next_epoch(&world);
     let program = world.attach();
@@ -749,9 +748,9 @@ fn a_root_that_has_grown_back_onto_removed_nodes_is_not_revived_by_its_lone_disk
         world.run_for(SECOND);
         let old = world.drive(0).disk.copy();
         let view = world.view().unwrap().clone();
-        world.intercept(move |letter| {
-            let Message::FromRoot(RootReply::Pulse(pulse)) = &letter.message else { return false };
-            letter.to == Peer::Node(3)
+        world.intercept(move |envelope| {
+            let Message::FromRoot(RootReply::Pulse(pulse)) = &envelope.message else { return false };
+            envelope.to == Peer::Node(3)
                 && match &pulse.view {
                     ViewUpdate::Changes { changes, .. } if hears_the_order => {
                         changes.iter().any(|it| matches!(it, Change::Wanted { group: GroupId::Root, .. }))
@@ -785,8 +784,8 @@ fn a_root_that_has_grown_back_onto_removed_nodes_is_not_revived_by_its_lone_disk
 #[test]
 fn a_lone_root_stands_again_if_a_former_member_has_forgotten_its_vote() {
     let (mut world, a) = stage_a_shrunk_root([2, 3]);
-    let is_vote = |letter: &Letter| {
-        let Message::Replica(it) = &letter.message else { return false };
+    let is_vote = |envelope: &Envelope| {
+        let Message::Replica(it) = &envelope.message else { return false };
         it.group == GroupId::Root
             && matches!(&it.body, ReplicaBody::Account { account, .. } if account.voted_in.is_some())
     };
@@ -807,14 +806,14 @@ fn a_root_that_shrank_and_grew_is_not_revived_by_the_last_voter_to_leave() {
     let (mut world, ..) = stage_with(Setup::new(3, 2, 1));
     let old = world.drive(0).disk.copy();
     let mut changes = BTreeSet::new();
-    world.intercept(move |letter| {
+    world.intercept(move |envelope| {
         let is_cut_off = changes.len() == 3;
-        if let (Peer::Node(2), Message::Replica(it)) = (letter.to, &letter.message)
+        if let (Peer::Node(2), Message::Replica(it)) = (envelope.to, &envelope.message)
             && let (GroupId::Root, ReplicaBody::Raft(raft), false) = (it.group, &it.body, is_cut_off)
         {
             changes.extend(raft.entries.iter().filter(|entry| entry.reconfigures).map(|entry| entry.at));
         }
-        is_cut_off && letter.to == Peer::Node(2)
+        is_cut_off && envelope.to == Peer::Node(2)
     });
     resize(&mut world, 0, &[1]);
     assert!(world.run_until(SECOND, |world| world.view().unwrap().root.wanted == [0]));
@@ -861,14 +860,14 @@ fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_vo
     let (promotion, acks_are_held) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(true)));
     world.intercept({
         let (promotion, acks_are_held) = (promotion.clone(), acks_are_held.clone());
-        move |letter| {
-            let Message::Replica(it) = &letter.message else { return false };
+        move |envelope| {
+            let Message::Replica(it) = &envelope.message else { return false };
             let (GroupId::Home(1), ReplicaBody::Raft(raft)) = (it.group, &it.body) else { return false };
             let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures);
             let found = changes.find(|entry| decode::<Members>(&entry.data).unwrap().0.voters.len() == 4);
             promotion.set(promotion.get().or(found.map(|entry| entry.at)));
             let Some(promotion) = promotion.get() else { return false };
-            match letter.to {
+            match envelope.to {
                 Peer::Node(5) => acks_are_held.get(),
                 Peer::Node(6) => false,
                 _ => raft.entries.iter().any(|entry| entry.at > promotion),
@@ -884,7 +883,7 @@ fn a_write_is_not_lost_in_silence_with_the_two_disks_that_held_it_as_a_fourth_vo
     });
     world.run_for(20 * MILLI);
     acks_are_held.set(false);
-    let acks = world.intercepted().iter().filter(|letter| letter.to == Peer::Node(5));
+    let acks = world.intercepted().iter().filter(|envelope| envelope.to == Peer::Node(5));
     acks.cloned().collect::<Vec<_>>().iter().for_each(|ack| world.deliver(ack));
     world.run_for(200 * MILLI);
     let replicas = world.replicas().remove(&GroupId::Home(1)).unwrap();
@@ -908,7 +907,9 @@ fn stage_four_voters() -> (World, MemoryDisk) {
     write(&mut world, a, Y, 1);
     world.run_for(SECOND);
     let old = world.drive(6).disk.copy();
-    world.intercept(|letter| letter.to == Peer::Node(8) && matches!(letter.message, Message::Replica(_)));
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(8) && matches!(envelope.message, Message::Replica(_))
+    });
     write(&mut world, a, Y, 2);
     (world, old)
 }
@@ -972,7 +973,7 @@ fn a_forced_root_that_nobody_heard_of_takes_over_late_but_loses_no_write() {
         let status = world.node(0).unwrap().status(true);
         let message = Message::ForceRoot(Survivor::new(&status, &status.replicas[0]), status.view.unwrap());
         world.forget_the_past();
-        world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+        world.deliver(&Envelope { from: a, to: Peer::Node(0), message });
         world.run_for(SECOND);
         assert_eq!(world.note(0).history.generation(), 1);
         kill(&mut world, [0]);
@@ -1011,8 +1012,8 @@ fn send_a_shrinking_root_on(setup: Setup) {
     assert!(world.run_until(SECOND, |world| world.view().unwrap().root.wanted == [0]));
     let view = world.view().unwrap().clone();
     world.order(&view, view.resize(2, &view.nodes[3..], &[0]).unwrap());
-    let demotion = world.run_until_sent(2 * SECOND, |letter| {
-        let Message::Replica(it) = &letter.message else { return false };
+    let demotion = world.run_until_sent(2 * SECOND, |envelope| {
+        let Message::Replica(it) = &envelope.message else { return false };
         let (GroupId::Root, ReplicaBody::Raft(raft)) = (it.group, &it.body) else { return false };
         let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures);
         changes.any(|it| decode::<Members>(&it.data).unwrap().0.voters == [0])
@@ -1020,7 +1021,7 @@ fn send_a_shrinking_root_on(setup: Setup) {
     assert!(demotion.is_some());
     world.drive(2).stalled_until = world.now() + SECOND;
     world.run_for(SECOND - 10 * MILLI);
-    world.intercept(|letter| letter.to == Peer::Node(2));
+    world.intercept(|envelope| envelope.to == Peer::Node(2));
     let has_moved = |world: &World| !world.view().unwrap().root.members.contains(&0);
     if !world.run_until(5 * SECOND, has_moved) {
         world.stop_intercepting();
@@ -1074,9 +1075,9 @@ fn has_two_roots(world: &World) -> bool {
     replicas.iter().filter(|(_, it)| it.standing == Standing::Leading).count() > 1
 }
 
-fn crosses(letter: &Letter, side: &[NodeId]) -> bool {
+fn crosses(envelope: &Envelope, side: &[NodeId]) -> bool {
     let is_inside = |end: Peer| side.iter().any(|&node| end == Peer::Node(node));
-    is_inside(letter.from) != is_inside(letter.to)
+    is_inside(envelope.from) != is_inside(envelope.to)
 }
 
 /// The root is about to grow from node 0, when all the others are cut off. It is sent to two nodes that they never hear of.
@@ -1092,7 +1093,7 @@ fn send_a_growing_root_elsewhere(restarting: &[NodeId]) {
     let old = world.drive(0).disk.copy();
     resize(&mut world, 2, &[]);
     assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().root.wanted.len() == 3));
-    world.intercept(|letter| crosses(letter, &[1, 2, 3]));
+    world.intercept(|envelope| crosses(envelope, &[1, 2, 3]));
     resize(&mut world, 2, &[]);
     let is_sent_on = |world: &World| [4, 5].iter().all(|it| world.view().unwrap().root.wanted.contains(it));
     assert!(world.run_until(700 * SECOND, is_sent_on), "{}", world.describe());
@@ -1106,7 +1107,7 @@ fn send_a_growing_root_elsewhere(restarting: &[NodeId]) {
 
     kill(&mut world, [0]);
     give_disk(&mut world, 0, old);
-    world.intercept(|letter| crosses(letter, &[4, 5]));
+    world.intercept(|envelope| crosses(envelope, &[4, 5]));
     kill(&mut world, restarting.iter().copied());
     start_all(&mut world, restarting.iter().copied());
     world.start(0);
@@ -1171,7 +1172,7 @@ fn a_lone_root_that_dies_while_its_view_changes_is_never_lost() {
 fn assert_not_revived(world: &mut World, old: MemoryDisk, side: &'static [NodeId]) {
     kill(world, [0]);
     give_disk(world, 0, old);
-    world.intercept(|letter| crosses(letter, side));
+    world.intercept(|envelope| crosses(envelope, side));
     world.start(0);
     assert!(!world.run_until(5 * SECOND, has_two_roots), "there are two roots\n{}", world.describe());
 }
@@ -1187,7 +1188,7 @@ fn a_root_is_not_revived_by_a_node_that_never_heard_that_it_is_to_leave() {
         let (mut world, ..) = stage_with(Setup::new(2, 2, replicas));
         world.run_for(SECOND);
         let old = world.drive(0).disk.copy();
-        world.intercept(|letter| crosses(letter, &[1]));
+        world.intercept(|envelope| crosses(envelope, &[1]));
         resize(&mut world, 2, &[1]);
         if !world.run_until(10 * SECOND, |world| root_voters(world) == 3) {
             world.stop_intercepting();
@@ -1257,11 +1258,11 @@ fn a_root_that_was_once_forced_is_not_revived_by_a_node_that_it_has_not_lost() {
     world.run_for(SECOND);
     let old = world.drive(0).disk.copy();
 
-    world.intercept(|letter| crosses(letter, &[1]) && !matches!(letter.message, Message::Replica(_)));
+    world.intercept(|envelope| crosses(envelope, &[1]) && !matches!(envelope.message, Message::Replica(_)));
     kill(&mut world, [0]);
     world.start(0);
     world.run_for(SECOND);
-    world.intercept(|letter| crosses(letter, &[1]));
+    world.intercept(|envelope| crosses(envelope, &[1]));
     resize(&mut world, 2, &[1]);
     if !world.run_until(10 * SECOND, |world| root_voters(world) == 3) {
         world.stop_intercepting();
@@ -1279,7 +1280,7 @@ fn a_lone_root_is_not_revived_by_a_removed_node_that_never_noted_who_came_back()
     world.run_for(SECOND);
     let old = world.drive(0).disk.copy();
     let view = world.view().unwrap().clone();
-    world.intercept(|letter| is_from_root_to(letter, 3));
+    world.intercept(|envelope| is_from_root_to(envelope, 3));
     world.order(&view, view.resize(1, &view.nodes[1..3], &[3]).unwrap());
     assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().root.members.len() == 3));
     world.stop_intercepting();
@@ -1288,7 +1289,7 @@ fn a_lone_root_is_not_revived_by_a_removed_node_that_never_noted_who_came_back()
     world.run_for(SECOND);
 
     // It forgets its view, which alone would show that the disk is old.
-    world.intercept(|letter| crosses(letter, &[1, 2]));
+    world.intercept(|envelope| crosses(envelope, &[1, 2]));
     kill(&mut world, [0, 3]);
     give_disk(&mut world, 0, old);
     start_all(&mut world, [0, 3]);
@@ -1305,7 +1306,7 @@ fn a_forced_root_that_restarts_grows_once_its_dead_nodes_are_replaced() {
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
     world.run_for(2 * SECOND);
-    world.intercept(|letter| crosses(letter, &[3, 4]) && matches!(letter.message, Message::Replica(_)));
+    world.intercept(|envelope| crosses(envelope, &[3, 4]) && matches!(envelope.message, Message::Replica(_)));
     resize(&mut world, 2, &[1, 2]);
     // A recovery election waits for learners, so the dead ones must be out first.
     let has_new_learners =

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use holdfast_client::{self as client, Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::ids::TryId;
@@ -25,31 +25,33 @@ fn stage_apart() -> (World, Peer, Peer) {
     stage_with(Setup::new(6, 2, 3).on_machines(3))
 }
 
-fn is_inquiry(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Inquire { .. }))
+fn is_inquiry(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Inquire { .. }))
 }
 
-fn is_testimony(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Testimony { .. }))
+fn is_testimony(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }))
 }
 
-fn is_report(letter: &Letter) -> bool {
-    matches!(letter.message, Message::FromHome(_, HomeReply::Held { .. }))
+fn is_report(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }))
 }
 
-fn is_pulse(letter: &Letter) -> bool {
-    matches!(letter.message, Message::FromRoot(RootReply::Pulse(_)))
+fn is_pulse(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_)))
 }
 
-fn prepare_in(letter: &mut Letter) -> &mut Prepare {
-    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut letter.message else { panic!("no prepare") };
+fn prepare_in(envelope: &mut Envelope) -> &mut Prepare {
+    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut envelope.message else {
+        panic!("no prepare")
+    };
     prepare
 }
 
-/// Lets the first such letter pass, and no repeat of it.
-fn forbid_repeats(world: &mut World, is_request: impl Fn(&Letter) -> bool + 'static) {
+/// Lets the first such envelope pass, and no repeat of it.
+fn forbid_repeats(world: &mut World, is_request: impl Fn(&Envelope) -> bool + 'static) {
     let mut was_sent = false;
-    world.intercept(move |letter| is_request(letter) && std::mem::replace(&mut was_sent, true));
+    world.intercept(move |envelope| is_request(envelope) && std::mem::replace(&mut was_sent, true));
 }
 
 fn blind_write(world: &mut World, peer: Peer, at: u64, value: u64) -> Try<Program> {
@@ -61,9 +63,9 @@ fn blind_write(world: &mut World, peer: Peer, at: u64, value: u64) -> Try<Progra
 }
 
 /// A try on both homes that home 1 has prepared. Returns home 0's prepare, which has not arrived.
-fn half_prepared(world: &mut World, peer: Peer) -> Letter {
+fn half_prepared(world: &mut World, peer: Peer) -> Envelope {
     let mut attempt = write_both(world, peer);
-    world.intercept(|letter| is_prepare(letter, 0));
+    world.intercept(|envelope| is_prepare(envelope, 0));
     world.spawn(peer, async move |_| attempt.commit().await);
     world.run_for(10 * MILLI);
     world.stop_intercepting().remove(0)
@@ -73,7 +75,7 @@ fn half_prepared(world: &mut World, peer: Peer) -> Letter {
 fn the_leaders_votes_are_enough() {
     let (mut world, a, _) = stage();
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_report(letter) || is_settling(letter));
+    world.intercept(|envelope| is_report(envelope) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
 }
 
@@ -82,18 +84,18 @@ fn the_leaders_votes_are_enough() {
 fn nobody_reports_a_yes_that_follows_a_change_of_members() {
     let (mut world, a, _) = stage();
     resize(&mut world, 0, &[1]);
-    let reconfigures = |letter: &Letter| {
-        let Message::Replica(message) = &letter.message else { return false };
+    let reconfigures = |envelope: &Envelope| {
+        let Message::Replica(message) = &envelope.message else { return false };
         let ReplicaBody::Raft(raft) = &message.body else { return false };
-        is_raft(letter, "append") && raft.entries.iter().any(|entry| entry.reconfigures)
+        is_raft(envelope, "append") && raft.entries.iter().any(|entry| entry.reconfigures)
     };
     assert!(world.run_until_sent(10 * SECOND, reconfigures).is_some());
-    world.intercept(|letter| is_raft(letter, "appended"));
+    world.intercept(|envelope| is_raft(envelope, "appended"));
     let mut attempt = blind_write(&mut world, a, X, 1);
     let job = world.spawn(a, async move |_| attempt.commit().await);
-    assert!(world.run_until_sent(20 * MILLI, |letter| is_prepare(letter, 0)).is_some());
+    assert!(world.run_until_sent(20 * MILLI, |envelope| is_prepare(envelope, 0)).is_some());
     assert!(world.run_until_sent(50 * MILLI, is_report).is_none());
-    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
     assert_eq!(world.finish(job), Ok(()));
 }
 
@@ -101,10 +103,10 @@ fn nobody_reports_a_yes_that_follows_a_change_of_members() {
 fn a_no_is_not_followed_by_a_yes_when_prepares_come_again_and_out_of_order() {
     let (mut world, a, b) = stage();
     let holder = write_both(&mut world, b);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, b, holder), Ok(()));
     let decision = world.stop_intercepting().remove(0);
-    world.intercept(|letter| is_prepare(letter, 0));
+    world.intercept(|envelope| is_prepare(envelope, 0));
     for value in [2, 3] {
         let mut attempt = blind_write(&mut world, a, X, value);
         world.spawn(a, async move |_| attempt.commit().await);
@@ -112,8 +114,8 @@ fn a_no_is_not_followed_by_a_yes_when_prepares_come_again_and_out_of_order() {
     }
     let [first, second] = world.stop_intercepting().try_into().unwrap();
     world.intercept(is_settling);
-    for letter in [&second, &first, &decision] {
-        world.deliver(letter);
+    for envelope in [&second, &first, &decision] {
+        world.deliver(envelope);
         world.run_for(5 * MILLI);
     }
     assert_refused(&mut world, &[second, first]);
@@ -129,8 +131,9 @@ fn a_yes_is_not_followed_by_a_no_once_its_epoch_is_long_gone() {
     world.pause(a);
     world.run_for(10 * SECOND);
     world.deliver(&prepare);
-    let is_no =
-        |letter: &Letter| matches!(letter.message, Message::FromHome(_, HomeReply::Vote(_, Vote::No(_))));
+    let is_no = |envelope: &Envelope| {
+        matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(_, Vote::No(_))))
+    };
     assert!(world.run_until_sent(SECOND, is_no).is_none());
 }
 
@@ -144,10 +147,12 @@ fn a_try_is_settled_at_the_largest_proposal() {
         world.run_for(5 * MILLI);
         // That puts one home's clock ahead.
         open_and_get(&mut world, b, Mode::ReadOnly, read_later);
-        world.intercept(move |letter| letter.from == a && (is_decision(letter, 0) || is_decision(letter, 1)));
+        world.intercept(move |envelope| {
+            envelope.from == a && (is_decision(envelope, 0) || is_decision(envelope, 1))
+        });
         assert_eq!(commit(&mut world, a, attempt), Ok(()));
         let settled =
-            world.run_until_sent(SECOND, |letter| is_decision(letter, 1)).expect("the witness settles");
+            world.run_until_sent(SECOND, |envelope| is_decision(envelope, 1)).expect("the witness settles");
         assert_eq!(settled.message, world.intercepted().last().unwrap().message);
     }
 }
@@ -157,8 +162,8 @@ fn a_try_is_settled_as_committed_only_when_every_participant_has_said_yes() {
     let (mut world, a, b) = stage_with(Setup::new(5, 3, 3));
     let mut attempt = write_both(&mut world, a);
     put(&mut attempt, 2 * Y, 1);
-    world.intercept(|letter| {
-        is_prepare(letter, 2) || matches!(letter.message, Message::ToHome(2, HomeRequest::Inquire { .. }))
+    world.intercept(|envelope| {
+        is_prepare(envelope, 2) || matches!(envelope.message, Message::ToHome(2, HomeRequest::Inquire { .. }))
     });
     let job = world.spawn(a, async move |_| attempt.commit().await);
     world.run_for(2 * SECOND);
@@ -175,7 +180,7 @@ fn only_a_node_may_testify() {
     world.intercept(is_settling);
     world.run_for(SECOND);
     let testimony = HomeRequest::Testimony { key, from: 0, testimony: Testimony::Prepared(Time(1)) };
-    world.deliver(&Letter { from: b, to: Peer::Node(2), message: Message::ToHome(1, testimony) });
+    world.deliver(&Envelope { from: b, to: Peer::Node(2), message: Message::ToHome(1, testimony) });
     world.run_for(10 * MILLI);
     world.stop_intercepting();
     assert_eq!(read(&mut world, b, [X, Y]), Ok([0, 0]));
@@ -185,9 +190,9 @@ fn only_a_node_may_testify() {
 fn a_late_pulse_does_not_set_the_clock_back() {
     let (mut world, a, b) = stage_apart();
     world.intercept(is_pulse);
-    let is_for_home_1 = |letter: &Letter| letter.to == Peer::Node(3);
+    let is_for_home_1 = |envelope: &Envelope| envelope.to == Peer::Node(3);
     assert!(world.run_until(SECOND, |world| world.intercepted().iter().any(is_for_home_1)));
-    let pulse = world.intercepted().iter().find(|letter| is_for_home_1(letter)).unwrap().clone();
+    let pulse = world.intercepted().iter().find(|envelope| is_for_home_1(envelope)).unwrap().clone();
     let (mut writer, _) = open_and_get(&mut world, a, Mode::Writing, Y + 2 * Z);
     [Y + Z, Y + 3 * Z].into_iter().for_each(|at| put(&mut writer, at, 1));
     world.run_for(5 * MILLI);
@@ -204,12 +209,12 @@ fn a_decision_below_the_proposal_does_not_change_the_past() {
     world.run_for(5 * MILLI);
     let mut attempt = write_both(&mut world, a);
     put(&mut attempt, 5 * Z, 1);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
-    let mut letter = world.stop_intercepting().remove(0);
-    let Message::ToHome(_, HomeRequest::Decide(_, decision)) = &mut letter.message else { unreachable!() };
+    let mut envelope = world.stop_intercepting().remove(0);
+    let Message::ToHome(_, HomeRequest::Decide(_, decision)) = &mut envelope.message else { unreachable!() };
     *decision = Decision::Commit(Time(1));
-    world.deliver(&letter);
+    world.deliver(&envelope);
     assert_eq!(world.perform(b, async move |_| get(&mut reader, 5 * Z).await), Ok(0));
 }
 
@@ -228,11 +233,11 @@ fn a_prepare_that_makes_no_sense_is_refused() {
     ];
     for spoil in spoilers {
         let (mut world, a, _) = stage();
-        let mut letter = half_prepared(&mut world, a);
-        spoil(prepare_in(&mut letter));
-        world.deliver(&letter);
-        let is_refusal = |letter: &Letter| {
-            matches!(letter.message, Message::FromHome(0, HomeReply::Vote(_, Vote::No(Refusal::Malformed))))
+        let mut envelope = half_prepared(&mut world, a);
+        spoil(prepare_in(&mut envelope));
+        world.deliver(&envelope);
+        let is_refusal = |envelope: &Envelope| {
+            matches!(envelope.message, Message::FromHome(0, HomeReply::Vote(_, Vote::No(Refusal::Malformed))))
         };
         assert!(world.run_until_sent(10 * MILLI, is_refusal).is_some());
     }
@@ -287,8 +292,8 @@ fn the_root_is_told_which_slots_are_busy() {
     let (mut world, a, _) = stage_apart();
     let mut attempt = blind_write(&mut world, a, Y, 1);
     world.spawn(a, async move |_| attempt.commit().await);
-    let tells = |letter: &Letter| {
-        let Message::ToRoot(RootRequest::Report(report)) = &letter.message else { return false };
+    let tells = |envelope: &Envelope| {
+        let Message::ToRoot(RootRequest::Report(report)) = &envelope.message else { return false };
         report.led.iter().any(|led| led.load.contains(&(1, 1)))
     };
     assert!(world.run_until_sent(2 * SECOND, tells).is_some());
@@ -298,18 +303,18 @@ fn the_root_is_told_which_slots_are_busy() {
 fn a_blind_write_does_not_lose_to_a_commit_that_is_over() {
     let (mut world, a, _) = stage();
     let earlier = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, earlier), Ok(()));
     let decision = world.stop_intercepting().remove(0);
     world.run_for(10 * MILLI);
     // Their prepares overtake the decision. The second meets no lock, but must not overtake the first.
-    world.intercept(|letter| is_prepare(letter, 0));
+    world.intercept(|envelope| is_prepare(envelope, 0));
     let jobs = [X, Z].map(|at| {
         let mut attempt = blind_write(&mut world, a, at, 2);
         world.spawn(a, async move |_| attempt.commit().await)
     });
     world.run_for(10 * MILLI);
-    world.stop_intercepting().iter().chain([&decision]).for_each(|letter| world.deliver(letter));
+    world.stop_intercepting().iter().chain([&decision]).for_each(|envelope| world.deliver(envelope));
     jobs.into_iter().for_each(|job| assert_eq!(world.finish(job), Ok(())));
 }
 
@@ -319,10 +324,10 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);
     put(&mut attempt, Z, 1);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
-    let is_read = |letter: &Letter| matches!(letter.message, Message::ToHome(0, HomeRequest::Read(..)));
+    let is_read = |envelope: &Envelope| matches!(envelope.message, Message::ToHome(0, HomeRequest::Read(..)));
     forbid_repeats(&mut world, is_read);
     let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
     world.run_for(10 * MILLI);
@@ -333,12 +338,12 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
 
     // It waits for the ceiling.
     let (mut world, a, b) = stage_with(Setup { ceiling_step: 4, ..Setup::new(5, 2, 3) });
-    world.intercept(|letter| is_raft(letter, "appended"));
+    world.intercept(|envelope| is_raft(envelope, "appended"));
     (0..10).for_each(|_| assert_eq!(read(&mut world, a, [Y]), Ok([0])));
     let reader = world.spawn(b, async |program| get(&mut program.begin(Mode::ReadOnly), Z).await);
     world.run_for(10 * MILLI);
     assert!(!reader.is_done());
-    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
     world.intercept(is_read);
     world.run_for(50 * MILLI);
     assert!(reader.is_done());
@@ -348,12 +353,12 @@ fn a_read_that_waits_is_answered_as_soon_as_it_can_be() {
 fn a_watch_is_not_kept_for_ever() {
     let (mut world, a, _) = stage();
     let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
-    forbid_repeats(&mut world, |letter| {
-        matches!(letter.message, Message::ToHome(_, HomeRequest::Watch { .. }))
+    forbid_repeats(&mut world, |envelope| {
+        matches!(envelope.message, Message::ToHome(_, HomeRequest::Watch { .. }))
     });
     world.spawn(a, async move |_| attempt.wait_for_change(Duration::from_secs(60)).await);
     let is_answer =
-        |letter: &Letter| matches!(letter.message, Message::FromHome(_, HomeReply::Confirmed { .. }));
+        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. }));
     assert!(world.run_until_sent(2 * SECOND, is_answer).is_some());
 }
 
@@ -368,7 +373,7 @@ fn a_dead_coordinators_try_is_settled_without_waiting_for_the_timeout() {
         // Another's try, on other lines, must be left alone.
         let mut other = blind_write(&mut world, b, Z, 1);
         put(&mut other, Y + Z, 1);
-        world.intercept(|letter| is_prepare(letter, 0));
+        world.intercept(|envelope| is_prepare(envelope, 0));
         let other = world.spawn(b, async move |_| other.commit().await);
         world.run_for(10 * MILLI);
         assert_eq!(status_of(&world, 1).prepared, 2);
@@ -385,7 +390,7 @@ fn a_large_try_is_given_longer_before_it_is_settled() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);
     attempt.write(1 << 20, &vec![1; 8 << 20]).unwrap();
-    world.intercept(|letter| is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 1));
     let job = world.spawn(a, async move |_| attempt.commit().await);
     let usual = world.setup.layout.timing.settle_ms * MILLI;
     assert!(world.run_until_sent(usual + 150 * MILLI, is_settling).is_none());
@@ -400,7 +405,7 @@ fn a_try_is_given_longer_where_commits_are_slow() {
     world.nodes().for_each(|node| world.drive(node).latency = 100 * MILLI);
     (0..200).for_each(|value| write(&mut world, a, X, value));
     let mut attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 1));
     world.spawn(a, async move |_| attempt.commit().await);
     let usual = world.setup.layout.timing.settle_ms * MILLI;
     assert!(world.run_until_sent(usual + 150 * MILLI, is_settling).is_none());
@@ -413,7 +418,8 @@ fn a_silent_participant_is_asked_again_and_again_but_not_flooded() {
     world.kill(a, Death::PowerLoss);
     world.intercept(is_inquiry);
     world.run_for(20 * SECOND);
-    let inquiries = world.stop_intercepting().into_iter().filter(|letter| letter.to == Peer::Node(1)).count();
+    let inquiries =
+        world.stop_intercepting().into_iter().filter(|envelope| envelope.to == Peer::Node(1)).count();
     assert!((50..150).contains(&inquiries), "{inquiries} in 20 s");
 }
 
@@ -421,9 +427,9 @@ fn a_silent_participant_is_asked_again_and_again_but_not_flooded() {
 fn a_commit_is_forgotten_though_the_other_participant_is_idle() {
     let (mut world, a, _) = stage_apart();
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 1));
+    world.intercept(|envelope| is_decision(envelope, 1));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
-    let to_leader = |letter: &Letter| is_inquiry(letter) && letter.to == Peer::Node(0);
+    let to_leader = |envelope: &Envelope| is_inquiry(envelope) && envelope.to == Peer::Node(0);
     let inquiry = world.run_until_sent(SECOND, to_leader).expect("home 1 settles the try");
     assert!(world.run_until_sent(SECOND, is_testimony).is_some());
     write(&mut world, a, Z, 1);
@@ -437,7 +443,7 @@ fn a_forced_home_settles_a_try_that_the_others_have_forgotten() {
     let (mut world, a, _) = stage_apart();
     // Node 5 has the yes and never gets the decision.
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 1));
+    world.intercept(|envelope| is_decision(envelope, 1));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     world.run_for(50 * MILLI);
     world.kill(Peer::Node(5), Death::Killed);
@@ -469,7 +475,9 @@ fn a_forced_home_settles_a_try_that_the_others_have_forgotten() {
 }
 
 fn ask(world: &mut World, peer: Peer, id: TryId) -> Result<Outcome, Failure> {
-    forbid_repeats(world, |letter| matches!(letter.message, Message::ToHome(_, HomeRequest::AskOutcome(..))));
+    forbid_repeats(world, |envelope| {
+        matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..)))
+    });
     world.perform(peer, async move |mut program| client::outcome(&mut program, id).await)
 }
 
@@ -481,7 +489,7 @@ fn a_witness_answers_the_first_time_that_it_is_asked() {
 
     let mut attempt = write_both(&mut world, a);
     let id = attempt.id();
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     assert_eq!(ask(&mut world, b, id), Ok(Outcome::Committed));
 }
@@ -493,15 +501,15 @@ fn an_abort_that_is_not_logged_yet_is_not_taken_for_a_commit() {
     let id = attempt.id();
     let attempt = world.perform(a, async move |_| get(&mut attempt, Y).await.map(|_| attempt)).unwrap();
     write(&mut world, b, Y, 1);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Err(Failure::Conflict(Some(Y))));
     world.run_for(10 * MILLI);
     let abort = world.stop_intercepting().remove(0);
-    world.intercept(|letter| is_raft(letter, "appended"));
+    world.intercept(|envelope| is_raft(envelope, "appended"));
     world.deliver(&abort);
     let job = world.spawn(b, async move |program| load::outcome(&program, id).await);
     world.run_for(20 * MILLI);
-    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
     assert_eq!(world.finish(job), Some(Outcome::Aborted));
 }
 
@@ -518,7 +526,9 @@ fn a_witness_keeps_only_so_many_questions() {
         }
         world.run_for(10 * MILLI);
         let questions = world.stop_intercepting();
-        world.intercept(move |letter| letter.to == asker && matches!(letter.message, Message::FromHome(..)));
+        world.intercept(move |envelope| {
+            envelope.to == asker && matches!(envelope.message, Message::FromHome(..))
+        });
         questions.iter().for_each(|question| world.deliver(question));
         world.run_for(20 * MILLI);
         assert_eq!(world.stop_intercepting().len(), kept);
@@ -536,8 +546,9 @@ fn only_the_witness_tells_an_outcome() {
     world.spawn(b, async move |program| load::outcome(&program, id).await);
     world.run_for(10 * MILLI);
     let Message::ToHome(0, question) = world.intercepted()[0].message.clone() else { unreachable!() };
-    world.deliver(&Letter { from: b, to: Peer::Node(2), message: Message::ToHome(1, question) });
-    let is_answer = |letter: &Letter| matches!(letter.message, Message::FromHome(_, HomeReply::Outcome(..)));
+    world.deliver(&Envelope { from: b, to: Peer::Node(2), message: Message::ToHome(1, question) });
+    let is_answer =
+        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Outcome(..)));
     assert!(world.run_until_sent(SECOND, is_answer).is_none());
 }
 

@@ -2,7 +2,7 @@
 //! `journal/bugs-members.md` tells their stories.
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Death, Letter, World};
+use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::disk::Members;
@@ -14,17 +14,17 @@ use crate::stage::*;
 
 const HOME: GroupId = GroupId::Home(0);
 
-fn touches(letter: &Letter, nodes: &[NodeId]) -> bool {
-    nodes.iter().any(|&node| [letter.from, letter.to].contains(&Peer::Node(node)))
+fn touches(envelope: &Envelope, nodes: &[NodeId]) -> bool {
+    nodes.iter().any(|&node| [envelope.from, envelope.to].contains(&Peer::Node(node)))
 }
 
-fn is_of_home(letter: &Letter) -> bool {
-    matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+fn is_of_home(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
 }
 
 /// Whether it is an append of home 0 that carries a change to such members.
-fn changes_to(letter: &Letter, wanted: impl Fn(&Members) -> bool) -> bool {
-    let Message::Replica(it) = &letter.message else { return false };
+fn changes_to(envelope: &Envelope, wanted: impl Fn(&Members) -> bool) -> bool {
+    let Message::Replica(it) = &envelope.message else { return false };
     let ReplicaBody::Raft(raft) = &it.body else { return false };
     let mut changes = raft.entries.iter().filter(|entry| entry.reconfigures && it.group == HOME);
     changes.any(|entry| wanted(&decode::<Members>(&entry.data).unwrap().0))
@@ -101,10 +101,10 @@ fn a_pair_waits_for_a_newcomer_that_may_have_become_a_voter() {
     resize(&mut world, 0, &[1]);
     assert!(world.run_until_sent(10 * SECOND, |it| changes_to(it, |new| new.voters.len() == 3)).is_some());
     // Node 1 takes the promotion, and never hears that it is committed. The leader goes on with the newcomer.
-    world.intercept(|letter| is_of_home(letter) && letter.to == Peer::Node(1));
+    world.intercept(|envelope| is_of_home(envelope) && envelope.to == Peer::Node(1));
     write(&mut world, a, X, 2);
     let newcomer = members_at(&world, 1).unwrap().learners[0];
-    world.intercept(move |letter| is_of_home(letter) && touches(letter, &[newcomer]));
+    world.intercept(move |envelope| is_of_home(envelope) && touches(envelope, &[newcomer]));
     restart_with(&mut world, 0, old);
     blocks_until(&mut world, |world| drop(world.stop_intercepting()));
 }
@@ -131,11 +131,11 @@ fn a_pair_does_not_forget_a_vote_for_the_member_that_is_leaving() {
     let drops_node_1 = |new: &Members| new.voters.len() == 2 && !new.voters.contains(&1);
     assert!(world.run_until_sent(10 * SECOND, move |it| changes_to(it, drops_node_1)).is_some());
     // Both followers take the change, and neither hears that it is committed. Node 1 stands, and gets the newcomer's vote.
-    let is_muted = |letter: &Letter| {
-        is_of_home(letter) && letter.from == Peer::Node(0)
-            || is_raft(letter, "ask-pre-vote") && letter.from != Peer::Node(1)
-            || is_raft(letter, "ask-pre-vote") && letter.to == Peer::Node(0)
-            || is_raft(letter, "ask-vote") && letter.to == Peer::Node(0)
+    let is_muted = |envelope: &Envelope| {
+        is_of_home(envelope) && envelope.from == Peer::Node(0)
+            || is_raft(envelope, "ask-pre-vote") && envelope.from != Peer::Node(1)
+            || is_raft(envelope, "ask-pre-vote") && envelope.to == Peer::Node(0)
+            || is_raft(envelope, "ask-vote") && envelope.to == Peer::Node(0)
     };
     world.intercept(is_muted);
     world.run_for(10 * MILLI);
@@ -143,7 +143,7 @@ fn a_pair_does_not_forget_a_vote_for_the_member_that_is_leaving() {
     let old = world.drive(voter).disk.copy();
     // The leader sleeps, so that it still leads afterwards.
     world.pause(Peer::Node(0));
-    assert!(world.run_until_sent(5 * SECOND, |letter| is_raft(letter, "vote")).is_some());
+    assert!(world.run_until_sent(5 * SECOND, |envelope| is_raft(envelope, "vote")).is_some());
     world.pause(Peer::Node(1));
     world.run_for(10 * MILLI);
     world.stop_intercepting();
@@ -163,13 +163,15 @@ fn replicas_do_not_move_further_than_the_root_has_heard() {
     // The root and home 0 are on nodes 0 to 2, and home 1 on nodes 3 to 5.
     let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     write(&mut world, a, Y, 2);
-    world.intercept(|letter| letter.to == Peer::Node(3) && matches!(letter.message, Message::FromRoot(_)));
+    world.intercept(|envelope| {
+        envelope.to == Peer::Node(3) && matches!(envelope.message, Message::FromRoot(_))
+    });
     resize(&mut world, 0, &[4, 5]);
     let is_ordered = |world: &World| world.view().unwrap().homes[1].hosts().count() == 5;
     assert!(world.run_until(SECOND, is_ordered), "{}", world.describe());
     // The root hears nothing of the newcomers, and then no longer wants them.
-    world.intercept(|letter| {
-        let Message::ToRoot(RootRequest::Report(report)) = &letter.message else { return false };
+    world.intercept(|envelope| {
+        let Message::ToRoot(RootRequest::Report(report)) = &envelope.message else { return false };
         report.led.iter().any(|led| led.group == GroupId::Home(1) && led.members != [3, 4, 5])
     });
     world.run_for(500 * MILLI);
@@ -186,7 +188,7 @@ fn replicas_do_not_move_further_than_the_root_has_heard() {
 #[test]
 fn a_late_report_does_not_bring_back_the_former_members() {
     let (mut world, ..) = stage_with(Setup::new(5, 2, 3));
-    let is_report = |it: &Letter| it.from == Peer::Node(2) && matches!(it.message, Message::ToRoot(_));
+    let is_report = |it: &Envelope| it.from == Peer::Node(2) && matches!(it.message, Message::ToRoot(_));
     let late = world.run_until_sent(SECOND, is_report).unwrap();
     resize(&mut world, 0, &[3]);
     await_removal(&mut world, &[3]);

@@ -1,7 +1,7 @@
 //! The last trap: moving a slot, here the one that holds [`X`] and [`Z`], from home 0 to home 1.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::ids::SlotId;
@@ -13,15 +13,15 @@ use crate::stage::*;
 
 fn order_move(world: &mut World, from: Peer, slot: SlotId, to: HomeId) {
     let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Letter { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
+    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
 }
 
 fn order_the_move(world: &mut World, from: Peer) {
     order_move(world, from, 0, 1);
 }
 
-fn is_load(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Load(_)))
+fn is_load(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Load(_)))
 }
 
 /// All lose power, nodes 0 and 1 come back empty, and the operator forces on what is lost.
@@ -45,7 +45,7 @@ fn has_moved(world: &World) -> bool {
 fn trap_12_a_move_drains_the_slots_prepares() {
     let (mut world, a, b) = stage();
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     order_the_move(&mut world, b);
     assert!(!world.run_until(2 * SECOND, has_moved), "the slot left with a try in doubt on it");
@@ -84,8 +84,8 @@ fn a_cached_page_that_has_moved_is_not_fetched_again_and_again() {
         assert_eq!(read(world, a, [Y, first, first + PAGE_BYTES as u64]), Ok([0; 3]));
     };
     (1..3).for_each(|nth| read_new_pages(&mut world, nth));
-    world.intercept(|letter| {
-        matches!(&letter.message, Message::ToHome(_, HomeRequest::Read(_, read)) if read.extents[0].page == 0)
+    world.intercept(|envelope| {
+        matches!(&envelope.message, Message::ToHome(_, HomeRequest::Read(_, read)) if read.extents[0].page == 0)
     });
     (3..6).for_each(|nth| read_new_pages(&mut world, nth));
     assert_eq!(world.intercepted().len(), 0);
@@ -109,8 +109,8 @@ fn an_old_map_may_zero_only_what_has_not_moved() {
     let (mut world, a, b) = stage();
     let unmoved = 2 * RUN_BYTES;
     [X, unmoved].into_iter().for_each(|at| write(&mut world, b, at, 1));
-    world.intercept(move |letter| {
-        letter.to == a && matches!(letter.message, Message::FromRoot(RootReply::Beaten { .. }))
+    world.intercept(move |envelope| {
+        envelope.to == a && matches!(envelope.message, Message::FromRoot(RootReply::Beaten { .. }))
     });
     order_the_move(&mut world, b);
     assert!(world.run_until(SECOND, has_moved));
@@ -127,8 +127,8 @@ fn an_old_map_may_zero_only_what_has_not_moved() {
 #[test]
 fn trap_12_the_old_home_refuses_the_slot_even_under_its_next_leader() {
     let (mut world, a, b) = stage();
-    world.intercept(move |letter| {
-        letter.to == a && matches!(letter.message, Message::FromRoot(RootReply::Beaten { .. }))
+    world.intercept(move |envelope| {
+        envelope.to == a && matches!(envelope.message, Message::FromRoot(RootReply::Beaten { .. }))
     });
     let attempts = [(); 2].map(|()| write_both(&mut world, a));
     order_the_move(&mut world, b);
@@ -162,8 +162,8 @@ fn trap_12_a_reader_whose_stamp_is_ahead_of_the_map_waits_for_it() {
     let (mut world, a, b) = stage();
     write(&mut world, a, Y, 1);
     // Home 1 gives its slot away as of a stamp, and the root issues that stamp before it hears so.
-    world.intercept(|letter| {
-        matches!(&letter.message, Message::ToRoot(RootRequest::Report(report)) if report.led.iter().any(|led| !led.given.is_empty()))
+    world.intercept(|envelope| {
+        matches!(&envelope.message, Message::ToRoot(RootRequest::Report(report)) if report.led.iter().any(|led| !led.given.is_empty()))
     });
     order_move(&mut world, b, 1, 0);
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
@@ -184,11 +184,11 @@ fn a_root_that_is_forced_on_without_a_move_finds_the_slot() {
         write(&mut world, a, Y, 1);
         world.kill(Peer::Node(2), Death::Killed);
         let mut has_shipped = false;
-        world.intercept(move |letter| {
-            has_shipped |= is_load(letter);
+        world.intercept(move |envelope| {
+            has_shipped |= is_load(envelope);
             !arrives
                 && has_shipped
-                && matches!((letter.to, &letter.message), (Peer::Node(6..), Message::FromRoot(_)))
+                && matches!((envelope.to, &envelope.message), (Peer::Node(6..), Message::FromRoot(_)))
         });
         order_move(&mut world, a, 1, 2);
         assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.slots[1] == 2)));
@@ -253,7 +253,7 @@ fn a_read_that_waits_for_a_frozen_slot_leaves_no_claim_behind() {
     world.run_for(SECOND);
     // A try in doubt keeps the slot frozen, until the home gives up waiting and thaws it.
     let in_doubt = write_both(&mut world, b);
-    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
     assert_eq!(commit(&mut world, b, in_doubt), Ok(()));
     order_the_move(&mut world, b);
     assert!(world.run_until_sent(SECOND, is_load).is_some());
@@ -261,7 +261,8 @@ fn a_read_that_waits_for_a_frozen_slot_leaves_no_claim_behind() {
     // The retry's map is old, so it fails and releases its claims while its read of the frozen slot still waits.
     let fetched = world.perform(a, async move |_| retry.prefetch(&[(gone, 8), (Z, 8)]).await);
     assert_eq!(fetched, Err(Failure::Conflict(None)));
-    let is_thawed = |letter: &Letter| matches!(letter.message, Message::FromHome(0, HomeReply::Data { .. }));
+    let is_thawed =
+        |envelope: &Envelope| matches!(envelope.message, Message::FromHome(0, HomeReply::Data { .. }));
     assert!(world.run_until_sent(SECOND, is_thawed).is_some());
 
     let written = world.perform(b, async |program| {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_server::node::Ending;
-use holdfast_sim::world::{Death, Letter, raft_kind};
+use holdfast_sim::world::{Death, Envelope, raft_kind};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_wire::disk::{Entry, Members};
 use holdfast_wire::identity::{Admission, Incarnation, ProcessId, first_term_of, generation};
@@ -43,7 +43,7 @@ impl Puppets {
         let (mut world, a, _) = stage();
         write(&mut world, a, X, 1);
         world.run_for(SECOND);
-        world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+        world.intercept(|envelope| matches!(&envelope.message, Message::Replica(it) if it.group == HOME));
         world.run_for(5 * MILLI);
         let ReplicaStatus { members, term, last, .. } = status_of(&world, 0);
         let incarnation = members.admission_of(subject).unwrap().incarnation;
@@ -76,16 +76,16 @@ impl Puppets {
     /// What the subject sends, and to whom.
     fn listen(&mut self, duration: u64) -> Vec<(NodeId, ReplicaMessage)> {
         self.world.run_for(duration);
-        let letters = &self.world.intercepted()[self.heard..];
-        self.heard += letters.len();
-        let open = |letter: &Letter| match (letter.to, &letter.message) {
+        let envelopes = &self.world.intercepted()[self.heard..];
+        self.heard += envelopes.len();
+        let open = |envelope: &Envelope| match (envelope.to, &envelope.message) {
             (Peer::Node(to), Message::Replica(message)) if message.group == HOME => {
                 Some((to, (**message).clone()))
             }
             _ => None,
         };
         let sent: Vec<_> =
-            letters.iter().filter(|it| it.from == Peer::Node(self.subject)).filter_map(open).collect();
+            envelopes.iter().filter(|it| it.from == Peer::Node(self.subject)).filter_map(open).collect();
         self.incarnation = sent.last().map_or(self.incarnation, |(_, message)| message.from);
         sent
     }
@@ -107,7 +107,7 @@ impl Puppets {
 
     fn deliver(&mut self, from: NodeId, message: ReplicaMessage) {
         let message = Message::Replica(Box::new(message));
-        self.world.deliver(&Letter { from: Peer::Node(from), to: Peer::Node(self.subject), message });
+        self.world.deliver(&Envelope { from: Peer::Node(from), to: Peer::Node(self.subject), message });
     }
 
     fn say(&mut self, from: NodeId, body: ReplicaBody) -> Vec<(NodeId, ReplicaMessage)> {
@@ -442,7 +442,7 @@ fn a_node_without_a_replica_votes_only_for_a_log_with_the_last_change() {
     resize(&mut world, 0, &[1]);
     await_removal(&mut world, &[1]);
     world.run_for(2 * SECOND);
-    world.intercept(|letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME));
+    world.intercept(|envelope| matches!(&envelope.message, Message::Replica(it) if it.group == HOME));
     let ReplicaStatus { members, term, last, .. } = status_of(&world, 0);
     let changed_at = members.changed_at;
     let mut it = Puppets { world, subject: 1, incarnation: STRANGER, members, term, last, heard: 0 };
@@ -497,18 +497,18 @@ fn a_group_is_lost_only_while_all_answer_and_too_few_disks_are_whole() {
 /// Whether the root gets a leader while every account of it is changed on its way.
 fn elects_a_root(world: &mut World, change: impl Fn(&mut Account)) -> bool {
     for _ in 0..400 {
-        world.intercept(|letter| {
-            matches!(&letter.message, Message::Replica(it)
+        world.intercept(|envelope| {
+            matches!(&envelope.message, Message::Replica(it)
                 if it.group == GroupId::Root && matches!(it.body, ReplicaBody::Account { .. }))
         });
         world.run_for(5 * MILLI);
-        for mut letter in world.stop_intercepting() {
-            if let Message::Replica(message) = &mut letter.message
+        for mut envelope in world.stop_intercepting() {
+            if let Message::Replica(message) = &mut envelope.message
                 && let ReplicaBody::Account { account, .. } = &mut message.body
             {
                 change(account);
             }
-            world.deliver(&letter);
+            world.deliver(&envelope);
         }
     }
     world.leader(GroupId::Root).is_some()
@@ -745,13 +745,14 @@ fn a_leader_that_applies_its_own_demotion_steps_down_and_tells_of_the_commit() {
 #[test]
 fn a_leader_changes_no_members_under_a_view_that_does_not_name_it() {
     let mut it = Puppets::around(1);
-    let is_of_home = |letter: &Letter| matches!(&letter.message, Message::Replica(it) if it.group == HOME);
+    let is_of_home =
+        |envelope: &Envelope| matches!(&envelope.message, Message::Replica(it) if it.group == HOME);
     resize(&mut it.world, 0, &[2]);
     assert!(it.world.run_until(SECOND, |world| !world.node(1).unwrap().view().homes[0].wanted.contains(&2)));
-    it.world.intercept(move |letter| {
+    it.world.intercept(move |envelope| {
         let names_it = |report: &Report| report.led.iter().any(|led| led.group == HOME);
-        is_of_home(letter)
-            || matches!(&letter.message, Message::ToRoot(RootRequest::Report(it)) if names_it(it))
+        is_of_home(envelope)
+            || matches!(&envelope.message, Message::ToRoot(RootRequest::Report(it)) if names_it(it))
     });
     assert_eq!(it.follow(2 * SECOND), []);
     assert!(it.leads());
@@ -766,7 +767,7 @@ impl Puppets {
         view.version += 1000;
         change(&mut view);
         let message = Message::FromRoot(RootReply::Hearsay(Box::new(view)));
-        self.world.deliver(&Letter { from: Peer::Node(4), to: Peer::Node(self.subject), message });
+        self.world.deliver(&Envelope { from: Peer::Node(4), to: Peer::Node(self.subject), message });
     }
 
     /// Orders the home forced on from the subject as it is now.
@@ -802,9 +803,9 @@ impl Puppets {
     fn around_unregistered(subject: NodeId) -> (Puppets, View) {
         let mut puppets = Puppets::around(subject);
         let view = puppets.world.view().unwrap().clone();
-        puppets.world.intercept(move |letter| match &letter.message {
+        puppets.world.intercept(move |envelope| match &envelope.message {
             Message::Replica(it) => it.group == HOME,
-            Message::FromRoot(_) => letter.to == Peer::Node(subject),
+            Message::FromRoot(_) => envelope.to == Peer::Node(subject),
             _ => false,
         });
         puppets.world.kill(Peer::Node(subject), Death::Killed);
@@ -896,11 +897,11 @@ fn a_prepare_is_logged_before_a_change_of_members_of_the_same_round() {
     let mut it = Puppets::around(0);
     let writer = it.world.computes()[0];
     let mut attempt = write_both(&mut it.world, writer);
-    it.world.intercept(|letter| {
-        is_prepare(letter, 0) || matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+    it.world.intercept(|envelope| {
+        is_prepare(envelope, 0) || matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
     });
     it.world.spawn(writer, async move |_| attempt.commit().await);
-    let prepare = it.world.run_until_sent(SECOND, |letter| is_prepare(letter, 0)).unwrap();
+    let prepare = it.world.run_until_sent(SECOND, |envelope| is_prepare(envelope, 0)).unwrap();
     let sent = it.in_one_round(|it| {
         it.world.deliver(&prepare);
         it.change_view(|view| view.homes[0].wanted = vec![0, 1]);
@@ -1176,7 +1177,7 @@ fn a_replica_that_is_dropped_in_mid_copy_does_not_keep_the_next_copy_out() {
         let part = it.message(0, first_part(status_of(&it.world, 1).term));
         let to = status_of(&it.world, 1).members.admission_of(2).unwrap().incarnation;
         it.deliver(0, ReplicaMessage { group: GroupId::Home(1), to, ..part });
-        let is_refusal = |letter: &Letter| matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::CopyRefused { .. }));
+        let is_refusal = |envelope: &Envelope| matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::CopyRefused { .. }));
         it.world.run_until_sent(20 * MILLI, is_refusal).is_none()
     };
     it.say(0, first_part(it.term));
@@ -1222,7 +1223,7 @@ fn a_forced_replica_does_not_answer_the_former_generation() {
     let mut it = Puppets::around_leaderless(1);
     it.order_force(1);
     it.listen(0);
-    it.world.intercept(|letter| letter.from == Peer::Node(1));
+    it.world.intercept(|envelope| envelope.from == Peer::Node(1));
     it.listen(SECOND);
     assert!(it.leads());
     // Otherwise the messages would be turned away before their term is looked at.
@@ -1313,8 +1314,9 @@ fn a_leader_admits_no_process_that_has_no_replica() {
 /// A coordinator takes a quorum of reports for a durable yes.
 #[test]
 fn a_replica_reports_a_yes_only_once_it_is_flushed_and_only_while_it_is_admitted() {
-    let is_report = |letter: &Letter| {
-        letter.from == Peer::Node(1) && matches!(letter.message, Message::FromHome(0, HomeReply::Held { .. }))
+    let is_report = |envelope: &Envelope| {
+        envelope.from == Peer::Node(1)
+            && matches!(envelope.message, Message::FromHome(0, HomeReply::Held { .. }))
     };
     for is_admitted in [true, false] {
         let mut it = Puppets::around(0);
@@ -1419,7 +1421,7 @@ fn the_roots_candidate_does_not_win_if_its_own_view_is_beyond_its_log() {
         start_all(&mut world, 0..5);
         for node in 0..5 {
             let message = Message::FromRoot(RootReply::Hearsay(Box::new(view.clone())));
-            world.deliver(&Letter { from: Peer::Node((node + 1) % 5), to: Peer::Node(node), message });
+            world.deliver(&Envelope { from: Peer::Node((node + 1) % 5), to: Peer::Node(node), message });
         }
         assert_eq!(elects_a_root(&mut world, |account| account.view_version = 0), ahead == 0);
     }
@@ -1427,23 +1429,24 @@ fn the_roots_candidate_does_not_win_if_its_own_view_is_beyond_its_log() {
 
 /// The leader has enacted a try's decision, and has logged it alone. Returns that entry.
 fn stage_an_early_decision(commits: bool) -> (Puppets, Entry) {
-    let is_decision = |letter: &Letter| matches!(letter.message, Message::ToHome(0, HomeRequest::Decide(..)));
+    let is_decision =
+        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(0, HomeRequest::Decide(..)));
     let mut it = Puppets::around(0);
     let writer = it.world.computes()[0];
     let mut attempt = write_both(&mut it.world, writer);
-    it.world.intercept(move |letter| {
-        is_decision(letter) || matches!(&letter.message, Message::Replica(it) if it.group == HOME)
+    it.world.intercept(move |envelope| {
+        is_decision(envelope) || matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
     });
     it.world.spawn(writer, async move |_| attempt.commit().await);
     it.follow(30 * MILLI);
     it.last = it.status().last;
-    let mut letter = it.world.intercepted().iter().find(|letter| is_decision(letter)).unwrap().clone();
-    if let (Message::ToHome(_, HomeRequest::Decide(_, decision)), false) = (&mut letter.message, commits) {
+    let mut envelope = it.world.intercepted().iter().find(|envelope| is_decision(envelope)).unwrap().clone();
+    if let (Message::ToHome(_, HomeRequest::Decide(_, decision)), false) = (&mut envelope.message, commits) {
         *decision = Decision::Abort;
     }
     it.world.tolerate_differences();
     it.world.dismiss_oracle();
-    it.world.deliver(&letter);
+    it.world.deliver(&envelope);
     let entry = entries_in(&it.listen(100 * MILLI)).remove(&after(it.last)).unwrap();
     (it, entry)
 }

@@ -4,7 +4,7 @@
 //! that is merely late is a leak.
 
 use holdfast_client::{Mode, Try};
-use holdfast_sim::world::{Letter, Program};
+use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_wire::ids::TryId;
 use holdfast_wire::message::{Decision, HomeRequest, RootReply};
@@ -31,13 +31,13 @@ fn commit_write(world: &mut World, peer: Peer, at: u64) -> TryId {
     id
 }
 
-fn is_acknowledgement(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Acknowledge(_)))
+fn is_acknowledgement(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Acknowledge(_)))
 }
 
 fn was_acknowledged(world: &World, id: TryId) -> bool {
-    world.intercepted().iter().any(|letter| {
-        matches!(&letter.message, Message::ToHome(home, HomeRequest::Acknowledge(acks))
+    world.intercepted().iter().any(|envelope| {
+        matches!(&envelope.message, Message::ToHome(home, HomeRequest::Acknowledge(acks))
             if *home == id.witness && acks.ended.contains(id.serial))
     })
 }
@@ -55,7 +55,9 @@ fn a_quiet_program_acknowledges_each_commit_at_once() {
 #[test]
 fn a_busy_program_is_never_more_than_a_batch_behind() {
     let (mut world, a, _) = stage();
-    world.intercept(|letter| is_acknowledgement(letter) || is_prepare(letter, 1) || is_settling(letter));
+    world.intercept(|envelope| {
+        is_acknowledgement(envelope) || is_prepare(envelope, 1) || is_settling(envelope)
+    });
     for _ in 0..8 {
         let (mut stuck, _) = open_write(&mut world, a, Y);
         world.spawn(a, async move |_| stuck.commit().await);
@@ -76,8 +78,8 @@ fn a_program_that_knows_of_its_fence_lets_no_outcome_of_that_epoch_expire() {
     world.intercept(is_acknowledgement);
     world.run_for(200 * SECOND);
     assert!(was_acknowledged(&world, id));
-    for letter in world.intercepted() {
-        let Message::ToHome(_, HomeRequest::Acknowledge(acks)) = &letter.message else { unreachable!() };
+    for envelope in world.intercepted() {
+        let Message::ToHome(_, HomeRequest::Acknowledge(acks)) = &envelope.message else { unreachable!() };
         assert!(acks.epoch != id.epoch || !acks.expired.contains(id.serial));
     }
 }
@@ -87,8 +89,9 @@ fn a_fence_that_only_the_owner_has_heard_of_lets_nothing_be_forgotten() {
     // The root is on nodes 0 to 2, and home 1 on the other three.
     let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     let id = commit_write(&mut world, a, Y);
-    world
-        .intercept(|letter| matches!((letter.to, &letter.message), (Peer::Node(3..6), Message::FromRoot(_))));
+    world.intercept(|envelope| {
+        matches!((envelope.to, &envelope.message), (Peer::Node(3..6), Message::FromRoot(_)))
+    });
     world.pause(a);
     assert!(world.run_until(30 * SECOND, |world| world.view().unwrap().is_fenced(id.epoch)));
     world.resume(a);
@@ -106,31 +109,31 @@ fn an_abort_does_not_deny_a_copy_that_commits_under_the_same_id() {
     world.dismiss_oracle();
     let mut attempt = write_both(&mut world, a);
     let id = attempt.id();
-    world.intercept(|letter| is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 1));
     world.spawn(a, async move |_| attempt.commit().await);
-    let first = world.run_until_sent(SECOND, |letter| is_prepare(letter, 0)).unwrap();
+    let first = world.run_until_sent(SECOND, |envelope| is_prepare(envelope, 0)).unwrap();
     world.run_for(10 * MILLI);
     world.pause(a);
     world.stop_intercepting();
     let Message::ToHome(_, HomeRequest::Prepare(mut prepare)) = first.message else { unreachable!() };
-    let to_witness = |request| Letter { from: a, to: first.to, message: Message::ToHome(0, request) };
+    let to_witness = |request| Envelope { from: a, to: first.to, message: Message::ToHome(0, request) };
 
     world.intercept(is_settling);
     let asking = world.spawn(b, async move |program| load::outcome(&program, id).await);
     let question = world.run_until_sent(SECOND, is_settling).unwrap();
     world.stop_intercepting();
 
-    world.intercept(|letter| is_raft(letter, "appended") || is_settling(letter));
+    world.intercept(|envelope| is_raft(envelope, "appended") || is_settling(envelope));
     world.deliver(&to_witness(HomeRequest::Decide(prepare.key, Decision::Abort)));
     world.run_for(10 * MILLI);
-    world.intercepted().to_vec().iter().for_each(|letter| world.deliver(letter));
+    world.intercepted().to_vec().iter().for_each(|envelope| world.deliver(envelope));
     world.run_for(10 * MILLI);
     prepare.key.order += 1;
     prepare.participants = prepare.participants.iter().filter(|it| it.home == 0).collect();
     world.deliver(&to_witness(HomeRequest::Prepare(prepare)));
     world.deliver(&question);
     world.run_for(10 * MILLI);
-    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
     assert_eq!(world.finish(asking), Some(Outcome::Committed));
     assert_eq!(read(&mut world, b, [X]), Ok([1]));
 }
@@ -141,16 +144,16 @@ fn a_shipment_that_was_called_off_is_not_taken_for_a_later_move() {
     let (mut world, a, _) = stage_with(Setup::new(5, 3, 3));
     world.dismiss_oracle();
     let (mut attempt, _) = open_write(&mut world, a, Y);
-    world.intercept(|letter| {
-        is_prepare(letter, 1)
-            || is_settling(letter)
-            || matches!(letter.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
+    world.intercept(|envelope| {
+        is_prepare(envelope, 1)
+            || is_settling(envelope)
+            || matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
     });
     world.spawn(a, async move |_| attempt.commit().await);
-    let mut letter = world.run_until_sent(SECOND, |letter| is_prepare(letter, 1)).unwrap();
+    let mut envelope = world.run_until_sent(SECOND, |envelope| is_prepare(envelope, 1)).unwrap();
     world.order_move(0, 1);
     let is_loaded =
-        |letter: &Letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Loaded { .. }));
+        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }));
     assert!(world.run_until_sent(SECOND, is_loaded).is_some());
 
     let mut view = world.view().unwrap().clone();
@@ -160,11 +163,11 @@ fn a_shipment_that_was_called_off_is_not_taken_for_a_later_move() {
     view.slots[0] = 2;
     view.moved.insert(0, Moved { number: view.version - 1, from: 0, since: Time::ZERO });
     let message = Message::FromRoot(RootReply::Hearsay(Box::new(view)));
-    world.deliver(&Letter { from: Peer::Node(0), to: letter.to, message });
+    world.deliver(&Envelope { from: Peer::Node(0), to: envelope.to, message });
     world.run_for(50 * MILLI);
-    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut letter.message else { unreachable!() };
+    let Message::ToHome(_, HomeRequest::Prepare(prepare)) = &mut envelope.message else { unreachable!() };
     let mut ops = OpsBuilder::default();
     ops.push(Op::Add { page: 0, start: 0, delta: 1 });
     prepare.ops = ops.finish();
-    assert_refused(&mut world, &[letter]);
+    assert_refused(&mut world, &[envelope]);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use holdfast_client::{Failure, Mode};
-use holdfast_sim::world::{Death, Letter, World};
+use holdfast_sim::world::{Death, Envelope, World};
 use holdfast_sim::{MILLI, SECOND, Setup};
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::disk::Members;
@@ -43,11 +43,12 @@ fn a_leader_that_its_predecessors_entry_removes_steps_down() {
     setup.layout.timing.repair_ms = 1_000;
     let (mut world, a, _) = stage_with(setup);
     // Node 1 is silent only to the root, which has its replica of home 0 rebuilt elsewhere.
-    let is_report =
-        |letter: &Letter| letter.from == Peer::Node(1) && matches!(letter.message, Message::ToRoot(_));
+    let is_report = |envelope: &Envelope| {
+        envelope.from == Peer::Node(1) && matches!(envelope.message, Message::ToRoot(_))
+    };
     world.intercept(is_report);
-    let removes_node_1 = |letter: &Letter| {
-        let Message::Replica(it) = &letter.message else { return false };
+    let removes_node_1 = |envelope: &Envelope| {
+        let Message::Replica(it) = &envelope.message else { return false };
         let ReplicaBody::Raft(raft) = &it.body else { return false };
         let mut changes =
             raft.entries.iter().filter(|entry| entry.reconfigures && it.group == GroupId::Home(0));
@@ -58,14 +59,15 @@ fn a_leader_that_its_predecessors_entry_removes_steps_down() {
     world.kill(Peer::Node(0), Death::Killed);
     // Its first entry commits, and the removal with it, before its own flush is done.
     world.drive(1).latency = 5 * MILLI;
-    world.intercept(move |letter| {
-        is_report(letter)
-            || is_raft(letter, "take-over")
-            || letter.from != Peer::Node(1) && is_raft(letter, "ask-pre-vote")
+    world.intercept(move |envelope| {
+        is_report(envelope)
+            || is_raft(envelope, "take-over")
+            || envelope.from != Peer::Node(1) && is_raft(envelope, "ask-pre-vote")
     });
     assert!(
         world
-            .run_until_sent(2 * SECOND, |letter| letter.from == Peer::Node(1) && is_raft(letter, "append"))
+            .run_until_sent(2 * SECOND, |envelope| envelope.from == Peer::Node(1)
+                && is_raft(envelope, "append"))
             .is_some()
     );
 
@@ -114,7 +116,7 @@ fn blocks_until_the_newcomers_are_heard(mut world: World) {
 #[test]
 fn an_old_disk_and_a_follower_that_missed_a_move_do_not_revive_the_former_members() {
     let mut world = move_behind_a_followers_back(3, 1, &[1]);
-    world.intercept(|letter| [letter.from, letter.to].contains(&Peer::Node(3)));
+    world.intercept(|envelope| [envelope.from, envelope.to].contains(&Peer::Node(3)));
     blocks_until_the_newcomers_are_heard(world);
 }
 
@@ -122,11 +124,11 @@ fn an_old_disk_and_a_follower_that_missed_a_move_do_not_revive_the_former_member
 fn nor_do_an_old_disk_and_a_follower_that_missed_its_own_removal() {
     let mut world = move_behind_a_followers_back(5, 0, &[1, 2]);
     // The removed nodes hear nothing from the root, and the home's newcomers nothing from the home.
-    world.intercept(|letter| match &letter.message {
+    world.intercept(|envelope| match &envelope.message {
         Message::Replica(it) if it.group == GroupId::Home(0) => {
-            [3, 4].map(Peer::Node).iter().any(|node| [letter.from, letter.to].contains(node))
+            [3, 4].map(Peer::Node).iter().any(|node| [envelope.from, envelope.to].contains(node))
         }
-        Message::FromRoot(_) => [1, 2].map(Peer::Node).contains(&letter.to),
+        Message::FromRoot(_) => [1, 2].map(Peer::Node).contains(&envelope.to),
         _ => false,
     });
     blocks_until_the_newcomers_are_heard(world);
@@ -172,7 +174,7 @@ fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
     // Home 0 is on nodes 0 to 2, and home 1 on nodes 3 to 5.
     let (mut world, a, _) = stage_with(Setup::new(6, 2, 3));
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     // Only the leader of home 0 learns of the commit, and it is cut off before it can log that.
     let links = world.isolate(&[Peer::Node(0)]);
@@ -183,9 +185,9 @@ fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
         world.drive(node).disk = MemoryDisk::new(1);
     }
     world.mend(&links);
-    world.intercept(|letter| {
-        matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(0))
-            && [letter.from, letter.to].contains(&Peer::Node(0))
+    world.intercept(|envelope| {
+        matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(0))
+            && [envelope.from, envelope.to].contains(&Peer::Node(0))
     });
     start_all(&mut world, 3..6);
     world.run_for(5 * SECOND);
@@ -202,8 +204,8 @@ fn a_replica_that_enacted_what_a_forced_home_has_lost_is_rebuilt() {
 #[test]
 fn a_new_group_elects_its_first_choice_though_the_first_election_fails() {
     let mut world = World::new(Setup::new(3, 1, 3), 1);
-    let is_vote = |letter: &Letter| {
-        let Message::Replica(it) = &letter.message else { return false };
+    let is_vote = |envelope: &Envelope| {
+        let Message::Replica(it) = &envelope.message else { return false };
         it.group == GroupId::Home(0)
             && matches!(&it.body, ReplicaBody::Account { account, .. } if account.voted_in.is_some())
     };
@@ -219,9 +221,9 @@ fn a_new_group_elects_its_first_choice_though_the_first_election_fails() {
 #[test]
 fn a_new_group_elects_its_first_choice_though_a_voter_restarts_in_the_first_election() {
     let mut world = World::new(Setup::new(3, 1, 3), 1);
-    let is_vote = |letter: &Letter| {
-        let Message::Replica(it) = &letter.message else { return false };
-        (it.group, letter.from) == (GroupId::Home(0), Peer::Node(1))
+    let is_vote = |envelope: &Envelope| {
+        let Message::Replica(it) = &envelope.message else { return false };
+        (it.group, envelope.from) == (GroupId::Home(0), Peer::Node(1))
             && matches!(&it.body, ReplicaBody::Account { account, .. } if account.voted_in.is_some())
     };
     world.intercept(is_vote);
@@ -274,8 +276,8 @@ fn a_copy_that_late_parts_have_set_back_is_given_up() {
     world.drive(2).disk = MemoryDisk::new(1);
     world.start(2);
     let is_part = |number| {
-        move |letter: &Letter| {
-            matches!(&letter.message, Message::Replica(it)
+        move |envelope: &Envelope| {
+            matches!(&envelope.message, Message::Replica(it)
                 if it.group != GroupId::Root && matches!(it.body, ReplicaBody::Copy { part, .. } if part == number))
         }
     };
@@ -288,7 +290,7 @@ fn a_copy_that_late_parts_have_set_back_is_given_up() {
     {
         *copy ^= 1;
     }
-    [earlier, first].iter().for_each(|letter| world.deliver(letter));
+    [earlier, first].iter().for_each(|envelope| world.deliver(envelope));
     await_whole(&mut world);
 }
 

@@ -89,7 +89,7 @@ fn of_joins_that_share_a_log_entry_only_the_first_kind_gets_in() {
     let restore = Purpose::Restore { after: 0 };
     for purposes in [[restore, restore], [restore, Purpose::Program], [Purpose::Program, restore]] {
         let mut world = empty_cluster();
-        world.intercept(|letter| matches!(letter.message, Message::ToRoot(RootRequest::Join { .. })));
+        world.intercept(|envelope| matches!(envelope.message, Message::ToRoot(RootRequest::Join { .. })));
         purposes.into_iter().for_each(|purpose| _ = world.attach_for(purpose));
         world.run_for(SECOND / 20);
         world.stop_intercepting().iter().for_each(|join| world.deliver(join));
@@ -103,7 +103,7 @@ fn a_prepare_of_an_earlier_restore_does_not_land_on_a_later_one() {
     let mut world = empty_cluster();
     let (first, _) = begin_restore(&mut world);
     let mut attempt = write_both(&mut world, first);
-    world.intercept(|letter| is_prepare(letter, 0) || is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 0) || is_prepare(envelope, 1));
     world.spawn(first, async move |_| attempt.commit().await);
     assert!(world.run_until(SECOND, |world| world.intercepted().len() == 2));
     pause_until_fenced(&mut world, first);

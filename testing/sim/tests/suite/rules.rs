@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Letter, Program};
+use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, load};
 use holdfast_wire::message::{HomeRequest, RaftMessage, ReplicaBody, RootReply, RootRequest};
 use holdfast_wire::outcome::Outcome;
@@ -13,16 +13,16 @@ use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
 
-/// Raft's message in the letter, if it is about home 0.
-fn raft_of(letter: &Letter) -> Option<&RaftMessage> {
-    let Message::Replica(message) = &letter.message else { return None };
+/// Raft's message in the envelope, if it is about home 0.
+fn raft_of(envelope: &Envelope) -> Option<&RaftMessage> {
+    let Message::Replica(message) = &envelope.message else { return None };
     let ReplicaBody::Raft(raft) = &message.body else { return None };
     (message.group == GroupId::Home(0)).then_some(raft)
 }
 
 /// Whether it is Raft's message about home 0, from or to this node.
-fn involves(letter: &Letter, node: Peer) -> bool {
-    raft_of(letter).is_some() && (letter.from == node || letter.to == node)
+fn involves(envelope: &Envelope, node: Peer) -> bool {
+    raft_of(envelope).is_some() && (envelope.from == node || envelope.to == node)
 }
 
 /// Figure 8 of the Raft paper, with the coordinator counting the copies.
@@ -32,31 +32,35 @@ pub fn a_follower_does_not_report_a_yes_from_an_earlier_term() {
     let [first, second, follower] = [0, 1, 2].map(Peer::Node);
     let mut attempt = write_both(&mut world, a);
     // Only the first leader has the yes, and reports it. The second is elected, and keeps its entry to itself.
-    world
-        .intercept(move |letter| involves(letter, first) || is_raft(letter, "append") || is_settling(letter));
+    world.intercept(move |envelope| {
+        involves(envelope, first) || is_raft(envelope, "append") || is_settling(envelope)
+    });
     let job = world.spawn(a, async move |_| attempt.commit().await);
-    let leads = move |letter: &Letter| letter.from == second && is_raft(letter, "append");
+    let leads = move |envelope: &Envelope| envelope.from == second && is_raft(envelope, "append");
     assert!(world.run_until_sent(2 * SECOND, leads).is_some());
 
     // The first is elected again, and sends the follower its old yes.
-    let has_commands = |letter: &Letter| {
-        raft_of(letter).is_some_and(|raft| raft.entries.iter().any(|entry| !entry.data.is_empty()))
+    let has_commands = |envelope: &Envelope| {
+        raft_of(envelope).is_some_and(|raft| raft.entries.iter().any(|entry| !entry.data.is_empty()))
     };
-    world.intercept(move |letter| involves(letter, second) || has_commands(letter) || is_settling(letter));
-    let resends =
-        move |letter: &Letter| letter.from == first && letter.to == follower && has_commands(letter);
-    let term_of = |letter: &Letter| raft_of(letter).map(|raft| raft.term);
-    let second_term = world.intercepted().iter().filter(|letter| leads(letter)).find_map(term_of);
+    world.intercept(move |envelope| {
+        involves(envelope, second) || has_commands(envelope) || is_settling(envelope)
+    });
+    let resends = move |envelope: &Envelope| {
+        envelope.from == first && envelope.to == follower && has_commands(envelope)
+    };
+    let term_of = |envelope: &Envelope| raft_of(envelope).map(|raft| raft.term);
+    let second_term = world.intercepted().iter().filter(|envelope| leads(envelope)).find_map(term_of);
     let mut append = world
-        .run_until_sent(4 * SECOND, move |letter| resends(letter) && term_of(letter) > second_term)
+        .run_until_sent(4 * SECOND, move |envelope| resends(envelope) && term_of(envelope) > second_term)
         .expect("the first leader is elected again");
-    world.intercept(move |letter| involves(letter, first) || is_settling(letter));
+    world.intercept(move |envelope| involves(envelope, first) || is_settling(envelope));
     // A long log goes in parts, and only the first arrives: the one with no entry of the present term.
     let Message::Replica(message) = &mut append.message else { unreachable!() };
     let ReplicaBody::Raft(raft) = &mut message.body else { unreachable!() };
     raft.entries.retain(|entry| entry.at.term < raft.term);
     world.deliver(&append);
-    assert!(world.run_until_sent(SECOND, |letter| is_raft(letter, "appended")).is_some());
+    assert!(world.run_until_sent(SECOND, |envelope| is_raft(envelope, "appended")).is_some());
 
     // The yes is on two disks of three. Yet the second leader's log is the newer, and replaces it.
     assert!(world.run_until(4 * SECOND, |world| world.leader(GroupId::Home(0)) == Some(1)));
@@ -73,17 +77,18 @@ pub fn a_deposed_leader_does_not_deny_its_successors_yes() {
     world.pause(deposed);
     write(&mut world, a, Z, 1);
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 1) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 1) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
 
     // Home 1 asks every replica of home 0, and the sleeper is the first to answer.
-    let inquiry = world.run_until_sent(SECOND, move |letter| is_settling(letter) && letter.to == deposed);
+    let inquiry =
+        world.run_until_sent(SECOND, move |envelope| is_settling(envelope) && envelope.to == deposed);
     let sleeper = world.node(0).unwrap().status(false).replicas;
     assert!(sleeper.iter().any(|it| it.group == GroupId::Home(0) && it.standing == Standing::Leading));
     world.deliver(&inquiry.expect("home 1 settles the try"));
     world.resume(deposed);
     let is_testimony =
-        |letter: &Letter| matches!(letter.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
+        |envelope: &Envelope| matches!(envelope.message, Message::ToHome(_, HomeRequest::Testimony { .. }));
     let testimony = world.run_until_sent(100 * MILLI, is_testimony);
     assert!(testimony.is_none(), "it cannot know: {testimony:?}");
     world.stop_intercepting();
@@ -107,7 +112,7 @@ pub fn a_new_home_does_not_vouch_for_a_read_from_before_the_move() {
     world.run_for(5 * SECOND);
     let root = Peer::Node(world.leader(GroupId::Root).unwrap());
     let order = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 });
-    world.deliver(&Letter { from: b, to: root, message: order });
+    world.deliver(&Envelope { from: b, to: root, message: order });
     assert!(world.run_until(SECOND, |world| world.view().is_some_and(|view| view.home_of(0) == 1)));
     world.run_for(SECOND / 2);
     let committed = commit(&mut world, a, attempt);
@@ -142,7 +147,7 @@ pub fn a_try_that_was_said_to_have_aborted_cannot_commit() {
 pub fn a_reader_waits_for_a_commit_that_has_returned_and_is_not_enacted() {
     let (mut world, a, b) = stage();
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
 }
@@ -153,7 +158,7 @@ pub fn a_write_comes_after_the_commit_that_read_what_it_overwrites() {
     let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     let c = world.attach();
     assert_eq!(read(&mut world, c, [Z]), Ok([0]));
-    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Pulse(_))));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_))));
     let (mut first, _) = open_and_get(&mut world, a, Mode::Writing, Y);
     put(&mut first, X, 1);
     let (mut second, _) = open_and_get(&mut world, b, Mode::Writing, Y + Z);

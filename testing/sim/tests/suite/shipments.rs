@@ -1,7 +1,7 @@
 //! The steps of a move, one at a time: what is frozen, when a shipment starts over, and where time is cut.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::ids::SlotId;
@@ -16,19 +16,19 @@ const STAYS: u64 = 2 * RUN_BYTES;
 
 fn order_move(world: &mut World, from: Peer, slot: SlotId, to: HomeId) {
     let root = Peer::Node(world.leader(GroupId::Root).expect("the root has a leader"));
-    world.deliver(&Letter { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
+    world.deliver(&Envelope { from, to: root, message: Message::ToRoot(RootRequest::MoveSlot { slot, to }) });
 }
 
 fn arrives(world: &mut World, slot: SlotId, home: HomeId, within: u64) -> bool {
     world.run_until(within, |world| world.view().is_some_and(|view| view.slots[slot as usize] == home))
 }
 
-fn part_in(letter: &Letter) -> Option<&SlotPart> {
-    if let Message::ToHome(_, HomeRequest::Load(part)) = &letter.message { Some(part) } else { None }
+fn part_in(envelope: &Envelope) -> Option<&SlotPart> {
+    if let Message::ToHome(_, HomeRequest::Load(part)) = &envelope.message { Some(part) } else { None }
 }
 
-fn is_loaded(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
+fn is_loaded(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Loaded { .. }))
 }
 
 /// Runs one try of `body`.
@@ -56,7 +56,7 @@ fn stage_full_slot(bytes_per_s: u64) -> (World, Peer, [u64; PAGES_PER_RUN as usi
 #[test]
 fn a_try_in_doubt_on_another_slot_does_not_hold_up_a_move() {
     let (mut world, a, b) = stage();
-    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
     assert_eq!(try_once(&mut world, a, |it| [STAYS, Y].into_iter().for_each(|at| put(it, at, 1))), Ok(()));
     order_move(&mut world, b, 0, 1);
     assert!(arrives(&mut world, 0, 1, SECOND));
@@ -66,7 +66,7 @@ fn a_try_in_doubt_on_another_slot_does_not_hold_up_a_move() {
 fn a_move_that_is_stuck_leaves_its_slot_open_for_half_the_time_and_the_others_always() {
     let (mut world, a, b) = stage();
     let in_doubt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 0) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, in_doubt), Ok(()));
     order_move(&mut world, b, 0, 1);
     let mut committed = 0;
@@ -83,11 +83,11 @@ fn a_slot_that_is_logged_as_given_takes_no_writes_though_another_arrives_meanwhi
     let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     // Home 0 logs that it holds slot 1, and later that it has given slot 0. Only the first is applied.
     let mut has_given = false;
-    world.intercept(move |letter| {
-        if let Message::ToRoot(RootRequest::Report(report)) = &letter.message {
+    world.intercept(move |envelope| {
+        if let Message::ToRoot(RootRequest::Report(report)) = &envelope.message {
             has_given |= report.led.iter().any(|led| !led.given.is_empty());
         }
-        has_given && is_raft(letter, "appended")
+        has_given && is_raft(envelope, "appended")
     });
     order_move(&mut world, b, 1, 0);
     assert!(arrives(&mut world, 1, 0, SECOND));
@@ -96,7 +96,7 @@ fn a_slot_that_is_logged_as_given_takes_no_writes_though_another_arrives_meanwhi
     order_move(&mut world, b, 0, 1);
     assert!(world.run_until_sent(SECOND, is_loaded).is_some());
     world.run_for(20 * MILLI);
-    of_the_arrival.iter().for_each(|letter| world.deliver(letter));
+    of_the_arrival.iter().for_each(|envelope| world.deliver(envelope));
     world.run_for(MILLI);
 
     assert_eq!(try_once(&mut world, a, |it| put(it, X, 1)), Err(Failure::Conflict(None)));
@@ -108,11 +108,11 @@ fn a_slot_that_is_logged_as_given_takes_no_writes_though_another_arrives_meanwhi
 #[test]
 fn a_shipment_that_starts_over_sends_everything_again() {
     let (mut world, a, words) = stage_full_slot(10 << 20);
-    world.intercept(|letter| part_in(letter).is_some_and(|it| it.part > 2));
+    world.intercept(|envelope| part_in(envelope).is_some_and(|it| it.part > 2));
     order_move(&mut world, a, 0, 1);
     world.run_for(SECOND);
     write(&mut world, a, X, 2);
-    let starts_over = |letter: &Letter| part_in(letter).is_some_and(|it| it.part == 0);
+    let starts_over = |envelope: &Envelope| part_in(envelope).is_some_and(|it| it.part == 0);
     assert!(world.run_until_sent(10 * SECOND, starts_over).is_some());
     world.stop_intercepting();
     assert!(arrives(&mut world, 0, 1, SECOND));
@@ -133,7 +133,7 @@ fn a_slow_shipment_does_not_start_over() {
     for _ in 0..20 {
         world.intercept(is_loaded);
         world.run_for(SECOND);
-        world.stop_intercepting().iter().take(3).for_each(|letter| world.deliver(letter));
+        world.stop_intercepting().iter().take(3).for_each(|envelope| world.deliver(envelope));
     }
     assert!(arrives(&mut world, 0, 1, 0));
 }
@@ -158,7 +158,7 @@ fn time_is_cut_after_the_old_homes_last_commit() {
     // So small a step adds nothing to the cut.
     let (mut world, a, _) = stage_with(Setup { ceiling_step: 8, ..Setup::new(5, 2, 3) });
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 0));
+    world.intercept(|envelope| is_decision(envelope, 0));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let decision = world.stop_intercepting().remove(0);
     let Message::ToHome(_, HomeRequest::Decide(_, Decision::Commit(time))) = decision.message else {
@@ -177,7 +177,7 @@ fn the_new_home_commits_after_all_that_either_home_has_promised() {
         let (mut world, a, b) = stage_with(Setup::new(6, 2, 3).on_machines(3));
         let (first, second) = (if reads_at_new_home { Y + Z } else { Z }, Y + 2 * Z);
         // A pulse would set the clock by itself.
-        world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Pulse(_))));
+        world.intercept(|envelope| matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_))));
         let (mut writer, _) = open_and_get(&mut world, a, Mode::Writing, Y + 3 * Z);
         [first, second].into_iter().for_each(|at| put(&mut writer, at, 1));
         // With a zero it commits by the newest map, though its stamp is old.
@@ -192,7 +192,7 @@ fn the_new_home_commits_after_all_that_either_home_has_promised() {
             early_reader.unwrap_or_else(|| open_and_get(&mut world, b, Mode::ReadOnly, first));
 
         let view = Message::FromRoot(RootReply::Hearsay(Box::new(world.view().unwrap().clone())));
-        world.deliver(&Letter { from: Peer::Node(0), to: Peer::Node(3), message: view });
+        world.deliver(&Envelope { from: Peer::Node(0), to: Peer::Node(3), message: view });
         world.run_for(10 * MILLI);
         assert_eq!(commit(&mut world, a, writer), Ok(()));
         assert_eq!(world.perform(b, async move |_| get(&mut reader, second).await), Ok(0));
@@ -202,7 +202,7 @@ fn the_new_home_commits_after_all_that_either_home_has_promised() {
 #[test]
 fn a_zero_that_was_prepared_before_a_slot_came_does_not_wipe_it() {
     let (mut world, a, b) = stage();
-    world.intercept(|letter| is_decision(letter, 1) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 1) || is_settling(envelope));
     assert_eq!(try_once(&mut world, a, |it| it.zero(0, 2 * PAGES_PER_RUN).unwrap()), Ok(()));
     write(&mut world, b, X, 1);
     order_move(&mut world, b, 0, 1);

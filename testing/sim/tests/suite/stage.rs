@@ -3,7 +3,7 @@
 //! Five nodes hold the root. Home 0 is on nodes 0, 1 and 2, and home 1 on nodes 2, 3 and 4; the first leads.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program, raft_kind};
+use holdfast_sim::world::{Death, Envelope, Program, raft_kind};
 use holdfast_sim::{SECOND, Setup, World, load};
 use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, Vote};
 use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
@@ -144,37 +144,40 @@ pub fn commit(world: &mut World, peer: Peer, mut attempt: Try<Program>) -> Resul
     world.perform(peer, async move |_| attempt.commit().await)
 }
 
-pub fn is_prepare(letter: &Letter, home: HomeId) -> bool {
-    matches!(letter.message, Message::ToHome(to, HomeRequest::Prepare(_)) if to == home)
+pub fn is_prepare(envelope: &Envelope, home: HomeId) -> bool {
+    matches!(envelope.message, Message::ToHome(to, HomeRequest::Prepare(_)) if to == home)
 }
 
-pub fn is_decision(letter: &Letter, home: HomeId) -> bool {
-    matches!(letter.message, Message::ToHome(to, HomeRequest::Decide(..)) if to == home)
+pub fn is_decision(envelope: &Envelope, home: HomeId) -> bool {
+    matches!(envelope.message, Message::ToHome(to, HomeRequest::Decide(..)) if to == home)
 }
 
-pub fn is_yes(letter: &Letter) -> bool {
-    matches!(letter.message, Message::FromHome(_, HomeReply::Vote(_, Vote::Yes(_)) | HomeReply::Held { .. }))
+pub fn is_yes(envelope: &Envelope) -> bool {
+    matches!(
+        envelope.message,
+        Message::FromHome(_, HomeReply::Vote(_, Vote::Yes(_)) | HomeReply::Held { .. })
+    )
 }
 
 /// Whether it is Raft's message of this kind, about home 0.
-pub fn is_raft(letter: &Letter, kind: &str) -> bool {
-    let Message::Replica(message) = &letter.message else { return false };
+pub fn is_raft(envelope: &Envelope, kind: &str) -> bool {
+    let Message::Replica(message) = &envelope.message else { return false };
     message.group == GroupId::Home(0)
         && matches!(&message.body, ReplicaBody::Raft(raft) if raft_kind(raft) == kind)
 }
 
 /// Whether it asks anybody to settle a try.
-pub fn is_settling(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..)))
+pub fn is_settling(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::Inquire { .. } | HomeRequest::AskOutcome(..)))
 }
 
 /// Hands copies of old prepares to every node, and fails the test if any is accepted.
-pub fn assert_refused(world: &mut World, prepares: &[Letter]) {
+pub fn assert_refused(world: &mut World, prepares: &[Envelope]) {
     assert!(!prepares.is_empty());
     for node in world.nodes() {
         prepares
             .iter()
-            .for_each(|prepare| world.deliver(&Letter { to: Peer::Node(node), ..prepare.clone() }));
+            .for_each(|prepare| world.deliver(&Envelope { to: Peer::Node(node), ..prepare.clone() }));
     }
     let yes = world.run_until_sent(SECOND, is_yes);
     assert!(yes.is_none(), "a dead prepare was accepted: {yes:?}");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_server::node::{Config, Ending, Node, Restore};
-use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::disk::Members;
@@ -30,7 +30,7 @@ fn restart(world: &mut World, node: NodeId) {
 
 /// The changes of home 0's members in the appends that were intercepted.
 fn changes(world: &World) -> BTreeMap<Position, Members> {
-    let entries = world.intercepted().iter().flat_map(|letter| match &letter.message {
+    let entries = world.intercepted().iter().flat_map(|envelope| match &envelope.message {
         Message::Replica(it) => match &it.body {
             ReplicaBody::Raft(raft) => &raft.entries[..],
             _ => &[],
@@ -45,7 +45,7 @@ fn a_leader_logs_no_second_change_while_the_first_is_not_committed() {
     for is_an_admission in [true, false] {
         let (mut world, ..) = stage();
         let before = status_of(&world, 0).last;
-        world.intercept(|letter| is_raft(letter, "append"));
+        world.intercept(|envelope| is_raft(envelope, "append"));
         if is_an_admission {
             restart(&mut world, 2)
         } else {
@@ -67,8 +67,8 @@ fn a_home_takes_no_second_step_before_the_view_shows_the_first() {
     // Home 1 is on nodes 5 to 7, away from the root.
     let (mut world, ..) = stage_with(Setup::new(10, 2, 3));
     let before = status_of(&world, 1).members;
-    world.intercept(move |letter| {
-        matches!(&letter.message, Message::ToRoot(RootRequest::Report(report))
+    world.intercept(move |envelope| {
+        matches!(&envelope.message, Message::ToRoot(RootRequest::Report(report))
             if report.led.iter().any(|led| led.group == GroupId::Home(1) && led.changed_at > before.changed_at))
     });
     resize(&mut world, 0, &[6]);
@@ -80,9 +80,9 @@ fn a_home_takes_no_second_step_before_the_view_shows_the_first() {
 #[test]
 fn a_newcomer_that_gets_no_log_neither_votes_nor_lets_a_voter_leave() {
     let (mut world, ..) = stage();
-    world.intercept(|letter| {
-        matches!((letter.to, &letter.message), (Peer::Node(3..), Message::Replica(it))
-            if it.group == HOME && !is_raft(letter, "ping"))
+    world.intercept(|envelope| {
+        matches!((envelope.to, &envelope.message), (Peer::Node(3..), Message::Replica(it))
+            if it.group == HOME && !is_raft(envelope, "ping"))
     });
     resize(&mut world, 0, &[1]);
     world.run_for(5 * SECOND);
@@ -131,7 +131,7 @@ fn a_probe_makes_a_node_host_a_group_only_if_it_is_asked_as_a_member() {
             condition: Default::default(),
             body: ReplicaBody::Probe { round: 0, candidacy: None, to_member },
         };
-        world.deliver(&Letter {
+        world.deliver(&Envelope {
             from: Peer::Node(8),
             to: Peer::Node(9),
             message: Message::Replica(probe.into()),
@@ -160,7 +160,7 @@ fn only_the_replica_that_the_operator_was_shown_is_forced_on() {
     of_another_layout.homes.clear();
     let mut is_forced = |survivor, view| {
         let (from, message) = (world.attach(), Message::ForceRoot(survivor, view));
-        world.deliver(&Letter { from, to: Peer::Node(0), message });
+        world.deliver(&Envelope { from, to: Peer::Node(0), message });
         world.run_for(100 * MILLI);
         generation(replica(&world, 0, GroupId::Root).unwrap().term) > 0
     };
@@ -222,7 +222,7 @@ fn a_home_whose_majority_is_away_is_not_reported_lost() {
     [1, 2, 4, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
-    let tells_of_a_loss = |letter: &Letter| matches!(&letter.message, Message::ToRoot(RootRequest::Report(report)) if !report.lost.is_empty());
+    let tells_of_a_loss = |envelope: &Envelope| matches!(&envelope.message, Message::ToRoot(RootRequest::Report(report)) if !report.lost.is_empty());
     assert!(world.run_until_sent(3 * SECOND, tells_of_a_loss).is_none());
 }
 
@@ -258,18 +258,19 @@ fn a_forced_root_has_left_the_former_history_before_it_is_elected() {
 /// Runs for a second in which node 3 says that it is `fit` or not, and hears home 0's appends or not.
 fn run_with_a_learner(world: &mut World, fit: bool, hears: bool) -> Members {
     for _ in 0..1000 {
-        world.intercept(|letter| {
-            matches!(&letter.message, Message::Replica(it) if it.group == HOME)
-                && (letter.from == Peer::Node(3) || letter.to == Peer::Node(3) && is_raft(letter, "append"))
+        world.intercept(|envelope| {
+            matches!(&envelope.message, Message::Replica(it) if it.group == HOME)
+                && (envelope.from == Peer::Node(3)
+                    || envelope.to == Peer::Node(3) && is_raft(envelope, "append"))
         });
         world.run_for(MILLI);
-        for mut letter in world.stop_intercepting() {
-            if let (Peer::Node(3), Message::Replica(message)) = (letter.from, &mut letter.message) {
+        for mut envelope in world.stop_intercepting() {
+            if let (Peer::Node(3), Message::Replica(message)) = (envelope.from, &mut envelope.message) {
                 message.condition.fit &= fit;
             } else if !hears {
                 continue;
             }
-            world.deliver(&letter);
+            world.deliver(&envelope);
         }
     }
     status_of(world, 0).members
@@ -304,11 +305,11 @@ fn a_node_whose_number_a_forced_root_has_given_to_another_does_not_register() {
         if is_anothers {
             view.nodes[5].address = "another:7000".into();
         }
-        world.intercept(|letter| letter.from == Peer::Node(5));
+        world.intercept(|envelope| envelope.from == Peer::Node(5));
         let message = Message::FromRoot(RootReply::Hearsay(Box::new(view)));
-        world.deliver(&Letter { from: Peer::Node(0), to: Peer::Node(5), message });
+        world.deliver(&Envelope { from: Peer::Node(0), to: Peer::Node(5), message });
         world.run_for(SECOND);
-        let last_report = world.intercepted().iter().rev().find_map(|letter| match &letter.message {
+        let last_report = world.intercepted().iter().rev().find_map(|envelope| match &envelope.message {
             Message::ToRoot(RootRequest::Report(report)) => Some(report),
             _ => None,
         });
@@ -366,7 +367,7 @@ fn a_node_gives_up_the_former_roots_log_as_soon_as_it_hears_of_the_branch() {
     let mut world = stage_a_survivor();
     world.force(GroupId::Root);
     world.run_for(SECOND);
-    world.intercept(|letter| letter.from == Peer::Node(0));
+    world.intercept(|envelope| envelope.from == Peer::Node(0));
     world.start(1);
     assert!(world.run_until(SECOND, |world| world.node(1).unwrap().note().history.generation() == 1));
     world.run_for(100 * MILLI);
@@ -377,7 +378,7 @@ fn a_node_gives_up_the_former_roots_log_as_soon_as_it_hears_of_the_branch() {
 #[test]
 fn a_registered_process_does_not_ask_to_be_registered_again() {
     let (mut world, ..) = stage();
-    let asks = |letter: &Letter| matches!(&letter.message, Message::ToRoot(RootRequest::Report(it)) if it.unregistered.is_some());
+    let asks = |envelope: &Envelope| matches!(&envelope.message, Message::ToRoot(RootRequest::Report(it)) if it.unregistered.is_some());
     assert!(world.run_until_sent(SECOND, asks).is_none());
 }
 
@@ -422,9 +423,9 @@ fn a_replica_that_the_root_has_left_stops_probing() {
     let left = (0..4).find(|node| !world.view().unwrap().root.members.contains(node)).unwrap();
     restart(&mut world, left);
     world.run_for(2 * SECOND);
-    let is_probe = move |letter: &Letter| {
-        letter.from == Peer::Node(left)
-            && matches!(&letter.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Probe { .. }))
+    let is_probe = move |envelope: &Envelope| {
+        envelope.from == Peer::Node(left)
+            && matches!(&envelope.message, Message::Replica(it) if matches!(it.body, ReplicaBody::Probe { .. }))
     };
     assert!(world.run_until_sent(SECOND, is_probe).is_none());
 }
@@ -448,8 +449,8 @@ fn a_lone_root_takes_no_second_voter_until_every_node_has_noted_its_learners() {
     world.run_for(3 * SECOND);
     resize(&mut world, 1, &[]);
     assert!(world.run_until(10 * SECOND, |world| world.view().unwrap().root.wanted.len() > 1));
-    world.intercept(|letter| {
-        letter.from == Peer::Node(3) && matches!(letter.message, Message::ToRoot(RootRequest::Report(_)))
+    world.intercept(|envelope| {
+        envelope.from == Peer::Node(3) && matches!(envelope.message, Message::ToRoot(RootRequest::Report(_)))
     });
     world.run_for(SECOND);
     let members = replica(&world, 0, GroupId::Root).unwrap().members;
@@ -490,7 +491,7 @@ fn a_root_is_not_lost_by_a_view_that_the_end_of_its_log_leads_to() {
     lose_all_power(&mut world);
     start_all(&mut world, 0..3);
     let message = Message::FromRoot(RootReply::Hearsay(view));
-    world.deliver(&Letter { from: Peer::Node(4), to: Peer::Node(0), message });
+    world.deliver(&Envelope { from: Peer::Node(4), to: Peer::Node(0), message });
     assert!(world.run_until(5 * SECOND, |world| world.leader(GroupId::Root).is_some()));
 }
 

@@ -1,7 +1,7 @@
 //! The traps that have broken other systems, each staged on purpose. `journal/simulator.md` lists them.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Letter, Program};
+use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Seen, Setup, World, load};
 use holdfast_storage::{Disk, MemoryDisk};
 use holdfast_wire::message::RootReply;
@@ -15,7 +15,7 @@ pub fn trap_01_a_coordinator_never_aborts_on_a_timeout() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);
     let id = attempt.id();
-    world.intercept(move |letter| letter.to == a && matches!(letter.message, Message::FromHome(..)));
+    world.intercept(move |envelope| envelope.to == a && matches!(envelope.message, Message::FromHome(..)));
     assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unknown));
     world.stop_intercepting();
     assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
@@ -29,7 +29,7 @@ pub fn trap_01_a_coordinator_never_aborts_on_a_timeout() {
 pub fn trap_01_a_lost_prepare_is_settled_and_the_next_try_has_a_new_id() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 1));
     world.perform(a, async move |program| {
         let first = attempt.id();
         assert_eq!(attempt.commit().await, Err(Failure::Conflict(None)));
@@ -44,7 +44,7 @@ pub fn trap_01_a_lost_prepare_is_settled_and_the_next_try_has_a_new_id() {
 pub fn trap_02_a_no_is_final_under_the_next_leader() {
     let (mut world, a, b) = stage();
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 1));
     assert_eq!(commit(&mut world, a, attempt), Err(Failure::Conflict(None)));
     let prepares = world.stop_intercepting();
     assert_refused(&mut world, &prepares);
@@ -57,7 +57,7 @@ pub fn trap_02_a_no_is_final_under_the_next_leader() {
 pub fn trap_03_a_commit_is_kept_until_every_participant_has_it() {
     let (mut world, a, b) = stage();
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_decision(letter, 1) || is_settling(letter));
+    world.intercept(|envelope| is_decision(envelope, 1) || is_settling(envelope));
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
     let keep_home_0_busy = |world: &mut World| {
         for round in 0..10 {
@@ -100,7 +100,7 @@ pub fn trap_04_read_locks_survive_a_failover() {
     // Write skew: each reads what the other writes, so they must not both commit.
     let (mut first, _) = open_and_get(&mut world, a, Mode::Writing, X);
     put(&mut first, Y, 1);
-    world.intercept(move |letter| letter.from == a && is_prepare(letter, 1) || is_settling(letter));
+    world.intercept(move |envelope| envelope.from == a && is_prepare(envelope, 1) || is_settling(envelope));
     let first = world.spawn(a, async move |_| first.commit().await);
     world.run_for(50 * MILLI);
     fail_over(&mut world, 0);
@@ -110,8 +110,8 @@ pub fn trap_04_read_locks_survive_a_failover() {
     put(&mut second, X, 1);
     let second = world.spawn(b, async move |_| second.commit().await);
     world.run_for(SECOND);
-    for letter in world.stop_intercepting().iter().filter(|letter| !is_settling(letter)) {
-        world.deliver(letter);
+    for envelope in world.stop_intercepting().iter().filter(|envelope| !is_settling(envelope)) {
+        world.deliver(envelope);
     }
     assert_eq!(world.finish(first), Ok(()));
     assert!(matches!(world.finish(second), Err(Failure::Conflict(_))));
@@ -178,16 +178,16 @@ pub fn trap_07_a_deposed_leader_cannot_mislead_a_reader() {
     world.cut(&links);
     world.pause(deposed);
     world.pause(a);
-    world.intercept(move |letter| letter.to == a && letter.from != deposed);
+    world.intercept(move |envelope| envelope.to == a && envelope.from != deposed);
     write(&mut world, b, X, 1);
     world.resume(deposed);
     world.resume(a);
     let reader = world.spawn(a, async |program| get(&mut program.begin(Mode::ReadOnly), X).await);
     // First the reader hears only the deposed leader. Then it gets a true stamp, but still no news of home 0.
     world.run_for(100 * MILLI);
-    world.intercept(move |letter| {
-        let is_stamp = matches!(letter.message, Message::FromRoot(RootReply::Stamp { .. }));
-        letter.to == a && letter.from != deposed && !is_stamp
+    world.intercept(move |envelope| {
+        let is_stamp = matches!(envelope.message, Message::FromRoot(RootReply::Stamp { .. }));
+        envelope.to == a && envelope.from != deposed && !is_stamp
     });
     world.run_for(300 * MILLI);
     world.stop_intercepting();
@@ -198,7 +198,7 @@ pub fn trap_07_a_deposed_leader_cannot_mislead_a_reader() {
 pub fn trap_08_the_receiver_checks_the_epoch() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_prepare(letter, 0) || is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 0) || is_prepare(envelope, 1));
     let job = world.spawn(a, async move |_| attempt.commit().await);
     // The sender has checked everything that it can, and is paused with its prepares still in a buffer.
     assert!(world.run_until(SECOND, |world| world.intercepted().len() == 2));
@@ -215,9 +215,9 @@ pub fn trap_08_the_receiver_checks_the_epoch() {
 /// Commits a write that only nodes 0 and 1 have, then takes node 0 away and lets `spoil` get at node 1's disk.
 /// Home 0 must block until node 0 is back.
 fn blocks_with_a_spoiled_disk(mut world: World, peer: Peer, spoil: impl FnOnce(&mut World)) {
-    world.intercept(|letter| {
-        let of_home_0 = matches!(&letter.message, Message::Replica(it) if it.group == GroupId::Home(0));
-        of_home_0 && letter.to == Peer::Node(2)
+    world.intercept(|envelope| {
+        let of_home_0 = matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(0));
+        of_home_0 && envelope.to == Peer::Node(2)
     });
     (1..=8).for_each(|value| write(&mut world, peer, X, value));
     world.kill(Peer::Node(0), Death::Killed);
@@ -260,9 +260,9 @@ pub fn trap_09_a_forgotten_vote_elects_no_second_leader() {
     world.pause(leader);
     let links = [(candidate, leader), (voter, leader)];
     world.cut(&links);
-    world.intercept(move |letter| is_raft(letter, "ask-vote") && letter.to != voter);
+    world.intercept(move |envelope| is_raft(envelope, "ask-vote") && envelope.to != voter);
     assert_eq!(
-        world.run_until_sent(SECOND, |letter| is_raft(letter, "vote")).map(|vote| vote.to),
+        world.run_until_sent(SECOND, |envelope| is_raft(envelope, "vote")).map(|vote| vote.to),
         Some(candidate)
     );
     world.run_for(MILLI);
@@ -281,11 +281,11 @@ pub fn trap_09_a_forgotten_vote_elects_no_second_leader() {
 
     // It helps to elect another in the same term, and only then does the last request arrive.
     world.isolate(&[latecomer]);
-    world.intercept(|letter| is_raft(letter, "pong") || is_raft(letter, "appended"));
-    assert!(world.run_until_sent(2 * SECOND, |letter| is_raft(letter, "vote")).is_some());
+    world.intercept(|envelope| is_raft(envelope, "pong") || is_raft(envelope, "appended"));
+    assert!(world.run_until_sent(2 * SECOND, |envelope| is_raft(envelope, "vote")).is_some());
     world.stop_intercepting();
     world.run_for(100 * MILLI);
-    world.intercept(move |letter| letter.to == candidate && is_raft(letter, "vote"));
+    world.intercept(move |envelope| envelope.to == candidate && is_raft(envelope, "vote"));
     requests.iter().filter(|request| request.to == latecomer).for_each(|request| world.deliver(request));
     world.run_for(10 * MILLI);
     world.stop_intercepting().iter().for_each(|vote| world.deliver(vote));
@@ -299,11 +299,11 @@ pub fn trap_09_a_dead_leaders_last_append_makes_no_quorum_with_its_lost_disk() {
     let (mut world, a, b) = stage();
     let mut attempt = write_both(&mut world, a);
     // Home 0's leader flushes its yes and tells the coordinator so, while its appends are still on their way.
-    let is_pre_vote = |letter: &Letter| is_raft(letter, "ask-pre-vote");
-    world.intercept(move |letter| {
-        letter.from == Peer::Node(0) && is_raft(letter, "append")
-            || is_settling(letter)
-            || is_pre_vote(letter)
+    let is_pre_vote = |envelope: &Envelope| is_raft(envelope, "ask-pre-vote");
+    world.intercept(move |envelope| {
+        envelope.from == Peer::Node(0) && is_raft(envelope, "append")
+            || is_settling(envelope)
+            || is_pre_vote(envelope)
     });
     let job = world.spawn(a, async move |_| attempt.commit().await);
     world.run_for(10 * MILLI);
@@ -312,13 +312,13 @@ pub fn trap_09_a_dead_leaders_last_append_makes_no_quorum_with_its_lost_disk() {
     world.start(0);
     world.run_for(200 * MILLI);
 
-    // Node 2 has told the new life that it lacks the entry. Now it gets it, and then takes no part in the election.
+    // Node 2 has told the new incarnation that it lacks the entry. Now it gets it, and then takes no part in the election.
     let late = world
         .stop_intercepting()
         .into_iter()
-        .filter(|letter| letter.to == Peer::Node(2) && is_raft(letter, "append"));
-    world.intercept(|letter| {
-        letter.from == Peer::Node(2) && (is_raft(letter, "ask-pre-vote") || is_raft(letter, "pre-vote"))
+        .filter(|envelope| envelope.to == Peer::Node(2) && is_raft(envelope, "append"));
+    world.intercept(|envelope| {
+        envelope.from == Peer::Node(2) && (is_raft(envelope, "ask-pre-vote") || is_raft(envelope, "pre-vote"))
     });
     late.for_each(|append| world.deliver(&append));
     let value = u64::from(world.finish(job).is_ok());
@@ -368,13 +368,13 @@ fn add(world: &mut World, peer: Peer, words: Vec<u64>, delta: i64) -> Result<(),
 #[test]
 pub fn trap_11_a_snapshot_sees_adds_by_commit_time() {
     let (mut world, a, b) = stage();
-    world.intercept(move |letter| letter.from == a && is_decision(letter, 0) || is_settling(letter));
+    world.intercept(move |envelope| envelope.from == a && is_decision(envelope, 0) || is_settling(envelope));
     assert_eq!(add(&mut world, a, vec![X, Y], 1), Ok(()));
     let (mut reader, _) = open_and_get(&mut world, b, Mode::ReadOnly, Z);
     assert_eq!(add(&mut world, b, vec![X], 10), Ok(()));
     world.run_for(10 * MILLI);
     // The earlier add is applied after the later one.
-    world.stop_intercepting().iter().for_each(|letter| world.deliver(letter));
+    world.stop_intercepting().iter().for_each(|envelope| world.deliver(envelope));
     assert_eq!(world.perform(b, async move |_| get(&mut reader, X).await), Ok(1));
     assert_eq!(read(&mut world, b, [X]), Ok([11]));
 }

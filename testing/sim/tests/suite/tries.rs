@@ -74,7 +74,7 @@ fn a_reader_of_a_fenced_epoch_does_not_commit() {
 #[test]
 fn a_try_of_many_writes_that_are_too_much_together_is_refused() {
     let (mut world, a, _) = stage();
-    world.intercept(|letter| is_prepare(letter, 0) || is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 0) || is_prepare(envelope, 1));
     let result = world.perform(a, async |program| {
         let mut attempt = program.begin(Mode::Writing);
         let half = vec![1; MAX_TRY_BYTES / 2 + 1];
@@ -105,7 +105,7 @@ fn a_commit_that_is_not_awaited_leaves_the_outcome_unknown() {
 fn a_blind_write_that_lost_waits_its_turn() {
     let (mut world, a, b) = stage();
     let holder = write_both(&mut world, b);
-    world.intercept(move |letter| letter.from == b && is_decision(letter, 0));
+    world.intercept(move |envelope| envelope.from == b && is_decision(envelope, 0));
     assert_eq!(commit(&mut world, b, holder), Ok(()));
     let tries = world.perform(a, async |program| {
         let mut tries = 0;
@@ -176,7 +176,7 @@ fn a_try_that_has_lost_is_not_confirmed_and_does_not_wait() {
 fn a_confirmation_that_falls_short_confirms_nothing() {
     let (mut world, a, _) = stage();
     let (mut attempt, _) = open_and_get(&mut world, a, Mode::Writing, X);
-    world.intercept(|letter| matches!(letter.message, Message::FromHome(_, HomeReply::Confirmed { .. })));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Confirmed { .. })));
     let job = world.spawn(a, async move |_| attempt.confirm_current().await);
     assert!(world.run_until(SECOND, |world| !world.intercepted().is_empty()));
     let mut answer = world.stop_intercepting().remove(0);

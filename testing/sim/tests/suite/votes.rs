@@ -1,7 +1,7 @@
 //! What a coordinator makes of votes that come twice, late or never, and what it tells witnesses afterwards.
 
 use holdfast_client::{Failure, Mode};
-use holdfast_sim::world::{Death, Letter};
+use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, SECOND, Setup, World, load};
 use holdfast_wire::ids::TryKey;
 use holdfast_wire::message::{Acks, HomeReply, HomeRequest, Refusal, RootReply, Vote};
@@ -10,12 +10,12 @@ use holdfast_wire::{GroupId, Message, Peer};
 
 use crate::stage::*;
 
-fn is_report(letter: &Letter) -> bool {
-    matches!(letter.message, Message::FromHome(_, HomeReply::Held { .. }))
+fn is_report(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Held { .. }))
 }
 
-fn asks_witness(letter: &Letter) -> bool {
-    matches!(letter.message, Message::ToHome(_, HomeRequest::AskOutcome(..)))
+fn asks_witness(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::ToHome(_, HomeRequest::AskOutcome(..)))
 }
 
 #[test]
@@ -50,10 +50,10 @@ fn the_witness_tells_of_a_commit_whose_votes_were_lost() {
 fn a_prepare_that_is_a_little_late_is_not_given_up() {
     let (mut world, a, _) = stage();
     let mut attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_prepare(letter, 1));
+    world.intercept(|envelope| is_prepare(envelope, 1));
     let job = world.spawn(a, async move |_| attempt.commit().await);
-    let patience = world.setup.layout.timing.settle_ms * MILLI;
-    assert!(world.run_until_sent(patience * 3 / 4, is_settling).is_none());
+    let timeout = world.setup.layout.timing.settle_ms * MILLI;
+    assert!(world.run_until_sent(timeout * 3 / 4, is_settling).is_none());
     world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
     assert_eq!(world.finish(job), Ok(()));
 }
@@ -62,7 +62,7 @@ fn a_prepare_that_is_a_little_late_is_not_given_up() {
 fn a_silent_witness_is_asked_again_but_not_flooded() {
     let (mut world, a, _) = stage();
     let attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_yes(letter) || asks_witness(letter));
+    world.intercept(|envelope| is_yes(envelope) || asks_witness(envelope));
     assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unknown));
     let asks = world.stop_intercepting().into_iter().filter(asks_witness).count();
     assert!((10..100).contains(&asks), "{asks} in 10 s");
@@ -71,7 +71,7 @@ fn a_silent_witness_is_asked_again_but_not_flooded() {
 #[test]
 fn a_commit_without_a_stamp_fails_by_its_deadline() {
     let (mut world, a, _) = stage();
-    world.intercept(|letter| matches!(letter.message, Message::FromRoot(RootReply::Stamp { .. })));
+    world.intercept(|envelope| matches!(envelope.message, Message::FromRoot(RootReply::Stamp { .. })));
     let attempt = write_both(&mut world, a);
     assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unavailable(GroupId::Root)));
 }
@@ -106,7 +106,7 @@ fn a_lost_home_fails_only_the_tries_that_need_it() {
 fn a_commit_that_a_fence_aborted_says_so() {
     let (mut world, a, _) = stage();
     let mut attempt = write_both(&mut world, a);
-    world.intercept(|letter| is_prepare(letter, 1) || asks_witness(letter));
+    world.intercept(|envelope| is_prepare(envelope, 1) || asks_witness(envelope));
     let job = world.spawn(a, async move |_| attempt.commit().await);
     world.run_for(10 * MILLI);
     world.pause(a);
@@ -127,24 +127,25 @@ fn a_late_refusal_of_an_earlier_epoch_does_not_end_the_present_one() {
     world.perform(a, async |program| load::join(&program).await);
     let attempt = write_both(&mut world, a);
     let refusal = HomeReply::Vote(TryKey { epoch: 1, order: 1, tag: 0 }, Vote::No(Refusal::Fenced(1)));
-    world.deliver(&Letter { from: Peer::Node(0), to: a, message: Message::FromHome(0, refusal) });
+    world.deliver(&Envelope { from: Peer::Node(0), to: a, message: Message::FromHome(0, refusal) });
     assert_eq!(commit(&mut world, a, attempt), Ok(()));
 }
 
-fn acks_in(letter: &Letter) -> Option<&Acks> {
-    if let Message::ToHome(0, HomeRequest::Acknowledge(acks)) = &letter.message { Some(acks) } else { None }
+fn acks_in(envelope: &Envelope) -> Option<&Acks> {
+    if let Message::ToHome(0, HomeRequest::Acknowledge(acks)) = &envelope.message { Some(acks) } else { None }
 }
 
 fn next_acks(world: &mut World, from: Peer, within: u64) -> Option<Acks> {
-    let letter = world.run_until_sent(within, move |letter| letter.from == from && acks_in(letter).is_some());
-    letter.as_ref().and_then(acks_in).cloned()
+    let envelope =
+        world.run_until_sent(within, move |envelope| envelope.from == from && acks_in(envelope).is_some());
+    envelope.as_ref().and_then(acks_in).cloned()
 }
 
 #[test]
 fn an_idle_coordinator_stops_repeating_itself_and_carries_on_where_it_was() {
     let (mut world, a, _) = stage();
     write(&mut world, a, X, 1);
-    world.intercept(|letter| acks_in(letter).is_some());
+    world.intercept(|envelope| acks_in(envelope).is_some());
     world.run_for(200 * SECOND);
     let repeats = world.stop_intercepting().len();
     assert!((5..50).contains(&repeats), "{repeats}");
@@ -159,14 +160,14 @@ fn a_try_in_doubt_is_acknowledged_once_it_is_known_even_long_after_a_fence() {
     let (mut world, a, _) = stage();
     let mut attempt = write_both(&mut world, a);
     let id = attempt.id();
-    world.intercept(|letter| is_yes(letter) || asks_witness(letter));
+    world.intercept(|envelope| is_yes(envelope) || asks_witness(envelope));
     assert_eq!(commit(&mut world, a, attempt), Err(Failure::Unknown));
     world.stop_intercepting();
     world.pause(a);
     world.run_for(5 * SECOND);
     world.resume(a);
     world.run_for(200 * SECOND);
-    world.intercept(|letter| acks_in(letter).is_some());
+    world.intercept(|envelope| acks_in(envelope).is_some());
     let outcome = world.perform(a, async move |program| load::outcome(&program, id).await);
     assert_eq!(outcome, Some(Outcome::Committed));
     // The program may exit now.
@@ -183,7 +184,7 @@ fn acknowledgements_for_an_epoch_that_has_not_begun_are_ignored() {
     let ended = next_acks(&mut world, a, 30 * SECOND).expect("there is news").ended;
     let acks = Acks { epoch: world.view().unwrap().next_epoch, expired: ended.clone(), ended };
     let message = Message::ToHome(0, HomeRequest::Acknowledge(Box::new(acks)));
-    world.deliver(&Letter { from: a, to: Peer::Node(0), message });
+    world.deliver(&Envelope { from: a, to: Peer::Node(0), message });
     world.run_for(2 * SECOND);
     let newcomer = world.attach();
     world.perform(newcomer, async |program| load::join(&program).await);

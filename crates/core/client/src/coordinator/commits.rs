@@ -10,7 +10,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{own_outcome, try_tag};
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, TryId, TryKey};
 use holdfast_wire::message::{
-    Decision, HomeRequest, PATIENCE_STEP, Participant, Participants, Prepare, Refusal, RequestId, Vote,
+    Decision, HomeRequest, Participant, Participants, Prepare, Refusal, RequestId, SETTLE_DELAY_STEP, Vote,
     Witness,
 };
 use holdfast_wire::ops::Ops;
@@ -216,7 +216,7 @@ impl<T> Coordinator<T> {
                 age: caller.age,
                 witness: (home == id.witness).then_some(witness),
                 direct,
-                patience: size_mib + lag_steps,
+                settle_delay: size_mib + lag_steps,
                 map_version,
                 ops: Ops::from_packed(ops),
             };
@@ -226,8 +226,10 @@ impl<T> Coordinator<T> {
         if let Some(open) = self.tries.get_mut(caller.number) {
             open.claims.retain(|home| ballots.iter().all(|ballot| ballot.home != *home));
         }
-        let settle_at =
-            self.now + settle + PATIENCE_STEP * u32::from(lag_steps) + PATIENCE_PER_MIB * u32::from(size_mib);
+        let settle_at = self.now
+            + settle
+            + SETTLE_DELAY_STEP * u32::from(lag_steps)
+            + PATIENCE_PER_MIB * u32::from(size_mib);
         let sent = Sent {
             ticket,
             caller,

@@ -27,7 +27,7 @@ use std::time::Duration;
 use holdfast_overlay::Uplink;
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer};
 use holdfast_wire::layout::{Layout, NodeInfo};
-use holdfast_wire::message::{Contents, HomeReply, Message, Parcel, RequestId};
+use holdfast_wire::message::{Contents, HomeReply, Message, MessageBatch, RequestId};
 use holdfast_wire::time::Now;
 use holdfast_wire::view::View;
 use holdfast_wire::view::restores::Purpose;
@@ -225,14 +225,14 @@ impl<T> Coordinator<T> {
                 self.stamper.hurry(now);
             }
             Message::NotLeader(GroupId::Root, hint) => self.handle_not_root(from, hint),
-            Message::Parcel(parcel) => self.handle_parcel(from, &parcel),
+            Message::MessageBatch(message_batch) => self.handle_message_batch(from, &message_batch),
             _ => {}
         }
     }
 
-    fn handle_parcel(&mut self, gateway: NodeId, parcel: &Parcel) {
-        self.uplink.iter_mut().for_each(|uplink| uplink.hear(Peer::Node(gateway), parcel, self.now));
-        for (label, body) in parcel.letters() {
+    fn handle_message_batch(&mut self, gateway: NodeId, message_batch: &MessageBatch) {
+        self.uplink.iter_mut().for_each(|uplink| uplink.hear(Peer::Node(gateway), message_batch, self.now));
+        for (label, body) in message_batch.envelopes() {
             match Contents::open(body) {
                 Some(Contents::Message(message)) => self.handle_message(self.now, label.from.peer(), message),
                 Some(Contents::LinkDown) => self.handle_link_down(self.now, label.from.peer()),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use holdfast_wire::message::PATIENCE_STEP;
+use holdfast_wire::message::SETTLE_DELAY_STEP;
 use holdfast_wire::time::Now;
 
 /// How many commits the moving mean remembers, roughly.
@@ -85,10 +85,10 @@ impl Patience {
         self.lags(8, 100)
     }
 
-    /// How many [`PATIENCE_STEP`]s later than `usual` a try is to be settled.
+    /// How many [`SETTLE_DELAY_STEP`]s later than `usual` a try is to be settled.
     pub fn steps_before_settling(&self, usual: Duration) -> u8 {
         let extra = (self.lag * 6).saturating_sub(usual).min(MOST_EXTRA_BEFORE_SETTLING);
-        extra.div_duration_f32(PATIENCE_STEP) as u8
+        extra.div_duration_f32(SETTLE_DELAY_STEP) as u8
     }
 }
 
@@ -99,7 +99,7 @@ mod tests {
     #[test]
     fn a_burst_of_slow_commits_hardly_delays_settling_but_lasting_slowness_does() {
         let (mut patience, ms) = (Patience::default(), Duration::from_millis);
-        let extra = |patience: &Patience| PATIENCE_STEP * patience.steps_before_settling(ms(400)).into();
+        let extra = |patience: &Patience| SETTLE_DELAY_STEP * patience.steps_before_settling(ms(400)).into();
         (0..1000).for_each(|at| patience.note_commit(ms(20), ms(at)));
         (0..600).for_each(|nth| patience.note_commit(ms(1000), ms(2000 + nth / 10)));
         assert!(extra(&patience) <= ms(200));

@@ -310,7 +310,7 @@ fn large_tries_take_turns_and_small_ones_pass() {
         prepares
             .iter()
             .filter(|prepare| prepare.key.order > 1 && prepare.witness.is_some())
-            .map(|prepare| prepare.patience)
+            .map(|prepare| prepare.settle_delay)
             .collect::<Vec<_>>()
     };
     assert_eq!(sizes_after(1), [20, 0]);
@@ -351,7 +351,7 @@ impl Bench {
     fn sent(&self) -> Vec<(TryKey, u8)> {
         let world = self.0.borrow();
         let once_each = world.prepares.iter().filter(|it| it.key.order > 1 && it.witness.is_some());
-        once_each.map(|prepare| (prepare.key, prepare.patience)).collect()
+        once_each.map(|prepare| (prepare.key, prepare.settle_delay)).collect()
     }
 }
 

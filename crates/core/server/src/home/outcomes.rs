@@ -242,7 +242,7 @@ impl Commits {
 
     pub fn would_forget(&self, settled: &Settled) -> bool {
         let mark = |home| {
-            settled.laggards.iter().find(|(laggard, _)| *laggard == home).map_or(settled.below, |l| l.1)
+            settled.stragglers.iter().find(|(straggler, _)| *straggler == home).map_or(settled.below, |l| l.1)
         };
         let is_past = |time: Time, homes: &Participants| {
             time < settled.below && homes.iter().all(|to| time < mark(to.home))
@@ -252,7 +252,7 @@ impl Commits {
 
     pub fn forget(&mut self, settled: &Settled, homes: u32) {
         let mut marks = vec![settled.below; self.settled_below.len().max(homes as usize)];
-        for &(home, below) in &settled.laggards {
+        for &(home, below) in &settled.stragglers {
             if let Some(mark) = marks.get_mut(home as usize) {
                 *mark = below;
             }
@@ -363,7 +363,7 @@ mod tests {
         let (with, without) = (TryKey { epoch: 1, order: 1, tag: 0 }, TryKey { epoch: 1, order: 2, tag: 0 });
         commits.record(with, Time(50), homes([0, 2]));
         commits.record(without, Time(50), homes([0, 1]));
-        commits.forget(&Settled { below: Time(99), laggards: vec![(2, Time(50))] }, 3);
+        commits.forget(&Settled { below: Time(99), stragglers: vec![(2, Time(50))] }, 3);
         assert_eq!((commits.time_of(with), commits.time_of(without)), (Some(Time(50)), None));
     }
 
@@ -372,12 +372,12 @@ mod tests {
         let key = TryKey { epoch: 1, order: 1, tag: 0 };
         let homes = Participants::from_iter([0, 1].map(|home| Participant { home, term: 1 }));
         // Home 2 takes no part.
-        for (below, laggard, mark, is_forgotten) in
+        for (below, straggler, mark, is_forgotten) in
             [(51, 2, 9, true), (50, 2, 9, false), (99, 1, 51, true), (99, 1, 50, false)]
         {
             let mut commits = Commits::default();
             commits.record(key, Time(50), homes.clone());
-            let settled = Settled { below: Time(below), laggards: vec![(laggard, Time(mark))] };
+            let settled = Settled { below: Time(below), stragglers: vec![(straggler, Time(mark))] };
             assert_eq!(commits.would_forget(&settled), is_forgotten);
             commits.forget(&settled, 3);
             assert_eq!(commits.time_of(key).is_none(), is_forgotten);
@@ -389,7 +389,7 @@ mod tests {
     fn a_mark_rises_and_never_falls() {
         let mut commits = Commits::default();
         let marks = [50, 9, 60].map(|below| {
-            commits.forget(&Settled { below: Time(below), laggards: Vec::new() }, 1);
+            commits.forget(&Settled { below: Time(below), stragglers: Vec::new() }, 1);
             commits.settled_below(0)
         });
         assert_eq!(marks, [50, 50, 60].map(Time));

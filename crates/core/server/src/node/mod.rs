@@ -140,7 +140,7 @@ impl Node {
                 self.root_leader.take_if(|leader| *leader == node);
                 self.root_hint = hint.or(self.root_hint);
             }
-            (_, Message::Parcel(parcel)) => self.handle_parcel(from, &parcel),
+            (_, Message::MessageBatch(message_batch)) => self.handle_message_batch(from, &message_batch),
             (Peer::Node(node), Message::Losing(samples)) => {
                 self.health.note_losing(node, samples, self.cx.clock.now)
             }
@@ -333,7 +333,7 @@ impl Node {
             self.health.note_batch(batch, bytes, self.cx.clock.now);
         }
         self.end_doubt_once_healed();
-        self.send_parcels();
+        self.send_message_batches();
         if self.cx.identity.ending.is_some() {
             self.cx.outbox.messages.clear();
             self.cx.disk.discard();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_overlay::{Lag, Relay, Router};
 use holdfast_wire::ids::{GroupId, NodeId, Peer};
 use holdfast_wire::message::{
-    Address, Body, Contents, Label, Message, Offer, Parcel, Pulse, Report, RootRequest,
+    Address, Body, Contents, Label, Message, MessageBatch, Offer, Pulse, Report, RootRequest,
 };
 use holdfast_wire::time::Now;
 
@@ -44,10 +44,10 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_parcel(&mut self, sender: Peer, parcel: &Parcel) {
+    pub(super) fn handle_message_batch(&mut self, sender: Peer, message_batch: &MessageBatch) {
         let now = self.cx.clock.now;
-        self.post.iter_mut().for_each(|post| post.router.hear(sender, parcel, now));
-        for (label, body) in parcel.letters() {
+        self.post.iter_mut().for_each(|post| post.router.hear(sender, message_batch, now));
+        for (label, body) in message_batch.envelopes() {
             let Some(post) = &mut self.post else { return };
             let Some(Label { from, to, .. }) = post.router.sort(sender, label, body, now) else { continue };
             match (Contents::open(body), to) {
@@ -77,8 +77,8 @@ impl Node {
         }
     }
 
-    /// Turns the round's messages into letters, and those into parcels.
-    pub(super) fn send_parcels(&mut self) {
+    /// Turns the round's messages into envelopes, and those into message batches.
+    pub(super) fn send_message_batches(&mut self) {
         let Some(Post { router, relay, lag }) = &mut self.post else { return };
         let cx = &mut self.cx;
         for (leader, to, reply) in relay.replies.drain(..) {

@@ -454,17 +454,17 @@ impl Leader {
     fn sum_up_settled(&mut self, state: &State, cx: &Host) {
         let patience = cx.shared.config.layout.timing.settle() * 2;
         let mut below = None;
-        let mut laggards = Vec::new();
+        let mut stragglers = Vec::new();
         for home in 0..state.view.homes.len() as HomeId {
             let (mark, moved_at) =
                 self.settled_below.get(&home).copied().unwrap_or((Time::ZERO, self.elected_at));
             if cx.clock.now > moved_at + patience {
-                laggards.push((home, mark));
+                stragglers.push((home, mark));
             } else {
                 below = Some(below.map_or(mark, |below: Time| below.min(mark)));
             }
         }
-        self.settled = Settled { below: below.unwrap_or_default(), laggards };
+        self.settled = Settled { below: below.unwrap_or_default(), stragglers };
     }
 
     pub fn open_sections(&self) -> Vec<(Epoch, u32)> {

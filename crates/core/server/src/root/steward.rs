@@ -145,7 +145,7 @@ impl Steward {
         change
     }
 
-    /// The next step of a restart. The last one, back to serving, is taken by each node's new life.
+    /// The next step of a restart. The last one, back to serving, is taken by each node's new incarnation.
     fn next_turn(&self, view: &View, cx: &Host) -> Option<Vec<Step>> {
         let with =
             |wanted| view.duties.iter().filter(move |(_, duty)| **duty == wanted).map(|(&node, _)| node);
@@ -166,7 +166,7 @@ impl Steward {
                 |node| Step::Assign(node, if wave.contains(&node) { restarting } else { Duty::DueToRestart });
             return spares.then(|| with(Duty::Resting).map(step).collect());
         }
-        // A leader takes a while to notice that the nodes before these have a new life to catch up.
+        // A leader takes a while to notice that the nodes before these have a new incarnation to catch up.
         let is_sound = |health: &Health| {
             health.behind.is_empty() && health.until >= health.since.max(self.ordered.1) + cx.failover()
         };
@@ -178,7 +178,7 @@ impl Steward {
     }
 
     /// The first of these nodes, and those that may be away with it. They share no group, and are in one cell, so that
-    /// each parcel keeps a corner. They are no more than have had their turn, so a bad release stops at one node.
+    /// each message batch keeps a corner. They are no more than have had their turn, so a bad release stops at one node.
     fn wave(&self, nodes: impl Iterator<Item = NodeId>, view: &View) -> Vec<NodeId> {
         let done = view.staying().filter(|&node| view.duty(node) == Duty::Serving).count();
         let most = done.min(view.staying().count() / NODES_PER_RESTARTING_NODE).max(1);

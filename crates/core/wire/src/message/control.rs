@@ -168,7 +168,7 @@ pub struct Pulse {
 /// Every home's [`Led::settled_below`], in short.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settled {
-    /// Holds for every home that is not a laggard.
+    /// Holds for every home that is not a straggler.
     pub below: Time,
-    pub laggards: Vec<(HomeId, Time)>,
+    pub stragglers: Vec<(HomeId, Time)>,
 }

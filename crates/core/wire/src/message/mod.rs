@@ -4,7 +4,7 @@
 //! practice each pair of processes shares one ordered connection, and a round's messages travel together.
 
 mod control;
-mod parcel;
+mod message_batch;
 mod repair;
 mod replication;
 mod section;
@@ -17,7 +17,7 @@ use crate::time::Reading;
 use crate::view::View;
 use crate::view::forcing::Survivor;
 pub use control::*;
-pub use parcel::*;
+pub use message_batch::*;
 pub use repair::*;
 pub use replication::*;
 pub use section::*;
@@ -54,7 +54,7 @@ pub enum Message {
     /// still knew. Homes are forced by an [order](crate::view::orders::Step::Force).
     ForceRoot(Survivor, Box<View>),
     /// Other messages, on their way through the cells of a large cluster.
-    Parcel(Parcel),
+    MessageBatch(MessageBatch),
     /// From a node that cannot reach the home's leader: the receiver sends this to the home's replicas.
     PassOn(HomeId, HomeRequest),
     /// The sender's packets to the receiver were being lost in this many of its last samples. Only a sender can tell.

@@ -7,7 +7,7 @@ use crate::disk::{Entry, Members, Outline};
 use crate::ids::{Position, Term};
 use crate::space::PageNo;
 
-/// What these say is true of the group's history whoever hears it, so they may be late, repeated, or meant for an earlier life.
+/// What these say is true of the group's history whoever hears it, so they may be late, repeated, or meant for an earlier incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepairMessage {
     /// From a damaged replica: what do you have? Send the entries from this index on, unless it is 0.

@@ -13,7 +13,7 @@ use crate::serials::Serials;
 use crate::space::{Extent, LineMask, Lines, PageNo};
 use crate::time::{Reading, Span, Time};
 
-/// Chosen by the asker, never reused in its life, and echoed in the reply.
+/// Chosen by the asker, never reused in its incarnation, and echoed in the reply.
 pub type RequestId = u64;
 /// The most bytes that one [`Read`] may ask for.
 pub const MAX_READ_BYTES: usize = 1 << 20;
@@ -189,8 +189,8 @@ pub enum HomeReply {
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.
 pub const CLAIM_LAPSE: std::time::Duration = std::time::Duration::from_millis(600);
-/// The unit of [`Prepare::patience`]. A try gets one for each MiB.
-pub const PATIENCE_STEP: std::time::Duration = std::time::Duration::from_millis(25);
+/// The unit of [`Prepare::settle_delay`]. A try gets one for each MiB.
+pub const SETTLE_DELAY_STEP: std::time::Duration = std::time::Duration::from_millis(25);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
@@ -315,9 +315,9 @@ pub struct Prepare {
     pub witness: Option<Witness>,
     /// Each voter also reports `Held` to the coordinator, which saves half a round trip.
     pub direct: bool,
-    /// How many [`PATIENCE_STEP`]s longer than usual its prepares may take to arrive everywhere, because it is large or
+    /// How many [`SETTLE_DELAY_STEP`]s longer than usual its prepares may take to arrive everywhere, because it is large or
     /// the cluster is slow. Settling it sooner would abort it.
-    pub patience: u8,
+    pub settle_delay: u8,
     /// The version of the map by which the try was split among its homes.
     pub map_version: u64,
     pub ops: Ops,

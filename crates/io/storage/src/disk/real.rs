@@ -19,7 +19,7 @@ use crate::error::{Doing, Error, Result};
 /// No common device has a larger physical sector.
 const BLOCK_BYTES: u64 = 4096;
 /// A killed node keeps its lock until the kernel has freed its memory, and its successor may start sooner.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How much of a file may wait in the page cache, where that cannot be bypassed.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
@@ -57,7 +57,7 @@ impl RealDisk {
                     let neighbours = Neighbours::of(path);
                     return Ok(RealDisk { path: path.to_owned(), directory, writable, neighbours });
                 }
-                Err(Errno::WOULDBLOCK) if began.elapsed() > LOCK_PATIENCE => return Err(Error::InUse),
+                Err(Errno::WOULDBLOCK) if began.elapsed() > LOCK_TIMEOUT => return Err(Error::InUse),
                 Err(Errno::WOULDBLOCK) => std::thread::sleep(Duration::from_millis(10)),
                 Err(cause) => return Err(io::Error::from(cause)).doing("lock", path.display()),
             }

@@ -88,19 +88,19 @@ fn a_failed_flush_is_an_error_and_is_not_acknowledged() {
 }
 
 proptest! {
-    /// A kill leaves unflushed writes readable, and what the next life has read must survive a later crash.
-    /// Short lives end during the start itself.
+    /// A kill leaves unflushed writes readable, and what the next incarnation has read must survive a later crash.
+    /// Short incarnations end during the start itself.
     #[test]
-    fn lives_end_by_kill_or_crash_on_a_disk_that_may_be_full(
+    fn incarnations_end_by_kill_or_crash_on_a_disk_that_may_be_full(
         seed: u64,
-        lives in prop::collection::vec((prop_oneof![0..12u64, 0..200u64], any::<bool>(), 20..200u64), 1..12),
+        incarnations in prop::collection::vec((prop_oneof![0..12u64, 0..200u64], any::<bool>(), 20..200u64), 1..12),
     ) {
         let disk = MemoryDisk::new(seed);
         let mut allowed = nothing();
-        for (life, (changes, crash, capacity_kib)) in (0..).zip(lives) {
+        for (incarnation, (changes, crash, capacity_kib)) in (0..).zip(incarnations) {
             disk.set_capacity(capacity_kib << 10);
             disk.fail_after(changes);
-            allowed = live(&disk, allowed, seed.wrapping_add(life), 150).0;
+            allowed = live(&disk, allowed, seed.wrapping_add(incarnation), 150).0;
             if crash { disk.crash() } else { disk.mend() }
         }
         prop_assert!(live(&disk, allowed, 0, 0).1);

@@ -129,7 +129,7 @@ impl Endpoint {
             return true;
         }
         let computes = self.routes.iter().filter(|(peer, _)| matches!(peer, Peer::Compute(_)));
-        computes.map(|(_, route)| 1 + route.spares.len()).sum::<usize>() < most
+        computes.map(|(_, route)| 1 + route.hedges.len()).sum::<usize>() < most
     }
 
     /// The stranger has gone, or has become a link.

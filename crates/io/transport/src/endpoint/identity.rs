@@ -87,7 +87,7 @@ impl Endpoint {
             match self.connections.get(key).map(|connection| connection.stage) {
                 Some(Stage::Link(peer, _)) => self.end_link(peer),
                 Some(Stage::Stranger | Stage::AwaitingVerdict(_)) => self.fail(key, Failure::Behind),
-                // A dialler speaks second, so these have told nobody the old history. Spares end with their links.
+                // A dialler speaks second, so these have told nobody the old history. Hedges end with their links.
                 _ => {}
             }
         }

@@ -18,7 +18,7 @@ use holdfast_wire::links::LinkSample;
 use holdfast_wire::message::HomeReply;
 use holdfast_wire::{Message, NodeId, Peer};
 
-use super::{Endpoint, Event, Key, spares, unique_number};
+use super::{Endpoint, Event, Key, hedges, unique_number};
 use crate::connection::{Failure, Stage};
 use crate::greeting::{Hello, Mark, Verdict};
 use crate::{Refusal, frames, socket};
@@ -68,8 +68,8 @@ impl Endpoint {
             }
             Stage::Stranger => {
                 let hello = self.hello.read_other(body)?;
-                if let Some(name) = hello.spare_for {
-                    return self.accept_spare(key, hello.from, name);
+                if let Some(name) = hello.hedge_for {
+                    return self.accept_hedge(key, hello.from, name);
                 }
                 if !self.has_room_for_link(hello.from) {
                     self.connections[key].say(&Verdict::Full);
@@ -90,7 +90,7 @@ impl Endpoint {
                 self.forget_stranger(key);
                 self.begin_link(key, peer, hello.mark);
             }
-            Stage::Spare(peer, _) => self.greet_as_spare(key, peer, body)?,
+            Stage::Hedge(peer, _) => self.greet_as_hedge(key, peer, body)?,
             Stage::Connecting(_) | Stage::Link(..) => unreachable!("not greeting"),
         }
         Ok(())
@@ -132,7 +132,7 @@ impl Endpoint {
         let link = self.routes.get(&peer).and_then(|route| route.link);
         let void = link.is_some_and(|key| {
             matches!(self.connections[key].stage,
-                Stage::Link(_, since) if since.life == mark.life && mark.dials <= since.dials)
+                Stage::Link(_, since) if since.incarnation == mark.incarnation && mark.dials <= since.dials)
         });
         let ours_wins = self.me() < peer && self.awaits_verdict(peer);
         peer != self.me() && !void && !ours_wins
@@ -170,7 +170,7 @@ impl Endpoint {
         {
             self.newest_links.remove(&process_of(name));
         }
-        for key in route.link.into_iter().chain(route.spares) {
+        for key in route.link.into_iter().chain(route.hedges) {
             socket::discard_on_close(&self.remove_connection(key).stream);
         }
     }
@@ -187,7 +187,7 @@ impl Endpoint {
                 socket::discard_on_close(&self.remove_connection(key).stream);
                 self.dial_failed(node, Some(key), failure);
             }
-            Stage::Spare(peer, _) => self.close_spare(peer, key),
+            Stage::Hedge(peer, _) => self.close_hedge(peer, key),
             Stage::Link(peer, _) => {
                 self.end_link(peer);
                 let closed = match &failure {
@@ -220,9 +220,9 @@ impl Endpoint {
         self.check_due.get_or_insert_with(|| Instant::now() + CHECK_INTERVAL);
     }
 
-    /// Looks at every connection that has something in flight, or spares to think of.
+    /// Looks at every connection that has something in flight, or hedges to think of.
     pub(super) fn check_links(&mut self, now: Instant) {
-        self.excerpt_bytes_left = spares::EXCERPT_BYTES_PER_CHECK;
+        self.excerpt_bytes_left = hedges::EXCERPT_BYTES_PER_CHECK;
         let busy = self
             .connections
             .iter()
@@ -231,7 +231,7 @@ impl Endpoint {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             let (silence, stage) = (connection.check(now), connection.stage);
             if let Stage::Link(peer, _) = stage {
-                self.tend_spares(peer, now);
+                self.tend_hedges(peer, now);
             }
             match stage {
                 Stage::Link(..) if silence >= DROP_AFTER => self.fail(key, Failure::Stalled),

@@ -2,13 +2,13 @@
 //!
 //! A pair of processes has at most one *link*: the connection that carries their messages, both ways.
 //! This file moves the bytes. [`dial`] and [`accept`] make connections, and [`link`] decides which of them
-//! becomes the link and when it ends. A link that loses packets gets [`spares`].
+//! becomes the link and when it ends. A link that loses packets gets [`hedges`].
 
 mod accept;
 mod dial;
+mod hedges;
 mod identity;
 mod link;
-mod spares;
 
 use std::collections::VecDeque;
 use std::io;
@@ -26,7 +26,7 @@ use slab::Slab;
 
 use self::accept::Door;
 use self::dial::Dial;
-use crate::connection::{Connection, Failure, Received, Spare, Stage};
+use crate::connection::{Connection, Failure, Hedge, Received, Stage};
 use crate::excerpts::{Excerpt, Tail};
 use crate::greeting::{Hello, Mark};
 use crate::outbox::{BATCH_BYTES, Outbox, Pool};
@@ -81,7 +81,7 @@ pub enum EndpointError {
 struct Route {
     link: Option<Key>,
     /// Oldest first.
-    spares: Vec<Key>,
+    hedges: Vec<Key>,
     outbox: Outbox,
     tail: Tail,
     /// How much of the link's incoming stream has been delivered, by whichever connection.
@@ -91,7 +91,7 @@ struct Route {
 }
 
 impl Route {
-    /// Writes one batch on the link, or keeps it for the spares while the link is busy. False if neither can be done.
+    /// Writes one batch on the link, or keeps it for the hedges while the link is busy. False if neither can be done.
     fn advance(
         &mut self,
         link: &mut Connection,
@@ -105,7 +105,7 @@ impl Route {
             link.write_plain(&excerpts, scratch, counters);
             return true;
         }
-        let is_kept = !self.spares.is_empty() && self.outbox.is_next_whole();
+        let is_kept = !self.hedges.is_empty() && self.outbox.is_next_whole();
         if self.outbox.is_empty() || !(is_writable || (is_kept && self.tail.has_room())) {
             return false;
         }
@@ -150,7 +150,7 @@ pub struct Endpoint {
     notices: Vec<Event>,
     dials_due: Option<Instant>,
     check_due: Option<Instant>,
-    /// What the spares may still carry before the next check.
+    /// What the hedges may still carry before the next check.
     excerpt_bytes_left: usize,
     pool: Pool,
     read_buffer: Vec<u8>,
@@ -179,14 +179,14 @@ impl Endpoint {
         let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?));
         let mut resolver = Resolver::new(waker.clone());
         resolver.set_nodes(&cluster.nodes());
-        let mark = Mark { life: unique_number(), dials: 0 };
+        let mark = Mark { incarnation: unique_number(), dials: 0 };
         Ok(Endpoint {
             hello: Hello {
                 wire_version: WIRE_VERSION,
                 cluster: cluster.id,
                 from: me,
                 mark,
-                spare_for: None,
+                hedge_for: None,
                 history: History::default(),
                 registered_at: None,
                 process: None,
@@ -209,7 +209,7 @@ impl Endpoint {
             notices: Vec::new(),
             dials_due: None,
             check_due: None,
-            excerpt_bytes_left: spares::EXCERPT_BYTES_PER_CHECK,
+            excerpt_bytes_left: hedges::EXCERPT_BYTES_PER_CHECK,
             pool: Pool::default(),
             read_buffer: vec![0; BATCH_BYTES],
             write_buffer: Vec::new(),
@@ -291,8 +291,8 @@ impl Endpoint {
         let more = (0..MAX_BATCHES_PER_TURN)
             .all(|_| route.advance(link, &mut self.pool, scratch, &mut self.counters));
         route.unflushed = more;
-        if !route.spares.is_empty() {
-            self.feed_spares(peer);
+        if !route.hedges.is_empty() {
+            self.feed_hedges(peer);
         }
         self.check_soon();
         more
@@ -335,7 +335,7 @@ impl Endpoint {
             connection.hung_up |= event.is_read_closed() || event.is_error();
             let unblocked = event.is_writable() && !std::mem::replace(&mut connection.writable, true);
             let wants_turn = match connection.stage {
-                Stage::Link(peer, _) | Stage::Spare(peer, Spare::Dialled | Spare::Accepted) => {
+                Stage::Link(peer, _) | Stage::Hedge(peer, Hedge::Dialled | Hedge::Accepted) => {
                     if unblocked
                         && let Some(route) = self.routes.get_mut(&peer)
                         && !std::mem::replace(&mut route.unflushed, true)
@@ -344,7 +344,7 @@ impl Endpoint {
                     }
                     false
                 }
-                Stage::Connecting(_) | Stage::Spare(_, Spare::Connecting) => true,
+                Stage::Connecting(_) | Stage::Hedge(_, Hedge::Connecting) => true,
                 _ => unblocked,
             };
             if (wants_turn || event.is_readable() || connection.hung_up)
@@ -385,7 +385,7 @@ impl Endpoint {
     ) -> Result<(), Failure> {
         match self.connections[key].stage {
             Stage::Connecting(node) => return self.connected(key, node),
-            Stage::Spare(peer, Spare::Connecting) => return self.spare_connected(key, peer),
+            Stage::Hedge(peer, Hedge::Connecting) => return self.hedge_connected(key, peer),
             _ => {}
         }
         for _ in 0..MAX_BATCHES_PER_TURN {
@@ -426,7 +426,7 @@ impl Endpoint {
     ) -> Result<(), Failure> {
         match self.connections[key].stage {
             Stage::Link(peer, _) if !Excerpt::is_one(body) => self.handle_message(key, peer, body, deliver),
-            Stage::Link(peer, _) | Stage::Spare(peer, Spare::Dialled | Spare::Accepted) => {
+            Stage::Link(peer, _) | Stage::Hedge(peer, Hedge::Dialled | Hedge::Accepted) => {
                 self.handle_excerpt(key, peer, body, deliver)
             }
             _ => self.handle_greeting(key, body),

@@ -131,15 +131,15 @@ fn ten_percent_packet_loss_loses_no_message() {
     assert!(low.heard.into_iter().eq(all_from(1)) && high.heard.into_iter().eq(all_from(0)));
 }
 
-/// A compute node and a node that have talked through a loss until their link has spares. The loss is over.
-fn pair_with_spares() -> [Process; 2] {
+/// A compute node and a node that have talked through a loss until their link has hedges. The loss is over.
+fn pair_with_hedges() -> [Process; 2] {
     let cluster = cluster(1);
     let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
     deliver(&mut compute, &mut node);
     lose_at(&node.endpoint.link_socket(compute.endpoint.name_at(0)), 10);
-    while [&node, &compute].iter().any(|process| process.endpoint.working_spares() < 2) {
+    while [&node, &compute].iter().any(|process| process.endpoint.working_hedges() < 2) {
         deliver(&mut compute, &mut node);
-        assert!(compute.endpoint.counters().messages_sent < 5000, "no spares were made");
+        assert!(compute.endpoint.counters().messages_sent < 5000, "no hedges were made");
     }
     node.lose(0);
     (0..100).for_each(|_| deliver(&mut compute, &mut node));
@@ -147,11 +147,11 @@ fn pair_with_spares() -> [Process; 2] {
 }
 
 #[test]
-fn spares_carry_on_both_ways_while_their_link_stands_still() {
+fn hedges_carry_on_both_ways_while_their_link_stands_still() {
     if ran_in_namespace() {
         return;
     }
-    let [mut node, mut compute] = pair_with_spares();
+    let [mut node, mut compute] = pair_with_hedges();
     lose_at(&node.endpoint.link_socket(compute.endpoint.name_at(0)), 100);
     lose_at(&compute.endpoint.link_socket(Peer::Node(0)), 100);
     for _ in 0..10 {
@@ -163,22 +163,22 @@ fn spares_carry_on_both_ways_while_their_link_stands_still() {
     [&node, &compute].iter().for_each(|process| process.lose(0));
     run([&mut node, &mut compute], |[node, compute]| {
         deliver(compute, node);
-        node.endpoint.working_spares() + compute.endpoint.working_spares() == 0
+        node.endpoint.working_hedges() + compute.endpoint.working_hedges() == 0
     });
 }
 
 /// To a copy that resumes from a snapshot, the link is silent, since it goes on with the original.
 #[test]
-fn a_copy_gets_no_part_in_the_originals_link_through_a_new_spare() {
+fn a_copy_gets_no_part_in_the_originals_link_through_a_new_hedge() {
     if ran_in_namespace() {
         return;
     }
-    let [mut node, mut copy] = pair_with_spares();
+    let [mut node, mut copy] = pair_with_hedges();
     let original = copy.endpoint.name_at(0);
     lose_at(&node.endpoint.link_socket(original), 100);
     lose_at(&copy.endpoint.link_socket(Peer::Node(0)), 100);
-    while copy.endpoint.working_spares() > 0 {
-        copy.endpoint.close_a_spare(Peer::Node(0));
+    while copy.endpoint.working_hedges() > 0 {
+        copy.endpoint.close_a_hedge(Peer::Node(0));
     }
     run_for([&mut node, &mut copy], Duration::from_secs(1));
     node.endpoint.send(original, &numbered(1, 1));
@@ -194,18 +194,18 @@ fn messages_that_come_by_several_ways_arrive_once_and_in_order() {
     if ran_in_namespace() {
         return;
     }
-    // Some are too long for an excerpt, and together they are more than the spares may carry.
+    // Some are too long for an excerpt, and together they are more than the hedges may carry.
     let message = |number: u64| {
         numbered(number, [600_000, 200_000, 50_000].get(number as usize % 40).copied().unwrap_or(100))
     };
-    let [mut node, mut compute] = pair_with_spares();
+    let [mut node, mut compute] = pair_with_hedges();
     for number in 0..400 {
         // Each connection in turn falls behind the others.
         let sockets = (0..).zip(node.endpoint.sockets());
         sockets.for_each(|(nth, socket)| lose_at(&socket, if number / 25 == nth { 100 } else { 0 }));
         compute.endpoint.send(Peer::Node(0), &message(number));
         if number % 70 == 69 {
-            compute.endpoint.close_a_spare(Peer::Node(0));
+            compute.endpoint.close_a_hedge(Peer::Node(0));
         }
         run_for([&mut node, &mut compute], Duration::from_millis(1));
     }

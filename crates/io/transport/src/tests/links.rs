@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 use holdfast_wire::Peer;
 use holdfast_wire::message::MAX_MESSAGE_BYTES;
 
-use super::{PATIENCE, Process, cluster, deliver, numbered, run, run_for};
+use super::{Process, TIMEOUT, cluster, deliver, numbered, run, run_for};
 use crate::{Endpoint, EndpointError, Event};
 
 #[test]
@@ -52,7 +52,7 @@ fn dials_that_cross_lose_nothing_and_leave_one_link() {
     for _ in 0..100 {
         let cluster = cluster(2);
         let mut pair = [Process::node(&cluster, 0), Process::node(&cluster, 1)];
-        let (mut sent, deadline) = ([0; 2], Instant::now() + PATIENCE);
+        let (mut sent, deadline) = ([0; 2], Instant::now() + TIMEOUT);
         // A random schedule, so that the two greetings meet at every stage.
         while pair.iter().any(|process| process.heard.len() < 20) {
             assert!(Instant::now() < deadline, "timed out");
@@ -72,7 +72,7 @@ fn dials_that_cross_lose_nothing_and_leave_one_link() {
 }
 
 #[test]
-fn a_dead_node_is_reported_and_its_next_life_is_reached() {
+fn a_dead_node_is_reported_and_its_next_incarnation_is_reached() {
     let cluster = cluster(1);
     let (mut node, mut compute) = (Process::node(&cluster, 0), Process::compute(&cluster));
     deliver(&mut compute, &mut node);
@@ -152,8 +152,8 @@ fn the_waker_ends_a_poll() {
     let mut endpoint = Endpoint::dial_only(&cluster(1)).unwrap();
     let (waker, start) = (endpoint.waker(), Instant::now());
     std::thread::spawn(move || waker.wake());
-    endpoint.poll(PATIENCE, |_| {});
-    assert!(start.elapsed() < PATIENCE);
+    endpoint.poll(TIMEOUT, |_| {});
+    assert!(start.elapsed() < TIMEOUT);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use holdfast_wire::{Layout, Message, Peer};
 use crate::{ClusterFile, Endpoint, Event};
 
 /// Generous, since it only bounds a test that is failing.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Counts up, so that no two tests get the same port.
 static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(10_000..29_000).into());
@@ -84,7 +84,7 @@ impl Process {
 
 /// Polls them all in turn until `done`.
 fn run<const N: usize>(mut all: [&mut Process; N], mut done: impl FnMut(&mut [&mut Process; N]) -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !done(&mut all) {
         assert!(Instant::now() < deadline, "timed out");
         all.iter_mut().for_each(|process| process.poll());

@@ -12,7 +12,7 @@ use rustls::{ClientConfig, ClientConnection, ServerConnection, StreamOwned};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{PATIENCE, Process, cluster, deliver, numbered, run};
+use super::{Process, TIMEOUT, cluster, deliver, numbered, run};
 use crate::excerpts::Excerpt;
 use crate::frames::{self, FrameError, Splitter};
 use crate::greeting::{Hello, Mark, Verdict};
@@ -39,17 +39,17 @@ fn receive<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
 
 fn connect_with(cluster: &ClusterFile, config: Arc<ClientConfig>) -> Stream {
     let socket = TcpStream::connect(&cluster.layout.nodes[0].address).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     StreamOwned::new(ClientConnection::new(config, "holdfast".try_into().unwrap()).unwrap(), socket)
 }
 
-const MARK: Mark = Mark { life: 1, dials: 1 };
+const MARK: Mark = Mark { incarnation: 1, dials: 1 };
 
 fn say_hello(
     cluster: &ClusterFile,
     wire_version: u32,
     from: Peer,
-    spare_for: Option<Mark>,
+    hedge_for: Option<Mark>,
 ) -> io::Result<Stream> {
     let mut stream = connect_with(cluster, Credentials::new(&cluster.secret).client);
     assert_eq!(receive::<Hello>(&mut stream)?.from, Peer::Node(0));
@@ -60,7 +60,7 @@ fn say_hello(
             cluster: cluster.id,
             from,
             mark: MARK,
-            spare_for,
+            hedge_for,
             history: Default::default(),
             registered_at: None,
             process: None,
@@ -138,13 +138,13 @@ fn copies_of_a_process_get_names_of_their_own_and_keep_their_links() {
 }
 
 #[test]
-fn a_spare_brings_only_what_is_next_and_only_for_its_own_link() {
+fn a_hedge_brings_only_what_is_next_and_only_for_its_own_link() {
     against_node(|cluster| {
         let (mut link, name) = greet_as(cluster, WIRE_VERSION, PEER).unwrap();
         let mut stale = say_hello(cluster, WIRE_VERSION, name, Some(Mark { dials: 0, ..MARK })).unwrap();
         assert_hung_up(receive::<Message>(&mut stale));
 
-        let mut spare = say_hello(cluster, WIRE_VERSION, name, Some(MARK)).unwrap();
+        let mut hedge = say_hello(cluster, WIRE_VERSION, name, Some(MARK)).unwrap();
         let excerpt = |stream: &mut Stream, numbers: &[u64]| {
             let (mut frames, mut out) = (Vec::new(), Vec::new());
             numbers.iter().for_each(|&number| send(&mut frames, &numbered(number, 9)));
@@ -155,7 +155,7 @@ fn a_spare_brings_only_what_is_next_and_only_for_its_own_link() {
         let expect = |link: &mut Stream, numbers: std::ops::Range<u64>| {
             numbers.for_each(|number| assert_eq!(receive::<Message>(link).unwrap(), numbered(number, 9)));
         };
-        [&[2][..], &[0], &[0, 1, 2]].into_iter().for_each(|numbers| excerpt(&mut spare, numbers));
+        [&[2][..], &[0], &[0, 1, 2]].into_iter().for_each(|numbers| excerpt(&mut hedge, numbers));
         expect(&mut link, 0..3);
         send(&mut link, &numbered(0, 9));
         excerpt(&mut link, &[2, 3]);

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use strum::EnumIter;
 
 use crate::load::Load;
-use crate::world::{Death, Letter, Weather, raft_kind};
+use crate::world::{Death, Envelope, Weather, raft_kind};
 use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
 /// How many old copies of disks are kept, over all nodes.
@@ -206,7 +206,7 @@ impl Nemesis {
     /// Lies in wait for a message that is sent at a delicate moment, and returns one of its ends.
     pub fn ambush(&mut self, world: &mut World) -> Option<Peer> {
         let moment = world.rng.random_range(0..9);
-        let letter = world.run_until_sent(300 * MILLI, move |Letter { message, .. }| match message {
+        let envelope = world.run_until_sent(300 * MILLI, move |Envelope { message, .. }| match message {
             Message::FromRoot(RootReply::Stamp { .. }) => moment == 0,
             Message::ToHome(_, HomeRequest::Prepare(_)) => moment == 1 || moment == 8,
             Message::FromHome(_, HomeReply::Vote(..) | HomeReply::Held { .. }) => moment == 2,
@@ -223,7 +223,7 @@ impl Nemesis {
         let delay = world.rng.random_range(0..4 * world.setup.latency + 2 * world.setup.disk_latency);
         let at_once = world.rng.random();
         world.run_for(if at_once { 0 } else { delay });
-        Some(if world.rng.random() { letter.from } else { letter.to })
+        Some(if world.rng.random() { envelope.from } else { envelope.to })
     }
 
     /// Inflicts `fault`, on `target` if that is the right kind of process.

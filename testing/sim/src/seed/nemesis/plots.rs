@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Fault, Nemesis, Remedy, draw_death, pick_group};
-use crate::world::{Letter, raft_kind};
+use crate::world::{Envelope, raft_kind};
 use crate::{MILLI, Micros, SECOND, World, spread};
 
 /// How many values [`topic`] has.
@@ -53,7 +53,7 @@ pub(super) fn censor(world: &mut World, suspect: Peer) -> Remedy {
         (0..world.rng.random_range(1..=4)).fold(0, |set, _| set | 1 << world.rng.random_range(0..TOPICS));
     let only = world.rng.random::<bool>().then_some(suspect);
     world.say(format_args!("*** topics {topics:#b} are held back, for {only:?}"));
-    world.intercept(move |Letter { from, to, message }| {
+    world.intercept(move |Envelope { from, to, message }| {
         topics & 1u32 << topic(message) != 0 && only.is_none_or(|peer| peer == *from || peer == *to)
     });
     Remedy::StopCensoring
@@ -61,13 +61,13 @@ pub(super) fn censor(world: &mut World, suspect: Peer) -> Remedy {
 
 /// What was held back is lost, or arrives in order, or in any order.
 pub(super) fn stop_censoring(world: &mut World) {
-    let mut letters = world.stop_intercepting();
+    let mut envelopes = world.stop_intercepting();
     match world.rng.random_range(0..3) {
-        0 => letters.clear(),
-        1 => letters.shuffle(&mut world.rng),
+        0 => envelopes.clear(),
+        1 => envelopes.shuffle(&mut world.rng),
         _ => {}
     }
-    letters.iter().for_each(|letter| world.deliver(letter));
+    envelopes.iter().for_each(|envelope| world.deliver(envelope));
 }
 
 /// Cuts `side` off from the other nodes, and leaves the compute nodes their links.
@@ -95,7 +95,7 @@ impl Nemesis {
         let links = if hears_root { Vec::new() } else { cut_from_nodes(world, &[node]) };
         world.pause(Peer::Node(node));
         world.pause(compute);
-        world.intercept(move |Letter { from, to, message }| match message {
+        world.intercept(move |Envelope { from, to, message }| match message {
             Message::Leads(..) | Message::FromRoot(RootReply::Beaten { .. }) => *to == compute,
             Message::Replica(_) => hears_root && [from, to].contains(&&Peer::Node(node)),
             _ => false,
@@ -114,11 +114,11 @@ impl Nemesis {
         let group = pick_group(world);
         let mut members = members_of(world, group);
         members.shuffle(&mut world.rng);
-        let (laggards, majority) = members.split_at(members.len().saturating_sub(1) / 2);
+        let (stragglers, majority) = members.split_at(members.len().saturating_sub(1) / 2);
         let Some((&forgetful, others)) = majority.split_first() else { return };
         self.look_at_health(world);
         self.old_disks = vec![(forgetful, world.drive(forgetful).disk.copy())];
-        let links = world.isolate(&laggards.iter().copied().map(Peer::Node).collect::<Vec<_>>());
+        let links = world.isolate(&stragglers.iter().copied().map(Peer::Node).collect::<Vec<_>>());
         let busy = spread(&mut world.rng, 10 * MILLI, SECOND);
         self.hustle(world, busy);
 
@@ -142,7 +142,7 @@ impl Nemesis {
         self.old_disks =
             members_of(world, group).into_iter().map(|node| (node, world.drive(node).disk.copy())).collect();
         let links = cut_from_nodes(world, &[leader]);
-        let is_vote = move |letter: &Letter| match &letter.message {
+        let is_vote = move |envelope: &Envelope| match &envelope.message {
             Message::Replica(it) => {
                 it.group == group && matches!(&it.body, ReplicaBody::Raft(raft) if raft_kind(raft) == "vote")
             }
@@ -152,7 +152,7 @@ impl Nemesis {
         let vote = world.run_until_sent(SECOND, is_vote);
         world.mend(&links);
         let votes = world.stop_intercepting();
-        if let Some(Letter { from: Peer::Node(voter), to: candidate, .. }) = vote {
+        if let Some(Envelope { from: Peer::Node(voter), to: candidate, .. }) = vote {
             // The candidate sleeps, so that it is still a candidate when the vote arrives.
             world.pause(candidate);
             votes.iter().for_each(|vote| world.deliver(vote));
@@ -168,7 +168,7 @@ impl Nemesis {
         self.look_at_health(world);
         self.old_disks = vec![(node, world.drive(node).disk.copy())];
         let hearer = world.rng.random::<bool>().then(|| Peer::Node(world.rng.random_range(world.nodes())));
-        world.intercept(move |Letter { from, to, message }| {
+        world.intercept(move |Envelope { from, to, message }| {
             *from == Peer::Node(node) && Some(*to) != hearer && matches!(message, Message::Replica(_))
         });
         self.hustle(world, 12 * (world.setup.latency + world.setup.disk_latency));
@@ -184,8 +184,9 @@ impl Nemesis {
 
     /// A compute node is paused with prepares still in its buffers, and they leave once it may have been fenced.
     pub(super) fn stale_writer(&mut self, world: &mut World, compute: Peer) {
-        let is_held = move |letter: &Letter| {
-            letter.from == compute && matches!(letter.message, Message::ToHome(_, HomeRequest::Prepare(_)))
+        let is_held = move |envelope: &Envelope| {
+            envelope.from == compute
+                && matches!(envelope.message, Message::ToHome(_, HomeRequest::Prepare(_)))
         };
         world.intercept(is_held);
         world.rouse();

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::plots::{cut_from_nodes, members_of};
 use super::{Fault, Nemesis, Remedy, draw_death, pick_group};
-use crate::world::Letter;
+use crate::world::Envelope;
 use crate::{MILLI, SECOND, World, spread};
 
 const ABSENCES: [Fault; 6] = [
@@ -41,32 +41,32 @@ impl Nemesis {
         world.order_replacement(&former[..count]);
 
         // Each step is a chance for some member to fall behind, and for the disks to be copied.
-        let mut laggards = Vec::new();
+        let mut stragglers = Vec::new();
         let (steps, mut seen) = (world.rng.random_range(1..=4 * count + 1), 0);
         for _ in 0..steps {
             if world.rng.random_ratio(1, steps as u32) {
-                let laggard = *members_of(world, group).choose(&mut world.rng).unwrap_or(&first);
-                laggards.extend(cut_from_nodes(world, &[laggard]));
+                let straggler = *members_of(world, group).choose(&mut world.rng).unwrap_or(&first);
+                stragglers.extend(cut_from_nodes(world, &[straggler]));
             }
             if world.rng.random_ratio(1, 8) {
                 old_disks = world.nodes().map(|node| (node, world.drive(node).disk.copy())).collect();
             }
-            let change = move |letter: &Letter| {
-                let Message::Replica(it) = &letter.message else { return None };
+            let change = move |envelope: &Envelope| {
+                let Message::Replica(it) = &envelope.message else { return None };
                 let ReplicaBody::Raft(raft) = &it.body else { return None };
                 let entry = raft.entries.iter().rfind(|entry| entry.reconfigures && it.group == group)?;
                 Some(entry.at.index).filter(|&index| index > seen)
             };
             world.rouse();
-            let letter = world.run_until_sent(SECOND, move |letter| change(letter).is_some());
-            seen = letter.as_ref().and_then(change).unwrap_or(seen);
+            let envelope = world.run_until_sent(SECOND, move |envelope| change(envelope).is_some());
+            seen = envelope.as_ref().and_then(change).unwrap_or(seen);
         }
         let round_trip = 4 * (world.setup.latency + world.setup.disk_latency);
         let delay = world.rng.random_range(0..round_trip);
         self.wait(world, delay);
         if world.rng.random() {
-            let laggard = *members_of(world, group).choose(&mut world.rng).unwrap_or(&first);
-            laggards.extend(cut_from_nodes(world, &[laggard]));
+            let straggler = *members_of(world, group).choose(&mut world.rng).unwrap_or(&first);
+            stragglers.extend(cut_from_nodes(world, &[straggler]));
         }
         let busy = spread(&mut world.rng, MILLI, 2 * SECOND);
         self.hustle(world, busy);
@@ -79,7 +79,7 @@ impl Nemesis {
         let fault = draw_amnesia(world);
         self.restart_spoiled(world, fault, forgetful);
         self.favour_the_former(world, &former);
-        world.mend(&laggards);
+        world.mend(&stragglers);
         let busy = spread(&mut world.rng, 100 * MILLI, 3 * SECOND);
         self.hustle(world, busy);
     }

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::plots::members_of;
 use super::{Fault, Nemesis, Remedy, draw_death, pick_group};
-use crate::world::Letter;
+use crate::world::Envelope;
 use crate::{MILLI, Micros, SECOND, World, spread};
 
 fn both_ways(peer: Peer, others: &[Peer]) -> Vec<(Peer, Peer)> {
@@ -31,7 +31,7 @@ pub(super) fn reset_links(world: &mut World, peer: Peer) -> Remedy {
 /// What some others send to a process, or it to them, comes seconds late.
 pub(super) fn delay_links(world: &mut World, peer: Peer) -> Remedy {
     let (others, inward) = (some_others(world, peer), world.rng.random::<bool>());
-    world.intercept(move |Letter { from, to, .. }| {
+    world.intercept(move |Envelope { from, to, .. }| {
         let (near, far) = if inward { (to, from) } else { (from, to) };
         *near == peer && others.contains(far)
     });
@@ -39,14 +39,14 @@ pub(super) fn delay_links(world: &mut World, peer: Peer) -> Remedy {
 }
 
 /// Half of the time, the last requests to homes.
-fn recall(world: &mut World) -> Vec<Letter> {
+fn recall(world: &mut World) -> Vec<Envelope> {
     let wanted = world.rng.random();
     world.echoes.iter().flatten().filter(|_| wanted).cloned().collect()
 }
 
 impl Nemesis {
     /// Old requests come again, after new ones.
-    fn hustle_and_echo(&mut self, world: &mut World, duration: Micros, echoes: &[Letter]) {
+    fn hustle_and_echo(&mut self, world: &mut World, duration: Micros, echoes: &[Envelope]) {
         for _ in 0..4 {
             self.hustle(world, duration / 4);
             for echo in echoes {
@@ -62,9 +62,9 @@ impl Nemesis {
         let group = pick_group(world);
         let Some(node) = world.leader(group) else { return };
         let (peer, members) = (Peer::Node(node), members_of(world, group));
-        let is_own = move |letter: &Letter| {
-            matches!(&letter.message, Message::Replica(it) if it.group == group)
-                && [letter.from, letter.to].contains(&peer)
+        let is_own = move |envelope: &Envelope| {
+            matches!(&envelope.message, Message::Replica(it) if it.group == group)
+                && [envelope.from, envelope.to].contains(&peer)
         };
         let links = match world.rng.random() {
             true => both_ways(peer, &members.into_iter().map(Peer::Node).collect::<Vec<_>>()),
@@ -74,13 +74,13 @@ impl Nemesis {
         let echoes = recall(world);
         world.cut(&links);
         world.pause(peer);
-        world.intercept(move |letter| {
-            let is_news = match letter.message {
-                Message::Leads(of, ..) => of == group && letter.from != peer,
+        world.intercept(move |envelope| {
+            let is_news = match envelope.message {
+                Message::Leads(of, ..) => of == group && envelope.from != peer,
                 Message::FromRoot(RootReply::Beaten { .. }) => group != GroupId::Root,
                 _ => false,
             };
-            is_own(letter) || is_news && dupes.contains(&letter.to)
+            is_own(envelope) || is_news && dupes.contains(&envelope.to)
         });
         let asleep = spread(&mut world.rng, 400 * MILLI, 6 * SECOND);
         self.hustle(world, asleep);
@@ -100,14 +100,14 @@ impl Nemesis {
     pub(super) fn unheard_fence(&mut self, world: &mut World, victim: Peer) {
         self.lift_all(world);
         world.run_until(2 * SECOND, World::is_whole);
-        let is_prepare = move |letter: &Letter| {
-            letter.from == victim && matches!(letter.message, Message::ToHome(_, HomeRequest::Prepare(_)))
+        let is_prepare = move |envelope: &Envelope| {
+            envelope.from == victim && matches!(envelope.message, Message::ToHome(_, HomeRequest::Prepare(_)))
         };
-        world.intercept(move |letter| match letter.message {
+        world.intercept(move |envelope| match envelope.message {
             Message::FromRoot(RootReply::Pulse(_)) => true,
             // Asking for the outcome would settle the try.
             Message::ToHome(_, HomeRequest::AskOutcome(..)) => true,
-            _ => is_prepare(letter),
+            _ => is_prepare(envelope),
         });
         world.rouse();
         let is_sent = world.run_until_sent(300 * MILLI, is_prepare).is_some();
@@ -129,7 +129,7 @@ impl Nemesis {
         let busy = spread(&mut world.rng, 100 * MILLI, SECOND);
         self.hustle(world, busy);
         let prepares: Vec<_> =
-            world.intercepted().iter().filter(|letter| is_prepare(letter)).cloned().collect();
+            world.intercepted().iter().filter(|envelope| is_prepare(envelope)).cloned().collect();
         prepares.iter().for_each(|prepare| world.deliver(prepare));
         let end = world.now() + spread(&mut world.rng, MILLI, 300 * MILLI);
         let revival = if world.is_up(victim) { Remedy::Resume(victim) } else { Remedy::Attach };
@@ -144,9 +144,9 @@ impl Nemesis {
         let group = GroupId::Home(home);
         let Some(sleeper) = world.leader(group).map(Peer::Node) else { return };
         world.pause(sleeper);
-        world.intercept(move |letter| {
-            matches!(&letter.message, Message::Replica(it) if it.group == group)
-                && [letter.from, letter.to].contains(&sleeper)
+        world.intercept(move |envelope| {
+            matches!(&envelope.message, Message::Replica(it) if it.group == group)
+                && [envelope.from, envelope.to].contains(&sleeper)
         });
         self.hustle(world, 800 * MILLI);
         let homes = world.setup.layout.homes;
@@ -184,10 +184,10 @@ impl Nemesis {
             self.inflict(world, fault, leader);
             earlier.into_iter().for_each(|(_, remedy)| self.apply(world, remedy));
             world.rouse();
-            let leads = move |it: &Letter| {
+            let leads = move |it: &Envelope| {
                 it.from != old && matches!(it.message, Message::Leads(of, ..) if of == group)
             };
-            leader = world.run_until_sent(2 * SECOND, leads).map(|letter| letter.from);
+            leader = world.run_until_sent(2 * SECOND, leads).map(|envelope| envelope.from);
             let serving = spread(&mut world.rng, 100, 50 * MILLI);
             self.hustle_and_echo(world, serving, &echoes);
         }

@@ -26,7 +26,7 @@ use self::claims::Claim;
 use self::fences::Fences;
 use self::history::{History, Prepares, Times, ZEROES};
 use self::notices::Notices;
-use super::{Letter, World};
+use super::{Envelope, World};
 use crate::Micros;
 
 #[derive(Default)]
@@ -71,7 +71,7 @@ impl Oracle {
         Oracle::default()
     }
 
-    pub(super) fn hear(&mut self, &Letter { from, to, ref message }: &Letter, at: Micros) {
+    pub(super) fn hear(&mut self, &Envelope { from, to, ref message }: &Envelope, at: Micros) {
         match message {
             Message::ToHome(home, request) => self.hear_request(from, *home, request),
             Message::FromHome(home, HomeReply::Notice(_, notice)) => self.notices.hear(*home, notice, at),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Peer, TryKey};
-use holdfast_wire::message::{Decision, HomeReply, PATIENCE_STEP, Prepare, Refusal, Vote};
+use holdfast_wire::message::{Decision, HomeReply, Prepare, Refusal, SETTLE_DELAY_STEP, Vote};
 use holdfast_wire::ops::Ops;
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{Lines, PAGE_BYTES};
@@ -193,7 +193,7 @@ impl Leader {
     }
 
     fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Host) {
-        let Prepare { key, participants, witness, direct, patience, ops, .. } = prepare;
+        let Prepare { key, participants, witness, direct, settle_delay, ops, .. } = prepare;
         for access in accesses(&ops) {
             match &access {
                 Access::Lines { mode: Mode::Read, .. } => {}
@@ -219,8 +219,9 @@ impl Leader {
         };
         self.witnessed.extend(witness.map(|witness| ((key.epoch, witness.serial), key)));
         let yes = Yes { key, proposal, participants, witness, report, ops };
-        let settle_at =
-            cx.clock.now + cx.shared.config.layout.timing.settle() + PATIENCE_STEP * u32::from(patience);
+        let settle_at = cx.clock.now
+            + cx.shared.config.layout.timing.settle()
+            + SETTLE_DELAY_STEP * u32::from(settle_delay);
         self.open.insert(key, Open::new(&yes, Some(from), settle_at));
         self.batch.push(Command::Prepare(yes));
     }

@@ -1,7 +1,7 @@
 //! Which neighbours are too slow to be used as corners.
 //!
-//! A section's letters pass some thirty gateways, so nearly every section would wait for the slowest machine. Two corners
-//! lead to each address, and a gateway says in its parcels how long its rounds are. Going round one that lags also takes
+//! A section's envelopes pass some thirty gateways, so nearly every section would wait for the slowest machine. Two corners
+//! lead to each address, and a gateway says in its message batches how long its rounds are. Going round one that lags also takes
 //! work off it. Each change of way may reorder a few prepares, whose tries then run again, so changes are kept rare.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use holdfast_wire::time::Now;
 
 /// No less than this is worth going round.
 const LEAST_LAG_US: u32 = 500;
-/// A laggard's rounds are this many times as long as the median's.
+/// A straggler's rounds are this many times as long as the median's.
 const TIMES_MEDIAN: u32 = 2;
 /// Once spared it may not lag any more, and only time can show whether that is why.
 const SPARE_FOR: Duration = Duration::from_secs(30);
@@ -21,7 +21,7 @@ const MEAN_OVER: Duration = Duration::from_secs(1);
 /// A longer round is a stall, which says nothing of the next.
 const LONGEST_ROUND: Duration = Duration::from_millis(20);
 
-/// How long a node's rounds are, each counted by the time that it took, as a letter meets them.
+/// How long a node's rounds are, each counted by the time that it took, as an envelope meets them.
 #[derive(Debug, Default)]
 pub struct Lag {
     mean_s: f32,
@@ -41,11 +41,11 @@ impl Lag {
 }
 
 #[derive(Debug, Default)]
-pub struct Laggards {
+pub struct Stragglers {
     spared_until: BTreeMap<NodeId, Now>,
 }
 
-impl Laggards {
+impl Stragglers {
     /// Takes the lag of each neighbour that is up, in microseconds.
     pub fn review(&mut self, mut lags: Vec<(u32, NodeId)>, now: Now) {
         lags.sort_unstable();
@@ -67,14 +67,14 @@ mod tests {
 
     #[test]
     fn only_a_neighbour_far_behind_the_rest_is_spared_and_then_for_a_while() {
-        let (mut laggards, at) = (Laggards::default(), Now::from_secs);
-        laggards.review(vec![(5000, 1), (4000, 2), (6000, 3)], at(0));
-        laggards.review(vec![(10, 1), (10, 2), (400, 3)], at(1));
-        assert!(!(1..=3).any(|node| laggards.contains(node)));
-        laggards.review(vec![(400, 1), (500, 2), (3000, 3)], at(2));
-        laggards.review(vec![(400, 1), (500, 2), (400, 3)], at(20));
-        assert!(laggards.contains(3) && !laggards.contains(2));
-        laggards.review(vec![(400, 1), (500, 2), (400, 3)], at(40));
-        assert!(!laggards.contains(3));
+        let (mut stragglers, at) = (Stragglers::default(), Now::from_secs);
+        stragglers.review(vec![(5000, 1), (4000, 2), (6000, 3)], at(0));
+        stragglers.review(vec![(10, 1), (10, 2), (400, 3)], at(1));
+        assert!(!(1..=3).any(|node| stragglers.contains(node)));
+        stragglers.review(vec![(400, 1), (500, 2), (3000, 3)], at(2));
+        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], at(20));
+        assert!(stragglers.contains(3) && !stragglers.contains(2));
+        stragglers.review(vec![(400, 1), (500, 2), (400, 3)], at(40));
+        assert!(!stragglers.contains(3));
     }
 }

@@ -1,6 +1,6 @@
-//! This process's stock of patches in one lane, and the scouting that refills it.
+//! This process's stock of patches in one stripe, and the scouting that refills it.
 //!
-//! Scouts only peek, and only at the lane's own home. They work down from the top of the space while large
+//! Scouts only peek, and only at the stripe's own home. They work down from the top of the space while large
 //! blocks work up from the bottom, so the free middle stays in one piece.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -15,7 +15,7 @@ use super::memory::Memory;
 use super::patch::{Hold, Kind, Patch};
 use crate::chance;
 
-/// Idle patches of one kind that a lane keeps.
+/// Idle patches of one kind that a stripe keeps.
 const MAX_STOCK: usize = 1024;
 /// Runs in use that a scout looks into at once, before it takes an empty one.
 const SAMPLED_RUNS: usize = 4;
@@ -26,7 +26,7 @@ const NODE_WORTH: u64 = 32;
 const TRIPS_PER_FAMILY: u64 = 8;
 
 #[derive(Default)]
-pub(super) struct Lane(Mutex<Stock>);
+pub(super) struct Stripe(Mutex<Stock>);
 
 #[derive(Default)]
 struct Stock {
@@ -99,7 +99,7 @@ impl Stock {
 /// A peek got no answer.
 struct Silent;
 
-impl Lane {
+impl Stripe {
     fn stock(&self) -> MutexGuard<'_, Stock> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -116,7 +116,7 @@ impl Lane {
 
     /// Another process allocated in one of our patches: spread out, over at most a 32nd of the space.
     pub fn note_stranger(&self, books: &Books) {
-        let rows = books.bytes / RUN_BYTES / books.lanes;
+        let rows = books.bytes / RUN_BYTES / books.stripes;
         let mut stock = self.stock();
         stock.crowding = (stock.crowding * 2 + 1).min((rows / 32).min(FAN_OUT) as usize);
     }
@@ -126,11 +126,11 @@ impl Lane {
         self.stock().idle = Default::default();
     }
 
-    /// Finds a new patch with room for `len` bytes. None if the lane seems full, or does not answer.
+    /// Finds a new patch with room for `len` bytes. None if the stripe seems full, or does not answer.
     pub async fn scout(
         &self,
         books: &Books,
-        lane: u64,
+        stripe: u64,
         memory: &mut impl Memory,
         kind: Kind,
         len: u64,
@@ -138,7 +138,7 @@ impl Lane {
         let mut ceiling = self.start_trip();
         let mut from_top = ceiling == u64::MAX;
         loop {
-            let mut node = books.top(lane);
+            let mut node = books.top(stripe);
             while node.level > 1 {
                 let bytes = memory.peek(&[books.family(node)]).await?;
                 let has_room = |&child: &Node| {

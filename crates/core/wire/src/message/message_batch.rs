@@ -1,4 +1,4 @@
-//! Parcels: many processes' messages on their way through the cells, in one.
+//! Message batches: many processes' messages on their way through the cells, in one.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Message, decode, encode};
 use crate::ids::{NodeId, Peer};
 
-/// A letter starts with a word of four bytes: the length of its body, and these flags above that.
+/// An envelope starts with a word of four bytes: the length of its body, and these flags above that.
 const SIDESTEPPED: u32 = 1 << 27;
 const FROM_COMPUTE: u32 = 1 << 28;
 const ADDRESSED: u32 = 1 << 29;
@@ -14,20 +14,20 @@ const TO_COMPUTE: u32 = 1 << 30;
 const DETOURED: u32 = 1 << 31;
 const LENGTH_MASK: u32 = SIDESTEPPED - 1;
 
-/// Also a link's heartbeat, with or without letters.
+/// Also a link's heartbeat, with or without envelopes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct MessageBatch {
     /// How long ago the sender last heard from the receiver, if it has.
     pub heard_ms_ago: Option<u32>,
     /// The sender relies on this link, and wants heartbeats back.
     pub watches: bool,
-    /// The sender's clock, and that of the last parcel that it heard from the receiver, in microseconds.
+    /// The sender's clock, and that of the last message batch that it heard from the receiver, in microseconds.
     pub sent_at_us: u64,
     pub echo_us: u64,
     pub wants_echo: bool,
     pub offer: Offer,
-    /// Each letter's length, [`Label`] and body. A gateway reads a million labels a second, so they are laid out by hand.
-    pub letters: Bytes,
+    /// Each envelope's length, [`Label`] and body. A gateway reads a million labels a second, so they are laid out by hand.
+    pub envelopes: Bytes,
 }
 
 /// What a node can do for others.
@@ -37,9 +37,9 @@ pub struct Offer {
     pub gateway: bool,
     /// It is gathering for its cell, and the root answers it.
     pub relay: bool,
-    /// It loses packets or lacks most of its links, so letters should go another way if there is one.
+    /// It loses packets or lacks most of its links, so envelopes should go another way if there is one.
     pub lossy: bool,
-    /// About how long a letter waits there for the round under way, in microseconds.
+    /// About how long an envelope waits there for the round under way, in microseconds.
     pub lag_us: u32,
 }
 
@@ -62,9 +62,9 @@ impl Address {
     }
 
     #[inline]
-    fn write(self, letters: &mut Vec<u8>) {
-        letters.extend_from_slice(&self.node.to_le_bytes()[..3]);
-        self.compute.into_iter().for_each(|compute| letters.extend_from_slice(&compute.to_le_bytes()));
+    fn write(self, envelopes: &mut Vec<u8>) {
+        envelopes.extend_from_slice(&self.node.to_le_bytes()[..3]);
+        self.compute.into_iter().for_each(|compute| envelopes.extend_from_slice(&compute.to_le_bytes()));
     }
 
     #[inline]
@@ -84,7 +84,7 @@ fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
-    /// For a compute node, filled in by the node that it hands the letter to.
+    /// For a compute node, filled in by the node that it hands the envelope to.
     pub from: Address,
     /// None: to whichever node is the relay of the sender's cell.
     pub to: Option<Address>,
@@ -94,7 +94,7 @@ pub struct Label {
     pub sidestepped: bool,
 }
 
-/// What a letter holds.
+/// What an envelope holds.
 #[derive(Clone, Copy, Debug)]
 pub enum Body<'a> {
     Message(&'a Message),
@@ -103,7 +103,7 @@ pub enum Body<'a> {
 }
 
 impl Body<'_> {
-    /// Says that the connection to the letter's sender has closed.
+    /// Says that the connection to the envelope's sender has closed.
     pub const LINK_DOWN: Body<'static> = Body::Sealed(&[]);
 }
 
@@ -113,39 +113,39 @@ impl Label {
         Label { from, to, detoured: false, sidestepped: false }
     }
 
-    /// Appends a letter with this label.
+    /// Appends an envelope with this label.
     #[inline]
-    pub fn write(&self, body: Body, letters: &mut Vec<u8>) {
-        let word_at = letters.len();
-        letters.extend_from_slice(&[0; 4]);
-        self.from.write(letters);
-        self.to.into_iter().for_each(|to| to.write(letters));
-        let start = letters.len();
+    pub fn write(&self, body: Body, envelopes: &mut Vec<u8>) {
+        let word_at = envelopes.len();
+        envelopes.extend_from_slice(&[0; 4]);
+        self.from.write(envelopes);
+        self.to.into_iter().for_each(|to| to.write(envelopes));
+        let start = envelopes.len();
         match body {
-            Body::Message(message) => encode(message, letters),
-            Body::Sealed(bytes) => letters.extend_from_slice(bytes),
+            Body::Message(message) => encode(message, envelopes),
+            Body::Sealed(bytes) => envelopes.extend_from_slice(bytes),
         }
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
-        let word = (letters.len() - start) as u32
+        let word = (envelopes.len() - start) as u32
             | flag(self.from.compute.is_some(), FROM_COMPUTE)
             | flag(self.to.is_some(), ADDRESSED)
             | flag(self.to.is_some_and(|to| to.compute.is_some()), TO_COMPUTE)
             | flag(self.sidestepped, SIDESTEPPED)
             | flag(self.detoured, DETOURED);
-        letters[word_at..word_at + 4].copy_from_slice(&word.to_le_bytes());
+        envelopes[word_at..word_at + 4].copy_from_slice(&word.to_le_bytes());
     }
 }
 
-impl Parcel {
+impl MessageBatch {
     #[inline]
-    pub fn letters(&self) -> impl Iterator<Item = (Label, &[u8])> {
-        read_letters(&self.letters)
+    pub fn envelopes(&self) -> impl Iterator<Item = (Label, &[u8])> {
+        read_envelopes(&self.envelopes)
     }
 }
 
 /// The labels and bodies, up to the first that is malformed.
 #[inline]
-pub fn read_letters(mut rest: &[u8]) -> impl Iterator<Item = (Label, &[u8])> {
+pub fn read_envelopes(mut rest: &[u8]) -> impl Iterator<Item = (Label, &[u8])> {
     std::iter::from_fn(move || {
         let word = u32::from_le_bytes(take(&mut rest)?);
         let has = |flag| word & flag != 0;
@@ -156,7 +156,7 @@ pub fn read_letters(mut rest: &[u8]) -> impl Iterator<Item = (Label, &[u8])> {
     })
 }
 
-/// What a letter brings to its address.
+/// What an envelope brings to its address.
 #[derive(Debug)]
 pub enum Contents {
     Message(Message),
@@ -164,13 +164,13 @@ pub enum Contents {
 }
 
 impl Contents {
-    /// None if it is malformed, or is itself a parcel.
+    /// None if it is malformed, or is itself a message batch.
     #[inline]
     pub fn open(body: &[u8]) -> Option<Contents> {
         if body.is_empty() {
             return Some(Contents::LinkDown);
         }
         let (message, _) = decode(body).ok()?;
-        (!matches!(message, Message::Parcel(_))).then_some(Contents::Message(message))
+        (!matches!(message, Message::MessageBatch(_))).then_some(Contents::Message(message))
     }
 }
