@@ -1,5 +1,5 @@
 /* Holdfast's C interface: one shared memory space across many machines, updated in
- * failure-atomic sections. Link with -lholdfast. docs/guide-c.md shows how to use it. */
+ * failure-atomic sections. Link with -lholdfast. docs/guides/c.md shows how to use it. */
 #ifndef HOLDFAST_H
 #define HOLDFAST_H
 #include <stddef.h>

@@ -1,5 +1,5 @@
 // Holdfast for C++17: sections that end themselves, typed pointers, and exceptions. This header is all there
-// is on top of holdfast.h, whose comments give the promises. docs/guide-cpp.md shows how to use it.
+// is on top of holdfast.h, whose comments give the promises. docs/guides/cpp.md shows how to use it.
 #ifndef HOLDFAST_HPP
 #define HOLDFAST_HPP
 

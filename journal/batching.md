@@ -86,7 +86,7 @@ BOX's nodes checkpoint in step, so the disk's load swung between 600 and 1,200 M
 An earlier pair, while others wrote to the disk, had gone the other way (8,968 and 6,821). The shorter log below needs about 0.7 to keep up, so the least is now 0.9.
 
 ## Shorter logs on a shared disk: kept (`47f771f`)
-With all the above the Xeon gained 15 to 30%, and **the EPYC lost 12%** ([every run](../docs/performance.md#on-the-quiet-machine)). It was as quick as before or quicker for the first eight seconds, and then met
+With all the above the Xeon gained 15 to 30%, and **the EPYC lost 12%** ([every run](runs-box.md#on-the-quiet-machine)). It was as quick as before or quicker for the first eight seconds, and then met
 the slowdown that comes at about 12 GB of files, harder than the old code did. We had expected overwriting to escape that. But it seems to be the files' total size that counts, and the spare and the slower
 checkpoints had raised it from about 14 to 15.6 GB (on paper).
 

@@ -1,7 +1,7 @@
 # What the fault runs found
 
 All runs were on one shared machine of 32 cores, at load averages of 50 to 170 from other work. No run has shown a wrong
-answer or a lost write. The figures are in [promises.md](../docs/promises.md).
+answer or a lost write. The figures are in [guarantees.md](../docs/reference/guarantees.md).
 
 ## In the system
 

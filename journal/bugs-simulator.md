@@ -86,7 +86,7 @@ round within 25 ms. It no longer sleeps once the load is closing. It must still 
 
 One seed of `--upheavals` in about 100,000 founded a second root. Two of the root's three first nodes had been removed, and were wiped while they were down. Then the third, still a member,
 was wiped, and the three started with the first cluster file and found each other before they heard from anyone else. To them that is the first start of a cluster, bit for bit. A storm spoils one disk at a time, but had counted a removed node as caught up
-at once. Now a first node that the root has left has caught up only when it has heard from the root, as [promises.md](../docs/promises.md#assumptions) assumes.
+at once. Now a first node that the root has left has caught up only when it has heard from the root, as [guarantees.md](../docs/reference/guarantees.md#assumptions) assumes.
 
 Each of the following was corrected while the simulator was being written, to what the contract says and no further.
 

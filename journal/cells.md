@@ -117,4 +117,4 @@ We first switched cells on from 100 nodes, guessing that 64 machines could still
 (shared virtual machines) direct links gave 157,000 sections a second at a median of 94 ms, with 30,000 packets a second
 leaving each machine; 8 cells gave 241,000 at 60 ms, with 7,500, although the bytes doubled. The two runs had different pauses
 between sections (150 and 100 ms), and direct links flat out never passed 237,000 in any second. Cells now start at 48 nodes.
-The rest is in [docs/scale.md](../docs/scale.md).
+The rest is in [journal/runs-scale.md](runs-scale.md).

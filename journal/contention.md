@@ -1,7 +1,7 @@
 # Contention: queueing, backing off, and how many tries to let in
 
 Figures are sections a second from `bench/cases` on a quiet 32-core machine, in single runs of 2 or 3 s, where the same case can
-differ by 30%. [docs/contention.md](../docs/contention.md) has every run. The losing designs are behind `HOLDFAST_TRIAL` in
+differ by 30%. [journal/runs-contention.md](runs-contention.md) has every run. The losing designs are behind `HOLDFAST_TRIAL` in
 **9be20c0** (first in 70d2784), and were removed in 4634657.
 
 ## Backing off against queueing at the homes

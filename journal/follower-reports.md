@@ -18,7 +18,7 @@ prepares that the leader may refuse, outside Raft's log.
 |---|---|---|
 | 2.80, 2.75, 2.75 | 4.96, 4.58, 4.83 | 4.26, 3.89, 3.82 |
 
-So 1.66 to 1.77 times against 1.39 to 1.52 ([later](../docs/scale.md#the-cost-of-replication) 1.25 to 1.31), close to the 1.8 and 1.4 that we had worked out. On one machine the two could not be told apart. Nor could they in our
+So 1.66 to 1.77 times against 1.39 to 1.52 ([later](runs-scale.md#the-cost-of-replication) 1.25 to 1.31), close to the 1.8 and 1.4 that we had worked out. On one machine the two could not be told apart. Nor could they in our
 first trial between machines (3.71 and 3.74 ms), where three nodes held every home; we did not find out why.
 
 **Chosen: both.** A compute node asks for reports while it has few commits in flight. Under load a section waits for rounds and not for the wire, so we expect

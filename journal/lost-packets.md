@@ -52,7 +52,7 @@ We were tempted to call a process that loses a third of its round trips not "con
 
 From the third row on, every loss at the compute node was 20%.
 
-On [16 real machines](../docs/scale.md#rack), with 20% of one's packets lost, the slowest section of `rewrite` went from 2.69 s to 0.58 s, in one run each. With no loss, the mean of five runs was 5% lower there,
+On [16 real machines](runs-scale.md#rack), with 20% of one's packets lost, the slowest section of `rewrite` went from 2.69 s to 0.58 s, in one run each. With no loss, the mean of five runs was 5% lower there,
 and of four 3% higher on one machine; both are within the noise.
 
 **Why not always.** Where packets are only late, as on a saturated machine, quick repeats and spares would add to the load. So all of this waits until over one segment in 25 is really lost, or one in 12 arrives after a gap,

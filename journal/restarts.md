@@ -37,7 +37,7 @@ what it believed about that follower.
   [bugs-review.md](bugs-review.md) on the second.
 
 **What remains.** Two *old* disks in one group, with the third replica behind as well, look exactly like a power
-loss of two machines. No protocol can tell them apart; `docs/promises.md` states the assumption.
+loss of two machines. No protocol can tell them apart; `docs/reference/guarantees.md` states the assumption.
 
 **The cost.** While one replica is away for good, a restart of a second blocks the group until the first is rebuilt
 elsewhere or the operator forces it on. We take that: a right answer ranks above a quick one.

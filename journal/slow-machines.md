@@ -47,7 +47,7 @@ One run on FLEET, with settings changed every 5 s and 120 ms between a thread's 
 | and no corners at all: 63 links, 20,000 packets | 216,200; 211,300 | 64.9; 69.6 | 3.5; 4.0% |
 
 The weight did nothing there, but on a RACK with one sick machine it took "over" from 24% to 8%, and from 12% to 3%. The systemd unit sets it. The
-figures in [docs/scale.md](../docs/scale.md) are without it.
+figures in [journal/runs-scale.md](runs-scale.md) are without it.
 
 ## What did not
 - **A thread, or process, for relaying.** With a second node on each RACK machine as its gateway the mean was 69 to 71 ms, beside 59 to 78 without. On four

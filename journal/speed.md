@@ -3,7 +3,7 @@
 Figures are sections a second on BOX, and microseconds of CPU a section over all processes. They come from a 32-core virtual
 machine that ran nothing else, but whose host did: the same command gave 43,000 and 61,000 within two minutes, and the first
 run on a fresh machine was usually the slowest. Runs took 4 to 8 s. Only variants that ran in turn can be compared, and
-a difference under 15% proves little. The final figures are in [docs/performance.md](../docs/performance.md).
+a difference under 15% proves little. The final figures are in [journal/runs-box.md](runs-box.md).
 
 ## Cache misses: kept
 A section touches 11.5 random pages on three replicas, and a profile of a node showed mostly waiting for memory. Homes now
@@ -87,7 +87,7 @@ The first row and the last four ran while sections still woke each other.
 turned off for the whole process, which is not a library's decision either.
 
 ## Whole pages
-By now the nodes write as fast as `dd`, so only fewer bytes can help ([figures](../docs/performance.md#whole-pages)). A section writes 1.47 times its three copies.
+By now the nodes write as fast as `dd`, so only fewer bytes can help ([figures](runs-box.md#whole-pages)). A section writes 1.47 times its three copies.
 
 - **Fewer tries in flight,** since a bulky try that loses has wasted its share of the disk. With 32 a lane instead of the adaptive limit, tries fell from 1.11 to
   1.06 a section and bytes from 208 to 200 KB, and the rate rose by a tenth on a busy machine. With 20 on a quiet one, the first four seconds gave 9,152 a

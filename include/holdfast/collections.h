@@ -1,5 +1,5 @@
 /* Collections that live in the space, as bytes. holdfast/collections.hpp has them with types, and
- * docs/collections.md has their layout and their costs. They are the same as Rust's.
+ * docs/guides/collections.md has their layout and their costs. They are the same as Rust's.
  *
  * Every call is part of its section, and fails the try if it fails. Each states the sizes that the
  * caller has in mind, and is HF_INVALID if the collection was created with others.

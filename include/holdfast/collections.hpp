@@ -1,5 +1,5 @@
 // Collections that live in the space: Array, Map, Queue and ShardedQueue. They are the same as Rust's, so
-// either language can use what the other made. docs/collections.md has their layout and their costs.
+// either language can use what the other made. docs/guides/collections.md has their layout and their costs.
 //
 // Each class is a handle: a small value that never changes. Keep it in a struct in the space or under a
 // root, and copy it freely. Its operations take a section, and commit or vanish with it.

@@ -2,7 +2,7 @@
 //
 // They load a compiler pass that gives each function a twin, in which every load and store is a call. `atomically`
 // runs the twins. Their accesses to the space go to a section, and those to the process's own memory are undone if
-// the section restarts. docs/guide-cpp.md shows how to use this, and lists its limits.
+// the section restarts. docs/guides/cpp.md shows how to use this, and lists its limits.
 #ifndef HOLDFAST_PLAIN_HPP
 #define HOLDFAST_PLAIN_HPP
 

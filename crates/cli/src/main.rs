@@ -34,7 +34,7 @@ Examples:
   holdfast status             see how it is
   holdfast down               stop it
 
-`holdfast COMMAND --help` has more, and docs/operations.md covers real machines.";
+`holdfast COMMAND --help` has more, and docs/operations/running.md covers real machines.";
 
 /// One shared memory space across many machines, updated in failure-atomic sections
 #[derive(Parser)]

@@ -1,4 +1,4 @@
-//! A queue of jobs that survives crashes. docs/guide-rust.md explains it.
+//! A queue of jobs that survives crashes. docs/guides/rust.md explains it.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Tests that the crates and their modules depend on each other as `docs/architecture.md` says.
+//! Tests that the crates and their modules depend on each other as `docs/internals/architecture.md` says.
 #![cfg(test)]
 
 mod graph;

@@ -55,16 +55,16 @@ fn the_readme() {
 
 #[test]
 fn the_rust_guide() {
-    follow("docs/guide-rust.md", Some("shop"));
+    follow("docs/guides/rust.md", Some("shop"));
 }
 
 #[test]
 fn the_c_guide() {
-    follow("docs/guide-c.md", None);
+    follow("docs/guides/c.md", None);
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn the_cpp_guide() {
-    follow("docs/guide-cpp.md", None);
+    follow("docs/guides/cpp.md", None);
 }

@@ -3,7 +3,7 @@
 use holdfast_wire::NodeId;
 use serde::{Serialize, Serializer};
 
-/// The version of everything in `docs/disk-format.md`.
+/// The version of everything in `docs/reference/disk-format.md`.
 pub(crate) const FORMAT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

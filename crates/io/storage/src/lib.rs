@@ -10,7 +10,7 @@
 //! - [`Recall`] reads entries back, for the repair of a replica
 //! - [`Scrubber`] looks for damage
 //!
-//! `docs/disk-format.md` gives the format and the assumptions about the disk.
+//! `docs/reference/disk-format.md` gives the format and the assumptions about the disk.
 
 mod budget;
 mod buffer;

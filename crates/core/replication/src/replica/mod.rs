@@ -335,7 +335,7 @@ impl<M: StateMachine> Replica<M> {
         self.sync_role(cx);
     }
 
-    /// The rule of `docs/recovery.md`: which of Raft's messages the library is shown.
+    /// The rule of `docs/internals/recovery.md`: which of Raft's messages the library is shown.
     fn heeds(&self, from: NodeId, kind: Kind) -> bool {
         match kind {
             // A leader sends these only to an incarnation whose admission has taken effect.

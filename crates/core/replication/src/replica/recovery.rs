@@ -5,7 +5,7 @@
 //! which any incarnation may vote. A new group is founded in the same way.
 //!
 //! A replica that needs such an election first **probes** the others, whose **accounts** tell it whether to stand. That
-//! only avoids useless elections. Safety rests on the four conditions of `docs/recovery.md`, which are numbered below.
+//! only avoids useless elections. Safety rests on the four conditions of `docs/internals/recovery.md`, which are numbered below.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

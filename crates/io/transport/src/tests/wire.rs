@@ -1,4 +1,4 @@
-//! An endpoint against a peer built on stock rustls, which follows `docs/wire-format.md` or breaks it.
+//! An endpoint against a peer built on stock rustls, which follows `docs/reference/wire-format.md` or breaks it.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};

@@ -2,7 +2,7 @@
 
 Every figure here is from **shared virtual machines** (AMD EPYC), whose speed differs by up to a factor of two from one to
 the next and from hour to hour. Their network is a tunnel that runs on the machines' own cores, so a packet costs far more than
-on real hardware. The set-ups and gates are in [workloads.md](workloads.md). Every run that finished is listed, and each was
+on real hardware. The set-ups and gates are in [workloads.md](../docs/reference/workloads.md). Every run that finished is listed, and each was
 verified unless it says otherwise. Most were made once, so read differences under a third as noise.
 
 | target | measured | |
@@ -40,7 +40,7 @@ We do not count the two rounds in brackets: gigabytes had just been deleted on t
 | 3, through the leader (`HOLDFAST_DIRECT=never`) | 4.96, 4.58, 4.83 | 9.73, 6.56, 6.69 | 1.77, 1.66, 1.76 | 1.68, 1.45, 1.51 |
 
 One earlier round, on three machines at an earlier commit, gave 2.56, 3.74 and 3.71 ms: no gain from reporting.
-[The journal](../journal/follower-reports.md) says why both ways stay.
+[The journal](follower-reports.md) says why both ways stay.
 
 ## RACK
 16 machines of 4 cores, each with a node and 625 threads; 32 homes, 16 GiB.
@@ -64,7 +64,7 @@ One earlier round, on three machines at an earlier commit, gave 2.56, 3.74 and 3
 | e63d94b | `rewrite` | 8 | 142,575 | 60 | 210 | 613 | |
 | e63d94b | `--hot-homes`, the same after 1 s | 55 | 113,382 | 80 | 291 | 1,647 | a second machine fell silent by itself just then |
 | 2ccfa0f | `rewrite` | 6; 8 | 105,031; 108,234 | 83; 84 | 268; 247 | 677; 698 | |
-| 2ccfa0f | `--hot-homes`, the same, with [the old choice of homes](../journal/moving-slots.md#where-a-slot-goes) | 45 | 89,376 | 103 | 342 | 1,232 | |
+| 2ccfa0f | `--hot-homes`, the same, with [the old choice of homes](moving-slots.md#where-a-slot-goes) | 45 | 89,376 | 103 | 342 | 1,232 | |
 | 2ccfa0f | `--hot-homes`, **the faulty run** | 300 | 91,223 | 100 | 274 | **1,256** | 95,500/s from 30 to 60 s |
 | 2ccfa0f | `rewrite`, 110 and 150 ms pauses | 10 | 68,238; 55,005 | 33; 28 | 74; 61 | 174; 297 | after those moves |
 | 2ccfa0f | `--whole-pages`, 600 ms pauses | 8 | 11,652 | 171 | 840 | **2,097** | after those moves |
@@ -76,7 +76,7 @@ One earlier round, on three machines at an earlier commit, gave 2.56, 3.74 and 3
 | 2a4eff6 | `dispatch` | 10 | 126,168 | 70 | 217 | 376 | 1.5 million shipments |
 | 2a4eff6 | `route`, 2 threads a machine | 8 | 787 | 38 | 109 | 241 | none aborted |
 
-"Early" is the code from just after slots began to move, before [the speed work](../journal/speed.md). Each commit drew other machines, and those from `906a485` to `2ccfa0f` were built with tracing of slow sections.
+"Early" is the code from just after slots began to move, before [the speed work](speed.md). Each commit drew other machines, and those from `906a485` to `2ccfa0f` were built with tracing of slow sections.
 One more run of `rewrite` at `2ccfa0f` lost its result to a mistake in our script.
 
 In **the faulty run**, the leader of a hot home fell silent 1.0 s after the start, and was killed and restarted 10 s later. The first slot began to move at 3.3 s. Then came a cut of the root's
@@ -86,7 +86,7 @@ leader, a pause, a power loss and another cut, a minute apart and all on machine
 out a move (0.3 to 0.6 s) and then a queue. `--whole-pages` passes 2 s when it is offered more than the machines carry: commits then take up to 0.8 s, and a section queues behind several.
 Nothing limits the bytes in flight yet.
 
-**Before and after [the work on lost packets](../journal/lost-packets.md),** in turn on the same machines, with a restart before each run of 8 s:
+**Before and after [the work on lost packets](lost-packets.md),** in turn on the same machines, with a restart before each run of 8 s:
 
 | | flat out, sections/s | p99 ms | with 130 ms pauses, and 20% of one machine's packets lost for 10 s of 22 |
 |---|---|---|---|
@@ -105,14 +105,14 @@ Twice, one machine and then all lost power under load. The 460,493 and the 804,0
 
 | commit | homes, cells | pause, ms | seconds | sections/s | p50 ms | p99 ms | slowest ms | |
 |---|---|---|---|---|---|---|---|---|
-| 7bb2e5c | 128, none | 0 | 15 | 144,023 | 134 | 2,998 | 11,456 | a [settling storm](../journal/bugs-real-machines.md), since fixed |
+| 7bb2e5c | 128, none | 0 | 15 | 144,023 | 134 | 2,998 | 11,456 | a [settling storm](bugs-real-machines.md), since fixed |
 | 7bb2e5c | 128, none | 150 | 15 | 156,669 | 94 | 272 | 1,354 | |
 | 7bb2e5c | 128, 8 | 100 | 15 | 241,288 | 60 | 161 | 728 | |
 | 4d06270 | 64, 8 | 110 | 12 | 204,382 | 73 | 250 | 1,805 | other machines than the three above |
 | 4d06270 | 64, 8 | 260 | 8 | 133,354 | 34 | 116 | 881 | |
 | 4d06270 | 64, 8 | 400 | 300 | 88,063 | 39 | 116 | 832 | **the faulty run** |
 
-Then came the work on [slow machines and stalled links](../journal/slow-machines.md). All of these have 128 homes and 8 cells, and each start drew other machines. The runs at `45b64b3` and
+Then came the work on [slow machines and stalled links](slow-machines.md). All of these have 128 homes and 8 cells, and each start drew other machines. The runs at `45b64b3` and
 `4db9539`, and the trials on FUNNEL before `735cb3f`, were built from those changes with extra switches or tracing, in some cases before they were rebased.
 
 | commit | pause, ms | seconds | sections/s | p50 ms | p99 ms | slowest ms | |
@@ -146,7 +146,7 @@ the slowest machines' node threads set the rate. The goals of 1,000,000 a second
 | 1 | 220 | 120 | 35,134 | 52 | 103 | 981 | 13 compute nodes died in nine blows, and one paused for 10 s |
 
 The last is shorter than a faulty run's five minutes. The first filled its disks: three nodes on one 8 GiB disk held 4 GiB, and each budgeted for its log and next checkpoint as if
-the room were its own ([since fixed](../journal/shared-disks.md), and not run again on these machines). **A home's machine** is 60% idle at 35,000 a second, with the node's thread at about 85% of a core and 4.4 GiB; a compute machine is 78% idle.
+the room were its own ([since fixed](shared-disks.md), and not run again on these machines). **A home's machine** is 60% idle at 35,000 a second, with the node's thread at about 85% of a core and 4.4 GiB; a compute machine is 78% idle.
 That one thread relayed eleven twelfths of its compute nodes' traffic as well as leading its home. So each machine now runs two nodes, of which the first is only a gateway.
 
 | commit | nodes a machine | pause, ms | seconds | sections/s | p50 ms | p99 ms | slowest ms | |
@@ -169,7 +169,7 @@ commit 13bddfe, 7,000 packets a second allowed. Loading 64 GiB took 2.5 minutes.
 
 | pause, ms | seconds | sections/s | p50 ms | p99 ms | slowest ms | |
 |---|---|---|---|---|---|---|
-| 400 | 15 | 30,293 | 487 | 6,324 | 18,473 | overloaded; 227 [false hand-overs](../journal/bugs-real-machines.md) |
+| 400 | 15 | 30,293 | 487 | 6,324 | 18,473 | overloaded; 227 [false hand-overs](bugs-real-machines.md) |
 | 3,200 | 300 | 11,779 | 168 | 436 | 5,421 | faulty: two power losses, two cuts, a pause |
 
 A first attempt gave no result, because five machines never got the program and a new cluster needs all of its nodes once.
@@ -178,7 +178,7 @@ In the faulty run the rate held through every fault. The 5.4 s section came as t
 times. So it **fails both time gates**, at a tenth of the target's rate.
 
 A machine was 100% busy in both runs: 28% went to its host, 41% to the tunnel, and 24% to Holdfast. We had planned for 25 to 40 us a packet, and here 5,000 a second filled the core.
-One core is now allowed 2,000 ([how we chose](../journal/slow-machines.md#one-core)), and a program's timers grow with the time that commits take.
+One core is now allowed 2,000 ([how we chose](slow-machines.md#one-core)), and a program's timers grow with the time that commits take.
 
 | commit | pause, ms | seconds | sections/s | p50 ms | p99 ms | slowest ms | |
 |---|---|---|---|---|---|---|---|
@@ -199,7 +199,7 @@ It cannot show what four times as many machines that stall by themselves would d
 mean was under 50 ms only at 19 a second. We know of no design that passes the gate on these machines at a useful rate. Next would be a grid of three dimensions, which on paper is a third quicker.
 
 **In the simulator,** 1,000 machines lose a whole cell with the root's leader in it: every promise held, and the slowest section took
-0.65 s. The root's leader answers 5,200, 9,100 and 14,000 times a second at 16, 64 and 250 machines ([journal](../journal/cells.md)).
+0.65 s. The root's leader answers 5,200, 9,100 and 14,000 times a second at 16, 64 and 250 machines ([journal](cells.md)).
 
 ## On paper: 2 TB on 64 large machines
 From the costs above, not measured. Take 64 cores, 192 GiB, a 1 TB NVMe disk and 25 Gbit/s each.

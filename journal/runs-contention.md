@@ -1,8 +1,8 @@
 # Contention and overload
 
-All runs are on [BOX](workloads.md), with 625 threads unless they say otherwise, and all were verified. The machines were shared
+All runs are on [BOX](../docs/reference/workloads.md), with 625 threads unless they say otherwise, and all were verified. The machines were shared
 virtual ones and the runs short, 2 to 10 s: the same case can differ by 30%, so compare only within a group.
-[The journal](../journal/contention.md) says what was tried and why.
+[The journal](contention.md) says what was tried and why.
 
     make build
     bench/box --seconds 8 [--threads 4096 | --threads 16000 | --zipf 0.5]
@@ -26,7 +26,7 @@ From 3aacf52 on a quiet machine. Shares are of plain `rewrite` at the start of t
 | a slow section over 100 hot pages | commits | in 4 tries at most, beside 47,000 quick ones a second |
 | `dispatch` | 20,000 a second | 59,500 and 46,700 |
 
-After [the later batching](../journal/batching.md), each was run once more, at `8ac362a`: 6 s on 16 cores of the Xeon, on one cluster, all verified. Plain `rewrite` gave 78,311 before and 69,290 after, and shares are of the higher.
+After [the later batching](batching.md), each was run once more, at `8ac362a`: 6 s on 16 cores of the Xeon, on one cluster, all verified. Plain `rewrite` gave 78,311 before and 69,290 after, and shares are of the higher.
 
 | | sections/s | p99 ms | slowest ms | |
 |---|---|---|---|---|
@@ -42,8 +42,8 @@ A node took 779 MiB at most.
 
 ## What falls short
 - **With 16,000 threads, earlier commits had sections of 2.3 s,** over the 2 s gate. We never proved why. A lane's limit now
-  [heeds how long its sections wait](../journal/overload.md#limits-drift-apart). In the last three runs the slowest took 0.43 to 0.56 s, but
-  [one run before them](../journal/program-cpu.md#before-and-after) had a p99 of 1.7 s.
+  [heeds how long its sections wait](overload.md#limits-drift-apart). In the last three runs the slowest took 0.43 to 0.56 s, but
+  [one run before them](program-cpu.md#before-and-after) had a p99 of 1.7 s.
 - **A thread costs about 200 KiB in `holdfast bench rewrite`,** stack and allocator included, and at b048a35 cost 60 KiB in `dispatch`. The two programs
   use different allocators; we did not separate their share from the sections'.
 - **One line serves 1,000 to 2,000 read-and-write sections a second,** and less between machines. They wait their turn, so 4,096

@@ -1,7 +1,7 @@
 # Performance on one machine
 
-The [main job on BOX](workloads.md): 6 nodes, 12 homes, 3 replicas, 1 GiB, 625 threads that never pause, encrypted and flushed. Every run was verified.
-See also [contention](contention.md), [the cost of replication](scale.md#the-cost-of-replication) and [many machines](scale.md).
+The [main job on BOX](../docs/reference/workloads.md): 6 nodes, 12 homes, 3 replicas, 1 GiB, 625 threads that never pause, encrypted and flushed. Every run was verified.
+See also [contention](runs-contention.md), [the cost of replication](runs-scale.md#the-cost-of-replication) and [many machines](runs-scale.md).
 
 ## The latest sitting, at `59ff892`
 On all 32 cores of the Xeon described below, with nothing else of ours running. The commands are [the same](#on-the-xeon).
@@ -41,7 +41,7 @@ Two kinds of virtual machine were used, and they disagree. The **Xeon** gave us 
 | its slowest section takes under 1 s | 0.60; 0.55; 0.56 s | met | |
 | `--whole-pages` reaches 60% of the disk's limit | 58% each time; p99 118 to 123 ms | **missed**, and the p99 gate | **missed** at `0755e90`: 33 to 67%; p99 246 to 387 ms |
 
-The other targets were last measured [before these changes](#the-full-sitting-at-3aacf52), which [the journal](../journal/batching.md) explains.
+The other targets were last measured [before these changes](#the-full-sitting-at-3aacf52), which [the journal](batching.md) explains.
 
 ## On the Xeon
     bench/box --seconds 20
@@ -120,11 +120,11 @@ An earlier sitting shows nothing, since the host kept the cores waiting for up t
 ## The bottleneck now
 Latency, since 625 threads each wait for a read and a commit, and each of those waits for the slowest of about six nodes. Most of a commit is the shared disk, which serves one operation at a time.
 With whole pages it is the disk's bandwidth, over a third of which goes to checkpoints. Half of the CPU is the benchmark's own process, and on the EPYC about 50 us of that is waking halted virtual cores, twice a section.
-The journal has what was tried, [at first](../journal/speed.md), [for the nodes](../journal/node-cpu.md), [for the program](../journal/program-cpu.md) and [since](../journal/batching.md).
+The journal has what was tried, [at first](speed.md), [for the nodes](node-cpu.md), [for the program](program-cpu.md) and [since](batching.md).
 
 # The full sitting at `3aacf52`
 All that follows is older. It is from one sitting on the EPYC, where the rate wanders between about 25,000 and 90,000 from one second to another. "Default" then meant a log of four times the data.
-Every run of the sitting is here or in [contention](contention.md).
+Every run of the sitting is here or in [contention](runs-contention.md).
 
 | target | measured, with default settings | | with `--log-limit 1GiB` |
 |---|---|---|---|
@@ -170,7 +170,7 @@ all processes. Packets include acknowledgements.
 
 - Holdfast does 1.4 to 1.7 times as much as its baseline, and a section takes a quarter of PostgreSQL's CPU. PostgreSQL, with its 128 clients, has the lower latency.
 - The ratio of 3.7 comes from PostgreSQL's one slow run. Its best on any machine was 30,811; Holdfast has not sustained three times that.
-- Holdfast's runs include checkpoints and encryption, and PostgreSQL's [do not](../journal/bench-peers.md). etcd is far slower, and we have no good run of it on this machine.
+- Holdfast's runs include checkpoints and encryption, and PostgreSQL's [do not](bench-peers.md). etcd is far slower, and we have no good run of it on this machine.
 
 ### Why a shorter log is quicker here
 This machine's disk slows down once some 12 GB of new files exist. Ten files of 2.1 GB, written one after another and kept:
@@ -181,7 +181,7 @@ This machine's disk slows down once some 12 GB of new files exist. Ten files of 
 |---|---|---|---|---|---|---|---|---|---|---|
 | GB/s | 1.32 | 1.17 | 1.60 | 2.48 | 2.38 | 1.52 | **0.54** | **0.47** | 1.69 | 1.59 |
 
-Here it recovered after two files; [another time](../journal/node-cpu.md#the-disk-once-the-nodes-were-quicker) it did not. By default BOX's files grow to about 16 GB, and with logs of
+Here it recovered after two files; [another time](node-cpu.md#the-disk-once-the-nodes-were-quicker) it did not. By default BOX's files grow to about 16 GB, and with logs of
 1 GiB they stay under 12. The three runs' worst seconds then had 51,000 to 55,000 sections, against 25,000 to 40,000. But the shorter log writes a quarter
 more, so it was not made the default then.
 
@@ -239,7 +239,7 @@ So the bridge alone gives about the faulty run's rate, and most of the gap belon
 
 Counting only the pages, that is 57%, 38% and 77% of the better `dd`. But the third run itself wrote 2.17 GB/s, so the disk's limit is at least that, and
 against it the shares are **33%, 27% and 51%**. Both default runs did 8,000 to 10,000 a second for three seconds, and then 4,000 or less, as their files grew. In the second,
-one second committed almost nothing, and a section passed the 2 s gate with no fault; we take that for the disk, but did not trace it ([later work](../journal/batching.md#a-section-of-2-s-with-whole-pages)).
+one second committed almost nothing, and a section passed the 2 s gate with no fault; we take that for the disk, but did not trace it ([later work](batching.md#a-section-of-2-s-with-whole-pages)).
 
 Of the 211 KB written for a section, 141 are the pages; the rest is checkpoints and the one try in ten that loses. So about two thirds is the most that the default
 log allows. With 625 threads that never pause, the mean wait is already 80 ms or more, so p99 stays above 100 ms.
