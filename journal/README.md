@@ -15,7 +15,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [incarnations](incarnations.md): twins, histories and `force`: admit each start through the log
 - [grey-failures](grey-failures.md): when a leader that is alive should go
 - [lost-packets](lost-packets.md): noticing a loss surely, and spare connections that make it cheap
-- [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and five changes that did not help
+- [stalling-disks](stalling-disks.md): where a section's time goes when all disks stall, and the changes that did not help
 - [checkpoints](checkpoints.md): streams that end in the present
 - [moving-slots](moving-slots.md): a move cuts time in two
 - [fences](fences.md): what a fence can guarantee without a clock, and leases in logical time

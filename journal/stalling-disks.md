@@ -43,3 +43,48 @@ a blend (claims from 150 ms, turns of 25 ms, and the last row) 6 and 1.60 s. Tha
 
 **On paper only.** Releasing locks before the flush would break the chain, but a try could then read what a crash undoes ([contention.md](contention.md#releasing-locks-early)).
 A section could stand aside, unprepared, while one of its homes is stalled. But it would then need a moment at which none is, and the stretches above are as long as the chains.
+
+## A hiccup on a slow disk
+`holdfast chaos --nodes 9 --cells 3 --seed 3106302` on e97166c had three sections of 2.10 to 2.18 s in `disk-hiccup`, which stalls all disks for 0.8 s.
+The machine was shared, and its load average about 100. Times below count from the start of the hiccup.
+
+**The machine's disk was slow before and after the stall.** These are the recorded commits on a single home, which wait for no other section:
+
+| commit called at | -14 to -6 s | -1.5 to 0 s | 1 to 3.5 s | 4.5 to 9 s |
+|---|---|---|---|---|
+| median; slowest | 6; 79 ms | 134; 338 ms | 202; 412 ms | 7; 69 ms |
+
+- They ended in bursts 60 to 280 ms apart, on all twelve homes together. Between bursts a whole try could take 2 ms, so neither the cores nor the gateways were slow.
+- The lab's probe, which flushes five bytes of its own, took 255 ms. The nodes' longest flushes took 0.90 to 1.06 s, not 0.8.
+- Nothing was aborted by settling: all 231 commits that took over 300 ms succeeded.
+- We do not know what slowed the disk. A milder slowness began at -4 s, while the killed gateway was still down. The worst began about when that came back, and outlasted its catching up by 3.6 s.
+
+**Who waited for whom.** A commit that arrives during a flush waits for that and then for its own, so each link of a chain cost up to 0.4 s.
+
+| the section | its waits, each with when it ended |
+|---|---|
+| p14.t0, from -0.15 s | p13.t9's commit, caught in the stall (1.06); its read of the next line, while p15.t9 committed there (1.47); the older p14.t10's commit (1.79); its own (2.04) |
+| p13.t4, from 0.06 s | its first read, while p13.t15 (1.06), p16.t15 (1.47) and p16.t1 (1.54) committed on its lines; p14.t10's commit (1.79); p14.t12's (1.95); its own (2.16) |
+| p15.t6, from 0.06 s | its first read (1.28), probably in the queue for admission; its retry's read of a line that p15.t1 committed on (1.67); p14.t10's commit (1.79); its own (2.16) |
+
+The record has no waits as such: we inferred them from the registers and the times. One try in six was a retry, so each process's limit was at its lowest, 16, and nearly half of its threads had no first read yet.
+
+**In the simulator.** A throw-away program ran the load of chaos: nine nodes in three cells, 12 homes, and 4 compute nodes with 30 threads each, starting at that limit.
+Slow flushes take 133 to 267 ms, from 1.5 s before the stall until 3.5 s after its start. No node restarts.
+
+| | runs | a run's slowest section: median; worst | runs over 2 s |
+|---|---|---|---|
+| the stall alone | 30 | 1.00; 1.12 s | 0 |
+| slow flushes alone | 30 | 1.17; 1.70 s | 0 |
+| **both** | 60 | 1.66; 2.44 s | 5 |
+| both, with a fixed limit of 256 | 60 | 1.82; 2.95 s | 16 |
+| a try counts as in flight for 100 ms, not for eight lags | 60 | 1.82; 2.80 s | 13 |
+| every beaten try's retry claims | 60 | 1.76; 2.89 s | 18 |
+| it claims once its section is 150 ms old | 60 | 1.69; 2.77 s | 9 |
+| in a crowd it claims only after three losses, however slow | 60 | 1.74; 2.52 s | 12 |
+| a turn lapses after 300 ms, not 50 | 60 | 2.66; 4.98 s | 50 |
+| after 10 ms | 60 | 1.67; 2.37 s | 8 |
+| an older section does not wait for a younger one's turn | 60 | 1.64; 2.39 s | 4 |
+
+So the stall alone costs its own length and 0.1 to 0.3 s more, and `grey.rs` now tests that. The miss needs slow flushes too, and is the same chain of lock waits as above.
+The wrong guess was the queue for admission, whose lapse grows with the lag: letting more tries in only lengthens the chains. No change did clearly better than none, and none was kept.

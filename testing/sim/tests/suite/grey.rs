@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use holdfast_checker::{Event, Shape};
 use holdfast_client::Mode;
+use holdfast_sim::load::Load;
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World};
 use holdfast_wire::links::LinkSample;
@@ -185,6 +187,57 @@ fn a_commit_waits_out_one_stall_at_most_however_the_disks_take_turns() {
     }
     let slowest = world.finish(slowest);
     assert!((STALL / 2..STALL + 50 * MILLI).contains(&slowest), "it took {slowest} us");
+}
+
+#[test]
+fn a_stall_of_all_disks_costs_contended_sections_little_more_than_the_stall() {
+    const STALL: Micros = 800 * MILLI;
+    let mut setup = Setup::new(9, 12, 3);
+    setup.layout.cells = 3;
+    setup.disk_latency = MILLI;
+    let (mut world, ..) = stage_with(setup);
+    let load = Load {
+        shape: Shape::new(2048, 64, 64).with_quiet(16),
+        computes: 4,
+        threads: 18,
+        think: 10 * MILLI,
+        burst: 1,
+        readers: 0.0,
+        prefetches: 0.5,
+        questions: 0.0,
+        dawdling: 0,
+        dawdlers: 20,
+        backups: false,
+        scribblers: 0,
+        bells: false,
+        slab_pages: 0,
+    };
+    for _ in 0..load.computes {
+        load.attach(&mut world);
+    }
+    world.run_for(SECOND / 2);
+    let stalled_until = world.now() + STALL;
+    world.nodes().for_each(|node| world.drive(node).stalled_until = stalled_until);
+    world.run_for(STALL + 300 * MILLI);
+    world.books.borrow_mut().closing = true;
+    assert!(world.run_until(10 * SECOND, World::is_idle));
+
+    let (mut section_began, mut try_began, mut slowest) = (BTreeMap::new(), BTreeMap::new(), 0);
+    for event in &world.books.borrow().history {
+        match event {
+            Event::Tried(tried) => {
+                try_began.insert(tried.id.client, tried.began);
+                if !tried.retry {
+                    section_began.insert(tried.id.client, tried.began);
+                }
+            }
+            Event::Ended { id, took, .. } => {
+                slowest = slowest.max(try_began[&id.client] + took - section_began[&id.client]);
+            }
+            _ => {}
+        }
+    }
+    assert!((STALL..STALL + 400 * MILLI).contains(&slowest), "it took {slowest} us");
 }
 
 #[test]
