@@ -7,7 +7,7 @@
 //!
 //! The two also have a little memory in common: [`Shared`] and the [`Cache`].
 
-mod allegiance;
+mod attached_history;
 mod attempt;
 mod buffers;
 mod cache;

@@ -102,7 +102,7 @@ impl Request {
     /// Has the processor fetch what the coordinator will need of it, which another core has just written.
     pub fn warm(&self) {
         match &self.task {
-            Task::Ask(_, sheet) => warm(&sheet.questions, 0..sheet.questions.len()),
+            Task::Ask(_, asked) => warm(&asked.questions, 0..asked.questions.len()),
             Task::Commit(_, commit) => warm(&commit.ops, 0..commit.ops.len()),
             _ => {}
         }
@@ -121,7 +121,7 @@ pub(super) enum Task {
         fresh: bool,
     },
     /// Puts questions to homes side by side; at most [`MAX_QUESTIONS`].
-    Ask(Option<Caller>, Sheet),
+    Ask(Option<Caller>, Questions),
     /// Has the cache's pages extended to `at`, and waits for these homes' only. `wide`: however many homes
     /// that takes.
     Extend {
@@ -136,7 +136,7 @@ pub(super) const MAX_QUESTIONS: usize = 1 << 12;
 
 /// Questions on their way to the coordinator, and back with their answers.
 #[derive(Debug)]
-pub(super) struct Sheet {
+pub(super) struct Questions {
     pub questions: Vec<Question>,
     /// If there is one, the bytes of [small](Query::is_small_read) reads are moved into it, so that the try gets them in
     /// one piece and frees nothing that another thread allocated.
@@ -148,9 +148,9 @@ pub(super) struct Sheet {
     pub ends_doubt: bool,
 }
 
-impl Sheet {
-    pub fn new(questions: Vec<Question>) -> Sheet {
-        Sheet { questions, gathered: None, expected_bytes: 0, may_lose: false, ends_doubt: false }
+impl Questions {
+    pub fn new(questions: Vec<Question>) -> Questions {
+        Questions { questions, gathered: None, expected_bytes: 0, may_lose: false, ends_doubt: false }
     }
 
     /// The answers are about to be written.
@@ -167,7 +167,7 @@ pub(super) struct Question {
     /// The caller can do without the answer, so a slow home does not hold it up.
     pub optional: bool,
     pub answer: Option<HomeReply>,
-    /// Where on the sheet the answer's bytes have been moved.
+    /// Where in `Questions::gathered` the answer's bytes have been moved.
     pub gathered: Option<Range<u32>>,
     /// The coordinator's note of the route's generation when it last sent the question.
     pub sent_on: Option<u32>,
@@ -241,7 +241,7 @@ impl Completion {
 pub(super) enum Done {
     Nothing,
     Stamp(Time),
-    Answers(Sheet),
+    Answers(Questions),
     /// With the buffer that the ops came in.
     Committed(Vec<u8>),
 }
@@ -306,7 +306,7 @@ pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
 /// Asks a try's witness for its outcome, which settles the try if it is open.
 pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure> {
     let questions = vec![Question::new(id.witness, Query::Outcome(id))];
-    let task = Task::Ask(None, Sheet::new(questions));
+    let task = Task::Ask(None, Questions::new(questions));
     let Done::Answers(mut answers) = call(port, deadline(port), task).await? else {
         unreachable!("questions are answered with answers")
     };

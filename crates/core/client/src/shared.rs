@@ -17,8 +17,8 @@ use crate::port::TryNo;
 /// The memory that a coordinator has in common with its tries.
 #[derive(Debug)]
 pub struct Shared {
-    chart: RwLock<Arc<Chart>>,
-    /// The chart's slots again, for looking up without taking the lock's cache line from every other thread.
+    slot_map: RwLock<Arc<SlotMap>>,
+    /// The slot map's slots again, for looking up without taking the lock's cache line from every other thread.
     slots: Box<[AtomicU32]>,
     /// The live epoch, or 0 between epochs.
     epoch: AtomicU64,
@@ -38,7 +38,7 @@ pub struct Shared {
 
 /// The epoch and the map that a try begins under, and keeps.
 #[derive(Clone, Debug)]
-pub(super) struct Chart {
+pub(super) struct SlotMap {
     pub epoch: Epoch,
     /// For each witness, the serial of the epoch's next id.
     pub serials: Arc<[AtomicU64]>,
@@ -49,11 +49,11 @@ pub(super) struct Chart {
     moved_until: Time,
 }
 
-impl Chart {
-    fn new(epoch: Epoch, view: &View) -> Chart {
+impl SlotMap {
+    fn new(epoch: Epoch, view: &View) -> SlotMap {
         let serials = view.homes.iter().map(|_| AtomicU64::new(0)).collect();
         let moved_until = view.moved.values().map(|moved| moved.since).max().unwrap_or_default();
-        Chart {
+        SlotMap {
             epoch,
             serials,
             slots: view.slots.clone(),
@@ -63,16 +63,16 @@ impl Chart {
         }
     }
 
-    /// This epoch's chart for a read-only try: `newest`'s map, less the moves that came after the stamp.
-    pub fn as_of(self: &Arc<Chart>, stamp: Time, newest: &Chart) -> Arc<Chart> {
+    /// This epoch's slot map for a read-only try: `newest`'s map, less the moves that came after the stamp.
+    pub fn as_of(self: &Arc<SlotMap>, stamp: Time, newest: &SlotMap) -> Arc<SlotMap> {
         if self.map_version == newest.map_version && stamp >= self.moved_until {
             return self.clone();
         }
-        let mut chart = Chart { epoch: self.epoch, serials: self.serials.clone(), ..newest.clone() };
+        let mut slot_map = SlotMap { epoch: self.epoch, serials: self.serials.clone(), ..newest.clone() };
         for (&slot, moved) in newest.moved.iter().filter(|(_, moved)| stamp < moved.since) {
-            chart.slots[slot as usize] = moved.from;
+            slot_map.slots[slot as usize] = moved.from;
         }
-        Arc::new(chart)
+        Arc::new(slot_map)
     }
 
     pub fn home_of(&self, page: PageNo) -> HomeId {
@@ -87,7 +87,7 @@ impl Chart {
 impl Shared {
     pub(super) fn new(view: &View, cache: Arc<Cache>) -> Shared {
         Shared {
-            chart: RwLock::new(Arc::new(Chart::new(0, view))),
+            slot_map: RwLock::new(Arc::new(SlotMap::new(0, view))),
             slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
             epoch: AtomicU64::new(0),
             epochs: Mutex::default(),
@@ -113,7 +113,7 @@ impl Shared {
 
     /// The first name of the history that the program has attached to, or 0.
     pub fn origin(&self) -> u64 {
-        self.cache.allegiance.origin()
+        self.cache.history.origin()
     }
 
     pub(super) fn set_shut_out(&self, shut_out: bool) {
@@ -138,13 +138,13 @@ impl Shared {
         self.slots.iter().zip(&view.slots).for_each(|(slot, &home)| slot.store(home, Relaxed));
     }
 
-    pub(super) fn chart(&self) -> Arc<Chart> {
-        self.chart.read().unwrap_or_else(PoisonError::into_inner).clone()
+    pub(super) fn slot_map(&self) -> Arc<SlotMap> {
+        self.slot_map.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     pub(super) fn begin_epoch(&self, epoch: Epoch, view: &View) {
         self.epochs().insert(epoch);
-        *self.chart.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(Chart::new(epoch, view));
+        *self.slot_map.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(SlotMap::new(epoch, view));
         self.copy_slots(view);
         self.epoch.store(epoch, Release);
     }
@@ -154,9 +154,10 @@ impl Shared {
     }
 
     pub(super) fn follow_map(&self, view: &View) {
-        let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
-        if chart.map_version != view.map_version {
-            *chart = Arc::new(Chart { serials: chart.serials.clone(), ..Chart::new(chart.epoch, view) });
+        let mut slot_map = self.slot_map.write().unwrap_or_else(PoisonError::into_inner);
+        if slot_map.map_version != view.map_version {
+            *slot_map =
+                Arc::new(SlotMap { serials: slot_map.serials.clone(), ..SlotMap::new(slot_map.epoch, view) });
             self.copy_slots(view);
         }
     }

@@ -29,15 +29,15 @@ impl<P: Port> Try<P> {
     pub(super) fn is_worth_caching(&self, offset: u64, len: usize) -> bool {
         len as u64 <= RUN_BYTES
             || self.mode() == Mode::ReadOnly
-                && self.shared.cache.has_room(self.this.chart.home_of(offset / PAGE_BYTES as u64), len)
+                && self.shared.cache.has_room(self.this.slot_map.home_of(offset / PAGE_BYTES as u64), len)
     }
 
     /// Looks the pages up as of `at`, after having the cache extended if that can help.
     async fn look_up(&mut self, extents: &[Extent], at: Time) -> Result<Vec<Lookup>, Failure> {
-        let look = |this: &Self, page| this.shared.cache.look_up(this.this.chart.home_of(page), page, at);
+        let look = |this: &Self, page| this.shared.cache.look_up(this.this.slot_map.home_of(page), page, at);
         let mut found: Vec<Lookup> = extents.iter().map(|extent| look(self, extent.page)).collect();
         let behind = extents.iter().zip(&found).filter(|(_, found)| matches!(found, Lookup::Behind));
-        let mut homes: Vec<_> = behind.map(|(extent, _)| self.this.chart.home_of(extent.page)).collect();
+        let mut homes: Vec<_> = behind.map(|(extent, _)| self.this.slot_map.home_of(extent.page)).collect();
         if !homes.is_empty() {
             homes.sort_unstable();
             homes.dedup();
@@ -84,27 +84,30 @@ impl<P: Port> Try<P> {
                 extents: [Extent::whole(page)][..].into(),
                 subscribe: true,
             };
-            Question { optional, ..Question::new(self.this.chart.home_of(page), Query::Read(read)) }
+            Question { optional, ..Question::new(self.this.slot_map.home_of(page), Query::Read(read)) }
         });
         Ok(reads.collect())
     }
 
     fn worth_fetching_with(&self, needed: &[PageNo], stamp: Time, is_wide: bool) -> Vec<PageNo> {
-        let (cache, chart, pinned) = (&self.shared.cache, &self.this.chart, &self.this.pinned);
+        let (cache, slot_map, pinned) = (&self.shared.cache, &self.this.slot_map, &self.this.pinned);
         // The pages that it has taken from the cache show its width as well as those that it has waited for.
         let limit = (4usize.saturating_pow(self.this.round_trips) - 1)
             .saturating_add(pinned.len())
             .min(MAX_FETCH_BYTES / PAGE_BYTES);
-        let mut pages =
-            if limit > 0 { cache.stale_pages(stamp, limit, |page| chart.home_of(page)) } else { Vec::new() };
+        let mut pages = if limit > 0 {
+            cache.stale_pages(stamp, limit, |page| slot_map.home_of(page))
+        } else {
+            Vec::new()
+        };
         if let ([page], true) = (needed, is_wide) {
             let first = page / PAGES_PER_RUN * PAGES_PER_RUN;
             let run = first..first + PAGES_PER_RUN;
             if run.clone().any(|page| pinned.contains_key(&page)) {
-                pages.extend(run.filter(|&page| !cache.may_hold(chart.home_of(page), page, stamp)));
+                pages.extend(run.filter(|&page| !cache.may_hold(slot_map.home_of(page), page, stamp)));
             }
         }
-        pages.retain(|&page| !pinned.contains_key(&page) && self.shared.is_reachable(chart.home_of(page)));
+        pages.retain(|&page| !pinned.contains_key(&page) && self.shared.is_reachable(slot_map.home_of(page)));
         pages
     }
 
@@ -124,7 +127,7 @@ impl<P: Port> Try<P> {
     pub(super) async fn borrow_from_cache(&mut self, extents: &mut Extents) -> Result<(), Failure> {
         // A page that is fetched a second time has changed since the stamp.
         let is_cached = |extent: &Extent| {
-            self.shared.cache.is_subscribed(self.this.chart.home_of(extent.page), extent.page)
+            self.shared.cache.is_subscribed(self.this.slot_map.home_of(extent.page), extent.page)
                 && self.this.reads.fetched(extent.page).1 == 0
         };
         if self.history.failed_tries > 0 || !extents.iter().all(is_cached) {

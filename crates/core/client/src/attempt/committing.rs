@@ -65,7 +65,7 @@ impl<P: Port> Try<P> {
     async fn commit_writes(&mut self) -> Result<(), Failure> {
         // A zero may be refused under any map but the newest, and a slow try's would never be that while slots move.
         if self.this.writes.zeroed().next().is_some() {
-            self.this.chart = self.this.chart.as_of(Time::MAX, &self.shared.chart());
+            self.this.slot_map = self.this.slot_map.as_of(Time::MAX, &self.shared.slot_map());
         }
         // Nothing more will be read, and that memory is warm.
         self.this.reads.drop_pieces();
@@ -77,8 +77,9 @@ impl<P: Port> Try<P> {
         if self.history.failed_tries > 0 {
             self.claim_blind_writes().await?;
         }
-        let (chart, number) = (&self.this.chart, self.this.caller.number);
-        let id = *self.this.id.get_or_insert_with(|| chart.new_id(shares[number as usize % shares.len()].0));
+        let (slot_map, number) = (&self.this.slot_map, self.this.caller.number);
+        let id =
+            *self.this.id.get_or_insert_with(|| slot_map.new_id(shares[number as usize % shares.len()].0));
         if shares.iter().all(|&(home, _)| home != id.witness) {
             shares.push((id.witness, 0));
         }
@@ -89,7 +90,7 @@ impl<P: Port> Try<P> {
         let result = self
             .call(Task::Commit(
                 self.this.caller,
-                Commit { id, read_at, shares, ops, map_version: self.this.chart.map_version },
+                Commit { id, read_at, shares, ops, map_version: self.this.slot_map.map_version },
             ))
             .await;
         self.port.tell(Note(News::Received(id)));
@@ -103,21 +104,21 @@ impl<P: Port> Try<P> {
     }
 
     fn pack(&self, mut buffer: Vec<u8>) -> (Shares, Vec<u8>) {
-        let (chart, reads, writes) = (&self.this.chart, &self.this.reads, &self.this.writes);
+        let (slot_map, reads, writes) = (&self.this.slot_map, &self.this.reads, &self.this.writes);
         let mut parts = SmallVec::<[(HomeId, Part); 24]>::new();
         for pages in writes.zeroed() {
             let runs =
-                (pages.start / PAGES_PER_RUN..pages.end.div_ceil(PAGES_PER_RUN)).take(chart.slots.len());
-            let mut homes: Vec<HomeId> = runs.map(|run| chart.home_of(run * PAGES_PER_RUN)).collect();
+                (pages.start / PAGES_PER_RUN..pages.end.div_ceil(PAGES_PER_RUN)).take(slot_map.slots.len());
+            let mut homes: Vec<HomeId> = runs.map(|run| slot_map.home_of(run * PAGES_PER_RUN)).collect();
             homes.sort_unstable();
             homes.dedup();
             parts.extend(homes.into_iter().map(|home| (home, Part::Zeroed(pages.clone()))));
         }
         parts.extend(
-            writes.pages().map(|(number, page)| (chart.home_of(number), Part::Written(number, page))),
+            writes.pages().map(|(number, page)| (slot_map.home_of(number), Part::Written(number, page))),
         );
         let only_read = reads.read().filter(|lines| writes.page(lines.page).is_none());
-        parts.extend(only_read.map(|lines| (chart.home_of(lines.page), Part::OnlyRead(lines))));
+        parts.extend(only_read.map(|lines| (slot_map.home_of(lines.page), Part::OnlyRead(lines))));
         parts.sort_by_key(|&(home, _)| home);
 
         let size =

@@ -26,7 +26,7 @@ impl<P: Port> Try<P> {
         let at = target.max(self.shared.latest_seen());
         let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
         for (lines, until) in self.this.reads.unread_until(target.previous()) {
-            unread.entry((self.this.chart.home_of(lines.page), until)).or_default().push(lines);
+            unread.entry((self.this.slot_map.home_of(lines.page), until)).or_default().push(lines);
         }
         let mut questions = self.confirmations(target, at);
         for ((home, read_at), lines) in unread {
@@ -65,7 +65,8 @@ impl<P: Port> Try<P> {
         query: impl Fn(Vec<Lines>) -> Query,
     ) -> Vec<Question> {
         let mut by_home = BTreeMap::<HomeId, Vec<Lines>>::new();
-        lines.for_each(|lines| by_home.entry(self.this.chart.home_of(lines.page)).or_default().push(lines));
+        lines
+            .for_each(|lines| by_home.entry(self.this.slot_map.home_of(lines.page)).or_default().push(lines));
         let chunks = by_home
             .iter()
             .flat_map(|(&home, all)| all.chunks(MAX_LINES_PER_QUESTION).map(move |c| (home, c)));

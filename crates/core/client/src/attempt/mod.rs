@@ -31,10 +31,10 @@ use crate::Shared;
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 use crate::port::{
-    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Role, Scratch, Sheet,
-    Task,
+    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Questions, Role,
+    Scratch, Task,
 };
-use crate::shared::Chart;
+use crate::shared::SlotMap;
 
 /// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
 const MAX_BUFFER_BYTES: usize = 1 << 30;
@@ -82,7 +82,7 @@ enum Deadline {
 
 /// Everything that a retry starts afresh.
 struct Progress {
-    chart: Arc<Chart>,
+    slot_map: Arc<SlotMap>,
     caller: Caller,
     state: State,
     id: Option<TryId>,
@@ -130,18 +130,18 @@ impl Progress {
         age: Option<Age>,
         Scratch { reads, writes, questions }: Scratch,
     ) -> Progress {
-        let (chart, number) = (shared.chart(), shared.new_try());
+        let (slot_map, number) = (shared.slot_map(), shared.new_try());
         let role = match (mode, age) {
             (Mode::ReadOnly, _) => Role::Reader,
             (Mode::Writing, None) => Role::FirstTry,
             (Mode::Writing, Some(_)) => Role::Retry,
         };
-        let tie_break = (number << AGE_EPOCH_BITS) | (chart.epoch % (1 << AGE_EPOCH_BITS));
+        let tie_break = (number << AGE_EPOCH_BITS) | (slot_map.epoch % (1 << AGE_EPOCH_BITS));
         // Even before any time is known, there must be room for another section to precede this one.
         let age = age.unwrap_or(Age { born: shared.latest().max(Time::of_stamp(1)), tie_break });
         Progress {
-            caller: Caller { number, epoch: chart.epoch, age, role, was_beaten: false },
-            chart,
+            caller: Caller { number, epoch: slot_map.epoch, age, role, was_beaten: false },
+            slot_map,
             state: State::Open,
             id: None,
             is_named: false,
@@ -264,7 +264,7 @@ impl<P: Port> Try<P> {
         let touched = self.touched_home().or(self.last_home.filter(|&home| self.shared.is_reachable(home)));
         let id = self
             .this
-            .chart
+            .slot_map
             .new_id(touched.unwrap_or_else(|| self.shared.any_reachable(self.this.caller.number)));
         (self.this.id, self.this.known) = (Some(id), true);
         self.port.tell(Note(News::Named(self.this.caller, id)));
@@ -278,12 +278,12 @@ impl<P: Port> Try<P> {
     }
 
     fn touched_home(&self) -> Option<HomeId> {
-        self.touched_pages().next().map(|page| self.this.chart.home_of(page))
+        self.touched_pages().next().map(|page| self.this.slot_map.home_of(page))
     }
 
     pub fn footprint(&self) -> Footprint {
         let pages: BTreeSet<PageNo> = self.touched_pages().collect();
-        let homes: BTreeSet<HomeId> = pages.iter().map(|&page| self.this.chart.home_of(page)).collect();
+        let homes: BTreeSet<HomeId> = pages.iter().map(|&page| self.this.slot_map.home_of(page)).collect();
         Footprint { pages: pages.len(), homes: homes.len(), round_trips: self.this.round_trips }
     }
 
@@ -394,7 +394,7 @@ impl<P: Port> Try<P> {
             _ => match self.call(Task::Stamp { caller: self.this.caller, fresh }).await? {
                 Done::Stamp(stamp) => {
                     if self.mode() == Mode::ReadOnly {
-                        self.this.chart = self.this.chart.as_of(stamp, &self.shared.chart());
+                        self.this.slot_map = self.this.slot_map.as_of(stamp, &self.shared.slot_map());
                     }
                     Ok(*self.this.stamp.insert(stamp))
                 }
@@ -408,20 +408,20 @@ impl<P: Port> Try<P> {
         let mut answered = Vec::new();
         while !questions.is_empty() {
             let later = questions.split_off(questions.len().min(MAX_QUESTIONS));
-            let sheet = Sheet::new(std::mem::replace(&mut questions, later));
-            answered.append(&mut self.ask_once(sheet).await?.questions);
+            let asked = Questions::new(std::mem::replace(&mut questions, later));
+            answered.append(&mut self.ask_once(asked).await?.questions);
         }
         Ok(answered)
     }
 
-    async fn ask_once(&mut self, mut sheet: Sheet) -> Result<Sheet, Failure> {
+    async fn ask_once(&mut self, mut asked: Questions) -> Result<Questions, Failure> {
         self.this.round_trips += 1;
-        sheet.may_lose = !matches!(self.this.deadline, Some(Deadline::Chosen(_)));
+        asked.may_lose = !matches!(self.this.deadline, Some(Deadline::Chosen(_)));
         // A call's earlier fetches may have used up its time behind slow sections. That says nothing against this home.
         let is_hurried = self.mode() == Mode::Writing
             && matches!(self.this.deadline, Some(Deadline::Timeout(at)) if at < self.port.now() + self.port.timeout() / 2);
-        let sheet = match self.call(Task::Ask(Some(self.this.caller), sheet)).await {
-            Ok(Done::Answers(sheet)) => sheet,
+        let asked = match self.call(Task::Ask(Some(self.this.caller), asked)).await {
+            Ok(Done::Answers(asked)) => asked,
             Ok(_) => unreachable!("questions were asked"),
             Err(Failure::Unavailable(GroupId::Home(home)))
                 if is_hurried && self.shared.is_reachable(home) =>
@@ -430,14 +430,14 @@ impl<P: Port> Try<P> {
             }
             Err(failure) => return Err(failure),
         };
-        warm(&sheet.questions, 0..sheet.questions.len());
-        for question in sheet.questions.iter().filter(|question| !question.optional) {
+        warm(&asked.questions, 0..asked.questions.len());
+        for question in asked.questions.iter().filter(|question| !question.optional) {
             if let Some(HomeReply::Failed(_, refusal)) = question.answer {
                 self.this.misrouted = refusal == Refusal::WrongHome;
                 return Err(refusal.into());
             }
         }
-        Ok(sheet)
+        Ok(asked)
     }
 }
 

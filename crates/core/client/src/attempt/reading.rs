@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::{Mode, Progress, Try};
 use crate::buffers::read_set::{ALWAYS, Held};
 use crate::buffers::recycle;
-use crate::port::{self, Failure, Port, Query, Question, Sheet, Task};
+use crate::port::{self, Failure, Port, Query, Question, Questions, Task};
 
 /// The most that a try asks for at once.
 pub const MAX_FETCH_BYTES: usize = 4 << 20;
@@ -30,7 +30,7 @@ const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
 /// than this takes none.
 const MAX_TURNS_IN_A_CROWD: usize = 2;
 const MAP_POLL: Duration = Duration::from_millis(5);
-const MAP_PATIENCE: Duration = Duration::from_millis(300);
+const MAP_TIMEOUT: Duration = Duration::from_millis(300);
 /// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
 pub const GARBLED: Failure = Failure::Conflict(None);
 
@@ -241,14 +241,14 @@ impl<P: Port> Try<P> {
             let mut buffer = self.this.reads.lend_buffer();
             let expected_bytes = extents.iter().map(|extent| usize::from(extent.len) % PAGE_BYTES).sum();
             buffer.reserve(expected_bytes);
-            let sheet = self
-                .ask_once(Sheet { gathered: Some(buffer), expected_bytes, ..Sheet::new(questions) })
+            let asked = self
+                .ask_once(Questions { gathered: Some(buffer), expected_bytes, ..Questions::new(questions) })
                 .await?;
-            let gathered = sheet.gathered.unwrap_or_default();
+            let gathered = asked.gathered.unwrap_or_default();
             let gathered_bytes = gathered.len();
             let held = self.this.reads.hold_gathered(gathered, extents.len());
             self.this.writes.expect(extents.len(), gathered_bytes);
-            questions = sheet.questions;
+            questions = asked.questions;
             for question in questions.drain(..) {
                 let optional = question.optional;
                 let held = question.gathered.as_ref().map(|gathered| held.skip(gathered.start as usize));
@@ -268,8 +268,8 @@ impl<P: Port> Try<P> {
     /// A slot can be given away as of a stamp that the root issues before it has changed the map. A read-only try
     /// with such a stamp waits for the change. Returns false if none came.
     async fn await_new_map(&mut self) -> Result<bool, Failure> {
-        let give_up_at = self.port.now() + MAP_PATIENCE;
-        while self.shared.chart().map_version == self.this.chart.map_version {
+        let give_up_at = self.port.now() + MAP_TIMEOUT;
+        while self.shared.slot_map().map_version == self.this.slot_map.map_version {
             if self.port.now() >= give_up_at {
                 return Ok(false);
             }
@@ -277,7 +277,7 @@ impl<P: Port> Try<P> {
             port::call(&mut self.port, until, Task::Sleep).await?;
         }
         let stamp = self.stamp(false).await?;
-        self.this.chart = self.this.chart.as_of(stamp, &self.shared.chart());
+        self.this.slot_map = self.this.slot_map.as_of(stamp, &self.shared.slot_map());
         Ok(true)
     }
 
@@ -295,7 +295,7 @@ impl<P: Port> Try<P> {
     ) -> Vec<Question> {
         let mut order = SmallVec::<[(HomeId, u8, u32); 20]>::new();
         for (place, &extent) in (0..).zip(extents) {
-            order.push((self.this.chart.home_of(extent.page), self.claim_rank(extent), place));
+            order.push((self.this.slot_map.home_of(extent.page), self.claim_rank(extent), place));
         }
         order.sort_unstable_by_key(|&(home, rank, _)| u64::from(home) << 8 | u64::from(rank));
         let alike = order.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
@@ -344,7 +344,7 @@ pub fn covering(Lines { page, mask }: Lines) -> Extent {
 pub struct Data {
     pub home: HomeId,
     pub read: Read,
-    /// Empty if they were gathered on the sheet.
+    /// Empty if they were gathered in `Questions::gathered`.
     pub bytes: Bytes,
     pub span: Span,
     pub cursor: Option<FeedCursor>,

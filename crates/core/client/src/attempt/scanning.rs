@@ -122,7 +122,7 @@ impl Copier {
         period: Period,
     ) -> Result<VecDeque<PageNo>, Failure> {
         let (homes, slot_count) =
-            (attempt.this.chart.serials.len() as HomeId, attempt.this.chart.slots.len());
+            (attempt.this.slot_map.serials.len() as HomeId, attempt.this.slot_map.slots.len());
         let (mut is_vague, mut changed) = (vec![None; slot_count], Runs::new());
         for question in
             attempt.ask((0..homes).map(|home| Question::new(home, Query::List(period))).collect()).await?
@@ -166,7 +166,7 @@ impl<P: Port> Try<P> {
         let count = ahead.len().min(round_bytes.div_ceil(page_bytes));
         let mut by_home = BTreeMap::<HomeId, Vec<PageNo>>::new();
         for &page in ahead.range(..count) {
-            by_home.entry(self.this.chart.home_of(page)).or_default().push(page);
+            by_home.entry(self.this.slot_map.home_of(page)).or_default().push(page);
         }
         let parts = || {
             let homes = by_home.iter();

@@ -10,14 +10,14 @@ use super::{Deadline, Try};
 use crate::port::{Failure, Port, Query, Question, deadline};
 
 /// How long to wait before looking whether the coordinator has given the home up.
-const FIRST_PATIENCE: Duration = Duration::from_millis(600);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
 
 impl<P: Port> Try<P> {
     /// Like [`Try::prefetch`], but false if a home is not answering.
     pub async fn reach(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
         self.check()?;
-        let (end, mut patience) = (deadline(&self.port), FIRST_PATIENCE);
-        while self.renew_patience(ranges, &mut patience, end)? {
+        let (end, mut timeout) = (deadline(&self.port), FIRST_TIMEOUT);
+        while self.renew_timeout(ranges, &mut timeout, end)? {
             match self.fetch_ranges(ranges).await {
                 Ok(()) => return Ok(true),
                 Err(Failure::Unavailable(_) | Failure::Overloaded) => {}
@@ -30,11 +30,11 @@ impl<P: Port> Try<P> {
     /// The newest bytes of the ranges, one after another, as a hint: they need not agree with each other or with the
     /// try, and nothing is validated. None if a home is not answering.
     pub async fn peek(&mut self, ranges: &[(u64, usize)]) -> Option<Vec<u8>> {
-        let (end, mut patience) = (deadline(&self.port), FIRST_PATIENCE);
-        while self.renew_patience(ranges, &mut patience, end).ok()? {
+        let (end, mut timeout) = (deadline(&self.port), FIRST_TIMEOUT);
+        while self.renew_timeout(ranges, &mut timeout, end).ok()? {
             let questions = extents(ranges).map(|extent| {
                 let read = Read { when: When::Peek, extents: [extent][..].into(), subscribe: false };
-                Question::new(self.this.chart.home_of(extent.page), Query::Read(read))
+                Question::new(self.this.slot_map.home_of(extent.page), Query::Read(read))
             });
             match self.ask(questions.collect()).await {
                 Ok(answers) => {
@@ -49,18 +49,19 @@ impl<P: Port> Try<P> {
     }
 
     /// Sets the next deadline, and returns whether there is any point in waiting for it.
-    fn renew_patience(
+    fn renew_timeout(
         &mut self,
         ranges: &[(u64, usize)],
-        patience: &mut Duration,
+        timeout: &mut Duration,
         end: Duration,
     ) -> Result<bool, Failure> {
         ranges.iter().try_for_each(|&(offset, len)| self.check_range(offset, len as u64))?;
         let now = self.port.now();
-        self.this.deadline = Some(Deadline::Chosen(end.min(now + *patience)));
-        *patience *= 2;
+        self.this.deadline = Some(Deadline::Chosen(end.min(now + *timeout)));
+        *timeout *= 2;
         Ok(now < end
-            && extents(ranges).all(|extent| self.shared.is_reachable(self.this.chart.home_of(extent.page))))
+            && extents(ranges)
+                .all(|extent| self.shared.is_reachable(self.this.slot_map.home_of(extent.page))))
     }
 }
 

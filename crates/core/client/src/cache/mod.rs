@@ -26,7 +26,7 @@ use holdfast_wire::time::{Span, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::allegiance::Allegiance;
+use crate::attached_history::AttachedHistory;
 
 const MAX_VERSIONS: usize = 3;
 /// Feed entries kept, for a page whose bytes reach the cache after a notice that followed them.
@@ -38,18 +38,18 @@ const HOT_RETRY_EVERY: u8 = 16;
 
 #[derive(Debug)]
 pub struct Cache {
-    shelves: Box<[RwLock<Shelf>]>,
+    homes: Box<[RwLock<HomeCache>]>,
     versions_per_home: usize,
     in_use: AtomicBool,
     /// Whose pages these are. It is here because the cache is what all of a program's coordinators share.
-    pub(super) allegiance: Allegiance,
+    pub(super) history: AttachedHistory,
     /// The count of the latest stamp that any of them, or any of their tries, has met.
     pub(super) stamps_seen: AtomicU64,
 }
 
 /// One home's pages.
 #[derive(Debug, Default)]
-struct Shelf {
+struct HomeCache {
     /// The feed is applied up to here.
     cursor: Option<FeedCursor>,
     /// Every subscribed page holds until this time.
@@ -90,48 +90,48 @@ pub(super) enum Lookup {
 impl Cache {
     pub fn new(homes: u32, capacity_bytes: usize) -> Cache {
         Cache {
-            shelves: (0..homes).map(|_| RwLock::default()).collect(),
+            homes: (0..homes).map(|_| RwLock::default()).collect(),
             versions_per_home: (capacity_bytes / PAGE_BYTES).div_ceil(homes as usize),
             in_use: AtomicBool::new(false),
-            allegiance: Allegiance::default(),
+            history: AttachedHistory::default(),
             stamps_seen: AtomicU64::new(0),
         }
     }
 
     /// Whether `len` bytes that are striped over the homes would fit, to judge by this one.
     pub(super) fn has_room(&self, home: HomeId, len: usize) -> bool {
-        self.shelf(home).versions + (len / PAGE_BYTES).div_ceil(self.shelves.len()) <= self.versions_per_home
+        self.of_home(home).versions + (len / PAGE_BYTES).div_ceil(self.homes.len()) <= self.versions_per_home
     }
 
-    fn shelf(&self, home: HomeId) -> RwLockReadGuard<'_, Shelf> {
-        self.shelves[home as usize].read().unwrap_or_else(PoisonError::into_inner)
+    fn of_home(&self, home: HomeId) -> RwLockReadGuard<'_, HomeCache> {
+        self.homes[home as usize].read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn shelf_mut(&self, home: HomeId) -> RwLockWriteGuard<'_, Shelf> {
-        self.shelves[home as usize].write().unwrap_or_else(PoisonError::into_inner)
+    fn of_home_mut(&self, home: HomeId) -> RwLockWriteGuard<'_, HomeCache> {
+        self.homes[home as usize].write().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Shows every version with the span that the cache believes, for the simulator's oracle.
     pub fn show(&self, mut look: impl FnMut(PageNo, &Bytes, Span)) {
-        for shelf in (0..self.shelves.len() as HomeId).map(|home| self.shelf(home)) {
-            for (&page, entry) in &shelf.pages {
+        for cached in (0..self.homes.len() as HomeId).map(|home| self.of_home(home)) {
+            for (&page, entry) in &cached.pages {
                 (0..entry.versions.len())
-                    .for_each(|i| look(page, &entry.versions[i].0, entry.span_of(i, shelf.until)));
+                    .for_each(|i| look(page, &entry.versions[i].0, entry.span_of(i, cached.until)));
             }
         }
     }
 
     pub(super) fn is_subscribed(&self, home: HomeId, page: PageNo) -> bool {
         self.in_use.load(Relaxed)
-            && self.shelf(home).pages.get(&page).is_some_and(|entry| entry.subscribed_at.is_some())
+            && self.of_home(home).pages.get(&page).is_some_and(|entry| entry.subscribed_at.is_some())
     }
 
     /// The page as of `at`.
     pub(super) fn look_up(&self, home: HomeId, page: PageNo, at: Time) -> Lookup {
-        let shelf = self.shelf(home);
-        let Some(entry) = shelf.pages.get(&page) else { return Lookup::Miss };
+        let cached = self.of_home(home);
+        let Some(entry) = cached.pages.get(&page) else { return Lookup::Miss };
         entry.touched.store(true, Relaxed);
-        if let Some((bytes, span)) = entry.version_at(at, shelf.until) {
+        if let Some((bytes, span)) = entry.version_at(at, cached.until) {
             entry.used.store(true, Relaxed);
             Lookup::Hit(bytes.clone(), span)
         } else if entry.subscribed_at.is_some() && entry.newest().from <= at {
@@ -147,8 +147,8 @@ impl Cache {
 
     /// Whether the page is known as of `at`, or may be after a notice.
     pub(super) fn may_hold(&self, home: HomeId, page: PageNo, at: Time) -> bool {
-        let shelf = self.shelf(home);
-        shelf.pages.get(&page).is_some_and(|entry| entry.version_at(at, Time::MAX).is_some())
+        let cached = self.of_home(home);
+        cached.pages.get(&page).is_some_and(|entry| entry.version_at(at, Time::MAX).is_some())
     }
 
     /// Up to `limit` pages that were of use and are not known as of `at`.
@@ -159,15 +159,15 @@ impl Cache {
         home_of: impl Fn(PageNo) -> HomeId,
     ) -> Vec<PageNo> {
         let mut found = Vec::new();
-        for home in 0..self.shelves.len() as HomeId {
-            let (shelf, before) = (self.shelf(home), found.len());
+        for home in 0..self.homes.len() as HomeId {
+            let (cached, before) = (self.of_home(home), found.len());
             let unknown =
-                shelf.stale.iter().filter(|page| shelf.pages[page].version_at(at, shelf.until).is_none());
+                cached.stale.iter().filter(|page| cached.pages[page].version_at(at, cached.until).is_none());
             found.extend(unknown.take(limit - before));
-            drop(shelf);
-            // A page that has moved is fetched onto another shelf, so it would stay stale on this one for ever.
+            drop(cached);
+            // A page that has moved is fetched into another home's cache, so it would stay stale on this one for ever.
             for page in found.extract_if(before.., |page| home_of(*page) != home) {
-                self.shelf_mut(home).stale.remove(&page);
+                self.of_home_mut(home).stale.remove(&page);
             }
         }
         found
@@ -183,36 +183,36 @@ impl Cache {
         used: bool,
     ) {
         self.in_use.store(true, Relaxed);
-        let mut shelf = self.shelf_mut(home);
-        if shelf.contradicts(page, &version) {
+        let mut cached = self.of_home_mut(home);
+        if cached.contradicts(page, &version) {
             tracing::error!(
                 home,
                 page,
                 "two answers of a home contradict each other; dropping its cached pages"
             );
             // There is no telling which of the two is wrong, or what else came with it.
-            *shelf = Shelf::default();
+            *cached = HomeCache::default();
             return;
         }
-        let subscribed_at = cursor.and_then(|cursor| shelf.follow(page, cursor));
-        shelf.insert(page, version, subscribed_at, used);
-        while shelf.versions > self.versions_per_home {
-            shelf.evict_one();
+        let subscribed_at = cursor.and_then(|cursor| cached.follow(page, cursor));
+        cached.insert(page, version, subscribed_at, used);
+        while cached.versions > self.versions_per_home {
+            cached.evict_one();
         }
     }
 
     /// The cursor to ask the home's changes from, if its pages need a notice to reach `at`.
     pub(super) fn cursor_if_behind(&self, home: HomeId, at: Time) -> Option<FeedCursor> {
-        let shelf = self.shelf(home);
-        shelf.cursor.filter(|_| shelf.until < at && !shelf.pages.is_empty())
+        let cached = self.of_home(home);
+        cached.cursor.filter(|_| cached.until < at && !cached.pages.is_empty())
     }
 
     pub(super) fn apply(&self, home: HomeId, notice: &Notice) {
-        self.shelf_mut(home).apply(notice);
+        self.of_home_mut(home).apply(notice);
     }
 }
 
-impl Shelf {
+impl HomeCache {
     /// Whether the page is believed to have held other bytes at some time within the span.
     fn contradicts(&self, page: PageNo, (bytes, span): &(Bytes, Span)) -> bool {
         self.pages.get(&page).is_some_and(|entry| entry.contradicts(bytes, *span, self.until))
@@ -299,7 +299,7 @@ impl Shelf {
                 let place = entry.versions.partition_point(|(_, older)| older.from <= span.from);
                 entry.versions.insert(place, (bytes, span));
             }
-            // The bytes are the same, or the shelf would have been dropped.
+            // The bytes are the same, or the home's cache would have been dropped.
             Some(newest) if span.from <= newest.until => {
                 *entry.newest_mut() =
                     Span { from: newest.from.min(span.from), until: newest.until.max(span.until) };

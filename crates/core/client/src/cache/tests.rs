@@ -89,11 +89,11 @@ fn a_hit_is_right_in_whatever_order_pages_and_notices_arrive() {
                     for time in [span.from.0, at, span.until.0] {
                         assert_eq!(bytes[..], home.content(page, time).to_le_bytes(), "seed {seed}");
                     }
-                    hits_by_notice += usize::from(Time(at) > cache.shelf(0).pages[&page].newest().until);
+                    hits_by_notice += usize::from(Time(at) > cache.of_home(0).pages[&page].newest().until);
                 }
             }
             assert!(
-                cache.shelf(0).pages.values().map(|entry| entry.versions.len()).sum::<usize>() <= capacity
+                cache.of_home(0).pages.values().map(|entry| entry.versions.len()).sum::<usize>() <= capacity
             );
         }
     }

@@ -68,7 +68,7 @@ impl<T> Coordinator<T> {
             self.admission.in_flight += 1;
             let Admission { limit, queue, in_flight, .. } = &mut self.admission;
             let wait = queue.front().map(|(since, ..)| self.now.saturating_sub(*since));
-            limit.note_try(caller.was_beaten, *in_flight, wait, self.patience.lag());
+            limit.note_try(caller.was_beaten, *in_flight, wait, self.timeouts.lag());
             self.admission.admitted.push_back((caller.number, self.now));
         }
         self.start(ticket, request);
@@ -91,7 +91,7 @@ impl<T> Coordinator<T> {
 
     pub(super) fn sweep_admission(&mut self) {
         self.shared.set_crowded(self.admission.limit.is_crowded);
-        let lapse = self.patience.turn();
+        let lapse = self.timeouts.turn();
         while let Some(&(number, at)) = self.admission.admitted.front()
             && self.since(at) >= lapse
         {

@@ -25,9 +25,9 @@ use crate::port::{Caller, Commit, Done, Failure};
 /// With no more commits than this under way, latency matters more than the number of messages.
 const LIGHT_LOAD: usize = 4;
 /// How much longer each MiB of a try is given to reach the disks.
-const PATIENCE_PER_MIB: Duration = Duration::from_millis(100);
+const TIMEOUT_PER_MIB: Duration = Duration::from_millis(100);
 /// How long to wait for a witness that the try does not otherwise need. The next try picks another.
-const IDLE_WITNESS_PATIENCE: Duration = Duration::from_millis(250);
+const IDLE_WITNESS_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A try of at least this size is large. Large tries take turns, or they would overflow a connection's queue.
 const LARGE_BYTES: usize = 128 << 10;
@@ -165,7 +165,7 @@ impl<T> Coordinator<T> {
             (None, Some(_)) => return self.commits.oversize.push(unsent),
             (None, None) if expired => Failure::Unavailable(GroupId::Root),
             (None, None) => return self.commits.unstamped.push(unsent),
-            (Some(_), _) if !is_needed && (expired || self.since(unsent.since) > IDLE_WITNESS_PATIENCE) => {
+            (Some(_), _) if !is_needed && (expired || self.since(unsent.since) > IDLE_WITNESS_TIMEOUT) => {
                 Failure::Conflict(None)
             }
             (Some(home), _) if expired => Failure::Unavailable(GroupId::Home(home)),
@@ -193,7 +193,7 @@ impl<T> Coordinator<T> {
         let participants: Participants =
             shares.iter().map(|&(home, _)| Participant { home, term: self.routes.get(home).term }).collect();
         let (size_mib, settle) = ((len_bytes >> 20) as u8, self.config.layout.timing.settle());
-        let lag_steps = self.patience.steps_before_settling(settle);
+        let lag_steps = self.timeouts.steps_before_settling(settle);
         self.commits.large.extend((len_bytes >= LARGE_BYTES).then_some((key, len_bytes, self.now)));
         let direct = match self.config.direct {
             // Through cells, followers seldom know the way to a compute node.
@@ -229,7 +229,7 @@ impl<T> Coordinator<T> {
         let settle_at = self.now
             + settle
             + SETTLE_DELAY_STEP * u32::from(lag_steps)
-            + PATIENCE_PER_MIB * u32::from(size_mib);
+            + TIMEOUT_PER_MIB * u32::from(size_mib);
         let sent = Sent {
             ticket,
             caller,
@@ -298,7 +298,7 @@ impl<T> Coordinator<T> {
         sent.time = sent.time.max(proposal);
         if sent.ballots.iter().all(|ballot| ballot.yes) {
             let (time, buffer) = (sent.time, std::mem::take(&mut sent.buffer));
-            self.patience.note_commit(self.now.saturating_sub(sent.sent_at), self.now);
+            self.timeouts.note_commit(self.now.saturating_sub(sent.sent_at), self.now);
             self.shared.learn_time(time);
             self.decide(key, Decision::Commit(time), Ok(Done::Committed(buffer)));
         }
@@ -308,7 +308,7 @@ impl<T> Coordinator<T> {
         let Some(&key) = self.commits.settling.get(&request) else { return };
         let outcome = own_outcome(answer, tag, key.tag);
         if let Some(sent) = self.commits.sent.get(&key) {
-            self.patience.note_commit(self.since(sent.sent_at), self.now);
+            self.timeouts.note_commit(self.since(sent.sent_at), self.now);
             // The copy that did commit may still need the witness to remember that.
             self.commits.doubted.extend((outcome != answer).then_some((sent.id, key.tag)));
         }
@@ -421,7 +421,7 @@ impl<T> Coordinator<T> {
 
     /// Asks the witness if a vote is overdue or may be lost. Votes still count meanwhile.
     fn chase_commit(&mut self, key: TryKey, sent: &mut Sent<T>) {
-        let is_late = self.since(sent.sent_at) > self.patience.suspect_after();
+        let is_late = self.since(sent.sent_at) > self.timeouts.suspect_after();
         let mut may_be_lost = !self.is_current(sent.caller);
         for ballot in sent.ballots.iter().filter(|ballot| !ballot.yes) {
             may_be_lost |= ballot.sent_on != Some(self.routes.get(ballot.home).generation);
@@ -441,7 +441,7 @@ impl<T> Coordinator<T> {
             let request = sent.asked.map_or_else(|| self.new_request(), |(request, _)| request);
             self.commits.settling.insert(request, key);
             sent.asked = Some((request, self.send(witness, HomeRequest::AskOutcome(request, sent.id))));
-            sent.settle_at = self.now + self.patience.ask_witness_again();
+            sent.settle_at = self.now + self.timeouts.ask_witness_again();
         }
     }
 }

@@ -90,9 +90,7 @@ impl<T> Coordinator<T> {
     pub(super) fn await_epoch(&mut self, ticket: T, deadline: Now) {
         match self.membership.epoch.filter(|_| self.membership.knows_time) {
             Some(_) => self.complete(ticket, Ok(Done::Nothing)),
-            None if self.shared.cache.allegiance.is_over() => {
-                self.complete(ticket, Err(Failure::OtherHistory))
-            }
+            None if self.shared.cache.history.is_over() => self.complete(ticket, Err(Failure::OtherHistory)),
             None => self.membership.joiners.push((ticket, deadline)),
         }
     }
@@ -131,7 +129,7 @@ impl<T> Coordinator<T> {
                     activity,
                 })
             }
-            None if self.shared.cache.allegiance.is_over() => return self.probe_sought(),
+            None if self.shared.cache.history.is_over() => return self.probe_sought(),
             None => RootRequest::Join {
                 history: self.view.history.clone(),
                 name: self.config.name.clone(),
@@ -187,12 +185,12 @@ impl<T> Coordinator<T> {
                 if is_new
                     && self.membership.epoch.is_none()
                     && !self.membership.has_left
-                    && self.shared.cache.allegiance.allows_epoch(&self.view)
+                    && self.shared.cache.history.allows_epoch(&self.view)
                 {
                     (self.membership.epoch, self.membership.last_epoch) = (Some(epoch), epoch);
                     self.uplink.iter_mut().for_each(|uplink| uplink.draw(epoch, &self.view, self.now));
                     self.shared.begin_epoch(epoch, &self.view);
-                    self.drawn.begin_epoch(epoch, self.shared.chart().serials.clone(), self.awake);
+                    self.drawn.begin_epoch(epoch, self.shared.slot_map().serials.clone(), self.awake);
                     self.beat_now();
                     self.sweep_now();
                 }
@@ -209,7 +207,7 @@ impl<T> Coordinator<T> {
             }
             RootReply::Hearsay(view)
                 if !self.view.history.is_founded() && !view.accounts_for(self.view.nodes.len()) => {}
-            RootReply::Hearsay(view) if self.shared.cache.allegiance.accepts(&view) => {
+            RootReply::Hearsay(view) if self.shared.cache.history.accepts(&view) => {
                 if !self.view.history.is_founded() {
                     self.follow_root(None);
                     self.beat_now();
@@ -252,7 +250,7 @@ impl<T> Coordinator<T> {
 
     fn update_view(&mut self, update: &ViewUpdate) {
         if self.view.update(update) {
-            self.shared.cache.allegiance.follow(&self.view);
+            self.shared.cache.history.follow(&self.view);
             self.shared.follow_map(&self.view);
             self.follow_view();
             self.uplink.iter_mut().for_each(|uplink| uplink.follow_view(&self.view, self.now));

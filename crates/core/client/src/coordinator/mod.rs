@@ -12,12 +12,12 @@ mod losses;
 mod membership;
 mod notices;
 mod open_tries;
-mod patience;
 mod questions;
 mod routes;
 mod stamper;
 #[cfg(test)]
 mod tests;
+mod timeouts;
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -40,10 +40,10 @@ use self::losses::{Drawn, Losses, Successes};
 use self::membership::Membership;
 use self::notices::Notices;
 use self::open_tries::OpenTries;
-use self::patience::Patience;
-use self::questions::Questions;
+use self::questions::Rounds;
 use self::routes::Routes;
 use self::stamper::Stamper;
+use self::timeouts::Timeouts;
 use crate::port::{Caller, Completion, Done, Failure, News, Note, Request, Task};
 use crate::{Cache, Shared};
 
@@ -113,8 +113,8 @@ pub struct Coordinator<T> {
     successes: Successes,
     losses: Losses,
     admission: Admission<T>,
-    patience: Patience,
-    questions: Questions<T>,
+    timeouts: Timeouts,
+    questions: Rounds<T>,
     commits: Commits<T>,
     notices: Notices<T>,
     sleepers: BTreeMap<(Now, RequestId), T>,
@@ -146,8 +146,8 @@ impl<T> Coordinator<T> {
             successes: Successes::default(),
             losses: Losses::default(),
             admission: Admission::new(config.tries_in_flight),
-            patience: Patience::default(),
-            questions: Questions::default(),
+            timeouts: Timeouts::default(),
+            questions: Rounds::default(),
             commits: Commits::new(),
             notices: Notices::new(),
             sleepers: BTreeMap::new(),
@@ -189,7 +189,7 @@ impl<T> Coordinator<T> {
                 self.sleepers.insert((deadline, number), ticket);
             }
             Task::Stamp { caller, fresh } => self.await_stamp(ticket, deadline, caller, fresh),
-            Task::Ask(caller, sheet) => self.ask(ticket, deadline, caller, sheet),
+            Task::Ask(caller, asked) => self.ask(ticket, deadline, caller, asked),
             Task::Extend { at, homes, wide } => self.extend_cache(ticket, deadline, at, &homes, wide),
             Task::Commit(caller, commit) => self.commit(ticket, deadline, caller, commit),
         }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::Coordinator;
 use crate::port::Done;
 
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 /// In a cluster with no more homes than this, asking all at once costs less than a second round trip.
 const FEW_HOMES: usize = 32;
 
@@ -122,7 +122,7 @@ impl<T> Coordinator<T> {
     pub(super) fn sweep_notices(&mut self) {
         let is_lost = |&(&(home, _), ask): &(&(HomeId, RequestId), &Ask)| {
             ask.sent.is_some_and(|(at, on)| {
-                self.since(at) > PATIENCE || on != Some(self.routes.get(home).generation)
+                self.since(at) > TIMEOUT || on != Some(self.routes.get(home).generation)
             })
         };
         let lost: Vec<_> = self.notices.asks.iter().filter(is_lost).map(|(&key, _)| key).collect();

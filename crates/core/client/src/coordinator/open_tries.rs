@@ -112,7 +112,7 @@ impl<T> Coordinator<T> {
     /// The try has been waiting for a group that is silent. Others may well reach that group, or not need it, and
     /// must not be kept waiting too. Returns whether it has waited too long, and has stood aside.
     pub(super) fn note_stall(&mut self, caller: Caller, since: Now) -> bool {
-        let is_stalled = self.has_passed(since + self.patience.stalled_after());
+        let is_stalled = self.has_passed(since + self.timeouts.stalled_after());
         if is_stalled {
             self.admission.limit.note_stall();
             self.stand_aside(caller.number);

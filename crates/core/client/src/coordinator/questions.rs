@@ -12,7 +12,7 @@ use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
 use super::Coordinator;
-use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Sheet};
+use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Question, Questions};
 
 const LONGEST_RESEND: Duration = Duration::from_secs(2);
 /// A home's word that a read is queued holds until it would have been repeated.
@@ -21,13 +21,13 @@ const QUEUED_FOR: Duration = Duration::from_millis(2500);
 const WATCH_HELD_FOR: Duration = Duration::from_millis(1100);
 
 /// By the request id of the first question; the others follow on.
-pub type Questions<T> = FxHashMap<RequestId, Round<T>>;
+pub type Rounds<T> = FxHashMap<RequestId, Round<T>>;
 
 /// One caller's questions.
 pub struct Round<T> {
     ticket: T,
     caller: Option<Caller>,
-    sheet: Sheet,
+    asked: Questions,
     unanswered: usize,
     /// When the answers could first be expected.
     due_at: Now,
@@ -39,8 +39,8 @@ pub struct Round<T> {
 }
 
 impl<T> Coordinator<T> {
-    pub(super) fn ask(&mut self, ticket: T, deadline: Now, caller: Option<Caller>, mut sheet: Sheet) {
-        let questions = &mut sheet.questions;
+    pub(super) fn ask(&mut self, ticket: T, deadline: Now, caller: Option<Caller>, mut asked: Questions) {
+        let questions = &mut asked.questions;
         assert!((1..=MAX_QUESTIONS).contains(&questions.len()));
         if questions.iter().any(|question| question.home as usize >= self.view.homes.len()) {
             return self.complete(ticket, Err(Failure::Invalid("this cluster has no such home")));
@@ -60,7 +60,7 @@ impl<T> Coordinator<T> {
         let (unanswered, resend_at, queued_at) = (questions.len(), None, None);
         self.questions.insert(
             first,
-            Round { ticket, caller, sheet, unanswered, due_at, resend_at, queued_at, deadline },
+            Round { ticket, caller, asked, unanswered, due_at, resend_at, queued_at, deadline },
         );
     }
 
@@ -85,7 +85,7 @@ impl<T> Coordinator<T> {
         if let HomeReply::Outcome(_, outcome, tag) = &mut answer
             && let Some(round) = self.questions.get(&(request - place))
             && let Some(&Question { query: Query::Outcome(id), .. }) =
-                round.sheet.questions.get(place as usize)
+                round.asked.questions.get(place as usize)
         {
             let told = *outcome;
             *outcome = self.outcome_here(id, told, *tag);
@@ -100,16 +100,16 @@ impl<T> Coordinator<T> {
             ends_doubt = is_own && *outcome == told && told != Outcome::Forgotten;
         }
         let Some(round) = self.questions.get_mut(&(request - place)) else { return };
-        if round.unanswered == round.sheet.questions.len() {
-            round.sheet.warm();
+        if round.unanswered == round.asked.questions.len() {
+            round.asked.warm();
         }
-        let question = round.sheet.questions.get_mut(place as usize);
+        let question = round.asked.questions.get_mut(place as usize);
         let Some(question) = question.filter(|question| question.home == home && question.answer.is_none())
         else {
             return;
         };
         let settles_it = matches!(answer, HomeReply::Failed(..)) && !question.optional;
-        if let (HomeReply::Data { bytes, .. }, Some(gathered)) = (&mut answer, &mut round.sheet.gathered)
+        if let (HomeReply::Data { bytes, .. }, Some(gathered)) = (&mut answer, &mut round.asked.gathered)
             && question.query.is_small_read()
         {
             let start = gathered.len();
@@ -117,12 +117,12 @@ impl<T> Coordinator<T> {
             question.gathered = Some(start as u32..gathered.len() as u32);
         }
         question.answer = Some(answer);
-        round.sheet.ends_doubt = ends_doubt;
+        round.asked.ends_doubt = ends_doubt;
         round.unanswered -= 1;
         if (settles_it || round.unanswered == 0)
             && let Some(round) = self.questions.remove(&(request - place))
         {
-            self.complete(round.ticket, Ok(Done::Answers(round.sheet)));
+            self.complete(round.ticket, Ok(Done::Answers(round.asked)));
         }
     }
 
@@ -140,7 +140,7 @@ impl<T> Coordinator<T> {
             .collect();
         for (first, result) in over {
             let round = rounds.remove(&first).expect("it was just seen");
-            self.complete(round.ticket, result.map(|()| Done::Answers(round.sheet)));
+            self.complete(round.ticket, result.map(|()| Done::Answers(round.asked)));
         }
         self.questions = rounds;
     }
@@ -152,34 +152,34 @@ impl<T> Coordinator<T> {
         }
         let (late_by, expired) = (self.since(round.due_at), self.has_passed(round.deadline));
         let needed = || {
-            round.sheet.questions.iter().filter(|question| question.answer.is_none() && !question.optional)
+            round.asked.questions.iter().filter(|question| question.answer.is_none() && !question.optional)
         };
         if needed().next().is_none() {
-            return (expired || late_by > self.patience.for_optional()).then_some(Ok(()));
+            return (expired || late_by > self.timeouts.for_optional()).then_some(Ok(()));
         }
         if expired {
             let culprit = needed().min_by_key(|question| self.is_alive(question.home))?;
             let is_queued = round.queued_at.is_some_and(|at| self.since(at) < QUEUED_FOR);
-            if is_queued && round.sheet.may_lose && self.is_alive(culprit.home) {
+            if is_queued && round.asked.may_lose && self.is_alive(culprit.home) {
                 return Some(Err(Failure::Conflict(None)));
             }
             return Some(Err(Failure::Unavailable(GroupId::Home(culprit.home))));
         }
-        let resend = round.resend_at.unwrap_or(round.due_at + self.patience.first_resend()) <= self.now;
+        let resend = round.resend_at.unwrap_or(round.due_at + self.timeouts.first_resend()) <= self.now;
         if resend {
             // Gaps grow only once a lost copy can no longer decide whether the section freezes.
             let is_recent = late_by < LONGEST_RESEND || self.now < self.grace_until;
-            let gap = if is_recent { self.patience.first_resend() } else { late_by };
+            let gap = if is_recent { self.timeouts.first_resend() } else { late_by };
             round.resend_at = Some(self.now + gap.min(LONGEST_RESEND));
         }
-        for (request, question) in (first..).zip(&mut round.sheet.questions) {
+        for (request, question) in (first..).zip(&mut round.asked.questions) {
             if question.answer.is_some() || question.optional {
                 continue;
             }
             if resend || question.sent_on != Some(self.routes.get(question.home).generation) {
                 question.sent_on = self.send(question.home, question.query.to_request(request));
             }
-            if late_by > self.patience.suspect_after() {
+            if late_by > self.timeouts.suspect_after() {
                 self.probe(question.home);
             }
             if round

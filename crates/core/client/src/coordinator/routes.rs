@@ -82,17 +82,17 @@ impl<T> Coordinator<T> {
 
     pub(super) fn is_alive(&self, home: HomeId) -> bool {
         let route = self.routes.get(home);
-        route.leader.is_some() && route.heard_at.is_some_and(|at| self.since(at) < self.patience.alive_for())
+        route.leader.is_some() && route.heard_at.is_some_and(|at| self.since(at) < self.timeouts.alive_for())
     }
 
     pub(super) fn probe(&mut self, home: HomeId) {
         self.routes.get_mut(home).sought_since.get_or_insert(self.now);
-        if self.routes.get(home).probed_at.is_some_and(|at| self.since(at) < self.patience.probe_every()) {
+        if self.routes.get(home).probed_at.is_some_and(|at| self.since(at) < self.timeouts.probe_every()) {
             return;
         }
         let route = self.routes.get_mut(home);
         route.probed_at = Some(self.now);
-        if route.sought_since.is_some_and(|since| since + self.patience.alive_for() <= self.now) {
+        if route.sought_since.is_some_and(|since| since + self.timeouts.alive_for() <= self.now) {
             self.shared.set_reachable(home, false);
         }
         let hosts = self.view.homes[home as usize].hosts();

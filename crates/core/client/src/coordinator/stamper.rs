@@ -174,7 +174,7 @@ impl<T> Coordinator<T> {
         if !has_room && !stamper.asks.is_empty() && self.now < stamper.ask_again_at {
             return;
         }
-        stamper.ask_again_at = self.now + self.patience.ask_for_stamp_again();
+        stamper.ask_again_at = self.now + self.timeouts.ask_for_stamp_again();
         if stamper.asks.len() >= MAX_OPEN_ASKS {
             stamper.asks.pop_front();
         }

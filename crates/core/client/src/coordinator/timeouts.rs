@@ -21,13 +21,13 @@ const LOWEST_CAP: Duration = Duration::from_millis(100);
 const MOST_EXTRA_BEFORE_SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Patience {
+pub struct Timeouts {
     lag: Duration,
     cap: Duration,
     cap_until: Now,
 }
 
-impl Patience {
+impl Timeouts {
     pub fn note_commit(&mut self, took: Duration, now: Now) {
         if now >= self.cap_until {
             (self.cap, self.cap_until) =
@@ -98,12 +98,12 @@ mod tests {
 
     #[test]
     fn a_burst_of_slow_commits_hardly_delays_settling_but_lasting_slowness_does() {
-        let (mut patience, ms) = (Patience::default(), Duration::from_millis);
-        let extra = |patience: &Patience| SETTLE_DELAY_STEP * patience.steps_before_settling(ms(400)).into();
-        (0..1000).for_each(|at| patience.note_commit(ms(20), ms(at)));
-        (0..600).for_each(|nth| patience.note_commit(ms(1000), ms(2000 + nth / 10)));
-        assert!(extra(&patience) <= ms(200));
-        (2100..3000).for_each(|at| patience.note_commit(ms(1000), ms(at)));
-        assert!(extra(&patience) >= ms(900));
+        let (mut timeouts, ms) = (Timeouts::default(), Duration::from_millis);
+        let extra = |timeouts: &Timeouts| SETTLE_DELAY_STEP * timeouts.steps_before_settling(ms(400)).into();
+        (0..1000).for_each(|at| timeouts.note_commit(ms(20), ms(at)));
+        (0..600).for_each(|nth| timeouts.note_commit(ms(1000), ms(2000 + nth / 10)));
+        assert!(extra(&timeouts) <= ms(200));
+        (2100..3000).for_each(|at| timeouts.note_commit(ms(1000), ms(at)));
+        assert!(extra(&timeouts) >= ms(900));
     }
 }

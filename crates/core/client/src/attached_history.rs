@@ -12,14 +12,14 @@ use holdfast_wire::identity::{History, Kinship};
 use holdfast_wire::view::View;
 
 #[derive(Debug, Default)]
-pub(super) struct Allegiance {
+pub(super) struct AttachedHistory {
     history: OnceLock<History>,
     /// [`Forcing::losses`](holdfast_wire::view::forcing::Forcing::losses) when the program's first epoch began.
     losses: OnceLock<u64>,
     is_over: AtomicBool,
 }
 
-impl Allegiance {
+impl AttachedHistory {
     /// Whether the view is of the program's history. The first one that has any decides which that is.
     pub fn accepts(&self, view: &View) -> bool {
         if !view.history.is_founded() {
@@ -65,21 +65,21 @@ mod tests {
 
     #[test]
     fn a_program_keeps_to_the_first_history_and_is_over_only_when_that_has_branched() {
-        let allegiance = Allegiance::default();
-        assert!(!allegiance.accepts(&view_of(&[])));
-        assert!(allegiance.accepts(&view_of(&[1, 2])));
+        let history = AttachedHistory::default();
+        assert!(!history.accepts(&view_of(&[])));
+        assert!(history.accepts(&view_of(&[1, 2])));
         for other in [&[1][..], &[1, 3], &[4]] {
-            assert!(!allegiance.accepts(&view_of(other)) && !allegiance.is_over());
+            assert!(!history.accepts(&view_of(other)) && !history.is_over());
         }
-        assert!(!allegiance.accepts(&view_of(&[1, 2, 5])) && allegiance.is_over());
+        assert!(!history.accepts(&view_of(&[1, 2, 5])) && history.is_over());
     }
 
     #[test]
     fn no_epoch_begins_after_a_loss() {
-        let allegiance = Allegiance::default();
+        let history = AttachedHistory::default();
         let mut view = view_of(&[1]);
-        assert!(allegiance.allows_epoch(&view));
+        assert!(history.allows_epoch(&view));
         view.forcing.losses += 1;
-        assert!(!allegiance.allows_epoch(&view));
+        assert!(!history.allows_epoch(&view));
     }
 }
