@@ -13,8 +13,10 @@ pub const PAGE_BYTES: usize = holdfast_wire::space::PAGE_BYTES;
 pub struct Addr(pub u64);
 
 impl Addr {
+    /// Points at nothing: no space includes address 0.
     pub const NULL: Addr = Addr(0);
 
+    /// Whether this is [`Addr::NULL`], which is what zeroed memory and an unset root read as.
     pub const fn is_null(self) -> bool {
         self.0 == 0
     }

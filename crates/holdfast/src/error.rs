@@ -2,6 +2,7 @@
 
 use crate::Addr;
 
+/// A result whose error is this library's, unless another is named.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// After any error but [`Error::Unknown`], none of the try's writes ever appears.
@@ -10,20 +11,28 @@ pub enum Error {
     /// Lost to another section at this address, or to a failover. Retry.
     #[error("{}; retry the section", describe_conflict(*.0))]
     Conflict(Option<Addr>),
+    /// The cluster took this compute node for dead, and ended its epoch. Retry.
     #[error("this compute node was fenced while the section was open; it rejoins by itself, so retry")]
     Fenced,
+    /// The cluster did not answer within the timeout. The text says what was waited for.
     #[error("{0}")]
     Unavailable(String),
+    /// The commit may or may not have happened. [`Space::outcome`](crate::Space::outcome) tells which.
     #[error("the commit's answer was lost, so all or none of it happened; ask for the outcome of its id")]
     Unknown,
+    /// The program made a mistake, such as an address outside the space. The same call will fail again.
     #[error("{0}")]
     Invalid(String),
+    /// The heap or a disk is full, or a limit on size was reached. The text says which.
     #[error("{0}")]
     NoSpace(String),
+    /// The cluster will not have this process: its secret, its release or its history is another.
     #[error("{0}")]
     Denied(String),
+    /// The cluster can no longer tell whether the try committed.
     #[error("the try ended too long ago for its outcome to be known")]
     Forgotten,
+    /// The section's body gave up, so nothing was written.
     #[error("the section's body cancelled it")]
     Cancelled,
 }

@@ -19,6 +19,7 @@ extern "C" fn count_fork() {
 pub struct Process(u32);
 
 impl Process {
+    /// The calling process. Forks are counted from the first call on.
     pub fn current() -> Process {
         // Not a `Once`, which a fork could catch half done. Counting each fork twice does no harm.
         if !IS_COUNTING.load(Acquire) {
@@ -29,6 +30,7 @@ impl Process {
         Process(DEPTH.load(Relaxed))
     }
 
+    /// False in a child that was forked after this was taken. It costs one load.
     #[inline]
     pub fn is_current(self) -> bool {
         self.0 == DEPTH.load(Relaxed)

@@ -4,6 +4,8 @@
 //! appear all together or not at all. [`Space::run`] retries a section until it has committed exactly once.
 //! [`AsyncSection`] is the same thing as futures, for a thread that keeps many sections in flight.
 
+#![deny(missing_docs)]
+
 mod addr;
 pub mod backup;
 mod bell;

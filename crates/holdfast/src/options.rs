@@ -11,6 +11,8 @@ use crate::{Error, Result};
 const CORES_PER_LANE: usize = 4;
 const MOST_LANES_BY_DEFAULT: usize = 4;
 
+/// Settings for [`Space::attach_with`](crate::Space::attach_with). Start from [`Options::from_env`], and
+/// change what you need.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct Options {

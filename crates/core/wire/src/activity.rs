@@ -26,20 +26,25 @@ fn bucket_of(latency_us: u64) -> usize {
     ((u64::from(doublings) * BUCKETS_PER_DOUBLING + step + 1) as usize).min(BUCKETS - 1)
 }
 
+/// A histogram of committed sections' latencies, and a count of retries. Its counts wrap rather than
+/// overflow.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
     /// Committed sections in each bucket. Zeros at the end are left off.
     counts: Vec<u64>,
     /// The sum of their latencies.
     pub total_us: u64,
+    /// Tries that failed and were followed by another of the same section.
     pub retries: u64,
 }
 
 impl Activity {
+    /// How many sections committed, over all buckets.
     pub fn sections(&self) -> u64 {
         self.counts.iter().sum()
     }
 
+    /// Merges in another's counts. It may come from a peer, so buckets that cannot exist are dropped.
     pub fn add(&mut self, other: &Activity) {
         self.counts.resize(self.counts.len().max(other.counts.len()).min(BUCKETS), 0);
         self.counts
@@ -103,12 +108,14 @@ impl Default for Tally {
 }
 
 impl Tally {
+    /// Counts a section that committed, in the bucket for its latency.
     pub fn count_commit(&self, latency: Duration) {
         let latency_us = latency.as_micros() as u64;
         self.counts[bucket_of(latency_us)].fetch_add(1, Relaxed);
         self.total_us.fetch_add(latency_us, Relaxed);
     }
 
+    /// Counts a try that failed and is run again.
     pub fn count_retry(&self) {
         self.retries.fetch_add(1, Relaxed);
     }

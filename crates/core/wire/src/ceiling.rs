@@ -25,6 +25,7 @@ impl Ceiling {
         self.0 = self.0.max(to);
     }
 
+    /// The limit itself, above which a new leader must start. To make a promise, use [`Ceiling::cap`].
     #[inline]
     pub fn time(&self) -> Time {
         self.0
@@ -45,6 +46,7 @@ impl Promised {
     /// Vouches for nothing.
     pub const NOTHING: Promised = Promised(Time::ZERO);
 
+    /// The last time that the promise covers.
     #[inline]
     pub fn time(self) -> Time {
         self.0

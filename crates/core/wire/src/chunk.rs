@@ -15,9 +15,13 @@ const RUN_BYTES: usize = 1024;
 pub enum Piece<'a> {
     /// No bytes: the whole page is zeroed.
     Bytes {
+        /// The page that the bytes are in.
         page: PageNo,
+        /// The first byte's offset within the page.
         start: u16,
+        /// The logical time of the write that left these bytes.
         time: Time,
+        /// The content from `start` on, which ends within the page.
         #[serde(serialize_with = "as_bytes")]
         bytes: &'a [u8],
     },

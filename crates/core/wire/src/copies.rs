@@ -37,8 +37,11 @@ pub fn process_of(name: u64) -> u64 {
 /// itself away by knowing a later time at an earlier beat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voice {
+    /// The [connection's name](connection_name).
     pub name: u64,
+    /// The first beat that the claim covers.
     pub since: u64,
+    /// The last beat that it covers.
     pub until: u64,
     /// The latest time that it knew when it got the name.
     pub named_at: Time,
@@ -47,6 +50,8 @@ pub struct Voice {
 }
 
 impl Voice {
+    /// Whether no single process could have made both claims, so that the epoch has copies and must be
+    /// fenced.
     pub fn contradicts(&self, other: &Voice) -> bool {
         let overlaps = self.since <= other.until && other.since <= self.until;
         (overlaps && self.name != other.name) || self.knows_too_much(other) || other.knows_too_much(self)

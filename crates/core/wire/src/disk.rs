@@ -16,7 +16,9 @@ pub type FileId = u64;
 /// A group's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
+    /// The members whose majority elects a leader and commits an entry.
     pub voters: Vec<NodeId>,
+    /// The members that are sent the log, but count towards no majority.
     pub learners: Vec<NodeId>,
     /// The entry that last changed the voters or the learners.
     pub changed_at: Position,
@@ -29,11 +31,13 @@ pub struct Members {
 }
 
 impl Members {
+    /// The voters, then the learners.
     #[inline]
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
     }
 
+    /// None if the node is no member, or no incarnation of it has been admitted.
     #[inline]
     pub fn admission_of(&self, node: NodeId) -> Option<&Admission> {
         self.admitted.iter().find(|admission| admission.node == node)
@@ -51,9 +55,11 @@ impl Members {
 /// A Raft log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// Its term and index. Raft never makes two different entries with the same.
     pub at: Position,
     /// Whether it changes the configuration rather than the state.
     pub reconfigures: bool,
+    /// The encoded commands, or the new configuration. Storage never looks inside.
     pub data: Bytes,
 }
 
@@ -64,12 +70,14 @@ pub struct Outline {
     pub base: Position,
     /// The first entry of each term that is later than the base's.
     pub terms: Vec<Position>,
+    /// The last entry, or the base if none follows it.
     pub last: Position,
     /// The entries up to this index are known to be committed.
     pub commit: u64,
 }
 
 impl Outline {
+    /// The outline of a log that has a checkpoint up to `base` and nothing since.
     pub fn after(base: Position) -> Outline {
         Outline { base, terms: Vec::new(), last: base, commit: base.index }
     }
@@ -101,24 +109,68 @@ impl Outline {
 pub enum Record {
     /// Voids the group's earlier records and checkpoint. Its state is now `file` (none: empty), which holds
     /// the log up to `at`. A group's first record is a base.
-    Base { group: GroupId, file: Option<FileId>, at: Position, members: Members },
+    Base {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// The sealed checkpoint, or None for a state that is empty.
+        file: Option<FileId>,
+        /// The last entry whose effect is in the checkpoint.
+        at: Position,
+        /// The configuration as of that entry.
+        members: Members,
+    },
     /// Raft's hard state. `blank`: this replica lost data that it may have vouched for, and knows it.
-    State { group: GroupId, term: Term, vote: Option<NodeId>, commit: u64, blank: bool },
+    State {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// The latest term that the replica has seen.
+        term: Term,
+        /// Whom it voted for in that term, if anybody.
+        vote: Option<NodeId>,
+        /// The entries up to this index are known to be committed. It may lag.
+        commit: u64,
+        /// While this is set, the replica's log proves nothing about what it once acknowledged.
+        blank: bool,
+    },
     /// Replaces any entries from this index on.
-    Entry { group: GroupId, entry: Entry },
+    Entry {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// The log's new last entry.
+        entry: Entry,
+    },
     /// Voids the group's records and checkpoint: the replica has moved away.
-    Drop { group: GroupId },
+    Drop {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+    },
     /// The replica goes on without logging, so what the disk holds of it must never again count as whole. It is kept until
     /// the next base, since peers may need parts of it. `is_wrong`: the state in it differs from theirs, and is of no use.
-    Forfeit { group: GroupId, is_wrong: bool },
+    Forfeit {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// A majority disagreed with the state, so no peer may repair itself from it.
+        is_wrong: bool,
+    },
     /// An entry that was intact in a last frame that was not, and that does not continue the log. It is no part of the log, but may
     /// be the only copy of one that was acknowledged. Read back through [`Replay::loose_entry`].
-    Loose { group: GroupId, entry: Entry },
+    Loose {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// The entry that was found, which counts only in a recovery election.
+        entry: Entry,
+    },
     /// Whether the state came from another replica, and so may share its mistakes. After a base it has not, until this says so.
-    Origin { group: GroupId, is_borrowed: bool },
+    Origin {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// True for a state that was copied or repaired from a peer.
+        is_borrowed: bool,
+    },
 }
 
 impl Record {
+    /// Every record belongs to exactly one group, though all groups share the log.
     #[inline]
     pub fn group(&self) -> GroupId {
         match *self {
@@ -133,58 +185,95 @@ impl Record {
     }
 }
 
+/// A node's request to its disk. The node never waits for one; any answer comes later as a [`DiskEvent`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskOp {
     /// Appends to the log and flushes, all of the records or none. Batches are numbered from 1 and become
     /// durable in order. A full disk delays a batch; it never fails one. Of a batch that is not durable, a start may
     /// still find some entries, if they continue their group's log in the term of its last. Others may turn up as [`Record::Loose`].
-    Append { batch: u64, records: Vec<Record> },
+    Append {
+        /// The number by which [`DiskEvent::Flushed`] confirms it.
+        batch: u64,
+        /// In the order in which a start replays them. They may be of several groups.
+        records: Vec<Record>,
+    },
     /// Appends to a checkpoint file; the first chunk creates it. Read back with the same boundaries.
-    Chunk { file: FileId, bytes: Bytes },
+    Chunk {
+        /// The checkpoint that is being written.
+        file: FileId,
+        /// One chunk, as [`ChunkContent::of`](crate::chunk::ChunkContent::of) reads it.
+        bytes: Bytes,
+    },
     /// Makes a checkpoint file whole and durable. It counts only once a [`Record::Base`] names it.
-    Seal { file: FileId },
+    Seal {
+        /// The checkpoint, whose last chunk has been sent.
+        file: FileId,
+    },
     /// Deletes a file that no base names.
-    Discard { file: FileId },
+    Discard {
+        /// A checkpoint that was abandoned, sealed or not.
+        file: FileId,
+    },
     /// Reads the group's entries back from this index on, until one is missing or there are `most_bytes`.
-    Read { group: GroupId, from: u64, most_bytes: usize },
+    Read {
+        /// The group whose entries are wanted.
+        group: GroupId,
+        /// The index of the first entry to read.
+        from: u64,
+        /// About how much to read: it is checked between entries.
+        most_bytes: usize,
+    },
     /// After [`Replay::end_is_unknown`]: each group of this node has a good copy now, so what was kept in doubt may go.
     ForgetUnreadable,
 }
 
+/// What the disk tells its node: the answer to a [`DiskOp`], or news of its own.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskEvent {
     /// Every batch up to this one is durable.
     Flushed {
+        /// The number from [`DiskOp::Append`]. Earlier batches may get no event of their own.
         batch: u64,
     },
     /// One [`DiskOp::Chunk`] is written, so another may be sent.
     ChunkWritten {
+        /// The checkpoint that the chunk went to. It is not durable until it is sealed.
         file: FileId,
     },
+    /// Answers a [`DiskOp::Seal`]: the file is durable, and a base may name it.
     Sealed {
+        /// The checkpoint that is now whole.
         file: FileId,
     },
     /// The file could not be written (no room) and is gone. Further ops on it are ignored.
     FileFailed {
+        /// The checkpoint that must be begun again, under a new id.
         file: FileId,
     },
     /// The log is near its limit and this group's base is the oldest, or its files are damaged. May be repeated.
     CheckpointWanted {
+        /// The group that should write a checkpoint and log a new base.
         group: GroupId,
         /// Unless this is set, the checkpoint need only be written a little faster than the log.
         is_urgent: bool,
     },
     /// The disk is nearly full, or has room again.
     Room {
+        /// While this is set, the node's homes should take no more data.
         low: bool,
     },
     /// Answers a [`DiskOp::Read`].
     Read {
+        /// As in the request.
         group: GroupId,
+        /// As in the request.
         from: u64,
+        /// Which entries the disk should have. None if it has no base for the group.
         outline: Option<Outline>,
+        /// Consecutive entries that were found intact; perhaps none.
         entries: Vec<Entry>,
     },
+    /// The search for damage has new figures.
     Scrubbed(Scrub),
     /// A block that the disk refused at the start can be read now, so another start would find more.
     Readable,
@@ -195,6 +284,7 @@ pub enum DiskEvent {
 pub struct Scrub {
     /// Over all that a start would read.
     pub passes: u64,
+    /// Read and verified, over all passes.
     pub checked_bytes: u64,
     /// How many times a file was found damaged.
     pub damage_found: u64,
@@ -207,6 +297,7 @@ pub struct Scrub {
 /// What a damaged group should have had on the disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Remains {
+    /// The entries that its log had, whether or not they can still be read.
     pub outline: Outline,
     /// Its last [`Record::State`].
     pub state: Option<Record>,
@@ -219,9 +310,11 @@ pub struct Remains {
 pub trait Replay {
     /// Said first, if at all: part of the log cannot be read, and may hold groups that go unmentioned.
     fn end_is_unknown(&mut self) {}
+    /// A group's base, or one of the records that follow it, in the order in which they were logged.
     fn record(&mut self, record: Record);
     /// A [`Record::Loose`] since the group's base, even if earlier records are missing. Or such an entry that lies in a damaged frame still.
     fn loose_entry(&mut self, _group: GroupId, _entry: Entry) {}
+    /// The next part of the checkpoint that the group's base names.
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
     /// In place of a damaged part of a chunk: the pages that it was about.
     fn pages_lost(&mut self, group: GroupId, pages: Vec<PageNo>);

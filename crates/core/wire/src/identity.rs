@@ -14,6 +14,7 @@ pub struct ProcessId(#[serde(with = "postcard::fixint::le")] pub u64);
 /// The root's record of a node's latest process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
+    /// The run that counts as this node now. Any earlier one has been replaced.
     pub process: ProcessId,
     /// The version of the view that recorded it, which puts a node's processes in order.
     pub version: u64,
@@ -22,6 +23,7 @@ pub struct Registration {
 /// A replica, for as long as it forgets nothing. The default is nobody's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
+    /// The run of the node that holds the replica.
     pub process: ProcessId,
     /// Orders the incarnations of one process, from 1.
     pub serial: u64,
@@ -38,7 +40,9 @@ impl Incarnation {
 /// A log's word that a member's votes are those of this incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
+    /// The member that is admitted.
     pub node: NodeId,
+    /// No other incarnation's votes or acknowledgements count for that member.
     pub incarnation: Incarnation,
     /// The entry that first said so. With the node, that names the admission.
     pub at: Position,
@@ -51,14 +55,18 @@ pub struct History(SmallVec<[u64; 2]>);
 /// What another history is to ours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kinship {
+    /// Both have the same names.
     Same,
     /// It goes on from ours, which is over.
     Later,
+    /// Ours goes on from it, so it is over.
     Earlier,
+    /// Neither goes on from the other: they were founded apart, or forced on apart.
     Unrelated,
 }
 
 impl History {
+    /// False for the empty history of a process that has yet to learn its own.
     #[inline]
     pub fn is_founded(&self) -> bool {
         !self.0.is_empty()
@@ -76,11 +84,14 @@ impl History {
         self.0.len().saturating_sub(1) as u64
     }
 
+    /// The history that goes on from this one under a fresh, random `name`. On an empty one, this is the
+    /// founding.
     #[inline]
     pub fn branch(&self, name: u64) -> History {
         History(self.0.iter().copied().chain([name]).collect())
     }
 
+    /// What `other` is to this history. The empty history is earlier than any other.
     pub fn kinship(&self, other: &History) -> Kinship {
         match (other.0.starts_with(&self.0), self.0.starts_with(&other.0)) {
             (true, true) => Kinship::Same,
@@ -107,6 +118,7 @@ pub fn generation(term: Term) -> u64 {
     term >> GENERATION_SHIFT
 }
 
+/// The least term whose [`generation`] is this one.
 #[inline]
 pub fn first_term_of(generation: u64) -> Term {
     generation << GENERATION_SHIFT

@@ -20,6 +20,7 @@ pub type Epoch = u64;
 /// A process at the other end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Peer {
+    /// A server that holds replicas.
     Node(NodeId),
     /// A compute node or a command, by the name that a node gave its connection; see [`crate::copies`].
     Compute(u64),
@@ -28,7 +29,9 @@ pub enum Peer {
 /// A Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum GroupId {
+    /// The one group that issues stamps and epochs, and keeps the view.
     Root,
+    /// A group that holds the pages of some slots.
     Home(HomeId),
 }
 
@@ -44,6 +47,7 @@ impl fmt::Display for GroupId {
 /// A try that has begun to commit, as the homes know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TryKey {
+    /// The membership under which the try commits. Once that is fenced, no new prepare of it can take effect.
     pub epoch: Epoch,
     /// Counts the epoch's commits from 1, in the order in which their prepares are sent.
     pub order: u64,
@@ -54,6 +58,7 @@ pub struct TryKey {
 /// A try as programs know it: the name to ask its outcome by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TryId {
+    /// The membership of the compute node that drew the id.
     pub epoch: Epoch,
     /// The home that takes part in the try whatever it touches, and keeps its outcome.
     pub witness: HomeId,
@@ -66,13 +71,16 @@ pub struct TryId {
 pub struct Age {
     /// The latest time that the compute node knew when the section began.
     pub born: Time,
+    /// Orders the sections that were born at the same time.
     pub tie_break: u64,
 }
 
 /// A place in a group's log. The order is Raft's: a greater position is more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
+    /// The term of the leader that made the entry.
     pub term: Term,
+    /// Counts the log's entries from 1. 0 is the place before the first.
     pub index: u64,
 }
 

@@ -21,6 +21,7 @@ pub struct Lease {
     /// It does not extend a lease that ended by this time. Zero, unless the root suspects that some compute node is dead and
     /// has not fenced it yet.
     pub since: Time,
+    /// The end of the lease: a home proposes only earlier times for the epoch's tries.
     pub until: Promised,
 }
 

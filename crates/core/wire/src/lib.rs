@@ -13,6 +13,8 @@
 //! - [`message`]: every message, and the encoding
 //! - [`chunk`]: the pieces of checkpoints and copies
 
+#![deny(missing_docs)]
+
 pub mod activity;
 pub mod ceiling;
 pub mod chunk;

@@ -10,13 +10,17 @@ use crate::time::Time;
 /// What a node must remember of the cluster even if it holds no replica. The driver keeps it on the disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
+    /// The history that this node's data belongs to.
     pub history: History,
     /// The nodes that were added after `init`.
     pub added: Vec<NodeInfo>,
     /// The root's last change of members that this node has heard of, and the members then.
     pub root_changed_at: Position,
+    /// Where to look for the root, which may have left all the nodes that the cluster file names for it.
     pub root_members: Vec<NodeId>,
+    /// Whether a restore was under way, as this node last heard.
     pub restore_mark: RestoreMark,
+    /// The nodes that a root with a single voter need not wait for.
     pub leavers: Leavers,
     /// A time that the stamps have passed, for a root that is forced on from an old copy.
     pub milestone: Time,
@@ -27,6 +31,7 @@ pub struct Note {
 pub struct Leavers {
     /// [`View::ordered_at`](crate::View::ordered_at).
     pub as_of: u64,
+    /// Those whose duty was draining or removed, as of that order.
     pub nodes: Vec<NodeId>,
 }
 
@@ -34,6 +39,8 @@ pub struct Leavers {
 /// lost either step: it would open a half-restored cluster, or call for the restore of one that is in use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreMark {
+    /// The checksum of the backup that is being restored. None if no restore is under way.
     pub restoring: Option<u64>,
+    /// The version of the view that said so. Of two marks, the later counts.
     pub as_of: u64,
 }

@@ -7,6 +7,7 @@ use crate::view::View;
 use crate::view::forcing::Survivor;
 
 impl Survivor {
+    /// Names `replica` exactly as `node` showed it, so that the order is void if it has moved on since.
     pub fn new(node: &NodeStatus, replica: &ReplicaStatus) -> Survivor {
         Survivor { node: node.node, process: node.process, term: replica.term, last: replica.last }
     }

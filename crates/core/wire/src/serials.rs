@@ -12,11 +12,13 @@ pub struct Serials {
 }
 
 impl Serials {
+    /// Every serial from 0 up to `bound`, without `bound` itself.
     #[inline]
     pub fn below(bound: u64) -> Serials {
         Serials { below: bound, except: Vec::new() }
     }
 
+    /// Takes time logarithmic in the number of gaps.
     #[inline]
     pub fn contains(&self, serial: u64) -> bool {
         serial < self.below && self.except.binary_search(&serial).is_err()
@@ -41,6 +43,7 @@ impl Serials {
         self.below = self.below.max(serial + 1);
     }
 
+    /// Adds one serial. Any that it skips become gaps, so a serial far past the bound takes much memory.
     #[inline]
     pub fn insert(&mut self, serial: u64) {
         self.extend_to(serial);
@@ -49,6 +52,7 @@ impl Serials {
         }
     }
 
+    /// Becomes the union of the two sets.
     #[inline]
     pub fn insert_all(&mut self, other: &Serials) {
         let (shorter, longer) = if self.below < other.below { (&*self, other) } else { (other, &*self) };

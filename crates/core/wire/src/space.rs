@@ -13,7 +13,9 @@ pub const LINE_BYTES: usize = 64;
 pub const PAGE_BYTES: usize = 4096;
 /// The unit of striping: consecutive runs belong to consecutive slots.
 pub const RUN_BYTES: u64 = 64 << 10;
+/// So many neighbouring pages always share a slot, and so a home.
 pub const PAGES_PER_RUN: u64 = RUN_BYTES / PAGE_BYTES as u64;
+/// The largest space that a cluster can have: 2 TiB.
 pub const MAX_SPACE_BYTES: u64 = 2 << 40;
 /// Homes serve every offset below this.
 pub const OFFSET_LIMIT: u64 = 1 << 44;
@@ -23,6 +25,7 @@ pub type PageNo = u64;
 /// A set of one page's 64 lines: bit `i` is line `i`.
 pub type LineMask = u64;
 
+/// Runs are dealt to the slots in turn. Only the view says which home has the slot.
 #[inline]
 pub fn slot_of(page: PageNo, slot_count: usize) -> SlotId {
     (page / PAGES_PER_RUN % slot_count as u64) as SlotId
@@ -31,12 +34,16 @@ pub fn slot_of(page: PageNo, slot_count: usize) -> SlotId {
 /// Some bytes of one page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
+    /// The page that the bytes are in.
     pub page: PageNo,
+    /// The first byte's offset within the page.
     pub start: u16,
+    /// In bytes. A valid extent is not empty, and ends within its page.
     pub len: u16,
 }
 
 impl Extent {
+    /// All [`PAGE_BYTES`] of the page.
     #[inline]
     pub fn whole(page: PageNo) -> Extent {
         Extent { page, start: 0, len: PAGE_BYTES as u16 }
@@ -59,6 +66,7 @@ impl Extent {
         self.len > 0 && self.bytes().end <= PAGE_BYTES && self.page < OFFSET_LIMIT / PAGE_BYTES as u64
     }
 
+    /// Where its first byte is in the space.
     #[inline]
     pub fn offset(self) -> u64 {
         self.page * PAGE_BYTES as u64 + u64::from(self.start)
@@ -81,11 +89,14 @@ impl Extent {
 /// Some lines of one page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lines {
+    /// The page that the lines are in.
     pub page: PageNo,
+    /// Which of its lines. They need not be neighbours.
     pub mask: LineMask,
 }
 
 impl Lines {
+    /// The size of the lines together, without the gaps between them.
     #[inline]
     pub fn len_bytes(self) -> usize {
         self.mask.count_ones() as usize * LINE_BYTES

@@ -10,16 +10,24 @@ use crate::note::RestoreMark;
 use crate::time::Time;
 use crate::view::View;
 
+/// A node's answer to [`Message::AskStatus`](crate::Message::AskStatus).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// The node that answered.
     pub node: NodeId,
+    /// Differs after each restart.
     pub process: ProcessId,
+    /// The history that its data belongs to. Statuses of different histories must not be judged together.
     pub history: History,
+    /// Whether a restore is under way, by its note.
     pub restore_mark: RestoreMark,
     /// From its [note](crate::note::Note::milestone).
     pub milestone: Time,
+    /// One for each group that it holds a replica of.
     pub replicas: Vec<ReplicaStatus>,
+    /// Its disk is nearly full.
     pub disk_low: bool,
+    /// What the search for damage on its disk has found.
     pub scrub: Scrub,
     /// How often one of its replicas has differed from a majority, since the node started.
     pub replicas_outvoted: u64,
@@ -31,15 +39,18 @@ pub struct NodeStatus {
     pub activity: Activity,
 }
 
+/// What part a replica can play just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     /// Restarted, and waiting to be admitted by a leader, or for every member to be there. Neither votes nor answers.
     Probing,
     /// Is being sent the log, and has not reached the entry that admits it.
     CatchingUp,
+    /// Admitted and caught up, so it votes.
     Following,
     /// Elected, and not yet serving.
     Elected,
+    /// Serves the group's requests, as far as it knows: it may have been deposed.
     Leading,
     /// Every member answered, and too few still have their data. Only the operator can go on.
     Lost,
@@ -52,35 +63,46 @@ impl Standing {
     }
 }
 
+/// What a node says of one of its replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
+    /// The group that it is a replica of.
     pub group: GroupId,
+    /// Whether it has caught up, and whether it leads.
     pub standing: Standing,
+    /// The latest term that the replica has seen.
     pub term: Term,
+    /// The last entry of its log, committed or not.
     pub last: Position,
+    /// The index of the last entry that its state includes.
     pub applied: u64,
+    /// The configuration as this replica knows it, which may be old.
     pub members: Members,
     /// From a leader: the voters that it hears from and that keep up with its log, itself included.
     pub in_step: Vec<NodeId>,
     /// Pages held, and pages received so far of a copy that is on its way.
     pub pages: u64,
+    /// Of a copy of the leader's state that is on its way. Otherwise 0.
     pub pages_received: u64,
     /// Tries that are prepared here and not decided.
     pub prepared: u64,
     /// Counted by a leader since it was elected.
     pub commits: u64,
+    /// Requests that it refused for a conflict since it was elected.
     pub conflicts: u64,
     /// From a leader: the offsets of the lines that caused most conflicts lately, with their counts.
     pub hottest: Vec<(u64, u64)>,
     /// Set while its copy on the disk is damaged. Until its peers' word makes it start afresh, `last`, `applied` and `pages` are
     /// those of what it has salvaged.
     pub repair: Option<RepairStatus>,
+    /// From a leader: how the comparing of the replicas' contents goes.
     pub comparisons: Comparisons,
 }
 
 /// What a damaged replica is known to lack.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairStatus {
+    /// Pages whose bytes the checkpoint could not supply.
     pub lost_pages: u64,
     /// From the first that it has not found to the last that it had.
     pub missing_entries: u64,

@@ -14,6 +14,7 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// Keeps whole milliseconds only.
     #[inline]
     pub fn of(now: Now) -> Reading {
         Reading { millis: now.as_millis() as u64 }
@@ -50,7 +51,9 @@ impl<'de> Deserialize<'de> for Time {
 }
 
 impl Time {
+    /// Before every stamp and every commit.
     pub const ZERO: Time = Time(0);
+    /// After every real time: the end of what has no end.
     pub const MAX: Time = Time(u64::MAX);
 
     /// The time of the root's `count`-th stamp.
@@ -80,6 +83,7 @@ impl Time {
         self.stamp_count().saturating_sub(recent.stamp_count()) > MAX_LEAP
     }
 
+    /// The time just before, which may be under the previous stamp. Zero stays zero.
     #[inline]
     pub const fn previous(self) -> Time {
         Time(self.0.saturating_sub(1))
@@ -95,7 +99,9 @@ impl fmt::Debug for Time {
 /// The times, both ends included, at which some bytes are known to be the memory's content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span<End = Time> {
+    /// No write to the bytes came after this time and within the span.
     pub from: Time,
+    /// They may hold for longer, but nobody has vouched for that.
     pub until: End,
 }
 

@@ -29,30 +29,39 @@ const MAX_PASSES_WITHOUT_GAIN: u32 = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Why a backup or a restore failed. Each message says what to do about it.
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
+    /// A section that read or wrote the space failed.
     #[error(transparent)]
     Cluster(#[from] Error),
+    /// The backup's file could not be read or written.
     #[error(transparent)]
     File(#[from] io::Error),
+    /// Pass after pass, the copy came no closer to the space's present state.
     #[error(
         "programs change the space faster than this machine can copy the changes. Use a quicker disk or link, try at a \
          quieter time, or start the nodes with a larger --memory-budget"
     )]
     Outrun,
+    /// The file is cut short, or fails a check; the text says which.
     #[error("it is not a whole backup: {0}. Use another copy")]
     Damaged(&'static str),
+    /// The file is of this format, which is not the one that this release reads.
     #[error(
         "it has format {0}, and this program reads format {known}. Use the release that wrote it",
         known = file::FORMAT
     )]
     OtherFormat(u32),
+    /// The backup needs a space of this many bytes, and the cluster's is smaller.
     #[error(
         "its data reaches up to byte {0}, and addresses never change. Make the cluster with a --space of at least that"
     )]
     TooLarge(u64),
+    /// The backup comes from a pipe or the like. A restore reads it once to check it, and again to write it.
     #[error("it cannot be read twice, as a restore must. Put it into a plain file first")]
     NotSeekable,
+    /// The restore's epoch has been fenced, so it can write no more.
     #[error("this restore has lost its turn: it was silent for too long, or another has begun")]
     LostTurn,
 }
@@ -60,14 +69,18 @@ pub enum BackupError {
 /// Told the bytes done, and the bytes in all.
 pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Sync);
 
+/// What a backup holds, as told when it is taken and when it is checked.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Summary {
     /// In the first pass's pages that are not all zero.
     pub data_bytes: u64,
     /// The passes that caught up on changes, and what they hold.
     pub later_passes: u32,
+    /// The size of the lines that those later passes hold.
     pub changed_bytes: u64,
+    /// The heap's live blocks.
     pub blocks: usize,
+    /// The named roots.
     pub roots: usize,
     /// Of the whole file, and so also its name.
     pub checksum: u64,

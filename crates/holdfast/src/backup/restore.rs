@@ -44,6 +44,7 @@ pub struct Restore {
 }
 
 impl Backup {
+    /// Reads the whole file and verifies it. It needs no cluster.
     pub fn check(path: &Path, progress: Progress<'_>) -> Result<Backup, BackupError> {
         let file = File::open(path)?;
         let (file_bytes, mut done, mut data_end) = (file.metadata()?.len(), 0, 0);
@@ -57,6 +58,7 @@ impl Backup {
         Ok(Backup { file, contents, summary, data_end })
     }
 
+    /// What the check found in the file.
     pub fn summary(&self) -> Summary {
         self.summary
     }
@@ -67,6 +69,7 @@ impl Backup {
         self.data_end.max(blocks_end.checked_next_multiple_of(RUN_BYTES).unwrap_or(u64::MAX))
     }
 
+    /// Prepares a restore into a cluster of this layout, or says why it would not fit. It writes nothing.
     pub fn fit(mut self, layout: &Layout) -> Result<Restore, BackupError> {
         if self.space_bytes() > layout.space_bytes {
             return Err(BackupError::TooLarge(self.space_bytes()));
@@ -91,6 +94,7 @@ impl Turn {
         Ok(Turn { space, epoch })
     }
 
+    /// The one epoch in which this restore may write. Its orders to the root must name it.
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

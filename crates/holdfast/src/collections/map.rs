@@ -101,6 +101,7 @@ pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> 
     Err(damaged(map.addr(), "leads into a cycle"))
 }
 
+/// Frees every table. It reads the whole map, so it conflicts with any section that changes it.
 pub async fn destroy(section: &mut AsyncSection, map: &Handle) -> Result<()> {
     walk(section, map).await?.free(section).await
 }

@@ -30,12 +30,15 @@ pub use typed::{Array, Map, Queue, ShardedQueue};
 pub mod raw {
     pub use super::handle::{Contents, Handle, MAX_ITEM_BYTES, whole};
 
+    /// An array whose elements are bytes of one size.
     pub mod array {
         pub use crate::collections::array::{create, destroy, locate};
     }
+    /// A hash map whose keys, and whose values, are bytes of one size.
     pub mod map {
         pub use crate::collections::map::{create, destroy, get, remove, swap, walk};
     }
+    /// A priority queue, exact or sharded, whose values are bytes of one size.
     pub mod queue {
         pub use crate::collections::queue::{MAX_SHARDS, create, destroy, peek, pop, pop_wait, push, walk};
     }

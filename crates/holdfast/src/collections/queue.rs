@@ -20,12 +20,14 @@ pub const MAX_SHARDS: u64 = 1 << 16;
 /// After two empty shards, each round trip looks at this many times as many.
 const SCAN_GROWTH: u64 = 16;
 
+/// An empty queue of 1 to [`MAX_SHARDS`] shards. Only with one do entries leave in exact order.
 pub async fn create(section: &mut AsyncSection, value_bytes: usize, shards: u64) -> Result<Handle> {
     let queue = Handle::new(Kind::Queue, shards, PRIORITY_BYTES, value_bytes)?;
     check(&queue)?;
     queue.allocate(section, 2 * Shard::of(&queue, 0).block_bytes).await
 }
 
+/// Adds an entry to a random shard. `value` must have the size that the queue was created for.
 pub async fn push(section: &mut AsyncSection, queue: &Handle, priority: u64, value: &[u8]) -> Result<()> {
     check_value(queue, value)?;
     let index = chance::rng().random_range(0..queue.count);
@@ -140,6 +142,7 @@ pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents
     Ok(contents)
 }
 
+/// Frees every shard, with any entries that are left. One shard's handle alone is refused.
 pub async fn destroy(section: &mut AsyncSection, queue: &Handle) -> Result<()> {
     if queue.kind == Kind::Shard as u32 {
         return Err(invalid("a shard cannot be destroyed alone: destroy the queue that it is part of"));

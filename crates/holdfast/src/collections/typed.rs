@@ -64,10 +64,12 @@ handle! {
 }
 
 impl<T: Plain> Array<T> {
+    /// The number of elements, which is fixed at creation. It is in the handle, so this reads nothing.
     pub fn len(&self) -> usize {
         self.0.count as usize
     }
 
+    /// Whether it was created with no elements.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
@@ -285,6 +287,7 @@ impl<T: Plain> Queue<T> {
 }
 
 impl<T: Plain> ShardedQueue<T> {
+    /// Fixed at creation. More shards mean fewer conflicts, and a looser order.
     pub fn shard_count(&self) -> usize {
         self.0.count as usize
     }

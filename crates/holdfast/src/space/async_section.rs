@@ -40,10 +40,12 @@ impl AsyncSection {
         }
     }
 
+    /// The attachment that this section runs in.
     pub fn space(&self) -> &Space {
         &self.space
     }
 
+    /// Whether it reads one snapshot, and may not write.
     pub fn is_read_only(&self) -> bool {
         self.attempt.mode() == Mode::ReadOnly
     }
@@ -93,6 +95,8 @@ impl AsyncSection {
         self.prefetch_at(&offsets).await
     }
 
+    /// Buffers a write, without waiting. This try's reads see it at once, and other sections after the
+    /// commit.
     pub fn write(&mut self, addr: Addr, from: &[u8]) -> Result<()> {
         let offset = self.offset_of(addr, from.len())?;
         self.write_at(offset, from)

@@ -27,6 +27,7 @@ impl TryState {
 /// A live block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Allocation {
+    /// Its first byte, as `alloc` returned it.
     pub addr: Addr,
     /// What was asked for, rounded up to 16 bytes, or from one page up to whole pages.
     pub len: u64,
@@ -41,8 +42,16 @@ impl From<Bytes> for Allocation {
 /// Something that a try is about to do, for [`AsyncSection::prefetch_for`].
 #[derive(Clone, Copy, Debug)]
 pub enum Foresight {
+    /// A read of this many bytes at this address.
     Read(Addr, usize),
-    Alloc { len: usize, near: Addr },
+    /// A call of [`AsyncSection::alloc`].
+    Alloc {
+        /// The size that will be asked for, in bytes.
+        len: usize,
+        /// The address that the block should share a home with, or null.
+        near: Addr,
+    },
+    /// A call of [`AsyncSection::free`] for the block at this address.
     Free(Addr),
 }
 
@@ -137,6 +146,8 @@ impl AsyncSection {
         Ok((Addr(addr), tag))
     }
 
+    /// Sets a root together with the tag that names the type there, for [`AsyncSection::root_get_tagged`] to
+    /// return.
     pub async fn root_set_tagged(&mut self, name: impl AsRef<[u8]>, addr: Addr, tag: u64) -> Result<()> {
         self.check_root_name(name.as_ref())?;
         self.require(!self.is_read_only(), || "a read-only section cannot set a root".into())?;
@@ -186,38 +197,47 @@ impl AsyncSection {
 
 /// Each of these is [`AsyncSection`]'s method of the same name.
 impl Section {
+    /// Takes a block of `len` bytes from the heap; see [`AsyncSection::alloc`].
     pub fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
         block_on(self.as_async().alloc(len, near))
     }
 
+    /// Takes the block at exactly this address; see [`AsyncSection::alloc_at`].
     pub fn alloc_at(&mut self, addr: Addr, len: usize) -> Result<()> {
         block_on(self.as_async().alloc_at(addr, len))
     }
 
+    /// Gives a block back to the heap, if the try commits; see [`AsyncSection::free`].
     pub fn free(&mut self, addr: Addr) -> Result<()> {
         block_on(self.as_async().free(addr))
     }
 
+    /// Fetches together what these steps will need; see [`AsyncSection::prefetch_for`].
     pub fn prefetch_for(&mut self, steps: &[Foresight]) -> Result<()> {
         block_on(self.as_async().prefetch_for(steps))
     }
 
+    /// Lists the heap's live blocks; see [`AsyncSection::allocations`].
     pub fn allocations(&mut self) -> Result<Vec<Allocation>> {
         block_on(self.as_async().allocations())
     }
 
+    /// Looks up one live block; see [`AsyncSection::allocation_at`].
     pub fn allocation_at(&mut self, addr: Addr) -> Result<Option<Allocation>> {
         block_on(self.as_async().allocation_at(addr))
     }
 
+    /// The address that is stored under a name, or null; see [`AsyncSection::root_get`].
     pub fn root_get(&mut self, name: impl AsRef<[u8]>) -> Result<Addr> {
         block_on(self.as_async().root_get(name))
     }
 
+    /// Stores an address under a name, by which any process can find it; see [`AsyncSection::root_set`].
     pub fn root_set(&mut self, name: impl AsRef<[u8]>, addr: Addr) -> Result<()> {
         block_on(self.as_async().root_set(name, addr))
     }
 
+    /// Lists every root's name and address; see [`AsyncSection::roots`].
     pub fn roots(&mut self) -> Result<Vec<(Vec<u8>, Addr)>> {
         block_on(self.as_async().roots())
     }

@@ -65,6 +65,7 @@ impl Space {
         Space::attach_with(cluster_file, Options::from_env()?)
     }
 
+    /// As [`Space::attach`], with these options in place of those that the environment gives.
     pub fn attach_with(cluster_file: impl AsRef<Path>, options: Options) -> Result<Space> {
         if options.lanes == 0 || options.tries_in_flight == Some(0) {
             return Err(Error::Invalid("there must be at least one lane, and one try in flight".into()));
@@ -99,6 +100,7 @@ impl Space {
         self.0.layout.space_bytes
     }
 
+    /// How many homes the space is striped over. It is fixed when the cluster is created.
     pub fn home_count(&self) -> u32 {
         self.0.layout.homes
     }
@@ -124,6 +126,7 @@ impl Space {
         block_on(self.outcome_async(id))
     }
 
+    /// [`Space::outcome`] as a future, for any runtime.
     pub async fn outcome_async(&self, id: SectionId) -> Result<bool> {
         let id = id.try_id(self.id_seal()).ok_or_else(|| {
             Error::Invalid(
@@ -178,6 +181,7 @@ impl Space {
         AsyncSection::new(self.clone(), self.0.port(), Mode::Writing)
     }
 
+    /// As [`Space::begin_async`], for a section that reads one snapshot and writes nothing.
     pub fn begin_read_only_async(&self) -> AsyncSection {
         AsyncSection::new(self.clone(), self.0.port(), Mode::ReadOnly)
     }
@@ -190,6 +194,7 @@ impl Space {
         self.begin()?.run(body)
     }
 
+    /// As [`Space::run`], for a body that only reads. It sees one snapshot, and makes no writer fail.
     pub fn run_read_only<T, E: From<Error>>(
         &self,
         body: impl FnMut(&mut Section) -> Result<T, E>,

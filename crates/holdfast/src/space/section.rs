@@ -16,18 +16,22 @@ impl Section {
         Section(section, siblings)
     }
 
+    /// The attachment that this section runs in.
     pub fn space(&self) -> &Space {
         self.0.space()
     }
 
+    /// Whether it reads one snapshot, and may not write.
     pub fn is_read_only(&self) -> bool {
         self.0.is_read_only()
     }
 
+    /// How many tries the section has begun, the present one included.
     pub fn tries(&self) -> u32 {
         self.0.tries()
     }
 
+    /// What the present try has touched, the heap's books included.
     pub fn footprint(&self) -> Footprint {
         self.0.footprint()
     }
@@ -38,6 +42,7 @@ impl Section {
         &mut self.0
     }
 
+    /// Fills `into` with the bytes at `addr`, this try's own writes included. It may wait for a round trip.
     #[inline]
     pub fn read(&mut self, addr: Addr, into: &mut [u8]) -> Result<()> {
         if self.0.read_pinned(addr, into) { Ok(()) } else { self.read_unpinned(addr, into) }
@@ -54,22 +59,30 @@ impl Section {
         Ok(self.0.read_pinned(addr, into) || self.0.read_at_hand(addr, into)?)
     }
 
+    /// Fetches all these ranges side by side, so that reading them afterwards needs no waiting.
     pub fn prefetch(&mut self, ranges: &[(Addr, usize)]) -> Result<()> {
         block_on(self.as_async().prefetch(ranges))
     }
 
+    /// Buffers a write, without waiting. This try's reads see it at once, and other sections after the
+    /// commit.
     pub fn write(&mut self, addr: Addr, from: &[u8]) -> Result<()> {
         self.0.write(addr, from)
     }
 
+    /// Adds, wrapping, to an aligned `i64` without reading it: adds never conflict with each other.
     pub fn add(&mut self, addr: Addr, delta: i64) -> Result<()> {
         self.0.add(addr, delta)
     }
 
+    /// `Ok`: the writes are saved, and in the one serial order. After [`Error::Unknown`], ask
+    /// [`Space::outcome`].
     pub fn commit(&mut self) -> Result<()> {
         block_on(self.as_async().commit())
     }
 
+    /// One turn of [`Space::run`], after the body. False: the body must run again. See
+    /// [`AsyncSection::finish`].
     pub fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
         block_on(self.as_async().finish(body_succeeded)).inspect(|&done| {
             if !done {
@@ -78,22 +91,28 @@ impl Section {
         })
     }
 
+    /// Drops the present try and begins the next, keeping the section's place in line.
     pub fn retry(&mut self) -> Result<()> {
         block_on(self.0.retry()).map(|()| self.1.begin_try(&mut self.0))
     }
 
+    /// Sleeps until something that the try has read changes, and returns whether it did within `timeout`. See
+    /// [`AsyncSection::wait_for_change`].
     pub fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {
         block_on(self.as_async().wait_for_change(timeout))
     }
 
+    /// The present try's id, for [`Space::outcome`]. It may be taken, and stored, before the commit.
     pub fn id(&mut self) -> SectionId {
         self.0.id()
     }
 
+    /// Fails the try with `error`, unless it is over already, and returns what it has failed with.
     pub fn fail(&mut self, error: Error) -> Error {
         self.0.fail(error)
     }
 
+    /// Whether the try is still open; if not, why.
     pub fn check(&self) -> Result<()> {
         self.0.check()
     }

@@ -97,16 +97,19 @@ impl Section {
 
 /// Each of these does what [`Section`]'s method of the same name does.
 impl AsyncSection {
+    /// Copies the value out of the space.
     pub async fn load<T: Plain>(&mut self, ptr: Ptr<T>) -> Result<T> {
         let mut value = T::zeroed();
         self.read(ptr.addr(), bytemuck::bytes_of_mut(&mut value)).await?;
         Ok(value)
     }
 
+    /// Buffers a write of the whole value, without reading what was there.
     pub fn store<T: Plain>(&mut self, ptr: Ptr<T>, value: &T) -> Result<()> {
         self.write(ptr.addr(), bytemuck::bytes_of(value))
     }
 
+    /// Loads the value, lets `change` edit it, and writes back only what changed.
     pub async fn update<T: Plain, R>(&mut self, ptr: Ptr<T>, change: impl FnOnce(&mut T) -> R) -> Result<R> {
         let old = self.load(ptr).await?;
         let mut new = old;
@@ -115,23 +118,28 @@ impl AsyncSection {
         Ok(result)
     }
 
+    /// Adds, wrapping, to an aligned `i64` without reading it: adds never conflict with each other.
     pub fn increase(&mut self, counter: Ptr<i64>, delta: i64) -> Result<()> {
         self.add(counter.addr(), delta)
     }
 
+    /// Allocates a block for `value` and stores it there, if possible on the home of `near`.
     pub async fn create_near<T: Plain>(&mut self, value: &T, near: Addr) -> Result<Ptr<T>> {
         let ptr = Ptr::at(self.alloc(size_of::<T>().max(1), near).await?);
         self.store(ptr, value).map(|()| ptr)
     }
 
+    /// Allocates a block for `value` wherever the heap likes, and stores it there.
     pub async fn create<T: Plain>(&mut self, value: &T) -> Result<Ptr<T>> {
         self.create_near(value, Addr::NULL).await
     }
 
+    /// Frees the value's own block, and nothing that it points to.
     pub async fn destroy<T: Plain>(&mut self, ptr: Ptr<T>) -> Result<()> {
         self.free(ptr.addr()).await
     }
 
+    /// None if the name is not set. Fails if it was set as another type.
     pub async fn root<T: Plain>(&mut self, name: &str) -> Result<Option<Ptr<T>>> {
         let (addr, tag) = self.root_get_tagged(name.as_bytes()).await?;
         if !addr.is_null() && tag != UNTYPED && tag != T::SHAPE {
@@ -144,10 +152,13 @@ impl AsyncSection {
         Ok(Ptr::at(addr).non_null())
     }
 
+    /// Stores the pointer under a name, with `T`'s shape, so that asking for another type fails.
     pub async fn set_root<T: Plain>(&mut self, name: &str, ptr: Ptr<T>) -> Result<()> {
         self.root_set_tagged(name.as_bytes(), ptr.addr(), T::SHAPE).await
     }
 
+    /// The root of this name. If there is none, `make` gives the value, which is allocated and named in this
+    /// same try.
     pub async fn root_or_create<T: Plain>(
         &mut self,
         name: &str,

@@ -23,6 +23,7 @@ const MAX_STACK_BYTES: usize = 64 << 10;
 pub struct Ptr<T>(u64, PhantomData<fn() -> T>);
 
 impl<T> Ptr<T> {
+    /// Points at nothing. Zeroed memory reads as this.
     pub const NULL: Ptr<T> = Ptr(0, PhantomData);
 
     /// Takes `addr` to hold a `T`. A wrong guess reads nonsense, but cannot harm this process.
@@ -30,10 +31,12 @@ impl<T> Ptr<T> {
         Ptr(addr.0, PhantomData)
     }
 
+    /// The address without its type, for the methods that deal in bytes.
     pub const fn addr(self) -> Addr {
         Addr(self.0)
     }
 
+    /// Whether this is [`Ptr::NULL`].
     pub const fn is_null(self) -> bool {
         self.0 == 0
     }

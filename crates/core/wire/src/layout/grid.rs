@@ -56,18 +56,22 @@ impl Grid {
         (side..machines).find(|cells| !matches!(machines % cells, 1 | 2)).unwrap_or(side) as u32
     }
 
+    /// Each machine's nodes with its gateway first, indexed by [`Place`].
     pub fn machines(&self) -> &[Vec<NodeId>] {
         &self.machines
     }
 
+    /// Where the node's machine stands. None for a node that was added after `init`.
     pub fn place_of(&self, node: NodeId) -> Option<Place> {
         self.places.get(node as usize).copied()
     }
 
+    /// The node that carries the machine's traffic to and from other machines.
     pub fn gateway(&self, place: Place) -> NodeId {
         self.machines[place][0]
     }
 
+    /// The cell's number, from 0. Machines are dealt to the cells in turn.
     pub fn cell_of(&self, place: Place) -> usize {
         place % self.cells
     }
@@ -81,10 +85,12 @@ impl Grid {
         (cell..self.machines.len()).step_by(self.cells)
     }
 
+    /// Whether two machines share a cell or a column, and so have a link of their own.
     pub fn are_in_line(&self, a: Place, b: Place) -> bool {
         self.cell_of(a) == self.cell_of(b) || self.column_of(a) == self.column_of(b)
     }
 
+    /// The other machines that are [in line](Grid::are_in_line) with this one.
     pub fn neighbours(&self, place: Place) -> impl Iterator<Item = Place> {
         (0..self.machines.len()).filter(move |&other| other != place && self.are_in_line(place, other))
     }

@@ -13,6 +13,7 @@ use crate::ids::NodeId;
 /// The root has this many replicas where there are enough nodes.
 pub const ROOT_REPLICAS: usize = 5;
 
+/// Where a node listens, and what it may fail together with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     /// `HOST:PORT`. Nodes with the same host share a machine.
@@ -22,6 +23,7 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    /// The address without its port. Two names for one host count as two machines.
     pub fn machine(&self) -> &str {
         self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
     }
@@ -56,6 +58,7 @@ impl Default for Timing {
 }
 
 impl Timing {
+    /// [`Timing::failover_ms`], as a duration.
     #[inline]
     pub fn failover(&self) -> Duration {
         Duration::from_millis(self.failover_ms)
@@ -65,14 +68,17 @@ impl Timing {
     pub fn link_silence(&self) -> Duration {
         self.failover() * 7 / 10
     }
+    /// [`Timing::settle_ms`], as a duration.
     #[inline]
     pub fn settle(&self) -> Duration {
         Duration::from_millis(self.settle_ms)
     }
+    /// [`Timing::fence_ms`], as a duration.
     #[inline]
     pub fn fence(&self) -> Duration {
         Duration::from_millis(self.fence_ms)
     }
+    /// [`Timing::repair_ms`], as a duration.
     pub fn repair(&self) -> Duration {
         Duration::from_millis(self.repair_ms)
     }
@@ -81,11 +87,16 @@ impl Timing {
 /// The cluster as it was created. The root's [`View`](crate::View) starts from this and moves on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
+    /// The first nodes, indexed by [`NodeId`]. Those that were added later are only in the view.
     pub nodes: Vec<NodeInfo>,
+    /// How many homes share the space. It never changes.
     pub homes: u32,
     /// Replicas of each home; at most the number of nodes.
     pub replicas: u32,
+    /// The size of the space that programs address, at most
+    /// [`MAX_SPACE_BYTES`](crate::space::MAX_SPACE_BYTES).
     pub space_bytes: u64,
+    /// The timeouts. A cluster file may leave them out, for the defaults.
     #[serde(default)]
     pub timing: Timing,
     /// How many cells the machines are grouped into. With none, every pair of processes talks directly.
@@ -140,6 +151,7 @@ impl Layout {
         self.pick(&self.ring(), 0, root_size(self.nodes.len(), self.machine_count(), self.replicas))
     }
 
+    /// How many different hosts the first nodes are on.
     pub fn machine_count(&self) -> usize {
         self.nodes.iter().map(NodeInfo::machine).collect::<std::collections::BTreeSet<_>>().len()
     }

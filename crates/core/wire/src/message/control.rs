@@ -17,14 +17,33 @@ use crate::view::{Stray, View, ViewUpdate};
 /// How often compute nodes send a [`Beat`], and nodes a [`Report`].
 pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
+/// What is sent to the root, by compute nodes, nodes, relays and the operator's commands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RootRequest {
     /// To every replica of the root; see the overlay's `stamps`. The stamp must exceed `above`.
-    AskStamp { ask: u64, epoch: Option<Epoch>, above: Time },
+    AskStamp {
+        /// Chosen by the asker and echoed in the answers, so that a stamp is known to have been issued after
+        /// it was asked for.
+        ask: u64,
+        /// The asker's epoch, for the root to say whether it is fenced. None from a relay, which checks its
+        /// askers' epochs itself.
+        epoch: Option<Epoch>,
+        /// The latest time that the asker knows of.
+        above: Time,
+    },
     /// Begins an epoch, unless the sender has a live one. Answered by `Joined`, or by `Beaten` if the view does not
     /// [admit](View::admits) the sender.
     /// A sender that is not of the root's history gets only `Hearsay`.
-    Join { name: String, history: History, view_version: u64, purpose: Purpose },
+    Join {
+        /// For the operator: host, program and process id.
+        name: String,
+        /// The history of the cluster that the sender takes itself to be in.
+        history: History,
+        /// The version of the sender's copy of the view, so that the answer need bring only what it lacks.
+        view_version: u64,
+        /// Whether it joins as a program, or to restore a backup.
+        purpose: Purpose,
+    },
     /// Ends the sender's epoch. Not answered.
     Leave(Epoch),
     /// Answered by `Beaten`.
@@ -32,32 +51,48 @@ pub enum RootRequest {
     /// Answered by `Pulse`.
     Report(Report),
     /// The operator's wish to move a slot. Not answered: the view shows how it goes.
-    MoveSlot { slot: SlotId, to: HomeId },
+    MoveSlot {
+        /// The slot whose pages are to move.
+        slot: SlotId,
+        /// The home that is to get it.
+        to: HomeId,
+    },
     /// From a cell's relay. Answered by `CellPulse`.
     Gathered(Box<Gathered>),
     /// Not answered either.
     Order(Order),
 }
 
+/// What the root, or a relay in its name, sends back for a [`RootRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RootReply {
     /// The replica's term when the ask reached it; the leader adds a grant.
     Stamp {
+        /// As in [`RootRequest::AskStamp`].
         ask: u64,
+        /// Counts towards the majority which shows that the grant's leader had not been deposed.
         mandate: Mandate,
+        /// None from a follower.
         grant: Option<Grant>,
     },
+    /// Answers a `Join`: the sender is a member from now on.
     Joined {
+        /// The new epoch, or the live one that the sender had already.
         epoch: Epoch,
+        /// What the receiver's copy of the view lacks.
         view: ViewUpdate,
     },
     /// The view tells whether the epoch is fenced. `latest` is the last stamp issued: a lower bound on
     /// later stamps, and no substitute for one.
     Beaten {
+        /// The last stamp issued. Every later one is greater.
         latest: Promised,
+        /// What the receiver's copy of the view lacks.
         view: ViewUpdate,
     },
+    /// Answers a node's `Report`.
     Pulse(Pulse),
+    /// Answers a relay's `Gathered`. The relay makes an answer of it for each process that it spoke for.
     CellPulse(Pulse),
     /// The sender's own copy of the view, which names a history or nodes that the asker's does not.
     Hearsay(Box<View>),
@@ -66,17 +101,25 @@ pub enum RootReply {
 /// The term that a replica of the root is in, and the entry that admits it. A twin may still report a term that is over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mandate {
+    /// The latest term that the replica has seen.
     pub term: Term,
+    /// Must be the entry that [`Grant::voters`] names for this replica, or its word does not count.
     pub admitted_at: Position,
 }
 
+/// The root's leader's answer to a request for a stamp. It is believed only once a majority has confirmed the
+/// leader's term.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
+    /// A time later than that of every commit which had returned when it was asked for.
     pub stamp: Promised,
+    /// How long the asker's epoch is sure to last, in logical time.
     pub lease: Lease,
     /// A majority of these, each as admitted by this entry, must report the leader's term before the grant is believed.
     pub voters: Vec<(NodeId, Option<Position>)>,
+    /// The version of the root's view when it issued the stamp.
     pub view_version: u64,
+    /// The root's [`View::map_version`] then. An asker whose own is older may send a read to the wrong home.
     pub map_version: u64,
     /// The asker's epoch has ended.
     pub fenced: bool,
@@ -85,12 +128,17 @@ pub struct Grant {
 /// A compute node's sign of life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
+    /// The membership that the beat keeps alive.
     pub epoch: Epoch,
+    /// By which the root finds out whether two copies of a program share the epoch.
     pub voice: Voice,
     /// By the sender's clock, from any origin.
     pub sent_at_ms: u64,
+    /// The version of the sender's copy of the view, so that the answer need bring only what it lacks.
     pub view_version: u64,
+    /// The times at which its read-only tries may still read.
     pub readers: Readers,
+    /// How many sections it has begun and not ended. Only the operator looks at it.
     pub open_sections: u32,
     /// Since the last beat.
     pub activity: Activity,
@@ -108,6 +156,7 @@ pub struct Readers {
 /// A node's sign of life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
+    /// The version of the sender's copy of the view, so that the answer need bring only what it lacks.
     pub view_version: u64,
     /// The newest view whose note is on the sender's disk.
     pub noted_version: u64,
@@ -115,6 +164,7 @@ pub struct Report {
     pub unregistered: Option<ProcessId>,
     /// All the added nodes, if the sender knows of more than its view does. Only a forced root can have forgotten some.
     pub added: Vec<NodeInfo>,
+    /// One for each group that the sender leads now.
     pub led: Vec<Led>,
     /// The homes that it knows to be lost, while a forced root waits to hear from them all.
     pub lost: Vec<HomeId>,
@@ -125,7 +175,9 @@ pub struct Report {
 pub struct Gathered {
     /// The relay's.
     pub view_version: u64,
+    /// From the cell's compute nodes, since the relay last sent any.
     pub beats: Vec<Beat>,
+    /// From the cell's nodes, each with its sender.
     pub reports: Vec<(NodeId, Report)>,
     /// Taken out of the beats, and added up.
     pub activity: Activity,
@@ -134,9 +186,13 @@ pub struct Gathered {
 /// A group that the reporting node leads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Led {
+    /// The root or a home.
     pub group: GroupId,
+    /// The term in which the node leads it. A report from an earlier term than the view's is ignored.
     pub term: Term,
+    /// Its voters and learners.
     pub members: Vec<NodeId>,
+    /// The entry of the group's log that made those the members.
     pub changed_at: Position,
     /// The group has committed an entry that was logged under this version of the view.
     pub committed_under: u64,
@@ -148,6 +204,7 @@ pub struct Led {
     pub load: Vec<(SlotId, u32)>,
     /// The slots given up in moves that the view still lists: each with its move's number, and from when.
     pub given: Vec<(SlotId, u64, Time)>,
+    /// The slots that it got or gave up in moves which the view lacks.
     pub strays: Vec<Stray>,
     /// The version that contested one of its slots, and when that slot was last written. It writes no more meanwhile.
     pub contested: Option<(u64, Time)>,
@@ -156,12 +213,17 @@ pub struct Led {
 /// The root's answer to a node's report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
+    /// The last stamp issued. Every later one is greater.
     pub latest: Promised,
+    /// Extends the leases of the tries that reach this node; see [`Lease::extend`].
     pub lease: Lease,
     /// Of the root's own view, which `view` may not get the receiver's to.
     pub view_version: u64,
+    /// What the receiver's copy of the view lacks.
     pub view: ViewUpdate,
+    /// All compute nodes' readers together. The homes may drop the old versions that none of them needs.
     pub readers: Readers,
+    /// How far every home has decided its tries, so that the others may forget those commits.
     pub settled: Settled,
 }
 
@@ -170,5 +232,7 @@ pub struct Pulse {
 pub struct Settled {
     /// Holds for every home that is not a straggler.
     pub below: Time,
+    /// The homes whose mark has not moved lately, each with that mark. Listing them apart keeps them from
+    /// holding the rest back.
     pub stragglers: Vec<(HomeId, Time)>,
 }

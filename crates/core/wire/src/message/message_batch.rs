@@ -23,8 +23,12 @@ pub struct MessageBatch {
     pub watches: bool,
     /// The sender's clock, and that of the last message batch that it heard from the receiver, in microseconds.
     pub sent_at_us: u64,
+    /// The `sent_at_us` of the last message batch that the sender heard on this link. It confirms all that
+    /// was sent up to then.
     pub echo_us: u64,
+    /// The sender keeps these envelopes until they are echoed, so the echo should not wait for a heartbeat.
     pub wants_echo: bool,
+    /// What the sender can do for the receiver just now.
     pub offer: Offer,
     /// Each envelope's length, [`Label`] and body. A gateway reads a million labels a second, so they are laid out by hand.
     pub envelopes: Bytes,
@@ -46,16 +50,20 @@ pub struct Offer {
 /// A node, or a compute node by way of the node that it is attached to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
+    /// The node itself, or the one that has the compute node's connection.
     pub node: NodeId,
+    /// The compute node's name on that connection. None for the node itself.
     pub compute: Option<u64>,
 }
 
 impl Address {
+    /// The address of the node itself.
     #[inline]
     pub fn of(node: NodeId) -> Address {
         Address { node, compute: None }
     }
 
+    /// The process at the address, without the way to it.
     #[inline]
     pub fn peer(self) -> Peer {
         self.compute.map_or(Peer::Node(self.node), Peer::Compute)
@@ -82,6 +90,7 @@ fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
     Some(*bytes)
 }
 
+/// The outside of an envelope: all that a gateway reads in order to pass it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     /// For a compute node, filled in by the node that it hands the envelope to.
@@ -97,6 +106,7 @@ pub struct Label {
 /// What an envelope holds.
 #[derive(Clone, Copy, Debug)]
 pub enum Body<'a> {
+    /// A message that begins its way here, and is encoded straight into the message batch.
     Message(&'a Message),
     /// A message that is only passing through, and is never decoded on the way.
     Sealed(&'a [u8]),
@@ -108,6 +118,7 @@ impl Body<'_> {
 }
 
 impl Label {
+    /// For an envelope that sets out by the usual way.
     #[inline]
     pub fn new(from: Address, to: Option<Address>) -> Label {
         Label { from, to, detoured: false, sidestepped: false }
@@ -137,6 +148,7 @@ impl Label {
 }
 
 impl MessageBatch {
+    /// Each envelope's label and encoded body, up to the first that is malformed.
     #[inline]
     pub fn envelopes(&self) -> impl Iterator<Item = (Label, &[u8])> {
         read_envelopes(&self.envelopes)
@@ -159,7 +171,9 @@ pub fn read_envelopes(mut rest: &[u8]) -> impl Iterator<Item = (Label, &[u8])> {
 /// What an envelope brings to its address.
 #[derive(Debug)]
 pub enum Contents {
+    /// To be handled as if the sender had sent it directly.
     Message(Message),
+    /// The sender's connection has closed; see [`Body::LINK_DOWN`].
     LinkDown,
 }
 

@@ -29,13 +29,16 @@ pub const MAX_TRY_BYTES: usize = 60 << 20;
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
+/// All that one process can say to another, once they have greeted each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// To a home's leader, from a compute node or from another home's leader.
     ToHome(HomeId, HomeRequest),
     /// From a replica of a home, to a compute node.
     FromHome(HomeId, HomeReply),
+    /// To a replica of the root. Only the leader acts on it, unless the request says otherwise.
     ToRoot(RootRequest),
+    /// From a replica of the root, or from the relay that speaks for it.
     FromRoot(RootReply),
     /// Between two replicas of a group.
     Replica(Box<ReplicaMessage>),
@@ -46,9 +49,12 @@ pub enum Message {
     /// Answers a request for a group that the sender does not serve, with its guess at who does. It says
     /// nothing about a prepare's fate: an earlier copy of the prepare may have been accepted.
     NotLeader(GroupId, Option<NodeId>),
+    /// From a command, to any node. Answered by `Status`, with or without a root.
     AskStatus {
+        /// Send the node's copy of the view too. It is large, so a survey asks few nodes for it.
         with_view: bool,
     },
+    /// Answers `AskStatus`.
     Status(Box<NodeStatus>),
     /// The operator's word that the root goes on from this replica's log alone, whatever is lost, and with what the nodes
     /// still knew. Homes are forced by an [order](crate::view::orders::Step::Force).
@@ -61,6 +67,7 @@ pub enum Message {
     Losing(u8),
 }
 
+/// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
 pub struct Malformed(#[from] postcard::Error);

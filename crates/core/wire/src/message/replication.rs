@@ -8,9 +8,13 @@ use crate::disk::{Entry, Members};
 use crate::identity::Incarnation;
 use crate::ids::{GroupId, NodeId, Position, Term};
 
+/// A message between two replicas of one group, with what the receiver needs to judge whether the sender
+/// counts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaMessage {
+    /// The group that both belong to. Two nodes may share many.
     pub group: GroupId,
+    /// The sender. Its votes and acknowledgements count only if the log admits this incarnation.
     pub from: Incarnation,
     /// What was meant for another incarnation is dropped.
     pub to: Incarnation,
@@ -19,56 +23,83 @@ pub struct ReplicaMessage {
     /// The sender's next batch for its disk, and the latest that it has seen from `to`. A process whose machine was put back to
     /// a snapshot finds that it was seen further on than it is.
     pub batch: u64,
+    /// The latest `batch` that the sender has had from `to`.
     pub seen_batch: u64,
+    /// The sender's health, by which a leader chooses whom to hand over to.
     pub condition: Condition,
+    /// What it has to say.
     pub body: ReplicaBody,
 }
 
+/// What one replica says to another: Raft, or the recovery and copying that surround it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaBody {
+    /// Elections and the log, as Raft has them.
     Raft(RaftMessage),
     /// From a replica that is not admitted, or that has too few admitted peers. With a candidacy, it asks for a vote.
     Probe {
+        /// Echoed in the account, so that an answer to an earlier probe is not taken for one to this.
         round: u64,
+        /// None if the sender only wants to know how things stand.
         candidacy: Option<Candidacy>,
         /// The candidate counts the receiver among the members, so it needs it to have a replica.
         to_member: bool,
     },
+    /// Answers a `Probe`.
     Account {
+        /// The round of the probe that it answers.
         round: u64,
+        /// How things stand with the sender.
         account: Box<Account>,
     },
     /// Only tells the receiver the sender's incarnation.
     Hello,
     /// Part of a copy of the leader's state. The last part says where in the log the copy stands.
     Copy {
+        /// The sending leader's term.
         term: Term,
+        /// Tells this copy from the leader's others.
         copy: u64,
+        /// Counts the copy's parts from 0.
         part: u64,
+        /// One [chunk](crate::chunk) of the state.
         bytes: Bytes,
+        /// In the last part only: the last entry that the copy includes, and the members then.
         end: Option<(Position, Members)>,
     },
     /// This many parts are written.
     CopyProgress {
+        /// As in the `Copy` that this answers.
         copy: u64,
+        /// The leader sends only so far ahead of this.
         parts: u64,
     },
     /// The receiver is busy with another copy, or has lost this one.
     CopyRefused {
+        /// As in the `Copy` that this answers.
         copy: u64,
     },
+    /// Between a replica whose disk is damaged and its peers. It needs no leader.
     Repair(RepairMessage),
 }
 
+/// The fields of the Raft library's message that we use, so that its own encoding stays off the wire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaftMessage {
+    /// Which of Raft's messages it is, by its place in the replication crate's table of kinds.
     pub kind: u8,
+    /// The sender's term; in a pre-vote, the term that would be stood for.
     pub term: Term,
+    /// By kind: the entry that `entries` follow, a candidate's last entry, or how far a follower's log
+    /// matches.
     pub log: Position,
+    /// How far the sender knows the log to be committed. Only some kinds fill in the term.
     pub commit: Position,
+    /// In an append: the entries that follow `log`.
     pub entries: Vec<Entry>,
     /// Set in a rejection: Raft's hint.
     pub reject: Option<u64>,
+    /// The Raft library's own, passed through unread. It marks a vote that a hand-over has called for.
     pub context: Bytes,
     /// From the leader: every follower has the log up to here, so none needs it kept.
     pub all_hold: u64,
@@ -85,22 +116,29 @@ pub struct Condition {
     pub strained: bool,
     /// It is losing packets on most of its links.
     pub lossy: bool,
+    /// Its disk is nearly full.
     pub disk_low: bool,
 }
 
 /// A replica's standing in a recovery election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidacy {
+    /// The term that it stands for.
     pub term: Term,
+    /// The last entry of its log, which must be as up to date as the voter's.
     pub last: Position,
 }
 
 /// The answer to a probe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
+    /// The latest term that the replica has seen.
     pub term: Term,
+    /// The last entry of its log.
     pub last: Position,
+    /// The last entry that it has applied, and so knows to be committed.
     pub applied: Position,
+    /// The entry that admits its present incarnation. None if it has flushed no such entry.
     pub admitted_at: Option<Position>,
     /// The voters as the sender counts them, each with the entry that admits it. Empty if the sender cannot stand.
     pub voters: Vec<(NodeId, Option<Position>)>,
@@ -120,7 +158,9 @@ pub struct Account {
     pub has_served: bool,
     /// How many nodes its node knows of.
     pub nodes: u32,
+    /// The nodes that its node knows to be removed or on their way out.
     pub leavers: crate::note::Leavers,
+    /// The version of its node's copy of the view.
     pub view_version: u64,
     /// See [`Registration::version`](crate::identity::Registration::version).
     pub registered_at: Option<u64>,

@@ -18,30 +18,42 @@ pub type RequestId = u64;
 /// The most bytes that one [`Read`] may ask for.
 pub const MAX_READ_BYTES: usize = 1 << 20;
 
+/// What is sent to a home's leader. Any other replica answers [`NotLeader`](super::Message::NotLeader).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HomeRequest {
     /// Answered by `Data` or `Failed`.
     Read(RequestId, Read),
     /// Do these lines, read at `read_at`, still hold at `at`? Answered by `Confirmed` or `Failed`.
     Confirm {
+        /// Echoed in the answer.
         request: RequestId,
+        /// A time at which the lines are known to have held what the try read.
         read_at: Time,
+        /// The later time that the try wants to move its reads to.
         at: Time,
+        /// What the try has read from this home.
         lines: Vec<Lines>,
     },
     /// Waits for one of these lines to change after `read_at`. Answered by `Failed(Conflict)` when one
     /// has, or by `Confirmed` after about a second. Like a read it raises the clock, to `at`, so that a watcher too
     /// closes the home to programs that were fenced by then.
     Watch {
+        /// Echoed in the answer.
         request: RequestId,
+        /// A time at which the lines are known to have held what the try read.
         read_at: Time,
+        /// The latest time that the watcher knows of.
         at: Time,
+        /// What the try has read from this home.
         lines: Vec<Lines>,
     },
     /// Which cached pages have changed since `cursor`? Answered by `Notice` at once, with `until >= at`.
     AskChanges {
+        /// Echoed in the answer.
         request: RequestId,
+        /// Where the asker's last notice or subscription left off.
         cursor: FeedCursor,
+        /// The time up to which the asker wants to trust its cache.
         at: Time,
     },
     /// Answered by `Vote`. Sent at most once.
@@ -57,21 +69,33 @@ pub enum HomeRequest {
     /// From participant `asker`, which prepared the try at `proposal` and is settling it. `term` is the one
     /// that the prepare for the asked home named. Answered by `Testimony`, sent to home `asker`.
     Inquire {
+        /// The try that is being settled.
         key: TryKey,
+        /// The only term in which the asked home could accept the prepare.
         term: Term,
+        /// The home that wants the answer.
         asker: HomeId,
+        /// The time that the asker proposed for the try.
         proposal: Time,
+        /// Whether a follower should pass it on, or has.
         way: Way,
     },
+    /// Answers an `Inquire`. It is a request because it goes to a home's leader.
     Testimony {
+        /// The try that is being settled.
         key: TryKey,
+        /// The home that was asked.
         from: HomeId,
+        /// What that home durably knows of the try.
         testimony: Testimony,
     },
     /// Answered by `Loaded` once it is committed.
     Load(SlotPart),
+    /// Answers a `Load`, from the slot's new home to its old one.
     Loaded {
+        /// The attempt that the parts belong to.
         shipment: Shipment,
+        /// This many of its parts are committed.
         parts: u64,
     },
     /// Which pages may have changed in this period? Answered by `Listing` or `Failed`.
@@ -79,9 +103,13 @@ pub enum HomeRequest {
     /// The lines of these pages that may have changed in this period, as of its end. Answered by `Failed`, or by
     /// `Changes` for as many of the first pages as make about `max_bytes`.
     Scan {
+        /// Echoed in the answer.
         request: RequestId,
+        /// The lines that may have changed in it are wanted, as of its end.
         period: Period,
+        /// Pages from a `Listing`, in the order in which they are wanted.
         pages: Vec<PageNo>,
+        /// About how large the answer may be.
         max_bytes: u32,
     },
     /// To the witness. Not answered.
@@ -93,13 +121,16 @@ pub enum HomeRequest {
 /// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Period {
+    /// The stamp of the backup's last pass, or [`Time::ZERO`] in its first.
     pub since: Time,
+    /// The snapshot that this pass reads.
     pub stamp: Time,
 }
 
 /// How an inquiry travels. Two leaders may be cut off from each other, and from nobody else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Way {
+    /// From leader to leader, as every inquiry goes at first.
     Straight,
     /// It has gone unanswered, so a follower that gets it passes it to its leader.
     AnyWay,
@@ -110,9 +141,13 @@ pub enum Way {
 /// Part of a slot that is moving.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotPart {
+    /// The slot whose pages these are.
     pub slot: SlotId,
+    /// The attempt that it belongs to. Parts of different attempts are never mixed.
     pub shipment: Shipment,
+    /// Counts the shipment's parts from 0. The receiver takes them only in order.
     pub part: u64,
+    /// Some of the slot's pages, as a [chunk](crate::chunk).
     pub bytes: Bytes,
 }
 
@@ -121,10 +156,13 @@ pub struct SlotPart {
 /// Shipments have no order, since the terms of different homes say nothing about each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shipment {
+    /// The [number](crate::view::Move::number) of the move that it serves.
     pub by_move: u64,
+    /// The home that is giving the slot up.
     pub from: HomeId,
     /// The sending leader's term, and its count of shipments.
     pub term: Term,
+    /// Orders the shipments of one leader.
     pub attempt: u64,
 }
 
@@ -138,29 +176,43 @@ impl Shipment {
     }
 }
 
+/// What a home sends to a compute node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HomeReply {
     /// `bytes` holds the extents one after another, and all of them hold over `span`. `cursor` is set if the
     /// read asked to subscribe and every page is now subscribed: each holds until a notice after `cursor`
     /// lists it.
     Data {
+        /// The id of the request that this answers.
         request: RequestId,
+        /// The extents' contents, in the order in which they were asked for.
         bytes: Bytes,
+        /// The times at which all of those bytes are the memory's content.
         span: Span<Promised>,
+        /// Where the feed stood when the pages were subscribed. None: do not cache them.
         cursor: Option<FeedCursor>,
     },
+    /// Answers a `Confirm` or a `Watch`: the lines have not changed.
     Confirmed {
+        /// The id of the request that this answers.
         request: RequestId,
+        /// They hold up to this time.
         until: Promised,
     },
+    /// Answers any request with an id that the home will not serve.
     Failed(RequestId, Refusal),
+    /// Answers an `AskChanges`.
     Notice(RequestId, Notice),
+    /// Answers a `Prepare`. The try commits if, and only if, every participant votes yes.
     Vote(TryKey, Vote),
     /// For a prepare that asked for them: this voter, in the term that the prepare named, has flushed the
     /// leader's yes. Reports from `quorum` different nodes are as good as the leader's `Vote::Yes`.
     Held {
+        /// The try whose yes the voter holds.
         key: TryKey,
+        /// The time that the leader proposed.
         proposal: Time,
+        /// How many voters make a majority of the home.
         quorum: u8,
     },
     /// With the [tag](TryKey::tag) of the try that committed under the id, unless that has been acknowledged.
@@ -168,17 +220,26 @@ pub enum HomeReply {
     /// The slots that the home answers for `at` the stamp, and their runs, each with a bit for each page. In the
     /// `vague` ones, a page that is not listed may have been zeroed.
     Listing {
+        /// The id of the request that this answers.
         request: RequestId,
+        /// The period's stamp, which the leader vouches for.
         at: Promised,
+        /// The slots that this listing covers. The asker must find every slot in some home's.
         slots: Vec<SlotId>,
+        /// The slots in which an unlisted page cannot be taken to be unchanged.
         vague: Vec<SlotId>,
+        /// Each run's number, and a bit for each of its pages that may have changed.
         runs: Vec<(u64, u16)>,
     },
     /// A mask for each page, and the lines that those name, one after another, as they are `at` the stamp.
     Changes {
+        /// The id of the request that this answers.
         request: RequestId,
+        /// The period's stamp, which the leader vouches for.
         at: Promised,
+        /// One for each of the first pages that were asked for.
         masks: Vec<LineMask>,
+        /// 64 bytes for each bit of the masks, in order.
         bytes: Bytes,
     },
     /// Not the answer. A read that was sent again waits behind an older section, and for no lock.
@@ -192,25 +253,37 @@ pub const CLAIM_LAPSE: std::time::Duration = std::time::Duration::from_millis(60
 /// The unit of [`Prepare::settle_delay`]. A try gets one for each MiB.
 pub const SETTLE_DELAY_STEP: std::time::Duration = std::time::Duration::from_millis(25);
 
+/// A request for some bytes of one home.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
+    /// Which version is wanted, and what the reader will wait for.
     pub when: When,
+    /// At most [`MAX_READ_BYTES`] in all.
     pub extents: SmallVec<[Extent; 3]>,
     /// Subscribe these pages, for a cache.
     pub subscribe: bool,
 }
 
+/// Which version of the bytes a [`Read`] wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum When {
     /// A read-only try: the memory as of this stamp. The span includes it.
     Snapshot(Time),
     /// A writing try: the newest bytes, once no prepared write covers them. The span reaches `at_least`.
-    Latest { at_least: Time, age: Age, claim: Claim },
+    Latest {
+        /// The answer must hold at this time or later, so that it fits with what the try has read already.
+        at_least: Time,
+        /// The section's place in line, which decides who waits for whom.
+        age: Age,
+        /// What the read asks of other sections that want the same lines.
+        claim: Claim,
+    },
     /// A hint: whatever bytes the leader has now, without waiting for anyone. The span means nothing.
     Peek,
 }
 
 impl When {
+    /// Whether the read leaves a claim that must be renewed and released.
     #[inline]
     pub fn claims(self) -> bool {
         matches!(self, When::Latest { claim: Claim::Shared | Claim::Exclusive, .. })
@@ -234,10 +307,13 @@ pub enum Claim {
 /// A place in one leader's feed of changed pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FeedCursor {
+    /// The leader's term. A feed does not outlive its leader.
     pub term: Term,
+    /// How far that leader's feed has got.
     pub sequence: u64,
 }
 
+/// Tells a cache which of its pages have changed, and how long the rest hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     /// Where the feed stands now.
@@ -252,7 +328,10 @@ pub struct Notice {
 /// A home that takes part in a try, and the only term in which it may accept the prepare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Participant {
+    /// A home that the try read or wrote, or its witness.
     pub home: HomeId,
+    /// A leader of any other term refuses the prepare. So once a later leader lacks the yes, there never will
+    /// be one.
     pub term: Term,
 }
 
@@ -261,6 +340,7 @@ pub struct Participant {
 pub struct Participants(SmallVec<[u8; 32]>);
 
 impl Participants {
+    /// Decodes them in order, up to the first that is malformed.
     pub fn iter(&self) -> impl Iterator<Item = Participant> + '_ {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
@@ -297,8 +377,11 @@ impl<'de> Deserialize<'de> for Participants {
     }
 }
 
+/// The first phase of two-phase commit, at one home: validate these reads, lock these writes, and propose a
+/// time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepare {
+    /// The same at every participant.
     pub key: TryKey,
     /// The same list for every participant.
     pub participants: Participants,
@@ -310,6 +393,7 @@ pub struct Prepare {
     pub echo: Option<Reading>,
     /// A time within every span that the try read.
     pub read_at: Time,
+    /// The section's place in line, which decides who waits for whom.
     pub age: Age,
     /// Set in the witness's prepare only.
     pub witness: Option<Witness>,
@@ -320,9 +404,11 @@ pub struct Prepare {
     pub settle_delay: u8,
     /// The version of the map by which the try was split among its homes.
     pub map_version: u64,
+    /// What the try read and wrote at this home alone.
     pub ops: Ops,
 }
 
+/// Tells a participant that it is the try's witness, and must keep the outcome for programs to ask about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     /// [`TryId::serial`].
@@ -332,6 +418,7 @@ pub struct Witness {
 /// What a witness may forget of an epoch's tries. Both sets only grow, so these may be lost, repeated or reordered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acks {
+    /// The epoch whose serials these are.
     pub epoch: Epoch,
     /// The tries that have ended, and about which the program is not in doubt. They may be forgotten a day after
     /// the epoch ends.
@@ -340,6 +427,7 @@ pub struct Acks {
     pub expired: Serials,
 }
 
+/// A participant's answer to a [`Prepare`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
     /// Durable at a majority, with this proposed time.
@@ -350,23 +438,29 @@ pub enum Vote {
     Unsure,
 }
 
+/// Why a home would not serve a read or accept a prepare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// Another section wrote, locked or claimed the line at this offset.
     Conflict(u64),
     /// The versions that the try needs are gone, or the try was settled. A new try will do.
     Stale,
+    /// This epoch has ended, so the compute node must join again.
     Fenced(Epoch),
+    /// The home's disks are too full for it to take these writes.
     NoSpace,
     /// The page's slot is not this home's. Get a newer view.
     WrongHome,
+    /// The request broke the protocol's rules or limits. Sending it again will not help.
     Malformed,
 }
 
+/// The second phase of two-phase commit. It follows from the votes, so whoever works it out gets the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     /// At the largest proposed time.
     Commit(Time),
+    /// Some participant has not logged a yes, and never will.
     Abort,
 }
 
@@ -375,5 +469,6 @@ pub enum Decision {
 pub enum Testimony {
     /// Its yes is durable, with this proposed time.
     Prepared(Time),
+    /// It knows how the try ended. One that has no yes, and can no longer log one, says `Abort`.
     Decided(Decision),
 }

@@ -28,14 +28,42 @@ pub enum Op<'a> {
     /// The try read these lines: they must not have changed since.
     Read(Lines),
     /// `read`: the try also read every line that this touches, which saves a separate `Read`.
-    Write { page: PageNo, start: u16, read: bool, bytes: &'a [u8] },
+    Write {
+        /// The page that the bytes are in.
+        page: PageNo,
+        /// The first byte's offset within the page.
+        start: u16,
+        /// Those lines are validated as reads too.
+        read: bool,
+        /// Not empty, and within the page.
+        bytes: &'a [u8],
+    },
     /// Many writes to one page, which touch exactly these lines. As writes they would be mostly headers, and a home
     /// would lock and version each by itself.
-    Scatter { lines: Lines, read: bool, runs: Runs<'a> },
+    Scatter {
+        /// Exactly the lines that the runs touch.
+        lines: Lines,
+        /// Those lines are validated as reads too.
+        read: bool,
+        /// The bytes, and where in the page they go.
+        runs: Runs<'a>,
+    },
     /// Adds, wrapping, to the aligned little-endian `i64` at `start`.
-    Add { page: PageNo, start: u16, delta: i64 },
+    Add {
+        /// The page that the bytes are in.
+        page: PageNo,
+        /// The word's offset within the page, a multiple of 8.
+        start: u16,
+        /// May be negative. The word is not read, so adds never conflict with each other.
+        delta: i64,
+    },
     /// Zeroes whole pages at no cost per byte. The range may span other homes' pages too.
-    Zero { first: PageNo, count: u64 },
+    Zero {
+        /// The first page of the range.
+        first: PageNo,
+        /// How many pages, at least one.
+        count: u64,
+    },
 }
 
 pub(crate) fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -97,6 +125,7 @@ impl Ops {
 }
 
 impl<B: AsRef<[u8]>> Ops<B> {
+    /// The same ops, without a copy or a count of references.
     #[inline]
     pub fn borrowed(&self) -> Ops<&[u8]> {
         Ops(self.packed())
@@ -109,6 +138,7 @@ impl<B: AsRef<[u8]>> Ops<B> {
         std::iter::from_fn(move || take_op(&mut rest))
     }
 
+    /// Whether every op decodes and lies within the space. Check whatever a peer sent before acting on it.
     pub fn is_valid(&self) -> bool {
         let mut rest = self.packed();
         while !rest.is_empty() {
@@ -119,11 +149,13 @@ impl<B: AsRef<[u8]>> Ops<B> {
         true
     }
 
+    /// The bytes as they go over the wire and into the log.
     #[inline]
     pub fn packed(&self) -> &[u8] {
         self.0.as_ref()
     }
 
+    /// Their packed size, which is what [`MAX_TRY_BYTES`](crate::message::MAX_TRY_BYTES) limits.
     #[inline]
     pub fn len_bytes(&self) -> usize {
         self.packed().len()
@@ -157,6 +189,7 @@ fn take_op<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
     })
 }
 
+/// Packs [`Op`]s one after another.
 #[derive(Debug, Default)]
 pub struct OpsBuilder(Vec<u8>);
 
@@ -167,11 +200,13 @@ impl OpsBuilder {
         OpsBuilder(buffer)
     }
 
+    /// The buffer's length so far, with whatever it held at the start.
     #[inline]
     pub fn len_bytes(&self) -> usize {
         self.0.len()
     }
 
+    /// Appends an op, which takes effect after those before it. Panics if its page cannot exist.
     pub fn push(&mut self, op: Op<'_>) {
         let mut pack = |kind: u8, page: PageNo, fields: &[&[u8]]| {
             self.0.push(kind);
@@ -196,11 +231,13 @@ impl OpsBuilder {
         }
     }
 
+    /// Copies the whole buffer into a list that can be shared.
     #[inline]
     pub fn finish(self) -> Ops {
         Ops::from_packed(&self.0)
     }
 
+    /// Gives the buffer back, to be cut up with [`Ops::from_packed`] or used again.
     #[inline]
     pub fn into_packed(self) -> Vec<u8> {
         self.0

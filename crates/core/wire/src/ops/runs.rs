@@ -8,6 +8,7 @@ use crate::space::{Extent, LineMask, PAGE_BYTES};
 /// Set in a number's first byte if a second has the rest of its bits.
 const MORE: u8 = 0x80;
 
+/// The packed writes of one [`Op::Scatter`](super::Op::Scatter), in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Runs<'a>(pub(super) &'a [u8]);
 
@@ -63,6 +64,7 @@ impl<'a> Runs<'a> {
     }
 }
 
+/// Packs one page's [`Runs`].
 #[derive(Default)]
 pub struct RunsBuilder {
     packed: Vec<u8>,
@@ -92,6 +94,7 @@ impl RunsBuilder {
         }
     }
 
+    /// All that has been pushed so far.
     #[inline]
     pub fn runs(&self) -> Runs<'_> {
         Runs(&self.packed)

@@ -33,9 +33,13 @@ const ORDER_BITS: u32 = 20;
 /// The replica that the operator was shown. If it has restarted or found a leader since, the order does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survivor {
+    /// The node that holds the replica.
     pub node: NodeId,
+    /// That node's process when the operator looked.
     pub process: ProcessId,
+    /// The replica's term then.
     pub term: Term,
+    /// The last entry of its log then. Whatever the group committed after that is given up.
     pub last: Position,
 }
 
@@ -62,6 +66,7 @@ pub struct Forcing {
 }
 
 impl Forcing {
+    /// Whether some slot may be at another home than the map says, since the root was forced on.
     pub fn is_map_in_doubt(&self) -> bool {
         self.map_doubted_since.is_some() || self.contested.is_some()
     }
@@ -159,6 +164,7 @@ impl View {
         has_ordered || is_yet_to_hear || has_heard
     }
 
+    /// The [contested](Forcing::contested) slot and its version, if the map puts that slot at this home.
     pub fn contest_at(&self, home: HomeId) -> Option<(SlotId, u64)> {
         self.forcing.contested.filter(|&(slot, _)| self.slots.get(slot as usize) == Some(&home))
     }

@@ -24,6 +24,7 @@ use crate::time::Time;
 /// Enough that moving one slot shifts only a small part of a home's load.
 pub const SLOTS_PER_HOME: u32 = 32;
 
+/// What the root knows of one group's replicas, and what it wants for them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupView {
     /// Where the root wants the replicas, preferred leader first. The group's leader gets it there.
@@ -58,6 +59,7 @@ impl GroupView {
     }
 }
 
+/// The compute node that holds a live epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeView {
     /// The number in its [`Peer::Compute`](crate::Peer::Compute).
@@ -71,24 +73,32 @@ pub struct ComputeView {
 pub struct Move {
     /// The view's version when the move began.
     pub number: u64,
+    /// The home that has the slot until the move is done.
     pub from: HomeId,
+    /// The home that is getting it.
     pub home: HomeId,
 }
 
 /// A slot's last move. One that was called off changes only the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moved {
+    /// The [number](Move::number) of the move, or the view's version when it was called off or the slot was
+    /// found.
     pub number: u64,
     /// This home answers for the times before `since`.
     pub from: HomeId,
+    /// The slot's present home answers for this time and later.
     pub since: Time,
 }
 
 /// A slot that a home got or gave up in a move which the view lacks, since the root was forced on without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stray {
+    /// The slot that the map may be wrong about.
     pub slot: SlotId,
+    /// The [number](Move::number) of the last move of it that the home took part in.
     pub by_move: u64,
+    /// How far that move got at this home.
     pub claim: StrayClaim,
 }
 
@@ -101,13 +111,17 @@ pub enum StrayClaim {
     Arriving,
     /// It gave the slot, and still has its pages.
     Kept,
+    /// The slot became its own, and it has not given it up since.
     Held,
 }
 
+/// The cluster as of one entry of the root's log: its nodes, where the replicas and the slots are, and the
+/// live epochs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// How many changes have been applied.
     pub version: u64,
+    /// Versions can be compared only within one history.
     pub history: History,
     /// How many of the nodes the root's log has named. A copy may know of more, from its cluster file.
     pub logged_nodes: u32,
@@ -115,6 +129,7 @@ pub struct View {
     pub nodes: Vec<NodeInfo>,
     /// Each node's latest process.
     pub processes: BTreeMap<NodeId, Registration>,
+    /// The orders to force a home on, and what they and a forced root have left in doubt.
     pub forcing: Forcing,
     /// Of the nodes that are not simply serving.
     pub duties: BTreeMap<NodeId, Duty>,
@@ -130,6 +145,7 @@ pub struct View {
     pub restoring_as_of: u64,
     /// The last epoch that was given to a [restore](crate::view::restores), or 0. While it is live, no other is.
     pub restorer: Epoch,
+    /// The root's own replicas.
     pub root: GroupView,
     /// Indexed by [`HomeId`].
     pub homes: Vec<GroupView>,
@@ -137,63 +153,96 @@ pub struct View {
     pub slots: Vec<HomeId>,
     /// How many times `slots` has changed.
     pub map_version: u64,
+    /// The moves that are under way, at most one for each slot.
     pub moves: BTreeMap<SlotId, Move>,
+    /// The last move of each slot that has ever moved.
     pub moved: BTreeMap<SlotId, Moved>,
     /// The epochs that have begun and not ended.
     pub computes: BTreeMap<Epoch, ComputeView>,
+    /// The epoch that the next join gets. A lower one that is not in `computes` is fenced.
     pub next_epoch: Epoch,
 }
 
+/// One step of the root's log. Applying it raises the view's version by one, even if it changes nothing else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Names the history, and the nodes that have voted for it. The root's first change.
     Founded {
+        /// Drawn at random, so that a cluster which is founded again has another.
         name: u64,
+        /// Indexed by [`NodeId`], with any that were added after `init`.
         nodes: Vec<NodeInfo>,
     },
     /// Registers a node's process, unless another has been since the one of version `after`. So a late request from a
     /// process that has died does not replace its successor.
     Started {
+        /// The node that has started.
         node: NodeId,
+        /// Its new process.
         process: ProcessId,
+        /// The [version](Registration::version) of the registration that this replaces. None for the node's
+        /// first.
         after: Option<u64>,
     },
     /// Begins epoch `next_epoch`, if the view [admits](View::admits) it.
     Joined(ComputeView, Purpose),
     /// Ends an epoch, because its compute node left or fell silent.
     Fenced(Epoch),
+    /// A group's leader has reported a new term or new members. Ignored if the view knows of a later term.
     Led {
+        /// The group that was reported on.
         group: GroupId,
+        /// The node that reported.
         leader: NodeId,
+        /// The term that it leads in. A new [`generation`] shows that the group was forced on.
         term: Term,
+        /// The group's voters and learners.
         members: Vec<NodeId>,
+        /// The entry of the group's log that made those the members.
         changed_at: Position,
     },
+    /// The root has chosen other nodes for a group. The group's leader moves the replicas there.
     Wanted {
+        /// The group that is to move.
         group: GroupId,
+        /// The new [`GroupView::wanted`], preferred leader first.
         replicas: Vec<NodeId>,
     },
+    /// An operator's order, which does nothing if another has overtaken it.
     Ordered(Order),
     /// The home's leader of `term` has a majority, so the order of this generation to force it on is void.
     ForceWithdrawn {
+        /// The home that turned out not to be lost.
         home: HomeId,
+        /// The term of the leader that has committed an entry since the order.
         term: Term,
+        /// The generation that the order would have begun.
         generation: u64,
     },
+    /// Starts moving a slot, unless it is moving already or is at that home.
     MoveBegan {
+        /// The slot stays its old home's until `Moved`.
         slot: SlotId,
+        /// The home that is to get it.
         to: HomeId,
     },
     /// The old home has given the slot up, and every later stamp is at least `since`.
     Moved {
+        /// The slot that changes homes in the map.
         slot: SlotId,
+        /// The [number](Move::number) of the move. The change does nothing unless that one is still under
+        /// way.
         number: u64,
+        /// The new home answers for this time and later.
         since: Time,
     },
     /// A forced root had lost track of the slot, and this home had it last.
     Found {
+        /// The slot that the map was wrong about.
         slot: SlotId,
+        /// The home that the map names for it from now on.
         home: HomeId,
+        /// The new home answers for this time and later.
         since: Time,
     },
     /// Every home that is not lost has told the forced root what it holds, and no slot is left to be found.
@@ -209,9 +258,12 @@ pub enum Change {
 pub enum ViewUpdate {
     /// The changes that follow version `after`; often none.
     Changes {
+        /// A copy that is older than this version cannot use them.
         after: u64,
+        /// Oldest first. A copy skips those that it has applied already.
         changes: Vec<Change>,
     },
+    /// For a copy that is further behind than the sender remembers changes.
     Whole(Box<View>),
 }
 
@@ -223,6 +275,7 @@ impl RecentChanges {
     /// A copy that is further behind is replaced whole. Enough for a thousand homes and compute nodes to start.
     const MAX: usize = 4096;
 
+    /// Call for each change that is applied to the view, in order. The oldest is forgotten at the limit.
     pub fn note(&mut self, change: &Change) {
         if self.0.len() == Self::MAX {
             self.0.pop_front();
@@ -241,10 +294,13 @@ impl RecentChanges {
         }
     }
 
+    /// For when the view is replaced whole, so that the noted changes no longer lead up to it.
     pub fn clear(&mut self) {
         self.0.clear();
     }
 
+    /// What brings a copy at `version` up to `view`: the changes since, or the whole view if some are
+    /// forgotten.
     pub fn update_after(&self, view: &View, version: u64) -> ViewUpdate {
         let missing = view.version.saturating_sub(version);
         match usize::try_from(missing).ok().and_then(|missing| self.0.len().checked_sub(missing)) {
@@ -257,6 +313,7 @@ impl RecentChanges {
 }
 
 impl View {
+    /// Version 0, which every process works out alike from the cluster file.
     pub fn initial(layout: &Layout) -> View {
         View {
             version: 0,
@@ -296,11 +353,14 @@ impl View {
         self.logged_nodes as usize >= nodes || self.history.generation() > 0
     }
 
+    /// By this copy's map. If that is old, the home answers
+    /// [`WrongHome`](crate::message::Refusal::WrongHome).
     #[inline]
     pub fn home_of(&self, page: PageNo) -> HomeId {
         self.slots[slot_of(page, self.slots.len()) as usize]
     }
 
+    /// None for a home that the cluster does not have, as a peer might name.
     #[inline]
     pub fn group(&self, group: GroupId) -> Option<&GroupView> {
         match group {
@@ -309,6 +369,7 @@ impl View {
         }
     }
 
+    /// The root, then the homes in order.
     pub fn groups(&self) -> impl Iterator<Item = (GroupId, &GroupView)> {
         let homes = self.homes.iter().enumerate().map(|(home, view)| (GroupId::Home(home as HomeId), view));
         std::iter::once((GroupId::Root, &self.root)).chain(homes)
@@ -322,6 +383,7 @@ impl View {
             && (slot as usize) < self.slots.len()
     }
 
+    /// The version of the view that registered the node's latest process. None if it has never started.
     pub fn registered_at(&self, node: NodeId) -> Option<u64> {
         self.processes.get(&node).map(|registration| registration.version)
     }
@@ -358,6 +420,7 @@ impl View {
         self.version != before
     }
 
+    /// Takes the next step. It depends on nothing but the view and the change, so all copies stay alike.
     pub fn apply(&mut self, change: &Change) {
         self.version += 1;
         match change {

@@ -16,6 +16,7 @@ use crate::layout::NodeInfo;
 /// What a node is there for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
+    /// It holds replicas and may lead, as every node does unless it is ordered otherwise.
     #[default]
     Serving,
     /// Serving, until its turn to restart comes.
@@ -23,7 +24,10 @@ pub enum Duty {
     /// Its turn has come, and it hands over whatever it leads.
     Resting,
     /// It restarts, unless it has started since this version of the view.
-    Restarting { since: u64 },
+    Restarting {
+        /// A process that was [registered](View::registered_at) later has had its restart.
+        since: u64,
+    },
     /// Its replicas are being moved elsewhere.
     Draining,
     /// It holds nothing and counts for nothing. Its number is never given to another address.
@@ -51,27 +55,35 @@ pub struct Order {
     /// A command's random name for its order, by which it tells in [`View::last_ticket`] that the order has taken effect,
     /// or that another command's has. The cluster's orders to itself have none.
     pub ticket: Option<u64>,
+    /// Applied in order, all in one version of the view.
     pub steps: Vec<Step>,
 }
 
+/// One part of an [`Order`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
+    /// A new node, which must take the next free number.
     Add(NodeId, NodeInfo),
+    /// Gives a node a new duty, in place of the one that it had.
     Assign(NodeId, Duty),
     /// The home goes on from this replica alone. See [`forcing`](crate::view::forcing).
     Force(HomeId, Survivor),
     /// Sets [`View::restoring`] to the backup's checksum.
     BeginRestore {
+        /// The restore's epoch. The order does nothing unless that is still live.
         restorer: Epoch,
+        /// The backup's checksum. A restore that was cut short can be finished only with the same backup.
         backup: u64,
     },
     /// Clears it, and ends the restore's epoch.
     EndRestore {
+        /// The restore's epoch. The order does nothing unless that is still live.
         restorer: Epoch,
     },
 }
 
 impl View {
+    /// `Serving`, unless an order has said otherwise.
     #[inline]
     pub fn duty(&self, node: NodeId) -> Duty {
         self.duties.get(&node).copied().unwrap_or_default()
@@ -93,6 +105,7 @@ impl View {
         self.node_ids().filter(|&node| self.duty(node).stays())
     }
 
+    /// An order, with no ticket, that takes effect only if this view has seen the latest one.
     pub fn order(&self, steps: Vec<Step>) -> Order {
         Order { after: self.ordered_at, ticket: None, steps }
     }

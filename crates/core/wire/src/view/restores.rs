@@ -23,17 +23,23 @@ use crate::note::RestoreMark;
 /// What a compute node joins for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
+    /// To run sections alongside others. Refused while a restore is under way.
     #[default]
     Program,
     /// `after` is [`View::restorer`], as the restore saw it before it first joined.
-    Restore { after: Epoch },
+    Restore {
+        /// The join is refused if another restore has joined since, or this one already has.
+        after: Epoch,
+    },
 }
 
 impl View {
+    /// What a node notes on its disk about restores.
     pub fn restore_mark(&self) -> RestoreMark {
         RestoreMark { restoring: self.restoring, as_of: self.restoring_as_of }
     }
 
+    /// Sets or clears [`View::restoring`], as of the present version.
     pub fn set_restoring(&mut self, restoring: Option<u64>) {
         self.restoring = restoring;
         self.restoring_as_of = self.version;
