@@ -4,6 +4,8 @@
 //! prints as the text of `holdfast status` and serializes as its JSON. An [`Operator`] gives orders.
 //! [`local`] runs nodes as child processes.
 
+#![deny(missing_docs)]
+
 pub mod local;
 mod operator;
 mod status;

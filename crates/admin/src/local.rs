@@ -53,10 +53,12 @@ fn reserve(first: u16) -> io::Result<()> {
     Ok(())
 }
 
+/// A node on this machine that only this machine can reach, with no failure domain.
 pub fn loopback(port: u16) -> NodeInfo {
     NodeInfo { address: format!("127.0.0.1:{port}"), domain: String::new() }
 }
 
+/// Where a local cluster in `folder` keeps its cluster file.
 pub fn cluster_file_in(folder: &Path) -> PathBuf {
     folder.join("cluster.toml")
 }
@@ -75,6 +77,7 @@ pub fn tie_to_starter(command: &mut Command) -> &mut Command {
     }
 }
 
+/// Starts, signals and kills a local cluster's nodes. None runs until it is started.
 pub struct LocalNodes {
     program: PathBuf,
     folder: PathBuf,
@@ -97,10 +100,12 @@ impl LocalNodes {
         LocalNodes { program, folder, extra_args: Vec::new(), children: BTreeMap::new(), starter }
     }
 
+    /// The node's data directory, which outlasts its processes.
     pub fn dir(&self, node: NodeId) -> PathBuf {
         self.folder.join(format!("node{node}"))
     }
 
+    /// The file that all the node's processes append their output to.
     pub fn log(&self, node: NodeId) -> PathBuf {
         self.dir(node).with_extension("log")
     }
@@ -113,6 +118,7 @@ impl LocalNodes {
         all[all.len().saturating_sub(lines)..].join("\n")
     }
 
+    /// None if the node has not been started, or has been killed through this.
     pub fn pid(&self, node: NodeId) -> Option<u32> {
         self.children.get(&node).map(Child::id)
     }
@@ -133,6 +139,7 @@ impl LocalNodes {
         fs::write(self.dir(node).with_extension("pid"), format!("{pid}\n"))
     }
 
+    /// Sends a signal, such as a stop or a continue, and does not wait. Fails if the node has no process.
     pub fn signal(&self, node: NodeId, signal: Signal) -> io::Result<()> {
         let child =
             self.children.get(&node).ok_or(io::Error::other(format!("node {node} is not running")))?;

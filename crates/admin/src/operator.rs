@@ -17,31 +17,39 @@ const ORDER_INTERVAL: Duration = Duration::from_millis(50);
 const VIEW_LAG: Duration = Duration::from_millis(300);
 const MAX_FORESEEN_STEPS: usize = 200;
 
+/// Why an order was not given, or is not known to have taken effect.
 #[derive(Debug, thiserror::Error)]
 pub enum OrderError {
+    /// The cluster could not be looked at.
     #[error(transparent)]
     Survey(#[from] SurveyError),
+    /// The wish cannot be met, for this reason, so nothing more was ordered.
     #[error("{0}")]
     Refused(String),
+    /// Another command's order came between this one's look and its order.
     #[error(
         "another command has given an order since this one began, so this one orders nothing more. Look at \
          `holdfast status`, and run it again if it is still wanted"
     )]
     Overtaken,
+    /// The order was sent, and may yet take effect. This is how the cluster looked last.
     #[error("the root has not confirmed the order. Run this again once it has a leader:\n{0}")]
     Unconfirmed(Box<Status>),
 }
 
+/// A command's connection to the cluster, for giving orders to the root. It joins no epoch.
 pub struct Operator {
     surveyor: Surveyor,
     layout: Layout,
 }
 
 impl Operator {
+    /// Sets up networking only. No node is dialled until the first survey.
     pub fn new(cluster: &ClusterFile) -> Result<Operator, EndpointError> {
         Ok(Operator { surveyor: Surveyor::new(cluster)?, layout: cluster.layout.clone() })
     }
 
+    /// What the nodes say now, and the verdict on it. Fails if none can be reached.
     pub fn look(&mut self) -> Result<(Survey, Status), SurveyError> {
         let survey = self.surveyor.reach()?;
         let status = Status::new(&self.layout, &survey);

@@ -16,14 +16,18 @@ use serde::Serialize;
 
 use crate::{Answer, Survey};
 
+/// The whole cluster's health, as one survey shows it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// The root and every home have a leader, all their replicas are caught up and agree, and no disk is known to be damaged.
     pub healthy: bool,
     /// How many more may fail, whichever they are, with everything still served.
     pub machines_may_fail: usize,
+    /// How many more nodes may fail, whichever they are, with everything still served.
     pub nodes_may_fail: usize,
+    /// How many different hosts the nodes are on.
     pub machines: usize,
+    /// The size of the space, written or not.
     pub space_bytes: u64,
     /// In pages that have been written, counting one replica of each.
     pub used_bytes: u64,
@@ -31,15 +35,22 @@ pub struct Status {
     pub restoring: bool,
     /// Those that were removed are left out.
     pub nodes: Vec<Node>,
+    /// The group that issues stamps and keeps the view.
     pub root: Group,
+    /// Indexed by [`HomeId`].
     pub homes: Vec<Home>,
+    /// The programs that are attached.
     pub computes: Vec<Compute>,
 }
 
+/// One node, as the survey found it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Node {
+    /// Its number, as `--id` takes it.
     pub id: NodeId,
+    /// `HOST:PORT`, where it listens.
     pub address: String,
+    /// Whether it answered this survey.
     pub state: NodeState,
     /// Why it is down, or what ails it.
     pub problem: Option<String>,
@@ -51,16 +62,22 @@ pub struct Node {
     pub replicas_outvoted: u64,
 }
 
+/// Whether a node answered. One that did may still have a [problem](Node::problem).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
+    /// It sent its status.
     Up,
+    /// It is not running, was silent, or refused us.
     Down,
 }
 
+/// A group that holds part of the space. In the JSON, its id stands among the group's fields.
 #[derive(Clone, Debug, Serialize)]
 pub struct Home {
+    /// Its number, from 0.
     pub id: HomeId,
+    /// How its replicas are.
     #[serde(flatten)]
     pub group: Group,
 }
@@ -79,38 +96,51 @@ impl std::ops::Deref for Home {
 pub enum GroupState {
     /// Too many of its copies are gone for it to go on by itself.
     Lost,
+    /// No replica says that it leads, so it serves nothing just now.
     Leaderless,
     /// Its replicas' contents differ, and no majority agrees.
     Disputed,
     /// It has a leader, and some replica is not caught up.
     Degraded,
+    /// It has a leader, and every replica is caught up.
     Healthy,
 }
 
+/// The health of the root, or of one home.
 #[derive(Clone, Debug, Serialize)]
 pub struct Group {
+    /// The worst that is true of it.
     pub state: GroupState,
+    /// The node that says that it leads, if any does.
     pub leader: Option<NodeId>,
+    /// Its Raft term, which rises with each election.
     pub term: Term,
     /// Those being added are included.
     pub replicas: Vec<NodeId>,
+    /// The replicas that say that they are caught up, and of which the leader says so too.
     pub caught_up: Vec<NodeId>,
     /// The other replicas.
     pub behind: Vec<Behind>,
+    /// How many more machines may fail, whichever they are, and leave it a majority that is caught up.
     pub machines_may_fail: usize,
+    /// The same for nodes: how many it has caught up beyond a majority.
     pub nodes_may_fail: usize,
+    /// The pages that have been written, counting one replica.
     pub pages: u64,
     /// Tries that are prepared and not decided.
     pub prepared: u64,
     /// Counted by the leader since it was elected.
     pub commits: u64,
+    /// Requests that the leader has refused for a conflict since it was elected.
     pub conflicts: u64,
     /// How often its leader has finished comparing the replicas' contents.
     pub comparisons: u64,
 }
 
+/// A replica that does not count towards its group's safety just now.
 #[derive(Clone, Debug, Serialize)]
 pub struct Behind {
+    /// The node that holds it, or is about to.
     pub node: NodeId,
     /// What it is doing, in words.
     pub progress: String,
@@ -121,13 +151,16 @@ pub struct Behind {
 /// A process, which may hold several epochs.
 #[derive(Clone, Debug, Serialize)]
 pub struct Compute {
+    /// Its host, program and process id.
     pub name: String,
+    /// One for each of its lanes that has joined.
     pub epochs: Vec<Epoch>,
     /// Known only while the root has a leader.
     pub open_sections: Option<u32>,
 }
 
 impl Status {
+    /// Judges a survey. It asks nobody anything, so the same survey always gets the same verdict.
     pub fn new(layout: &Layout, survey: &Survey) -> Status {
         let mut replicas = BTreeMap::<GroupId, BTreeMap<NodeId, &ReplicaStatus>>::new();
         for status in survey.statuses() {

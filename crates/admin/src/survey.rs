@@ -4,12 +4,16 @@ use holdfast_transport::Refusal;
 use holdfast_wire::status::NodeStatus;
 use holdfast_wire::{NodeId, View};
 
+/// What came of asking one node for its status.
 #[derive(Clone, Debug)]
 pub enum Answer {
+    /// It answered.
     Status(Box<NodeStatus>),
     /// Its machine says that nothing listens on the port.
     NotRunning,
+    /// Something listens at its address, but will not talk to us.
     Denied(Refusal),
+    /// Nothing came in time. It may be dead, paused, cut off or only slow.
     Silent,
 }
 
@@ -23,6 +27,7 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// None if the node did not answer, or does not exist.
     pub fn status_of(&self, node: NodeId) -> Option<&NodeStatus> {
         match self.answers.get(node as usize)? {
             Answer::Status(status) => Some(status),
@@ -30,6 +35,7 @@ impl Survey {
         }
     }
 
+    /// The answers that came, by node number, without those of removed nodes.
     pub fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
         self.view.node_ids().filter_map(|node| self.status_of(node))
     }

@@ -21,15 +21,19 @@ const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 /// If none of those answers, it is asked of as many of the nodes that have.
 const SPARE_VIEWS: usize = 8;
 
+/// Why a survey gave no status, or not the one that was waited for.
 #[derive(Debug, thiserror::Error)]
 pub enum SurveyError {
+    /// No node answered, and this one refused us.
     #[error("node {0} cannot be used: {1}")]
     Denied(NodeId, Refusal),
+    /// None of this many nodes answered or refused.
     #[error(
         "none of the cluster's {0} nodes answered. Start them with `holdfast node` or `holdfast up`, \
          and check that this machine can reach their ports"
     )]
     Unreachable(usize),
+    /// The wait of this length ended, with this last status.
     #[error("the cluster is not healthy after {0:.0?}:\n{1}")]
     Unhealthy(Duration, Box<Status>),
 }
@@ -49,6 +53,7 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
+    /// Sets up networking only. No node is dialled until the first survey.
     pub fn new(cluster: &ClusterFile) -> Result<Surveyor, EndpointError> {
         let view = View::knowing(&cluster.layout, &cluster.added);
         Ok(Surveyor {
@@ -62,6 +67,7 @@ impl Surveyor {
         })
     }
 
+    /// Asks every node. It never fails: a node that does not answer is listed as such.
     pub fn survey(&mut self) -> Survey {
         self.survey_some(|_| true)
     }
@@ -190,6 +196,7 @@ impl Surveyor {
         Err(denied.unwrap_or(SurveyError::Unreachable(survey.answers.len())))
     }
 
+    /// Surveys again and again until the cluster is healthy, or `timeout` has passed.
     pub fn wait_healthy(&mut self, timeout: Duration) -> Result<Status, SurveyError> {
         let start = Instant::now();
         loop {

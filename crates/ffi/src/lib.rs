@@ -8,6 +8,7 @@
 //! Every function asks the same of its caller. A pointer is null or points to what the header says, and a
 //! section is used by one thread at a time.
 #![allow(clippy::missing_safety_doc)]
+#![deny(missing_docs)]
 
 mod cancellation;
 mod collections;

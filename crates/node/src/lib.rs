@@ -6,6 +6,8 @@
 //! that it follows. Everything that arrives during a round or a flush shares the next one, so batches grow with the
 //! load, and no timer is involved.
 
+#![deny(missing_docs)]
+
 mod disk_threads;
 mod helpers;
 mod metrics;
@@ -23,10 +25,14 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 pub use metrics::{Counters, Metrics};
 pub use server::Server;
 
+/// Which node to run, and where: the arguments of `holdfast node`.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// The path of the file that `holdfast init` wrote.
     pub cluster_file: PathBuf,
+    /// The node's number, which decides the address that it listens on.
     pub id: NodeId,
+    /// Its data directory, made if it is missing. No two nodes may share one.
     pub dir: PathBuf,
     /// What the node may use beyond its data. `None`: the protocol's default.
     pub memory_budget_bytes: Option<u64>,
@@ -35,27 +41,41 @@ pub struct Options {
     pub log_limit_bytes: Option<u64>,
 }
 
+/// Why a node could not start, or had to stop. Each message says what the operator should do.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The cluster file cannot be used.
     #[error(transparent)]
     ClusterFile(#[from] ClusterFileError),
+    /// The node cannot listen at its address.
     #[error(transparent)]
     Endpoint(#[from] EndpointError),
+    /// The directory is not this node's, or the disk has failed.
     #[error("{}: {cause}", dir.display())]
-    Storage { dir: PathBuf, cause: holdfast_storage::Error },
+    Storage {
+        /// The node's data directory.
+        dir: PathBuf,
+        /// What is wrong with it.
+        cause: holdfast_storage::Error,
+    },
+    /// A node with this number answers at this address, on another machine.
     #[error("node {0} is running already, at {1}, which is not this machine. Check --id")]
     RunsElsewhere(NodeId, String),
+    /// The root has registered a later process under this node's number, so this one must not go on.
     #[error(
         "another process has started as node {0} since this one did, and has taken its place. If that was a mistake, stop \
          the other one and start this one again"
     )]
     Replaced(NodeId),
+    /// The system refused a thread, a signal handler or the like; the text says which.
     #[error("cannot {0}: {1}. Check this user's limits on processes and open files")]
     System(&'static str, std::io::Error),
 }
 
+/// Why a node stopped serving, if nothing was wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
+    /// It was told to stop, as by SIGTERM or SIGINT.
     Stopped,
     /// The operator asked for a restart, or the machine was put back to a snapshot, and the caller should start the node again.
     Restart,

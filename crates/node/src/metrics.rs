@@ -9,23 +9,29 @@ use parking_lot::Mutex;
 
 const LONGEST_FLUSH_US: u64 = 100_000_000;
 
+/// A handle on a node's counters. Its clones share them.
 #[derive(Clone)]
 pub struct Metrics {
     counters: Arc<Mutex<Counters>>,
     storage: Meter,
 }
 
+/// A node's figures at one moment. Counts run from its start.
 #[derive(Clone, Debug)]
 pub struct Counters {
+    /// Turns of the protocol's loop: take in, advance, send.
     pub rounds: u64,
     /// Time that the protocol's thread spent on rounds rather than waiting.
     pub busy: Duration,
+    /// The longest that one round has taken, during which the node answered nobody.
     pub longest_round: Duration,
     /// Handed to the log and not yet durable.
     pub unflushed_bytes: u64,
     /// From the start of encoding to the end of the flush.
     pub flush_us: Histogram<u64>,
+    /// What storage has written, and what it holds.
     pub disk: Usage,
+    /// What the node's connections have carried.
     pub network: holdfast_transport::Counters,
 }
 
@@ -43,6 +49,7 @@ impl Metrics {
         Metrics { counters: Arc::new(Mutex::new(counters)), storage }
     }
 
+    /// A copy of the counters as of the last round, and of the disk's figures as of now.
     pub fn read(&self) -> Counters {
         let disk = self.storage.usage();
         Counters { disk, ..self.counters.lock().clone() }

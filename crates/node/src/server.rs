@@ -25,6 +25,7 @@ const LOG_COUNTERS_EVERY: Duration = Duration::from_secs(60);
 const LOG_DENIALS_EVERY: Duration = Duration::from_secs(10);
 const EVENTS_PER_CLOCK_READING: usize = 32;
 
+/// A node that has replayed its directory and is ready for [`Server::serve`].
 pub struct Server {
     node: Node,
     endpoint: Endpoint,
@@ -99,6 +100,7 @@ impl Server {
         })
     }
 
+    /// A handle that other threads can go on reading while the node serves.
     pub fn metrics(&self) -> Metrics {
         self.metrics.clone()
     }

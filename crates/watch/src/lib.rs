@@ -4,6 +4,8 @@
 //! samples and `timeline` into events, and `page` draws them. It only asks: it joins no epoch, and no
 //! request to it changes anything.
 
+#![deny(missing_docs)]
+
 mod history;
 mod http;
 mod metrics;
@@ -24,10 +26,13 @@ use crate::http::Response;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Why watching could not begin.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The page or the metrics cannot be served at this address.
     #[error("cannot serve on {0}: {1}. Choose another address")]
     Listen(SocketAddr, io::Error),
+    /// The connections to the nodes could not be set up.
     #[error(transparent)]
     Endpoint(#[from] EndpointError),
 }

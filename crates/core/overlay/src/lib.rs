@@ -16,6 +16,8 @@
 //!
 //! All of it may lose, delay, repeat and reorder messages, as any network may, and can do nothing worse.
 
+#![deny(missing_docs)]
+
 mod links;
 mod receipts;
 mod relay;

@@ -40,6 +40,7 @@ struct Ask {
     granted: Option<(NodeId, Mandate, Grant)>,
 }
 
+/// What a gateway has gathered from its cell for the root, and who waits for the answers.
 #[derive(Debug, Default)]
 pub struct Relay {
     /// Waiting for the next ask.
@@ -68,6 +69,8 @@ impl Relay {
         self.answered_at.is_some_and(|at| now < at + timing.link_silence())
     }
 
+    /// Takes in a request for the root from a process of the cell. Beyond a limit it is dropped, since its
+    /// sender repeats it.
     pub fn gather(&mut self, address: Address, request: RootRequest) {
         let has_room = self.gathered.beats.len() + self.gathered.reports.len() < MAX_WAITING
             && self.listeners.len() < MAX_WAITING;
@@ -103,6 +106,8 @@ impl Relay {
         Some(RootRequest::AskStamp { ask: number, epoch: None, above: self.above })
     }
 
+    /// Counts one root replica's answer to the ask with this `number`. Answers to an ask that is over are
+    /// ignored.
     pub fn handle_stamp(
         &mut self,
         from: NodeId,
@@ -141,6 +146,7 @@ impl Relay {
         }
     }
 
+    /// The beats and reports to send to the root, if they are due. None while it is better to gather more.
     pub fn take_gathered(&mut self, view: &View, now: Now) -> Option<Gathered> {
         self.gathers_until().filter(|&until| until <= now)?;
         (self.sent_at, self.is_hurried) = (Some(now), false);

@@ -34,6 +34,7 @@ const KEEP_CONTACTS_FOR: Duration = Duration::from_secs(1);
 /// For this long after a node's connection closed or was refused, compute nodes that write to it are told so.
 const REPORT_DOWN_FOR: Duration = Duration::from_millis(100);
 
+/// Chooses each envelope's next link, from what this node alone knows of its links.
 #[derive(Debug)]
 pub struct Router {
     me: NodeId,
@@ -84,6 +85,7 @@ fn goes_by_envelope(message: &Message) -> bool {
 }
 
 impl Router {
+    /// None if the cluster has no cells, so that every message goes directly.
     pub fn new(me: NodeId, layout: &Layout, view: &View, now: Now) -> Option<Router> {
         let grid = Grid::of(layout)?;
         let mut router = Router {
@@ -183,6 +185,7 @@ impl Router {
         troubles.into_iter().find_map(|(has, trouble)| has.then_some(trouble)).unwrap_or(Trouble::None)
     }
 
+    /// Whether most of this node's links in the grid work.
     pub fn reaches_most(&self) -> bool {
         self.reaches_most
     }
@@ -205,6 +208,7 @@ impl Router {
         })
     }
 
+    /// Notes what a message batch says about its link. Its envelopes are the caller's to handle.
     pub fn hear(&mut self, from: Peer, message_batch: &MessageBatch, now: Now) {
         self.links.hear(from, message_batch, now);
     }
@@ -317,6 +321,8 @@ impl Router {
         up.min_by_key(|&node| self.trouble(node, now).max(Trouble::StalledLately))
     }
 
+    /// Routes round a node whose connection has closed. For a compute node, tells the nodes that it wrote to
+    /// lately.
     pub fn handle_link_down(&mut self, peer: Peer, now: Now) {
         self.links.lose(peer);
         match peer {

@@ -29,12 +29,14 @@ pub struct Lag {
 }
 
 impl Lag {
+    /// Adds a round to the mean, weighted by the time since the last.
     pub fn note_round(&mut self, took: Duration, now: Now) {
         let since = now.saturating_sub(std::mem::replace(&mut self.noted_at, now));
         self.mean_s += (took.min(LONGEST_ROUND).as_secs_f32() - self.mean_s)
             * since.div_duration_f32(MEAN_OVER).min(1.0);
     }
 
+    /// The mean, as an [`Offer`](holdfast_wire::message::Offer) carries it.
     pub fn as_micros(&self) -> u32 {
         (self.mean_s * 1e6) as u32
     }

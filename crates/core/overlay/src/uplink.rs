@@ -33,6 +33,7 @@ enum Worth {
     Sound,
 }
 
+/// Chooses the node that carries all of a compute node's envelopes, and watches the link to it.
 #[derive(Debug)]
 pub struct Uplink {
     grid: Grid,
@@ -70,6 +71,8 @@ impl Uplink {
         Some(uplink)
     }
 
+    /// Sets where the choices start on a machine that runs no node. Different lots spread compute nodes over
+    /// the gateways.
     pub fn draw(&mut self, lot: u64, view: &View, now: Now) {
         self.lot = lot;
         self.follow_view(view, now);
@@ -165,10 +168,12 @@ impl Uplink {
         self.candidate = Some((node, since));
     }
 
+    /// Notes what a message batch says about its link. Its envelopes are the caller's to handle.
     pub fn hear(&mut self, from: Peer, message_batch: &MessageBatch, now: Now) {
         self.links.hear(from, message_batch, now);
     }
 
+    /// The connection has closed, so the link counts as down without waiting for its silence.
     pub fn handle_link_down(&mut self, peer: Peer) {
         self.links.lose(peer);
     }

@@ -25,10 +25,12 @@ const URGENT_PERCENT: u64 = 90;
 /// The protocol's pace in a hurry. It only decides how early a log that is short of room is slowed down.
 const CHECKPOINT_BYTES_PER_S: u128 = 400 << 20;
 
+/// The sizes of the log and its segments. Tests make them small.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     /// The first segments are this small, so that a new node starts at once. A multiple of the block size.
     pub min_segment_bytes: u64,
+    /// No segment is made larger than this in advance. A multiple of the block size.
     pub max_segment_bytes: u64,
     /// The size that the log aims to stay under, if the disk has that much. `None`: follow the data's size.
     pub log_limit_bytes: Option<u64>,

@@ -30,6 +30,7 @@ const LEAST_BLOCKS_FOR_SPARE: u64 = 4;
 /// Ops on a failed file are ignored. They stop once its failure is heard of, long before this many more fail.
 const MAX_FAILED_FILES: usize = 1024;
 
+/// Writes checkpoint files, several at a time, apart from the log so that they never hold up a flush.
 pub struct Checkpoints {
     directory: Directory,
     ledger: SharedLedger,

@@ -6,10 +6,13 @@ use serde::{Serialize, Serializer};
 /// The version of everything in `docs/reference/disk-format.md`.
 pub(crate) const FORMAT: u32 = 3;
 
+/// Whose a directory is. A node refuses any directory but its own, so that it never votes with another's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Identity {
+    /// The id in the cluster file. JSON shows it in hex.
     #[serde(serialize_with = "in_hex")]
     pub cluster: u128,
+    /// The node's number in that cluster.
     pub node: NodeId,
 }
 

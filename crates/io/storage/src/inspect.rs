@@ -18,10 +18,14 @@ use crate::names::{Listing, SegmentNumber};
 use crate::replay::replay;
 use crate::scan::{Tail, last_catalogue};
 
+/// What a start would find in a directory, as `holdfast inspect` prints it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
+    /// The cluster and the node that the directory is for.
     pub identity: Identity,
+    /// How many files the log has.
     pub segments: usize,
+    /// The size of those files together.
     pub log_bytes: u64,
     /// The file and offset at which each stretch of flushed but unreadable log begins.
     pub holes: Vec<(String, u64)>,
@@ -29,12 +33,16 @@ pub struct Report {
     pub end_is_unknown: bool,
     /// Checkpoints that no base names, and that the next start removes.
     pub orphans: usize,
+    /// One for each group that the log has records of.
     pub groups: Vec<GroupReport>,
 }
 
+/// How much of a group's replica a start could load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Condition {
+    /// The checkpoint and every later record.
     Whole,
+    /// Its checkpoint is missing or beyond salvage, so the state must come from a peer.
     CheckpointDamaged,
     /// Some pages, or some of the log. The rest is of use to the repair.
     PartlyDamaged,
@@ -43,16 +51,25 @@ pub enum Condition {
 /// What could be read of one group.
 #[derive(Clone, Debug, Serialize)]
 pub struct GroupReport {
+    /// The group that this is a replica of.
     pub group: GroupId,
+    /// Whether the figures below are of all that it had.
     pub condition: Condition,
     /// The replica had lost data before, and had not caught up since.
     pub blank: bool,
+    /// The latest term that it has logged.
     pub term: Term,
+    /// The configuration as of its base.
     pub members: Members,
+    /// The last entry that its checkpoint includes.
     pub base: Position,
+    /// The last entry of its log that could be read.
     pub last: Position,
+    /// The size of the chunks that could be read.
     pub checkpoint_bytes: u64,
+    /// The size of the entries' data since the base.
     pub entry_bytes: u64,
+    /// Pages whose part of the checkpoint is damaged.
     pub lost_pages: usize,
 }
 

@@ -29,6 +29,7 @@ const ASK_AGAIN_WHILE_WRITING: Duration = Duration::from_secs(20);
 /// While a checkpoint is about to free room, writers are kept waiting for this long before they are refused.
 const TRIMMING_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Does the disk's housekeeping, a step each time that [`Keeper::tend`] is called.
 pub struct Keeper {
     directory: Directory,
     ledger: SharedLedger,

@@ -127,17 +127,25 @@ impl Ledger {
 /// What storage has written since it was opened, and what it holds now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Usage {
+    /// How many times the log was made durable. One flush serves all the batches that were waiting.
     pub flushes: u64,
     /// Headers and padding included.
     pub log_written_bytes: u64,
+    /// The part of that which only fills frames up to whole blocks.
     pub log_padding_bytes: u64,
     /// Zeros written to prepare segments.
     pub prewritten_bytes: u64,
+    /// Written to checkpoint files, finished or not.
     pub checkpoint_written_bytes: u64,
+    /// Checkpoints that were finished.
     pub checkpoints_sealed: u64,
+    /// The size of the log's segments now, spare ones included.
     pub log_bytes: u64,
+    /// The size that the log now aims to stay under.
     pub log_limit_bytes: u64,
+    /// The size of the checkpoint files now, the spare one included.
     pub checkpoint_bytes: u64,
+    /// What the disk had free when the keeper last looked.
     pub free_bytes: u64,
 }
 
@@ -151,6 +159,7 @@ impl Meter {
         self.0.lock().largest_group_bytes = bytes;
     }
 
+    /// The figures as of now. It takes a lock that is never held across a call to the disk.
     pub fn usage(&self) -> Usage {
         let ledger = self.0.lock();
         let spare = ledger.spare_checkpoint.iter().map(|(_, bytes)| bytes);

@@ -12,6 +12,8 @@
 //!
 //! `docs/reference/disk-format.md` gives the format and the assumptions about the disk.
 
+#![deny(missing_docs)]
+
 mod budget;
 mod buffer;
 mod catalogue;

@@ -35,6 +35,7 @@ const SMALL_CATALOGUE_BYTES: usize = 4 << 10;
 /// Short enough that the disk does not pass for a stuck one.
 const LONGEST_BRAKE: Duration = Duration::from_millis(100);
 
+/// Makes batches of records durable, in order. All of a node's groups share it, and so share its flushes.
 pub struct Log {
     directory: Directory,
     ledger: SharedLedger,
@@ -207,6 +208,7 @@ impl Log {
         self.queue.push_back((batch, records));
     }
 
+    /// Whether no batch waits to be flushed.
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty()
     }

@@ -51,6 +51,7 @@ impl Note {
     }
 }
 
+/// This node's note for the others on its disk, and its way to read theirs.
 pub struct Neighbours {
     own: PathBuf,
     folder: File,

@@ -19,6 +19,8 @@ const MAX_BOOKMARKS: usize = 256;
 /// What an entry counts for beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
 
+/// Serves [`DiskOp::Read`](holdfast_wire::disk::DiskOp::Read), remembering where each read ended so that the
+/// next need not search.
 pub struct Recall {
     directory: Directory,
     ledger: SharedLedger,

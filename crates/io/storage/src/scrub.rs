@@ -49,6 +49,7 @@ enum Outcome {
     Damaged,
 }
 
+/// Searches the disk for damage, a small step at a time.
 pub struct Scrubber {
     directory: Directory,
     ledger: SharedLedger,

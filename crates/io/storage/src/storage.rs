@@ -24,11 +24,17 @@ use crate::scrub::Scrubber;
 
 /// After any error from any part, drop it all: only a new [`Storage::open`] knows what is on the disk.
 pub struct Storage {
+    /// Appends and flushes. Commits wait for this part alone.
     pub log: Log,
+    /// Writes the groups' states out, so that the log can be trimmed.
     pub checkpoints: Checkpoints,
+    /// Supplies the log with segments, and deletes what is no longer needed.
     pub keeper: Keeper,
+    /// Reads entries back for a repair.
     pub recall: Recall,
+    /// Looks for damage before a start would meet it.
     pub scrubber: Scrubber,
+    /// Figures for the operator, which any thread may read.
     pub meter: Meter,
 }
 

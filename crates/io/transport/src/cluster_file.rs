@@ -62,12 +62,15 @@ impl fmt::Debug for Secret {
     }
 }
 
+/// All that a process needs to find a cluster and be let in. It holds the secret, so keep it from strangers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     version: u32,
+    /// Drawn at `init`. Directories and greetings carry it, so that two clusters never mix.
     pub id: ClusterId,
     pub(crate) secret: Secret,
+    /// The cluster as it was created.
     pub layout: Layout,
     /// The nodes that `holdfast add` has numbered on from the layout's. A copy of the file may lack the latest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -77,29 +80,36 @@ pub struct ClusterFile {
     pub removed: Vec<NodeId>,
 }
 
+/// Why a cluster file cannot be used. Each variant names the file, and each message says what to do.
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterFileError {
+    /// It is missing, or may not be read.
     #[error("cannot read the cluster file {0}: {1}. Check the path, or create one with `holdfast init`")]
     Read(PathBuf, io::Error),
+    /// It could not be created or replaced.
     #[error("cannot write the cluster file {0}: {1}. Choose a path in a directory that you may write to")]
     Write(PathBuf, io::Error),
+    /// It does not parse, or what it says is impossible.
     #[error(
         "the cluster file {0} is broken: {1}. Copy it again from a machine of the cluster; \
          `holdfast init` would make a different cluster"
     )]
     Broken(PathBuf, String),
+    /// A part of the layout that is fixed for good has been changed by hand.
     #[error(
         "the layout in the cluster file {0} was edited. The numbers of nodes, homes, replicas and cells, the size of the space, \
          and which nodes share a machine or a domain are fixed at `holdfast init`. Put the file back; to change those, use \
          `holdfast add`, or restore a backup into a new cluster"
     )]
     Edited(PathBuf),
+    /// It is of a cluster of two nodes whose root this release would place differently.
     #[error(
         "the cluster file {0} is from an earlier release, which kept the root of two nodes with two replicas on one node. \
          This release keeps it on both. Use the release that the cluster runs; to upgrade, take a backup with that, \
          and restore it into a new cluster"
     )]
     LoneRoot(PathBuf),
+    /// It has this version, which is not this release's.
     #[error(
         "the cluster file {0} has version {1}, and this program reads version {FILE_VERSION}. \
          Use the release of Holdfast that the cluster runs"
@@ -126,6 +136,7 @@ impl ClusterFile {
         [&self.layout.nodes[..], &self.added].concat()
     }
 
+    /// Reads the file, and checks its version and its layout.
     pub fn load(path: impl AsRef<Path>) -> Result<ClusterFile, ClusterFileError> {
         #[derive(Deserialize)]
         struct Versioned {
@@ -223,6 +234,7 @@ pub fn split_address(address: &str) -> Result<(&str, u16), InvalidLayout> {
     }
 }
 
+/// Whether a cluster can be made with this layout. The error says what to change.
 pub fn check_layout(layout: &Layout) -> Result<(), InvalidLayout> {
     let require = |holds: bool, why: String| if holds { Ok(()) } else { Err(InvalidLayout(why)) };
     let Layout { nodes, homes, replicas, space_bytes, timing, cells: _ } = layout;

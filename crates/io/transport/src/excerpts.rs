@@ -16,19 +16,23 @@ const WINDOW_BYTES: u64 = 1 << 20;
 /// What a connection has been given cannot be skipped, so it gets little at a time.
 const HELPING_BYTES: usize = 32 << 10;
 
+/// A piece of a link's stream, as it travels on a hedged connection or on the link itself.
 pub struct Excerpt<'a> {
     /// How much of the opposite stream its sender has delivered.
     pub delivered: u64,
+    /// Where `frames` begin in the stream, in bytes from its start.
     pub offset: u64,
     /// Whole frames, or none.
     pub frames: &'a [u8],
 }
 
 impl Excerpt<'_> {
+    /// Whether a frame's body is an excerpt rather than a message, by its first byte.
     pub fn is_one(body: &[u8]) -> bool {
         body.first() == Some(&TAG)
     }
 
+    /// Reads the heading, and borrows the frames without looking into them.
     pub fn decode(body: &[u8]) -> Result<Excerpt<'_>, FrameError> {
         let fields = body.strip_prefix(&[TAG]).and_then(|rest| {
             let (delivered, rest) = rest.split_first_chunk()?;

@@ -6,14 +6,19 @@ use serde::de::DeserializeOwned;
 
 const LENGTH_BYTES: usize = 4;
 
+/// Why a frame could not be made or read.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
+    /// Its length, in bytes, is more than any message may have.
     #[error("a frame of {0} bytes is over the limit")]
     Oversized(usize),
+    /// Its body is not the encoding of what was expected.
     #[error(transparent)]
     Malformed(#[from] message::Malformed),
+    /// Bytes are left over after the encoded value.
     #[error("a frame goes on after its message")]
     Trailing,
+    /// It lacks an excerpt's tag, or is too short for the heading.
     #[error("a frame that should be an excerpt is none")]
     NoExcerpt,
 }
@@ -37,6 +42,7 @@ pub fn encode<T: Serialize>(value: &T, out: &mut Vec<u8>) -> Result<(), FrameErr
     Ok(())
 }
 
+/// Decodes a frame's body, which must hold exactly one value.
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, FrameError> {
     match message::decode(body)? {
         (value, []) => Ok(value),

@@ -7,12 +7,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, frames};
 
+/// What each end of a new connection says of itself, before any message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// Comes first in every version, so that any two can tell that they differ.
     pub wire_version: u32,
+    /// The id in the sender's cluster file, which must be the receiver's too.
     pub cluster: ClusterId,
+    /// Who the sender says that it is.
     pub from: Peer,
+    /// Tells this dial from those that the sender has given up.
     pub mark: Mark,
     /// From a dialler that does not want a new link, but a hedge for the one whose dialler had this mark.
     pub hedge_for: Option<Mark>,
@@ -33,6 +37,7 @@ pub struct Mark {
     pub dials: u64,
 }
 
+/// The listener's answer to a dialler's hello, which decides whether the connection becomes the link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// This connection is now the pair's link. The listener's own dials up to the mark are void.
@@ -50,28 +55,34 @@ pub enum Verdict {
 /// Why the process at a node's address will not do, as opposed to not answering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
+    /// Its secret or its cluster's id is not ours.
     #[error(
         "it belongs to another cluster: the cluster file's secret is not its secret. \
          Use the file that it was started with"
     )]
     OtherCluster,
+    /// Its wire version is this one, and not ours.
     #[error(
         "it speaks wire version {0}, and this program speaks {WIRE_VERSION}. \
          Run one release of Holdfast everywhere"
     )]
     OtherVersion(u32),
+    /// It is this node, and not the one that was dialled.
     #[error("node {0} answers at its address. Check each node's --id against the cluster file")]
     OtherNode(NodeId),
+    /// It cannot open a file for another compute node.
     #[error(
         "it has as many programs attached as its limit on open files allows. \
          Stop some, or restart it with a higher limit (ulimit -Hn)"
     )]
     Full,
+    /// It belongs to a history that ours must not mix with.
     #[error(
         "its data is of another history of the cluster: nodes were emptied, or the root was forced on, without it. \
          If its data is not the one to keep, stop it and empty its directory"
     )]
     OtherHistory,
+    /// A later process has been registered as that node.
     #[error("a process answers at its address that a later start of that node has replaced. Switch it off")]
     Replaced,
 }

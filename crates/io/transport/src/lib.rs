@@ -12,6 +12,8 @@
 //! - `connection`: one socket with all of those; `outbox`: what waits to be sent; `excerpts`: what may go by several
 //! - `endpoint`: who is linked to whom
 
+#![deny(missing_docs)]
+
 mod cluster_file;
 mod connection;
 mod counters;

@@ -25,6 +25,7 @@ const PACKETS_PER_ROUND: u32 = 8;
 /// ...unless its loop sends under a megabyte a second. Then latency matters more.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
 
+/// Tells a loop how long to sleep after a round, from what the round sent.
 #[derive(Debug)]
 pub struct Pacer {
     per_packet: Duration,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 pub struct Waker(pub(crate) Arc<mio::Waker>);
 
 impl Waker {
+    /// Ends the poll that is under way, or else the next one. Several calls may count as one.
     pub fn wake(&self) {
         self.0.wake().expect("an eventfd can always be written");
     }

@@ -72,6 +72,7 @@ impl NameChange {
 }
 
 impl MemoryDisk {
+    /// An empty disk of 1 TiB. The seed decides what each crash keeps.
     pub fn new(seed: u64) -> MemoryDisk {
         MemoryDisk(Arc::new(Mutex::new(State {
             random: SmallRng::seed_from_u64(seed),
@@ -162,6 +163,7 @@ impl MemoryDisk {
         self.0.lock().capacity_bytes = bytes;
     }
 
+    /// The files' sizes together, which is what the capacity limits.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
     }

@@ -13,6 +13,7 @@ pub use real::RealDisk;
 
 use crate::Neighbours;
 
+/// A node's directory: a real one, or one in memory that crashes on demand.
 pub trait Disk: Send + Sync {
     /// Offsets and lengths are multiples of this, and writing one block cannot harm another.
     fn block_bytes(&self) -> u64;
@@ -20,10 +21,16 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
     /// Makes an empty file, in place of any with that name.
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens a file that exists, and fails with `NotFound` otherwise.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Replaces any file called `to`. Like every change of name, a crash may undo it until the names are
+    /// flushed.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Deletes a file, durably once the names are flushed.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes every create, rename and remove so far durable.
     fn flush_names(&self) -> io::Result<()>;
+    /// How much more could be written now. Others may use it up at any time.
     fn free_bytes(&self) -> io::Result<u64>;
     /// `None` if no other node can be on this disk.
     fn neighbours(&self) -> Option<&Neighbours> {
@@ -35,10 +42,12 @@ pub trait Disk: Send + Sync {
 pub trait File: Send {
     /// Fills the buffer, and says how much of it lay inside the file.
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+    /// Writes all of the bytes. Until the flush, a crash may keep any of their blocks, or tear them.
     fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Takes room for the file to be at least this long. New bytes read as zero.
     fn allocate(&mut self, bytes: u64) -> io::Result<()>;
     /// Makes the file no longer than this.
     fn truncate(&mut self, bytes: u64) -> io::Result<()>;
+    /// Returns once all writes so far, and the length, are durable.
     fn flush(&mut self) -> io::Result<()>;
 }

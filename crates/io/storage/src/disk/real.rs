@@ -23,6 +23,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How much of a file may wait in the page cache, where that cannot be bypassed.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
+/// The [`Disk`] of a running node, or of one that is being inspected.
 pub struct RealDisk {
     path: PathBuf,
     /// Holds the lock.

@@ -71,6 +71,8 @@ impl Endpoint {
         self.hello.process = Some(process);
     }
 
+    /// For a node: the version of the view that registered this process. Later greetings carry it, so that
+    /// peers can tell it from an earlier one.
     pub fn set_registered_at(&mut self, version: Option<u64>) {
         self.hello.registered_at = version;
     }

@@ -46,12 +46,15 @@ const LISTENER: Token = Token(usize::MAX - 1);
 /// A connection's place in the slab, and its token. Reused, so an event is only ever a hint to look.
 type Key = usize;
 
+/// What [`Endpoint::poll`] tells its caller.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
+    /// From this peer. One link's messages come once each, and in the order in which they were sent.
     Message(Peer, Message),
     /// The peer's machine closed the link or refused a dial: a hint that the process is dead.
     /// A peer that is only silent causes none.
     LinkDown(Peer),
+    /// A dial reached something at the node's address, but no link can be made with it.
     Denied(NodeId, Refusal),
     /// To a node: another node's history goes on from ours. No link to it is made until [`Endpoint::set_history`].
     LaterHistory(History),
@@ -59,19 +62,24 @@ pub enum Event {
     Replaced,
 }
 
+/// Why an endpoint could not be made. Later failures only lose messages.
 #[derive(Debug, thiserror::Error)]
 pub enum EndpointError {
+    /// The node's number, and how many nodes the cluster file has.
     #[error(
         "there is no node {0}: the cluster file lists {1}, numbered from 0. After `holdfast add`, copy the file again"
     )]
     NoSuchNode(NodeId, usize),
+    /// Another socket is bound to this address.
     #[error(
         "cannot listen on {0}: the port is in use. Stop the program that has it \
          (is this node already running?), or make the cluster with other ports"
     )]
     PortInUse(String),
+    /// This address cannot be listened on for another reason, such as that it is not this machine's.
     #[error("cannot listen on {0}: {1}. Check the node's address in the cluster file")]
     Listen(String, io::Error),
+    /// The system would not give the endpoint a poller or the like.
     #[error("cannot set up networking: {0}. Check the limit on open files")]
     Setup(#[from] io::Error),
 }
@@ -124,6 +132,7 @@ impl Route {
     }
 }
 
+/// Sends and receives messages over TLS, dialling as needed. Only [`Endpoint::poll`] waits for the network.
 pub struct Endpoint {
     hello: Hello,
     /// When each node's latest process was registered, by [`NodeId`].
@@ -217,14 +226,17 @@ impl Endpoint {
         })
     }
 
+    /// The name that this process gives in its greetings. A node gives a compute node another for each link.
     pub fn me(&self) -> Peer {
         self.hello.from
     }
 
+    /// A handle by which another thread can end a poll early.
     pub fn waker(&self) -> Waker {
         self.waker.clone()
     }
 
+    /// The totals as of now.
     pub fn counters(&self) -> Counters {
         self.counters
     }
@@ -239,6 +251,7 @@ impl Endpoint {
         self.routes.len() > FEW_PEERS
     }
 
+    /// Whether a link is open. The peer may be dead or cut off all the same.
     pub fn is_linked(&self, peer: Peer) -> bool {
         self.routes.get(&peer).is_some_and(|route| route.link.is_some())
     }
