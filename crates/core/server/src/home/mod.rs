@@ -125,8 +125,7 @@ impl Home {
 
     pub fn handle_link_down(&mut self, peer: Peer, cx: &mut Host) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.empty_inbox(self.state.get(), cx);
-            leader.hurry_tries_of(peer, cx);
+            leader.handle_link_down(peer, self.state.get(), cx);
         }
     }
 

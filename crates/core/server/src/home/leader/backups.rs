@@ -9,13 +9,12 @@ use holdfast_wire::space::{Extent, LineMask, Lines, PAGES_PER_RUN, PageNo};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
-use super::Leader;
-use super::reads::Blocked;
+use super::answers::{Blocked, Source};
 use crate::home::claims::Waiter;
 use crate::home::state::State;
 use crate::host::Host;
 
-impl Leader {
+impl Source<'_> {
     /// From when this home has had the page, if it answers for it at the stamp.
     fn held_from(&self, page: PageNo, stamp: Time, state: &State, cx: &Host) -> Result<Time, Blocked> {
         let span = self.answers_for(page, false, state, cx)?;
@@ -34,7 +33,8 @@ impl Leader {
         cx: &Host,
     ) -> Result<HomeReply, Blocked> {
         let at = self.reach(stamp, state, cx)?.at_most(stamp);
-        let (pages, tenures) = (&state.pages, &state.books.tenures);
+        let pages = &state.pages;
+        let tenures = &state.books.tenures;
         if pages.absent_since() > stamp {
             return Err(Blocked::Refused(Refusal::Stale));
         }
@@ -69,7 +69,8 @@ impl Leader {
         }
         let at = self.reach(stamp, state, cx)?.at_most(stamp);
         let mut read = Read { when: When::Snapshot(stamp), extents: Default::default(), subscribe: false };
-        let (mut masks, mut len_bytes) = (Vec::with_capacity(pages.len()), 0);
+        let mut masks = Vec::with_capacity(pages.len());
+        let mut len_bytes = 0;
         for &page in pages {
             // A write that is still only prepared has left no trace on the lines' times.
             self.holds_until(Extent::whole(page).into(), stamp, at)?;

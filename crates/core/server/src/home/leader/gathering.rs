@@ -5,29 +5,38 @@
 //! gather until that one commits, or until the next beat. All of a node's leaders keep the same beat, and so share packets.
 
 use bytes::Bytes;
+use holdfast_replication::Seat;
 use holdfast_wire::time::Now;
 
-use super::Leader;
+use super::unapplied::Unapplied;
 use crate::host::Host;
 
 /// About one flush.
 const BEAT_US: u64 = 1000;
 
-impl Leader {
+#[derive(Default)]
+pub(super) struct Gathering {
+    /// No command is left to gather past this.
+    next_beat: Now,
+}
+
+impl Gathering {
     /// The entries to append in this round.
-    pub(super) fn take_entries(&mut self, cx: &Host) -> Vec<Bytes> {
-        if self.batch.may_gather()
-            && self.open.len() >= cx.shared.config.busy_tries
-            && cx.clock.now < self.next_beat
-        {
+    pub fn take_entries(
+        &mut self,
+        log: &mut Unapplied,
+        open_tries: usize,
+        seat: &Seat,
+        cx: &Host,
+    ) -> Vec<Bytes> {
+        if log.may_gather() && open_tries >= cx.shared.config.busy_tries && cx.clock.now < self.next_beat {
             return Vec::new();
         }
         self.next_beat = Now::from_micros((cx.clock.now.as_micros() as u64 + 1).next_multiple_of(BEAT_US));
-        self.batch.take(&self.seat)
+        log.take(seat)
     }
 
-    pub fn next_wake(&self) -> Option<Now> {
-        let beat = (self.batch.may_gather() && !self.seat.holds_entries()).then_some(self.next_beat);
-        [beat, self.next_part_at()].into_iter().flatten().min()
+    pub fn next_wake(&self, log: &Unapplied, seat: &Seat) -> Option<Now> {
+        (log.may_gather() && !seat.holds_entries()).then_some(self.next_beat)
     }
 }

@@ -2,17 +2,15 @@
 //!
 //! They are then handled in the order in which they came, so to the protocol this is only a slow network.
 
-use bytes::Bytes;
 use holdfast_wire::ids::{Peer, TryKey};
 use holdfast_wire::message::HomeRequest;
 use holdfast_wire::ops::Op;
 use holdfast_wire::space::{Extent, PageNo};
 use holdfast_wire::time::Time;
 
-use super::Leader;
+use super::tries::Tries;
 use crate::home::state::{Command, State};
 use crate::home::warming::warm;
-use crate::host::Host;
 
 /// Enough to overlap their misses, and few enough for what they fetch to stay in the cache.
 const MAX_WAITING_REQUESTS: usize = 128;
@@ -27,29 +25,29 @@ pub(super) struct Inbox {
     validated: Vec<PageNo>,
 }
 
-impl Leader {
+impl Inbox {
+    /// Returns true if the inbox is now full.
     #[inline]
-    pub fn receive(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Host) {
-        self.inbox.requests.push((from, request));
-        if self.inbox.requests.len() == MAX_WAITING_REQUESTS {
-            self.empty_inbox(state, cx);
-        }
+    pub fn push(&mut self, from: Peer, request: HomeRequest) -> bool {
+        self.requests.push((from, request));
+        self.requests.len() == MAX_WAITING_REQUESTS
     }
 
-    pub fn empty_inbox(&mut self, state: &mut State, cx: &mut Host) {
-        if self.inbox.requests.is_empty() {
-            return;
+    /// The requests, with their memory on its way. The emptied list goes back to [`Self::recycle_requests`].
+    pub fn take_requests(&mut self, tries: &Tries, state: &State) -> Option<Vec<(Peer, HomeRequest)>> {
+        if self.requests.is_empty() {
+            return None;
         }
-        self.warm_requests(state);
-        let mut requests = std::mem::take(&mut self.inbox.requests);
-        for (from, request) in requests.drain(..) {
-            self.handle_request(from, request, state, cx);
-        }
-        self.inbox.requests = requests;
+        self.warm_requests(tries, state);
+        Some(std::mem::take(&mut self.requests))
     }
 
-    fn warm_requests(&mut self, state: &State) {
-        let Inbox { requests, decided, written, validated, .. } = &mut self.inbox;
+    pub fn recycle_requests(&mut self, emptied: Vec<(Peer, HomeRequest)>) {
+        self.requests = emptied;
+    }
+
+    fn warm_requests(&mut self, tries: &Tries, state: &State) {
+        let Inbox { requests, decided, written, validated, .. } = self;
         for (_, request) in requests {
             match request {
                 HomeRequest::Decide(key, _) => decided.push(*key),
@@ -58,21 +56,27 @@ impl Leader {
                 _ => {}
             }
         }
-        decided.iter().filter_map(|key| self.open.get(key)).for_each(warm);
+        decided.iter().filter_map(|&key| tries.get(key)).for_each(warm);
         state.warm_tries(decided, written);
         validated.drain(..).for_each(|page| state.pages.warm_record(page));
-        written.iter().for_each(|extent| self.locks.warm(extent.page));
+        written.iter().for_each(|extent| tries.locks().warm(extent.page));
         state.pages.warm(written.iter().copied(), Time::ZERO);
         written.clear();
         decided.clear();
     }
 
-    pub fn apply_entry(&mut self, data: &Bytes, state: &mut State, cx: &mut Host) {
-        let mut commands = std::mem::take(&mut self.inbox.commands);
-        commands.extend(self.batch.of_entry(data));
+    /// Likewise for an entry's commands. The emptied list goes back to [`Self::recycle_commands`].
+    pub fn take_commands(
+        &mut self,
+        of_entry: impl Iterator<Item = Command>,
+        tries: &Tries,
+        state: &State,
+    ) -> Vec<Command> {
+        let mut commands = std::mem::take(&mut self.commands);
+        commands.extend(of_entry);
         for command in &commands {
             match command {
-                Command::Prepare(yes) => self.open.get(&yes.key).into_iter().for_each(warm),
+                Command::Prepare(yes) => tries.get(yes.key).into_iter().for_each(warm),
                 Command::Decide(key, _) => state.prepared.get(key).into_iter().for_each(warm),
                 _ => {}
             }
@@ -83,7 +87,10 @@ impl Leader {
                 state.prepared.get(key).and_then(|it| it.yes.ops.packed().first()).into_iter().for_each(warm);
             }
         }
-        commands.drain(..).for_each(|command| self.apply(command, state, cx));
-        self.inbox.commands = commands;
+        commands
+    }
+
+    pub fn recycle_commands(&mut self, emptied: Vec<Command>) {
+        self.commands = emptied;
     }
 }

@@ -9,12 +9,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_wire::ids::{Epoch, Peer, TryId, TryKey};
+use holdfast_wire::ids::{HomeId, Peer, TryId, TryKey};
 use holdfast_wire::message::{HomeReply, Prepare};
 use holdfast_wire::time::{Now, Reading};
 
-use super::Leader;
-use crate::home::state::State;
+use super::reply;
 use crate::host::Host;
 
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(200);
@@ -23,85 +22,64 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 /// For each coordinator. Any more are dropped.
 const MAX_PREPARES: usize = 4096;
 
-pub(super) type Latecomers = BTreeMap<Peer, Held>;
+pub(super) struct Latecomers {
+    home: HomeId,
+    /// By coordinator. None of these prepares has taken its order.
+    held: BTreeMap<Peer, Held>,
+}
 
-pub(super) struct Held {
+struct Held {
     /// In the order in which they came.
     prepares: Vec<Prepare>,
     since: Now,
     challenge_at: Now,
 }
 
-fn is_young(echo: Reading, cx: &Host) -> bool {
+pub(super) fn is_young(echo: Reading, cx: &Host) -> bool {
     cx.clock.reading.since(echo) <= cx.shared.config.max_echo_age
 }
 
-impl Leader {
-    #[inline]
-    pub(super) fn screen_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Host) {
-        let epoch = prepare.key.epoch;
-        if prepare.echo.is_some_and(|echo| is_young(echo, cx)) {
-            self.admit_latecomers(from, Some(epoch), state, cx);
-        } else if self.is_named_in(&prepare) && !cx.view.is_fenced(epoch) {
-            return self.hold(from, prepare, cx);
-        }
-        self.receive_prepare(from, prepare, state, cx);
+impl Latecomers {
+    pub fn new(home: HomeId) -> Latecomers {
+        Latecomers { home, held: BTreeMap::new() }
     }
 
-    fn hold(&mut self, from: Peer, prepare: Prepare, cx: &mut Host) {
+    pub fn keep(&mut self, from: Peer, prepare: Prepare, cx: &mut Host) {
         let none = Held { prepares: Vec::new(), since: cx.clock.now, challenge_at: cx.clock.now };
-        let held = self.latecomers.entry(from).or_insert(none);
+        let held = self.held.entry(from).or_insert(none);
         if held.prepares.len() < MAX_PREPARES {
             held.prepares.push(prepare);
         }
-        self.challenge_latecomers(cx);
+        self.challenge(cx);
     }
 
-    pub(super) fn challenge_latecomers(&mut self, cx: &mut Host) {
-        let mut latecomers = std::mem::take(&mut self.latecomers);
-        latecomers.retain(|_, held| !held.prepares.is_empty() && cx.clock.now < held.since + MAX_WAIT);
-        for (&coordinator, held) in &mut latecomers {
+    pub fn challenge(&mut self, cx: &mut Host) {
+        self.held.retain(|_, held| !held.prepares.is_empty() && cx.clock.now < held.since + MAX_WAIT);
+        for (&coordinator, held) in &mut self.held {
             if cx.clock.now >= held.challenge_at {
                 held.challenge_at = cx.clock.now + CHALLENGE_INTERVAL;
-                self.reply(coordinator, HomeReply::Challenge(cx.clock.reading), cx);
+                reply(self.home, coordinator, HomeReply::Challenge(cx.clock.reading), cx);
             }
         }
-        self.latecomers = latecomers;
     }
 
-    pub(super) fn handle_echo(
-        &mut self,
-        from: Peer,
-        echo: Reading,
-        live: Option<Epoch>,
-        state: &State,
-        cx: &mut Host,
-    ) {
-        if is_young(echo, cx) {
-            self.admit_latecomers(from, live, state, cx);
-        }
-    }
-
-    /// Those of any other epoch are dropped.
+    /// The coordinator's prepares, in the order in which they came.
     #[inline]
-    fn admit_latecomers(&mut self, from: Peer, live: Option<Epoch>, state: &State, cx: &mut Host) {
-        let Some(held) = self.latecomers.remove(&from) else { return };
-        for prepare in held.prepares.into_iter().filter(|prepare| Some(prepare.key.epoch) == live) {
-            self.receive_prepare(from, prepare, state, cx);
-        }
+    pub fn take(&mut self, coordinator: Peer) -> Option<Vec<Prepare>> {
+        self.held.remove(&coordinator).map(|held| held.prepares)
     }
 
     /// A coordinator's question is right behind a slow prepare, and answering it would abort the try. It is asked again.
-    pub(super) fn holds_latecomer(&self, coordinator: Peer, id: TryId) -> bool {
+    pub fn has_try(&self, coordinator: Peer, id: TryId) -> bool {
         let has_id = |prepare: &Prepare| {
             prepare.key.epoch == id.epoch && prepare.witness.is_some_and(|it| it.serial == id.serial)
         };
-        self.latecomers.get(&coordinator).is_some_and(|held| held.prepares.iter().any(has_id))
+        self.held.get(&coordinator).is_some_and(|held| held.prepares.iter().any(has_id))
     }
 
     #[inline]
-    pub(super) fn drop_latecomer(&mut self, coordinator: Peer, key: TryKey) {
-        if let Some(held) = self.latecomers.get_mut(&coordinator) {
+    pub fn discard(&mut self, coordinator: Peer, key: TryKey) {
+        if let Some(held) = self.held.get_mut(&coordinator) {
             held.prepares.retain(|prepare| prepare.key != key);
         }
     }

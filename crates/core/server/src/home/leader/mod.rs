@@ -1,109 +1,98 @@
-//! A home's leader: it answers [`reads`], votes on and decides [`commits`], and [`settle`]s what is left open.
-//! It also carries out [`moves`] of slots, and tells [`backups`] what has changed.
+//! A home's leader: one participant in two-phase commit, and the server of its pages' reads.
 //!
-//! It acts on its whole log, not only on what is applied: a try holds its locks from the moment its yes is
-//! queued, and loses them when its decision is enacted, which is before any later yes in the log.
+//! [`Leader`] only wires parts together. Each part owns its state, and none of them knows of the leader. This file hands each
+//! request, each applied command and each round to the parts concerned; [`commits`] takes a try through them from prepare to decision.
+//!
+//! A leader acts on its whole log, not only on what is applied: a try has its locks from the moment its yes is
+//! queued, and loses them when its decision is enacted, which is before any later yes in the log. Nothing here outlives the term.
 
 mod acks;
+mod answers;
 mod backups;
+mod clock;
 mod commits;
 mod gathering;
 mod inbox;
+mod interests;
 mod latecomers;
 mod moves;
+mod orders;
 mod reads;
+mod retention;
 mod second_look;
 mod settle;
+mod statistics;
 mod strangers;
 #[cfg(test)]
 mod tests;
+mod tries;
 mod unapplied;
-
-use std::collections::{BTreeMap, BTreeSet};
+mod witness;
 
 use bytes::Bytes;
 use holdfast_replication::Seat;
-use holdfast_wire::ceiling::Promised;
-use holdfast_wire::ids::{Epoch, HomeId, Peer, SlotId, Term, TryKey};
+use holdfast_wire::ids::{HomeId, NodeId, Peer, Term, TryId};
 use holdfast_wire::message::{
-    Decision, HomeReply, HomeRequest, Led, Message, Prepare, Pulse, Read, SlotPart, Way,
+    Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse, Refusal, SlotPart, Way,
 };
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::{Now, Time};
-use rustc_hash::FxHashMap;
 
-use self::commits::Open;
+use self::answers::Source;
+use self::clock::Clock;
+use self::gathering::Gathering;
 use self::inbox::Inbox;
-use self::latecomers::Latecomers;
-use self::moves::Departure;
+use self::interests::Interests;
+use self::latecomers::{Latecomers, is_young};
 pub use self::moves::SLOT_STREAM;
-use self::reads::Waiting;
-use self::strangers::Strangers;
+use self::moves::{Moves, Neighbours};
+use self::orders::Orders;
+use self::reads::Reads;
+use self::retention::Retention;
+use self::second_look::SecondLook;
+use self::settle::Settler;
+use self::statistics::Statistics;
+use self::tries::Tries;
 use self::unapplied::Unapplied;
-use super::claims::{Claims, Waiter};
-use super::feed::Feed;
-use super::locks::Locks;
+use self::witness::Witness;
+use super::claims::Waiter;
 use super::state::{Command, State};
-use super::tenure::Tenure;
-use super::versions::Versions;
 use crate::host::Host;
-
-/// How many lines' conflicts are counted.
-const MAX_HOT_LINES: usize = 256;
 
 pub struct Leader {
     home: HomeId,
     term: Term,
+    /// The replica's standing in its group, as of this round's start.
     seat: Seat,
-    /// Every proposal from now on is above this.
-    clock: Time,
-    /// The highest ceiling in the log, applied or not.
-    logged_ceiling: Time,
+    clock: Clock,
+
+    // The way in.
     inbox: Inbox,
-    batch: Unapplied,
-    /// Until then, commands may be left [`gathering`].
-    next_beat: Now,
-    versions: Versions,
-    /// The stamp of the oldest open read-only try, and since when it has been the oldest.
-    oldest_reader: Option<(Time, Now)>,
-    locks: Locks,
-    claims: Claims,
-    feed: Feed,
-    waiting: Waiting,
-    /// This round's reads. They are answered together at its end, after its decisions, with their misses overlapped.
-    fresh_reads: Vec<(Waiter, Read)>,
-    /// The tries that hold locks: from their yes until their decision is enacted.
-    open: FxHashMap<TryKey, Open>,
-    /// Prepares that wait for a [`second_look`], in the order in which they came.
-    set_aside: Vec<(Peer, Prepare)>,
     latecomers: Latecomers,
-    /// For each epoch, no prepare up to this order may be accepted any more.
-    orders: FxHashMap<Epoch, u64>,
-    /// A fenced epoch below this may have been dropped from `orders`.
-    orders_pruned_below: Epoch,
-    /// The tries that this home witnesses, by id, until their decision is applied.
-    witnessed: FxHashMap<(Epoch, u64), TryKey>,
-    /// Who asked for the outcome of which id, while the answer is on its way through the log.
-    askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
-    strangers: Strangers,
-    acks: acks::UnloggedAcks,
-    /// When the last [`Command::Age`] was logged, by both clocks.
-    aged_at: (Now, Time),
-    departure: Option<Departure>,
-    next_freeze_at: Now,
-    shipments: u64,
-    /// The changes of tenure that are logged and not yet applied.
-    giving: Option<(SlotId, Tenure)>,
-    taken: BTreeSet<(SlotId, u64)>,
-    /// It serves no slot until it is sure which are its own.
-    awaits_map: bool,
-    /// The last version of the map that was acted on.
-    map_version: u64,
-    /// The accesses prepared on each slot since the last report.
-    load: FxHashMap<SlotId, u32>,
-    commits: u64,
-    conflicts: u64,
-    hot_lines: FxHashMap<u64, u64>,
+    second_look: SecondLook,
+    orders: Orders,
+
+    // Commits.
+    tries: Tries,
+    witness: Witness,
+    settler: Settler,
+
+    // Reads.
+    reads: Reads,
+    interests: Interests,
+    retention: Retention,
+
+    // The way out.
+    log: Unapplied,
+    gathering: Gathering,
+
+    moves: Moves,
+    statistics: Statistics,
+}
+
+#[inline]
+fn reply(home: HomeId, to: Peer, reply: HomeReply, cx: &mut Host) {
+    cx.outbox.send(to, Message::FromHome(home, reply));
 }
 
 impl Leader {
@@ -114,52 +103,50 @@ impl Leader {
             home,
             term,
             seat: Seat { reconfiguring: true, ..Seat::default() },
-            clock: stamp,
-            logged_ceiling: state.books.ceiling.time(),
+            clock: Clock::new(stamp, state),
             inbox: Inbox::default(),
-            batch: Unapplied::default(),
-            next_beat: Now::ZERO,
-            versions: Versions::new(stamp, cx.shared.version_budget_bytes),
-            oldest_reader: None,
-            locks: Locks::default(),
-            claims: Claims::default(),
-            feed: Feed::new(term, cx.shared.config.feed_changes),
-            waiting: Waiting::default(),
-            fresh_reads: Vec::new(),
-            open: FxHashMap::default(),
-            set_aside: Vec::new(),
-            latecomers: Latecomers::new(),
-            orders: FxHashMap::default(),
-            orders_pruned_below: 0,
-            witnessed: FxHashMap::default(),
-            askers: BTreeMap::new(),
-            acks: Default::default(),
-            strangers: Strangers::default(),
-            aged_at: (cx.clock.now, Time::ZERO),
-            departure: None,
-            next_freeze_at: Now::ZERO,
-            shipments: 0,
-            giving: None,
-            taken: BTreeSet::new(),
-            awaits_map: cx.view.history.generation() > 0,
-            map_version: 0,
-            load: FxHashMap::default(),
-            commits: 0,
-            conflicts: 0,
-            hot_lines: FxHashMap::default(),
+            latecomers: Latecomers::new(home),
+            second_look: SecondLook::default(),
+            orders: Orders::default(),
+            tries: Tries::default(),
+            witness: Witness::new(home),
+            settler: Settler { home, term },
+            reads: Reads::default(),
+            interests: Interests::new(term, cx),
+            retention: Retention::new(stamp, cx),
+            log: Unapplied::default(),
+            gathering: Gathering::default(),
+            moves: Moves::new(home, term, cx),
+            statistics: Statistics::default(),
         };
         leader.inherit(state, cx);
         leader
     }
 
-    #[inline]
-    fn reply(&self, to: Peer, reply: HomeReply, cx: &mut Host) {
-        cx.outbox.send(to, Message::FromHome(self.home, reply));
+    /// Takes over the tries that earlier leaders prepared, locks first.
+    fn inherit(&mut self, state: &State, cx: &Host) {
+        for (&key, prepared) in &state.prepared {
+            self.witness.inherit(&prepared.yes);
+            match prepared.enacted {
+                Some(decision) => self.log.push(Command::Decide(key, decision)),
+                None => self.tries.inherit(&prepared.yes, cx.clock.now),
+            }
+        }
     }
 
-    /// The latest time that this leader may promise anything about.
-    fn promised(&self, state: &State) -> Promised {
-        state.books.ceiling.cap(self.clock)
+    #[inline]
+    pub fn receive(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Host) {
+        if self.inbox.push(from, request) {
+            self.empty_inbox(state, cx);
+        }
+    }
+
+    fn empty_inbox(&mut self, state: &mut State, cx: &mut Host) {
+        let Some(mut requests) = self.inbox.take_requests(&self.tries, state) else { return };
+        for (from, request) in requests.drain(..) {
+            self.handle_request(from, request, state, cx);
+        }
+        self.inbox.recycle_requests(requests);
     }
 
     fn handle_request(&mut self, from: Peer, request: HomeRequest, state: &mut State, cx: &mut Host) {
@@ -169,177 +156,209 @@ impl Leader {
             | HomeRequest::Load(_)
             | HomeRequest::Loaded { .. }
                 if matches!(from, Peer::Compute(_)) => {}
-            // No coordinator in its right mind sends this, so the try is left to be settled.
-            HomeRequest::Decide(key, Decision::Commit(time))
-                if cx.shared.lease.is_wild(time, self.clock, &cx.clock)
-                    || self.open.get(&key).is_some_and(|open| time < open.proposal) => {}
             // A claim is taken at once, since its release may be right behind it.
-            HomeRequest::Read(id, read) if !read.when.claims() => self.fresh_reads.push(((from, id), read)),
+            HomeRequest::Read(id, read) if !read.when.claims() => self.reads.defer((from, id), read),
             HomeRequest::Read(id, _)
             | HomeRequest::List(id, _)
             | HomeRequest::Scan { request: id, .. }
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
             | HomeRequest::AskChanges { request: id, .. } => self.handle_read((from, id), request, state, cx),
-            HomeRequest::Prepare(prepare) => self.screen_prepare(from, prepare, state, cx),
-            HomeRequest::Echo(echo, live) => self.handle_echo(from, echo, live, state, cx),
-            HomeRequest::Decide(key, decision) => {
-                self.drop_latecomer(from, key);
-                self.drop_set_aside(key);
-                self.decide(key, decision, state)
+            HomeRequest::Prepare(prepare) => self.receive_prepare(from, prepare, state, cx),
+            HomeRequest::Echo(echo, live) if is_young(echo, cx) => {
+                self.admit_latecomers(from, live, state, cx)
             }
-            HomeRequest::Release(age) => self.claims.release(age, |_| false),
-            HomeRequest::Renew(ages) => ages.into_iter().for_each(|age| self.claims.renew(age, cx.clock.now)),
-            HomeRequest::Acknowledge(acks) => self.acks.add(*acks),
-            HomeRequest::AskOutcome(_, id) if self.holds_latecomer(from, id) => {}
+            HomeRequest::Echo(..) => {}
+            HomeRequest::Decide(key, decision) => self.receive_decision(from, key, decision, state, cx),
+            HomeRequest::Release(age) => self.interests.release(age),
+            HomeRequest::Renew(ages) => {
+                ages.into_iter().for_each(|age| self.interests.claims.renew(age, cx.clock.now))
+            }
+            HomeRequest::Acknowledge(acks) => self.witness.acks.add(*acks),
+            HomeRequest::AskOutcome(_, id) if self.latecomers.has_try(from, id) => {}
             HomeRequest::AskOutcome(request, id) => self.handle_ask_outcome((from, request), id, state, cx),
             HomeRequest::Inquire { key, term, asker, proposal, way } => {
-                if let Some(testimony) = self.testify(key, term, asker, proposal, state) {
+                let inquiry = settle::Inquiry { key, term, asker, proposal };
+                if let Some(testimony) = self.settler.testify(inquiry, &self.tries, &mut self.orders, state) {
                     let answer = HomeRequest::Testimony { key, from: self.home, testimony };
                     let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
                     cx.outbox.send(from, wrap(asker, answer));
                 }
             }
-            HomeRequest::Load(part) => self.handle_load(part, cx),
-            HomeRequest::Loaded { shipment, parts } => self.handle_loaded(from, shipment, parts, cx),
+            HomeRequest::Load(part) => self.moves.handle_load(part, &self.seat, &mut self.log, cx),
+            HomeRequest::Loaded { shipment, parts } => self.moves.handle_loaded(from, shipment, parts, cx),
             HomeRequest::Testimony { key, from, testimony } => {
-                self.handle_testimony(key, from, testimony, state, cx)
+                if let Some(decision) =
+                    self.settler.handle_testimony(key, from, testimony, &mut self.tries, state, cx)
+                {
+                    self.decide(key, decision, state);
+                }
             }
         }
     }
 
-    fn apply(&mut self, command: Command, state: &mut State, cx: &mut Host) {
-        match &command {
-            Command::Prepare(yes) => self.vote_yes(yes, cx),
-            &Command::Decide(key, decision) => self.apply_decision(key, decision, state, cx),
-            Command::Ceiling(_) => self.waiting.stir_all(),
-            &Command::Tenure(slot, tenure) => self.applied_tenure(slot, tenure),
-            _ => {}
+    fn handle_read(&mut self, waiter: Waiter, request: HomeRequest, state: &State, cx: &mut Host) {
+        let (reads, mut source) = self.reading();
+        reads.handle_read(waiter, request, &mut source, state, cx);
+    }
+
+    fn reading(&mut self) -> (&mut Reads, Source<'_>) {
+        let source = Source {
+            home: self.home,
+            clock: &mut self.clock,
+            interests: &mut self.interests,
+            locks: self.tries.locks(),
+            versions: &self.retention.versions,
+            moves: &self.moves,
+        };
+        (&mut self.reads, source)
+    }
+
+    fn handle_ask_outcome(&mut self, asker: Waiter, id: TryId, state: &mut State, cx: &mut Host) {
+        if let Some(key) = self.witness.handle_ask_outcome(asker, id, &self.tries, &mut self.log, state, cx) {
+            self.settle(key, state, cx);
         }
+    }
+
+    pub fn handle_stamp(&mut self, from: NodeId, ask: u64, mandate: Mandate, grant: Option<Grant>) {
+        self.witness.strangers.handle_stamp(from, ask, mandate, grant);
+    }
+
+    pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Host) {
+        // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
+        self.clock.raise(pulse.latest.time());
+        self.moves.purge_given(&pulse.readers, &mut self.log, state, cx);
+        self.retention.set_readers(&pulse.readers, state, cx);
+        if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
+            self.log
+                .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
+        }
+    }
+
+    pub fn handle_link_down(&mut self, peer: Peer, state: &mut State, cx: &mut Host) {
+        self.empty_inbox(state, cx);
+        self.interests.note_disconnected(peer, cx.clock.now);
+        self.latecomers.take(peer);
+        settle::hurry_tries_of(peer, &mut self.tries, cx);
+    }
+
+    /// The home has a leader again, so the tries that wait for its word need not wait for their next turn.
+    pub fn inquire_again(&mut self, home: HomeId, state: &mut State, cx: &mut Host) {
+        for key in settle::awaiting(home, &self.tries) {
+            self.settle(key, state, cx);
+        }
+    }
+
+    pub fn apply_entry(&mut self, data: &Bytes, state: &mut State, cx: &mut Host) {
+        let mut commands = self.inbox.take_commands(self.log.of_entry(data), &self.tries, state);
+        commands.drain(..).for_each(|command| self.apply(command, state, cx));
+        self.inbox.recycle_commands(commands);
+    }
+
+    fn apply(&mut self, command: Command, state: &mut State, cx: &mut Host) {
         match command {
-            // Nobody else has a say, so its locks need not last until the coordinator's decision has come back.
-            Command::Prepare(ref yes) if yes.participants.iter().nth(1).is_none() => {
-                let key = yes.key;
-                state.apply(command);
-                self.settle(key, state, cx);
-            }
+            Command::Prepare(yes) => self.apply_yes(yes, state, cx),
+            Command::Decide(key, decision) => self.apply_decision(key, decision, state, cx),
             Command::Close { epoch, serial } => {
                 state.apply(command);
-                let ledgers = &state.books.ledgers;
-                self.answer_askers(
-                    epoch,
-                    serial,
-                    ledgers.outcome(epoch, serial),
-                    ledgers.tag(epoch, serial),
-                    cx,
-                );
+                self.witness.note_closed(epoch, serial, state, cx);
+            }
+            Command::Ceiling(_) => {
+                state.apply(command);
+                self.reads.stir_all();
+            }
+            Command::Tenure(slot, tenure) => {
+                state.apply(command);
+                self.moves.applied_tenure(slot, tenure);
+                self.reads.stir_all();
             }
             Command::Load(SlotPart { slot, .. }) => {
                 state.apply(command);
-                self.acknowledge_load(slot, state, cx);
+                self.moves.acknowledge_load(slot, state, cx);
             }
             Command::Age { .. } => {
-                self.versions.prepare_sweep(&mut state.pages);
+                self.retention.versions.prepare_sweep(&mut state.pages);
                 state.apply(command);
             }
             _ => state.apply(command),
         }
     }
 
-    pub fn handle_pulse(&mut self, pulse: &Pulse, state: &State, cx: &Host) {
-        // An idle home's clock must move too, or its mark would hold back everybody's forgetting.
-        self.clock = self.clock.max(pulse.latest.time());
-        self.purge_given(&pulse.readers, state, cx);
-        self.versions.set_readers(&pulse.readers, cx.shared.version_budget_bytes, &state.pages);
-        self.oldest_reader = self.versions.oldest_reader().map(|stamp| {
-            self.oldest_reader.filter(|known| known.0 == stamp).unwrap_or((stamp, cx.clock.now))
-        });
-        if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
-            self.batch
-                .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
-        }
-    }
-
-    /// Since when some read-only try has been open, at least.
-    pub fn read_since(&self) -> Option<Now> {
-        self.oldest_reader.map(|(_, since)| since)
-    }
-
-    pub fn report(&mut self, led: &mut Led, state: &State, cx: &Host) {
-        led.settled_below = self.settled_below(state);
-        led.load = self.load.drain().collect();
-        led.strays = moves::strays(state, cx);
-        led.contested = self.answer_contest(state, cx);
-        for (&slot, to) in &cx.view.moves {
-            if let Tenure::Given { by_move, since, .. } = state.books.tenures.of_slot(slot)
-                && by_move == to.number
-            {
-                led.given.push((slot, by_move, since));
-            }
-        }
-    }
-
-    fn settled_below(&self, state: &State) -> Promised {
-        let applied = state.prepared.values().map(|prepared| prepared.yes.proposal);
-        applied
-            .chain(self.open.values().map(|open| open.proposal))
-            .fold(self.promised(state), Promised::at_most)
-    }
-
+    /// Ends a round. Returns the entries to append.
     pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Host) -> Vec<Bytes> {
         self.seat.clone_from(seat);
         self.empty_inbox(state, cx);
         if tick {
-            self.claims.lapse(cx.clock.now, |waiter| self.waiting.holds(waiter));
-            self.expire_waiting(state, cx);
-            self.challenge_latecomers(cx);
-            self.settle_overdue(state, cx);
-            self.age(cx);
-            self.acks.take_due(cx).into_iter().for_each(|command| self.batch.push(command));
-            debug_assert!(self.witnessed.len() <= self.open.len() + state.prepared.len());
+            self.tick(state, cx);
         }
         self.answer_strangers(state, cx);
         self.take_second_look(state, cx);
         self.advance_moves(tick, state, cx);
-        self.serve_waiting(state, cx);
-        self.serve_fresh_reads(state, cx);
-        let step = cx.shared.config.ceiling_step;
-        if self.clock.stamp_count() + step / 2 >= self.logged_ceiling.stamp_count() {
-            self.logged_ceiling = Time::of_stamp(self.clock.stamp_count() + step);
-            self.batch.push(Command::Ceiling(self.logged_ceiling));
-        }
-        self.take_entries(cx)
+        let (reads, mut source) = self.reading();
+        reads.serve_waiting(&mut source, state, cx);
+        reads.serve_fresh_reads(&mut source, state, cx);
+        self.clock.extend_ceiling(&mut self.log, state, cx);
+        self.gathering.take_entries(&mut self.log, self.tries.count(), &self.seat, cx)
     }
 
-    fn age(&mut self, cx: &Host) {
-        if cx.clock.now >= self.aged_at.0 + cx.shared.config.age_step {
-            // An epoch's day does not run while one of its tries is undecided.
-            let undecided = self.witnessed.keys().map(|&(epoch, _)| epoch);
-            let live: BTreeSet<Epoch> = cx.view.computes.keys().copied().chain(undecided).collect();
-            let (live, next_epoch) = (Vec::from_iter(live), cx.view.next_epoch);
-            self.batch.push(Command::Age { live, next_epoch, sweep_below: self.aged_at.1 });
-            self.aged_at = (cx.clock.now, self.clock);
-            self.orders.retain(|&epoch, _| !cx.view.is_fenced(epoch));
-            self.orders_pruned_below = next_epoch;
+    fn tick(&mut self, state: &mut State, cx: &mut Host) {
+        self.interests.claims.lapse(cx.clock.now, |waiter| self.reads.holds(waiter));
+        let (reads, mut source) = self.reading();
+        reads.expire_waiting(&mut source, state, cx);
+        self.latecomers.challenge(cx);
+        for key in settle::overdue(&self.tries, cx) {
+            self.settle(key, state, cx);
+        }
+        if let Some(step) = self.retention.age(self.witness.undecided(), self.clock.time(), cx) {
+            self.log.push(step);
+            self.orders.prune(cx);
+        }
+        self.witness.acks.take_due(cx).into_iter().for_each(|command| self.log.push(command));
+        let prepared = self.tries.count() + state.prepared.len();
+        assert!(self.witness.undecided().len() <= prepared, "an id is taken only by a prepared try");
+    }
+
+    fn answer_strangers(&mut self, state: &mut State, cx: &mut Host) {
+        for (asker, id) in self.witness.strangers.take_due(cx) {
+            if id.epoch < cx.view.next_epoch {
+                self.handle_ask_outcome(asker, id, state, cx);
+            } else {
+                reply(self.home, asker.0, HomeReply::Failed(asker.1, Refusal::Malformed), cx);
+            }
         }
     }
 
-    /// Counts a conflict. When the table is full every count is halved, so the hottest lines stay.
-    fn count_conflict(&mut self, offset: u64) {
-        self.conflicts += 1;
-        while self.hot_lines.len() >= MAX_HOT_LINES {
-            self.hot_lines.retain(|_, count| {
-                *count /= 2;
-                *count > 0
-            });
+    fn advance_moves(&mut self, tick: bool, state: &mut State, cx: &mut Host) {
+        let mut neighbours = Neighbours {
+            clock: &mut self.clock,
+            log: &mut self.log,
+            interests: &mut self.interests,
+            locks: self.tries.locks(),
+        };
+        if self.moves.advance(tick, &mut neighbours, state, cx) {
+            self.reads.stir_all();
         }
-        *self.hot_lines.entry(offset).or_default() += 1;
+    }
+
+    pub fn next_wake(&self) -> Option<Now> {
+        [self.gathering.next_wake(&self.log, &self.seat), self.moves.next_part_at()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Since when some read-only try has been open, at least.
+    pub fn read_since(&self) -> Option<Now> {
+        self.retention.read_since()
+    }
+
+    pub fn report(&mut self, led: &mut Led, state: &State, cx: &Host) {
+        led.settled_below = self.tries.settled_below(self.clock.promised(state), state);
+        self.statistics.report(led);
+        self.moves.report(led, self.tries.locks(), state, cx);
     }
 
     pub fn describe(&self, status: &mut ReplicaStatus) {
-        (status.commits, status.conflicts) = (self.commits, self.conflicts);
-        status.hottest = self.hot_lines.iter().map(|(&offset, &count)| (offset, count)).collect();
-        status.hottest.sort_unstable_by_key(|&(offset, count)| (std::cmp::Reverse(count), offset));
-        status.hottest.truncate(16);
+        self.statistics.describe(status);
     }
 }

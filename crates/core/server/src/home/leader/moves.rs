@@ -10,21 +10,24 @@
 //! Each step follows from replicated state, so any successor carries on. A new leader of the old home starts a new
 //! shipment, and the new home drops what it had of the last.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_replication::{Pace, StreamId};
+use holdfast_replication::{Pace, Seat, StreamId};
 use holdfast_wire::identity::generation;
-use holdfast_wire::ids::{GroupId, HomeId, Peer, SlotId};
-use holdfast_wire::message::{HomeRequest, Message, Readers, RootReply, Shipment, SlotPart};
+use holdfast_wire::ids::{GroupId, HomeId, Peer, SlotId, Term};
+use holdfast_wire::message::{HomeRequest, Led, Message, Readers, RootReply, Shipment, SlotPart};
 use holdfast_wire::space::PageNo;
 use holdfast_wire::time::{Now, Time};
 use holdfast_wire::view::{Move, Stray, StrayClaim};
 
-use super::Leader;
+use super::clock::Clock;
+use super::interests::Interests;
+use super::unapplied::Unapplied;
+use crate::home::locks::Locks;
 use crate::home::state::{Command, State};
 use crate::home::tenure::Tenure;
 use crate::host::Host;
@@ -41,7 +44,7 @@ const FREEZE_LIMIT: Duration = Duration::from_millis(250);
 const BETWEEN_MOVES: Duration = Duration::from_millis(500);
 
 /// The slot that this home is sending away.
-pub(super) struct Departure {
+struct Departure {
     slot: SlotId,
     to: HomeId,
     shipment: Shipment,
@@ -69,16 +72,68 @@ enum Phase {
     Giving,
 }
 
-impl Leader {
+/// The leader's other parts, as far as a move touches them.
+pub(super) struct Neighbours<'a> {
+    pub clock: &'a mut Clock,
+    pub log: &'a mut Unapplied,
+    pub interests: &'a mut Interests,
+    pub locks: &'a Locks,
+}
+
+pub(super) struct Moves {
+    home: HomeId,
+    term: Term,
+    /// One slot leaves at a time.
+    departure: Option<Departure>,
+    next_freeze_at: Now,
+    /// How many this leader has begun, so that each has a name of its own.
+    shipments: u64,
+    /// The departure's end, while that is logged and not yet applied.
+    giving: Option<(SlotId, Tenure)>,
+    /// The other changes of tenure that are logged and not yet applied, each with its move.
+    taken: BTreeSet<(SlotId, u64)>,
+    /// It serves no slot until it is sure which are its own.
+    awaits_map: bool,
+    /// The last version of the map that was acted on.
+    map_version: u64,
+    /// A slot may have thawed or gone. False outside [`Self::advance`].
+    has_changed: bool,
+}
+
+impl Moves {
+    pub fn new(home: HomeId, term: Term, cx: &Host) -> Moves {
+        Moves {
+            home,
+            term,
+            departure: None,
+            next_freeze_at: Now::ZERO,
+            shipments: 0,
+            giving: None,
+            taken: BTreeSet::new(),
+            awaits_map: cx.view.history.generation() > 0,
+            map_version: 0,
+            has_changed: false,
+        }
+    }
+
+    pub fn awaits_map(&self) -> bool {
+        self.awaits_map
+    }
+
+    #[cfg(test)]
+    pub fn is_shipping(&self) -> bool {
+        self.departure.is_some()
+    }
+
     /// Whether new prepares on the slot must be refused.
-    pub(super) fn is_frozen(&self, slot: SlotId) -> bool {
+    pub fn is_frozen(&self, slot: SlotId) -> bool {
         let is_leaving = |it: &Departure| it.slot == slot && !matches!(it.phase, Phase::Streaming { .. });
         self.awaits_map || self.departure.as_ref().is_some_and(is_leaving)
     }
 
     /// A zero names a range, not pages, so a coordinator with another map may count on this home for a slot that it does
     /// not hold. That can only be one that has left or is arriving, so other ranges need not wait for the maps to agree.
-    pub(super) fn may_zero(&self, pages: &Range<PageNo>, map_version: u64, state: &State, cx: &Host) -> bool {
+    pub fn may_zero(&self, pages: &Range<PageNo>, map_version: u64, state: &State, cx: &Host) -> bool {
         let tenures = &state.books.tenures;
         let is_in_doubt =
             |(slot, tenure)| !matches!(tenure, Tenure::Held { .. }) && tenures.has_page_in(slot, pages);
@@ -91,20 +146,22 @@ impl Leader {
             && tenures.changed().all(is_settled)
     }
 
-    pub(super) fn advance_moves(&mut self, tick: bool, state: &mut State, cx: &mut Host) {
+    /// Returns true if reads that wait for a slot should be tried again.
+    #[must_use]
+    pub fn advance(&mut self, tick: bool, leader: &mut Neighbours, state: &mut State, cx: &mut Host) -> bool {
         if tick || self.map_version != cx.view.map_version {
             if std::mem::replace(&mut self.map_version, cx.view.map_version) != cx.view.map_version {
-                self.waiting.stir_all();
+                self.has_changed = true;
             }
-            self.take_arrivals(state, cx);
+            self.take_arrivals(leader, state, cx);
             if generation(self.term) > 0 || anything_was_forced(cx) {
-                self.catch_up_with_map(state, cx);
+                self.catch_up_with_map(leader, state, cx);
             }
             if cx.view.may_hold_strays(self.home, self.term) {
                 self.awaits_map = true;
             } else if self.awaits_map && self.taken.is_empty() && self.departure.is_none() {
                 self.awaits_map = false;
-                self.waiting.stir_all();
+                self.has_changed = true;
             }
             if !self.awaits_map {
                 self.begin_departure(state, cx);
@@ -115,10 +172,12 @@ impl Leader {
                 to.home == self.home
                     || matches!(state.books.tenures.of_slot(slot), Tenure::Given { kept: true, .. })
             });
-        let Some(mut departure) = self.departure.take() else { return };
-        if departure.phase == Phase::Giving || self.ship(&mut departure, state, cx) {
+        if let Some(mut departure) = self.departure.take()
+            && (departure.phase == Phase::Giving || self.ship(&mut departure, leader, state, cx))
+        {
             self.departure = Some(departure);
         }
+        std::mem::take(&mut self.has_changed)
     }
 
     /// A deposed leader may have a fresh view, and yet a state in which it holds a slot that its home gave away long ago.
@@ -165,7 +224,13 @@ impl Leader {
     }
 
     /// Returns false if the stream has overrun, is stuck or is no longer wanted.
-    fn ship(&mut self, it: &mut Departure, state: &mut State, cx: &mut Host) -> bool {
+    fn ship(
+        &mut self,
+        it: &mut Departure,
+        leader: &mut Neighbours,
+        state: &mut State,
+        cx: &mut Host,
+    ) -> bool {
         if it.parts.is_empty() {
             it.progressed_at = cx.clock.now;
         }
@@ -173,7 +238,7 @@ impl Leader {
         let is_called_off = cx.view.moves.get(&it.slot).is_none_or(|to| to.number != it.shipment.by_move);
         if is_called_off || cx.clock.now > it.progressed_at + START_OVER_AFTER {
             state.pages.close_stream(SLOT_STREAM);
-            self.waiting.stir_all();
+            self.has_changed = true;
             return false;
         }
         let mut caught_up = false;
@@ -197,19 +262,22 @@ impl Leader {
             {
                 it.phase = Phase::Frozen { until: cx.clock.now + FREEZE_LIMIT };
             }
-            Phase::Frozen { .. } if caught_up && it.parts.is_empty() && !self.is_locked(it.slot, state) => {
-                self.give(it, state, cx);
+            Phase::Frozen { .. }
+                if caught_up && it.parts.is_empty() && !is_locked(it.slot, leader.locks, state) =>
+            {
+                self.give(it, leader, state, cx);
             }
             Phase::Frozen { until } if cx.clock.now > until => {
                 it.phase = Phase::Streaming { freeze_after: cx.clock.now + FREEZE_LIMIT };
-                self.waiting.stir_all();
+                self.has_changed = true;
             }
             _ => {}
         }
         if cx.clock.now >= it.resend_at {
             it.resend_at = cx.clock.now + RESEND_AFTER;
             if !it.parts.is_empty() {
-                (it.sent, it.receiver) = (0, None);
+                it.sent = 0;
+                it.receiver = None;
             }
             if it.acknowledged == 0 {
                 // The new home takes nothing until its view lists the move, and it may be out of the root's reach.
@@ -235,19 +303,18 @@ impl Leader {
         true
     }
 
-    fn is_locked(&self, slot: SlotId, state: &State) -> bool {
-        self.locks.has_zeroes() || self.locks.pages().any(|page| state.books.tenures.slot_of(page) == slot)
-    }
-
-    fn give(&mut self, it: &mut Departure, state: &mut State, cx: &Host) {
+    fn give(&mut self, it: &mut Departure, leader: &mut Neighbours, state: &mut State, cx: &Host) {
+        assert!(it.parts.is_empty(), "a slot is given only when the new home has logged all of it");
+        assert!(self.giving.is_none(), "one slot is given at a time");
         // Far enough ahead that no stamp reaches it before the map changes, yet below every home's ceiling.
-        let since = Time::of_stamp(self.clock.stamp_count() + cx.shared.config.ceiling_step / 16 + 1);
-        self.feed.note_departure(|page| state.books.tenures.slot_of(page) == it.slot, since);
+        let since =
+            Time::of_stamp(leader.clock.time().stamp_count() + cx.shared.config.ceiling_step / 16 + 1);
+        leader.interests.note_departure(it.slot, since, state);
         let Tenure::Held { since: from, .. } = state.books.tenures.of_slot(it.slot) else {
             unreachable!("only this leader gives the slot away")
         };
         let tenure = Tenure::Given { by_move: it.shipment.by_move, from, since, kept: true };
-        self.batch.push(Command::Tenure(it.slot, tenure));
+        leader.log.push(Command::Tenure(it.slot, tenure));
         self.giving = Some((it.slot, tenure));
         state.pages.close_stream(SLOT_STREAM);
         it.phase = Phase::Giving;
@@ -255,13 +322,13 @@ impl Leader {
     }
 
     /// The slot's tenure as of the end of the log, where that is less than what is applied.
-    pub(super) fn tenure(&self, slot: SlotId, state: &State) -> Tenure {
+    pub fn tenure(&self, slot: SlotId, state: &State) -> Tenure {
         self.giving
             .filter(|(given, _)| *given == slot)
             .map_or_else(|| state.books.tenures.of_slot(slot), |it| it.1)
     }
 
-    pub(super) fn handle_loaded(&mut self, from: Peer, shipment: Shipment, parts: u64, cx: &Host) {
+    pub fn handle_loaded(&mut self, from: Peer, shipment: Shipment, parts: u64, cx: &Host) {
         let Some(it) = self.departure.as_mut().filter(|it| it.shipment == shipment) else { return };
         it.receiver = Some(from);
         while it.acknowledged < parts && it.parts.pop_front().is_some() {
@@ -273,19 +340,19 @@ impl Leader {
     }
 
     /// Logs the part only if the root has ordered that very move. Its place within the move is checked when it is applied.
-    pub(super) fn handle_load(&mut self, part: SlotPart, cx: &mut Host) {
+    pub fn handle_load(&self, part: SlotPart, seat: &Seat, log: &mut Unapplied, cx: &mut Host) {
         let claimed = Move { number: part.shipment.by_move, from: part.shipment.from, home: self.home };
         let is_trusted = planted(Bug::AnyHomeShips) || planted(Bug::ShipperTrusted);
         if cx.view.moves.get(&part.slot) != Some(&claimed) && !is_trusted {
             // The sender may have heard of the move first, and will send the part again.
             cx.awaiting_view |= claimed.number > cx.view.version;
-        } else if !self.seat.out_of_room {
-            self.batch.push(Command::Load(part));
+        } else if !seat.out_of_room {
+            log.push(Command::Load(part));
         }
     }
 
     /// Tells the old home how much has arrived.
-    pub(super) fn acknowledge_load(&self, slot: SlotId, state: &State, cx: &mut Host) {
+    pub fn acknowledge_load(&self, slot: SlotId, state: &State, cx: &mut Host) {
         if let Tenure::Arriving { shipment, parts } = state.books.tenures.of_slot(slot) {
             let from = shipment.from;
             cx.send_to_hosts(
@@ -295,17 +362,18 @@ impl Leader {
         }
     }
 
-    fn take_arrivals(&mut self, state: &State, cx: &Host) {
+    fn take_arrivals(&mut self, leader: &mut Neighbours, state: &State, cx: &Host) {
         for (slot, tenure) in state.books.tenures.changed() {
             // A zero that was prepared before the slot came must not be enacted on it.
             if let (Tenure::Arriving { shipment, .. }, Some(moved)) = (tenure, cx.view.moved.get(&slot))
                 && moved.number == shipment.by_move
                 && (moved.from == shipment.from || planted(Bug::AnyHomeShips))
-                && !self.locks.has_zeroes()
+                && !leader.locks.has_zeroes()
                 && self.taken.insert((slot, moved.number))
             {
-                self.clock = self.clock.max(moved.since);
-                self.batch
+                leader.clock.raise(moved.since);
+                leader
+                    .log
                     .push(Command::Tenure(slot, Tenure::Held { by_move: moved.number, since: moved.since }));
             }
         }
@@ -314,7 +382,7 @@ impl Leader {
     /// A home that the operator forced on may have lost the record of a move that the root has completed. Whatever it
     /// still has of the slot is then the best there is. The same goes for a slot that a forced root has found here, and
     /// for one whose move was called off.
-    fn catch_up_with_map(&mut self, state: &State, cx: &Host) {
+    fn catch_up_with_map(&mut self, leader: &mut Neighbours, state: &State, cx: &Host) {
         for (&slot, moved) in &cx.view.moved {
             let known = match state.books.tenures.of_slot(slot) {
                 Tenure::Never => 0,
@@ -331,17 +399,17 @@ impl Leader {
                 && self.departure.as_ref().is_none_or(|it| it.slot != slot)
                 && self.taken.insert((slot, by_move))
             {
-                self.clock = self.clock.max(since);
-                self.feed.note_departure(|page| state.books.tenures.slot_of(page) == slot, since);
-                self.batch.push(Command::Tenure(slot, tenure));
+                leader.clock.raise(since);
+                leader.interests.note_departure(slot, since, state);
+                leader.log.push(Command::Tenure(slot, tenure));
             }
         }
     }
 
-    pub(super) fn answer_contest(&self, state: &State, cx: &Host) -> Option<(u64, Time)> {
+    fn answer_contest(&self, locks: &Locks, state: &State, cx: &Host) -> Option<(u64, Time)> {
         let (slot, version) = cx.view.contest_at(self.home)?;
         let tenures = &state.books.tenures;
-        if !self.awaits_map || self.is_locked(slot, state) {
+        if !self.awaits_map || is_locked(slot, locks, state) {
             return None;
         }
         if !matches!(tenures.of_slot(slot), Tenure::Held { .. }) {
@@ -351,16 +419,15 @@ impl Leader {
         Some((version, written.map(|(_, time)| time).fold(state.pages.absent_since(), Time::max)))
     }
 
-    pub(super) fn applied_tenure(&mut self, slot: SlotId, tenure: Tenure) {
+    pub fn applied_tenure(&mut self, slot: SlotId, tenure: Tenure) {
         self.taken.retain(|&(taken, _)| taken != slot);
         if self.giving.take_if(|giving| *giving == (slot, tenure)).is_some() {
             self.departure = None;
         }
-        self.waiting.stir_all();
     }
 
     /// Drops the pages of given slots that no reader can need any more.
-    pub(super) fn purge_given(&mut self, readers: &Readers, state: &State, cx: &Host) {
+    pub fn purge_given(&self, readers: &Readers, log: &mut Unapplied, state: &State, cx: &Host) {
         let oldest = readers.older.first().map_or(readers.horizon, |&oldest| oldest);
         for (slot, tenure) in state.books.tenures.changed() {
             if let Tenure::Given { by_move, since, kept: true, .. } = tenure
@@ -368,12 +435,24 @@ impl Leader {
                 && cx.view.slots[slot as usize] != self.home
                 && cx.view.moved.get(&slot).is_some_and(|moved| moved.number >= by_move)
             {
-                self.batch.push(Command::Purge { slot, by_move });
+                log.push(Command::Purge { slot, by_move });
             }
         }
     }
 
-    pub(super) fn next_part_at(&self) -> Option<Now> {
+    pub fn report(&self, led: &mut Led, locks: &Locks, state: &State, cx: &Host) {
+        led.strays = strays(state, cx);
+        led.contested = self.answer_contest(locks, state, cx);
+        for (&slot, to) in &cx.view.moves {
+            if let Tenure::Given { by_move, since, .. } = state.books.tenures.of_slot(slot)
+                && by_move == to.number
+            {
+                led.given.push((slot, by_move, since));
+            }
+        }
+    }
+
+    pub fn next_part_at(&self) -> Option<Now> {
         let it = self.departure.as_ref()?;
         (matches!(it.phase, Phase::Streaming { .. }) && it.parts.len() < MAX_PARTS_IN_FLIGHT)
             .then_some(it.pace.next_at)
@@ -384,7 +463,11 @@ fn anything_was_forced(cx: &Host) -> bool {
     cx.view.history.generation() > 0 || cx.view.forcing.losses > 0
 }
 
-pub(super) fn strays(state: &State, cx: &Host) -> Vec<Stray> {
+fn is_locked(slot: SlotId, locks: &Locks, state: &State) -> bool {
+    locks.has_zeroes() || locks.pages().any(|page| state.books.tenures.slot_of(page) == slot)
+}
+
+fn strays(state: &State, cx: &Host) -> Vec<Stray> {
     let strays = state.books.tenures.changed().filter_map(|(slot, tenure)| match tenure {
         Tenure::Held { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Held }),
         // One that only caught up with the map held the slot at no time, and has kept nothing of worth.

@@ -11,15 +11,14 @@
 
 use holdfast_wire::ids::{Peer, TryKey};
 use holdfast_wire::message::Prepare;
+use holdfast_wire::time::Time;
 
-use super::Leader;
 use crate::home::locks::{Access, Locks, accesses};
-use crate::home::state::State;
 use crate::host::Host;
 
 const MAX_SET_ASIDE: usize = 64;
 
-fn is_locked_out(prepare: &Prepare, locks: &Locks) -> bool {
+pub(super) fn is_locked_out(prepare: &Prepare, locks: &Locks) -> bool {
     prepare.ops.is_valid()
         && accesses(&prepare.ops).any(|access| match access {
             Access::Lines { lines, mode, .. } => locks.blocks(lines, mode),
@@ -27,57 +26,41 @@ fn is_locked_out(prepare: &Prepare, locks: &Locks) -> bool {
         })
 }
 
-impl Leader {
-    pub(super) fn receive_prepare(&mut self, from: Peer, prepare: Prepare, state: &State, cx: &mut Host) {
-        if self.set_aside.len() == MAX_SET_ASIDE {
-            std::mem::take(&mut self.set_aside)
-                .into_iter()
-                .for_each(|(from, earlier)| self.handle_prepare(from, earlier, state, cx));
-        }
-        let must_wait = prepare.direct && is_locked_out(&prepare, &self.locks);
-        self.handle_or_set_aside(from, prepare, must_wait, state, cx);
+#[derive(Default)]
+pub(super) struct SecondLook {
+    /// In the order in which they came, and at most [`MAX_SET_ASIDE`]. None has taken its order.
+    set_aside: Vec<(Peer, Prepare)>,
+}
+
+impl SecondLook {
+    pub fn is_empty(&self) -> bool {
+        self.set_aside.is_empty()
     }
 
-    fn handle_or_set_aside(
-        &mut self,
-        from: Peer,
-        prepare: Prepare,
-        must_wait: bool,
-        state: &State,
-        cx: &mut Host,
-    ) {
-        let awaits_lease = self.clock >= prepare.lease
-            && self.clock >= cx.shared.lease.get().until.time()
+    pub fn is_full(&self) -> bool {
+        self.set_aside.len() == MAX_SET_ASIDE
+    }
+
+    /// Whether the prepare must wait although no lock is in its way: for a lease, or behind another of its epoch.
+    pub fn delays(&self, prepare: &Prepare, time: Time, cx: &mut Host) -> bool {
+        let awaits_lease = time >= prepare.lease
+            && time >= cx.shared.lease.get().until.time()
             && cx.shared.lease.expects_renewal(&cx.clock);
         cx.awaiting_view |= awaits_lease;
-        if must_wait
-            || awaits_lease
-            || self.set_aside.iter().any(|(_, earlier)| earlier.key.epoch == prepare.key.epoch)
-        {
-            self.set_aside.push((from, prepare));
-        } else {
-            self.handle_prepare(from, prepare, state, cx);
-        }
+        awaits_lease || self.set_aside.iter().any(|(_, earlier)| earlier.key.epoch == prepare.key.epoch)
     }
 
-    /// A try that is decided without this home's vote has aborted, so its prepare may as well be lost.
-    pub(super) fn drop_set_aside(&mut self, key: TryKey) {
-        if let Some(place) = self.set_aside.iter().position(|(_, prepare)| prepare.key == key) {
-            self.claims.release(self.set_aside.remove(place).1.age, |_| false);
-        }
+    pub fn set_aside(&mut self, from: Peer, prepare: Prepare) {
+        assert!(!self.is_full(), "room is made before a prepare is looked at");
+        self.set_aside.push((from, prepare));
     }
 
-    pub(super) fn take_second_look(&mut self, state: &State, cx: &mut Host) {
-        if self.set_aside.is_empty() {
-            return;
-        }
-        let mut leaving = Locks::default();
-        for open in self.open.values().filter(|open| open.decided) {
-            accesses(&open.ops).for_each(|access| leaving.lock(access, open.proposal));
-        }
-        for (from, prepare) in std::mem::take(&mut self.set_aside) {
-            let must_wait = is_locked_out(&prepare, &leaving);
-            self.handle_or_set_aside(from, prepare, must_wait, state, cx);
-        }
+    pub fn take(&mut self) -> Vec<(Peer, Prepare)> {
+        std::mem::take(&mut self.set_aside)
+    }
+
+    pub fn remove(&mut self, key: TryKey) -> Option<Prepare> {
+        let place = self.set_aside.iter().position(|(_, prepare)| prepare.key == key)?;
+        Some(self.set_aside.remove(place).1)
     }
 }

@@ -1,72 +1,69 @@
-//! Settling a try without its coordinator, and telling others what became of one.
+//! Settling a try without its coordinator: the termination protocol of two-phase commit.
+//!
+//! If a program dies in mid-commit, its locks would stay for ever. But a try is committed exactly if every participant has logged a yes,
+//! so any participant can work out the decision by asking the others. One that has not voted rules the prepare out, and says
+//! "aborted". If all have said yes, the try commits at the largest proposal, as its coordinator would have decided.
+//!
+//! The methods here only find the decision. It is then carried out like any other.
 
 use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::identity::generation;
-use holdfast_wire::ids::{Epoch, GroupId, HomeId, Peer, Term, TryId, TryKey};
-use holdfast_wire::message::{Decision, HomeReply, HomeRequest, Message, Participant, Testimony, Way};
-use holdfast_wire::outcome::Outcome;
+use holdfast_wire::ids::{GroupId, HomeId, Peer, Term, TryKey};
+use holdfast_wire::message::{Decision, HomeRequest, Message, Participant, Testimony, Way};
 use holdfast_wire::time::Time;
 
-use super::Leader;
-use crate::home::claims::Waiter;
-use crate::home::state::{Command, State};
+use super::orders::Orders;
+use super::tries::{Settling, Tries};
+use crate::home::state::State;
 use crate::host::Host;
 
 /// Inquiries are repeated, less and less often, until the asked home has a leader again.
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_millis(200);
-const MAX_ASKERS_OF_ONE_TRY: usize = 16;
 
-pub(super) struct Settling {
-    /// The participants that have not yet said yes.
-    unheard: Vec<Participant>,
-    largest_proposal: Time,
-    retry: Duration,
+/// Who is asking or answering. The progress of each inquiry is kept with its try, and goes with it.
+pub(super) struct Settler {
+    pub home: HomeId,
+    pub term: Term,
 }
 
-impl Leader {
-    /// The connection to this coordinator has closed, so it is probably dead.
-    pub fn hurry_tries_of(&mut self, coordinator: Peer, cx: &Host) {
-        self.claims.note_disconnected(coordinator, cx.clock.now);
-        self.latecomers.remove(&coordinator);
-        for open in self.open.values_mut().filter(|open| open.coordinator == Some(coordinator)) {
-            open.settle_at = open
-                .settle_at
-                .min(cx.clock.now + if open.serial.is_some() { Duration::ZERO } else { FIRST_RETRY });
-        }
+/// The connection to this coordinator has closed, so it is probably dead.
+pub(super) fn hurry_tries_of(coordinator: Peer, tries: &mut Tries, cx: &Host) {
+    for open in tries.of_coordinator(coordinator) {
+        open.settle_at = open
+            .settle_at
+            .min(cx.clock.now + if open.serial.is_some() { Duration::ZERO } else { FIRST_RETRY });
     }
+}
 
-    /// The home has a leader again, so the tries that wait for its word need not wait for their next turn.
-    pub fn inquire_again(&mut self, home: HomeId, state: &mut State, cx: &mut Host) {
-        let awaits = |settling: &Settling| settling.unheard.iter().any(|other| other.home == home);
-        let waiting = self
-            .open
-            .iter()
-            .filter(|(_, open)| !open.decided && open.settling.as_deref().is_some_and(awaits));
-        for key in waiting.map(|(&key, _)| key).collect::<Vec<_>>() {
-            self.settle(key, state, cx);
-        }
-    }
+/// The tries that wait for this home's word.
+pub(super) fn awaiting(home: HomeId, tries: &Tries) -> Vec<TryKey> {
+    let awaits = |settling: &Settling| settling.unheard.iter().any(|other| other.home == home);
+    let waiting =
+        tries.iter().filter(|(_, open)| !open.decided && open.settling.as_deref().is_some_and(awaits));
+    waiting.map(|(&key, _)| key).collect()
+}
 
-    pub(super) fn settle_overdue(&mut self, state: &mut State, cx: &mut Host) {
-        let overdue = self.open.iter().filter(|(key, open)| {
-            !open.decided
-                && (cx.clock.now >= open.settle_at
-                    || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
-        });
-        for key in overdue.map(|(&key, _)| key).collect::<Vec<_>>() {
-            self.settle(key, state, cx);
-        }
-    }
+/// The tries whose coordinator has had its time, or is fenced.
+pub(super) fn overdue(tries: &Tries, cx: &Host) -> Vec<TryKey> {
+    let overdue = tries.iter().filter(|(key, open)| {
+        !open.decided
+            && (cx.clock.now >= open.settle_at || (open.settling.is_none() && cx.view.is_fenced(key.epoch)))
+    });
+    overdue.map(|(&key, _)| key).collect()
+}
 
-    pub(super) fn settle(&mut self, key: TryKey, state: &mut State, cx: &mut Host) {
-        let Some(open) = self.open.get_mut(&key) else { return };
+impl Settler {
+    /// Asks the participants that have not answered. Returns the decision if there are none.
+    #[must_use]
+    pub fn inquire(&self, key: TryKey, tries: &mut Tries, state: &State, cx: &mut Host) -> Option<Decision> {
+        let open = tries.get_mut(key)?;
         // This home's own yes has to be durable before it can count.
         let Some(yes) = state.prepared.get(&key).map(|prepared| &prepared.yes) else {
             open.settle_at = cx.clock.now;
-            return;
+            return None;
         };
         let settling = open.settling.get_or_insert_with(|| {
             let unheard = yes.participants.iter().filter(|other| other.home != self.home).collect();
@@ -84,21 +81,18 @@ impl Leader {
             let inquiry = HomeRequest::Inquire { key, term, asker: self.home, proposal, way };
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, inquiry));
         }
-        if settling.unheard.is_empty() {
-            let decision = Decision::Commit(settling.largest_proposal);
-            self.decide(key, decision, state);
-        }
+        settling.unheard.is_empty().then_some(Decision::Commit(settling.largest_proposal))
     }
 
-    /// None if this leader cannot tell yet, or must not.
-    pub(super) fn testify(
-        &mut self,
-        key: TryKey,
-        term: Term,
-        asker: HomeId,
-        proposal: Time,
+    /// Answers another participant. None if this leader cannot tell yet, or must not.
+    pub fn testify(
+        &self,
+        inquiry: Inquiry,
+        tries: &Tries,
+        orders: &mut Orders,
         state: &mut State,
     ) -> Option<Testimony> {
+        let Inquiry { key, term, asker, proposal } = inquiry;
         if let Some(prepared) = state.prepared.get(&key) {
             return Some(
                 prepared.enacted.map_or(Testimony::Prepared(prepared.yes.proposal), Testimony::Decided),
@@ -110,32 +104,34 @@ impl Leader {
         // A later leader than this one may have said yes.
         let is_deposed = self.term < term && !planted(Bug::DeposedLeaderDeniesYes);
         // From below its own mark the asker must be deposed, and the commit may be forgotten here.
-        if is_deposed || self.open.contains_key(&key) || proposal < state.books.commits.settled_below(asker) {
+        if is_deposed || tries.get(key).is_some() || proposal < state.books.commits.settled_below(asker) {
             return None;
         }
         // No earlier leader's yes survived. This makes sure that this one gives none either.
-        let last = self.orders.entry(key.epoch).or_default();
-        *last = key.order.max(*last);
+        orders.rule_out(key);
         Some(Testimony::Decided(Decision::Abort))
     }
 
-    pub(super) fn handle_testimony(
-        &mut self,
+    /// Returns the decision, once the answers amount to one.
+    #[must_use]
+    pub fn handle_testimony(
+        &self,
         key: TryKey,
         from: HomeId,
         testimony: Testimony,
-        state: &mut State,
+        tries: &mut Tries,
+        state: &State,
         cx: &mut Host,
-    ) {
-        let open = self.open.get_mut(&key).filter(|open| !open.decided);
-        let Some(settling) = open.and_then(|open| open.settling.as_mut()) else { return };
+    ) -> Option<Decision> {
+        let open = tries.get_mut(key).filter(|open| !open.decided);
+        let settling = open?.settling.as_mut()?;
         let decision = match testimony {
             Testimony::Decided(decision) => decision,
             Testimony::Prepared(proposal) => {
                 settling.unheard.retain(|participant| participant.home != from);
                 settling.largest_proposal = settling.largest_proposal.max(proposal);
                 if !settling.unheard.is_empty() {
-                    return;
+                    return None;
                 }
                 Decision::Commit(settling.largest_proposal)
             }
@@ -146,60 +142,16 @@ impl Leader {
         for Participant { home, .. } in participants.filter(|other| other.home != self.home) {
             cx.send_to_hosts(GroupId::Home(home), &Message::ToHome(home, HomeRequest::Decide(key, decision)));
         }
-        self.decide(key, decision, state);
+        Some(decision)
     }
+}
 
-    pub(super) fn handle_ask_outcome(&mut self, asker: Waiter, id: TryId, state: &mut State, cx: &mut Host) {
-        let TryId { epoch, serial, witness } = id;
-        if witness != self.home {
-            return;
-        }
-        let key = self.witnessed.get(&(epoch, serial));
-        // An abort is told only once the id is closed, or a copy of the program could still commit under it.
-        let has_committed = |key: &&TryKey| {
-            state
-                .prepared
-                .get(key)
-                .is_some_and(|prepared| matches!(prepared.enacted, Some(Decision::Commit(_))))
-        };
-        let ledgers = &state.books.ledgers;
-        let answer = match key.filter(has_committed) {
-            Some(key) => Some((Outcome::Committed, Some(key.tag))),
-            None => ledgers.outcome(epoch, serial).map(|outcome| (outcome, ledgers.tag(epoch, serial))),
-        };
-        let open = key
-            .and_then(|&key| self.open.get(&key).map(|open| (key, open.settling.is_none() && !open.decided)));
-        if let (None, Some((outcome, tag))) = (open, answer) {
-            let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
-            return self.reply(asker.0, HomeReply::Outcome(asker.1, outcome, tag), cx);
-        }
-        if open.is_none() && epoch >= cx.view.next_epoch {
-            return self.strangers.push(asker, id);
-        }
-        let askers = self.askers.entry((epoch, serial)).or_default();
-        let is_first = askers.is_empty();
-        if !askers.contains(&asker) && askers.len() < MAX_ASKERS_OF_ONE_TRY {
-            askers.push(asker);
-        }
-        match open {
-            Some((key, true)) => self.settle(key, state, cx),
-            None if is_first => self.batch.push(Command::Close { epoch, serial }),
-            _ => {}
-        }
-    }
-
-    pub(super) fn answer_askers(
-        &mut self,
-        epoch: Epoch,
-        serial: u64,
-        outcome: Option<Outcome>,
-        tag: Option<u32>,
-        cx: &mut Host,
-    ) {
-        let Some(outcome) = outcome else { return };
-        let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
-        for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
-            self.reply(peer, HomeReply::Outcome(request, outcome, tag), cx);
-        }
-    }
+/// Another participant's question about a try.
+pub(super) struct Inquiry {
+    pub key: TryKey,
+    /// The term of this home's leader to which the prepare was sent.
+    pub term: Term,
+    pub asker: HomeId,
+    /// The asker's own.
+    pub proposal: Time,
 }

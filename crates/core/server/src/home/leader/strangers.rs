@@ -4,12 +4,10 @@
 //! that is newer than itself, which a stamp proves. An epoch that this view still lacks had not begun.
 
 use holdfast_wire::ids::{NodeId, TryId};
-use holdfast_wire::message::{Grant, HomeReply, Mandate, Refusal};
+use holdfast_wire::message::{Grant, Mandate};
 use holdfast_wire::time::Time;
 
-use super::Leader;
 use crate::home::claims::Waiter;
-use crate::home::state::State;
 use crate::host::Host;
 use crate::stamps::StampAsk;
 
@@ -29,32 +27,25 @@ impl Strangers {
             self.questions.push((asker, id));
         }
     }
-}
 
-impl Leader {
     pub fn handle_stamp(&mut self, from: NodeId, ask: u64, mandate: Mandate, grant: Option<Grant>) {
-        if let Some((stamp, _)) = &mut self.strangers.stamp {
+        if let Some((stamp, _)) = &mut self.stamp {
             stamp.handle_answer(from, ask, mandate, grant);
         }
     }
 
-    pub(super) fn answer_strangers(&mut self, state: &mut State, cx: &mut Host) {
-        let Strangers { questions, stamp } = &mut self.strangers;
+    /// The questions that the view is now known to be newer than.
+    pub fn take_due(&mut self, cx: &mut Host) -> Vec<(Waiter, TryId)> {
+        let Strangers { questions, stamp } = self;
         if questions.is_empty() {
-            return;
+            return Vec::new();
         }
         let (ask, count) = stamp.get_or_insert_with(|| (StampAsk::new(Time::ZERO, cx), questions.len()));
         if ask.poll(cx).is_none() {
-            return;
+            return Vec::new();
         }
         let due: Vec<_> = questions.drain(..*count).collect();
         *stamp = None;
-        for (asker, id) in due {
-            if id.epoch < cx.view.next_epoch {
-                self.handle_ask_outcome(asker, id, state, cx);
-            } else {
-                self.reply(asker.0, HomeReply::Failed(asker.1, Refusal::Malformed), cx);
-            }
-        }
+        due
     }
 }

@@ -4,6 +4,7 @@ mod reads;
 
 use std::time::Duration;
 
+use holdfast_wire::ids::{SlotId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::message::Readers;
 use holdfast_wire::space::{Extent, PAGES_PER_RUN};
@@ -11,6 +12,7 @@ use holdfast_wire::view::{Move, Moved};
 
 use super::*;
 use crate::config::Config;
+use crate::home::tenure::Tenure;
 use crate::host::new_host;
 
 const FORCED_TERM: Term = 1 << 32;
@@ -65,11 +67,11 @@ fn a_move_that_the_view_no_longer_lists_is_given_up() {
         let mut bench = Bench::new(1);
         bench.order_move(0, 5);
         bench.round();
-        assert!(bench.leader.departure.is_some());
+        assert!(bench.leader.moves.is_shipping());
         bench.cx.view.moves.clear();
         successor.into_iter().for_each(|number| bench.order_move(0, number));
         bench.round();
-        assert!(bench.leader.departure.is_none());
+        assert!(!bench.leader.moves.is_shipping());
     }
 }
 
@@ -89,11 +91,11 @@ fn a_forced_home_cuts_time_and_tells_caches_where_the_map_says() {
         // Another slot is on its way out, and stays so.
         bench.order_move(4, 4);
         bench.round();
-        let cursor = bench.leader.feed.subscribe([0, 2 * PAGES_PER_RUN].into_iter());
+        let cursor = bench.leader.interests.feed.subscribe([0, 2 * PAGES_PER_RUN].into_iter());
         bench.map_to(1, 0, 5, since);
         bench.round();
-        assert_eq!(bench.leader.clock, since.max(START));
-        let notice = bench.leader.feed.notice(cursor, bench.leader.promised(&bench.state));
+        assert_eq!(bench.leader.clock.time(), since.max(START));
+        let notice = bench.leader.interests.feed.notice(cursor, bench.leader.clock.promised(&bench.state));
         assert_eq!(notice.changed.unwrap().iter().map(|&(page, _)| page).collect::<Vec<_>>(), [0]);
     }
 }
@@ -106,7 +108,7 @@ fn a_slot_that_is_logged_as_gone_is_not_shipped_for_a_root_that_has_forgotten() 
     bench.cx.view.moved.clear();
     bench.order_move(0, 3);
     bench.advance(Duration::ZERO);
-    assert!(bench.leader.departure.is_none());
+    assert!(!bench.leader.moves.is_shipping());
 }
 
 #[test]
@@ -120,7 +122,7 @@ fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
             .tenures
             .set(0, Tenure::Given { by_move: 5, from: Time::ZERO, since: START, kept: true });
         bench.map_to(1, 0, known_move, START);
-        bench.leader.purge_given(&NO_READERS, &bench.state, &bench.cx);
+        bench.leader.moves.purge_given(&NO_READERS, &mut bench.leader.log, &bench.state, &bench.cx);
         bench.round();
         assert_eq!(bench.state.pages.count(), u64::from(is_kept));
     }
@@ -129,12 +131,18 @@ fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
 #[test]
 fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     let mut bench = Bench::new(1);
-    bench.leader.orders.insert(1, Default::default());
+    bench.leader.orders.rule_out(TryKey { epoch: 1, order: 0, tag: 0 });
     bench.cx.view.next_epoch = 2;
     bench.state.pages.write(0, 0, &[1], Time(1));
-    bench.leader.versions.write(&mut bench.state.pages, Extent::whole(0), &[], None, Time(START.0 + 1));
-    bench.leader.clock = NO_READERS.horizon;
-    bench.leader.versions.set_readers(&NO_READERS, usize::MAX, &bench.state.pages);
+    bench.leader.retention.versions.write(
+        &mut bench.state.pages,
+        Extent::whole(0),
+        &[],
+        None,
+        Time(START.0 + 1),
+    );
+    bench.leader.clock.raise(NO_READERS.horizon);
+    bench.leader.retention.versions.set_readers(&NO_READERS, usize::MAX, &bench.state.pages);
     (0..2).for_each(|_| bench.advance_and_apply(bench.cx.shared.config.age_step));
-    assert_eq!((bench.leader.orders.len(), bench.state.pages.known().count()), (0, 0));
+    assert_eq!((bench.leader.orders.epoch_count(), bench.state.pages.known().count()), (0, 0));
 }

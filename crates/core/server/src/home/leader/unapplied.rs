@@ -51,7 +51,7 @@ impl Unapplied {
 
     /// The entries to append.
     pub fn take(&mut self, seat: &Seat) -> Vec<Bytes> {
-        debug_assert!(!(self.has_reports && seat.changing_voters), "a report names the former voters");
+        assert!(!(self.has_reports && seat.changing_voters), "a report names the former voters");
         let entries = self.batch.take(seat);
         if !entries.is_empty() && self.open_count > 0 {
             self.counts.push_back(std::mem::take(&mut self.open_count));

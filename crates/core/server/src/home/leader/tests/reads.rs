@@ -78,7 +78,7 @@ impl Bench {
     }
 
     fn claim_for_an_older_section(&mut self) {
-        self.leader.claims.place(word(P).into(), OLDER, Claim::Exclusive, None, self.cx.clock.now);
+        self.leader.interests.claims.place(word(P).into(), OLDER, Claim::Exclusive, None, self.cx.clock.now);
     }
 
     fn give_slot_0(&mut self) {
@@ -90,8 +90,8 @@ impl Bench {
     }
 
     fn unlock(&mut self, proposal: Time) {
-        self.leader.locks.unlock(&write_access(), proposal);
-        self.leader.stir(write_access());
+        self.leader.tries.locks_mut().unlock(&write_access(), proposal);
+        self.leader.reads.stir(write_access(), &mut self.leader.interests);
     }
 }
 
@@ -114,8 +114,8 @@ fn a_malformed_read_is_refused() {
 #[test]
 fn a_read_waits_for_a_prepared_write_from_its_proposal_on() {
     let mut bench = Bench::serving();
-    bench.leader.clock = LATER;
-    bench.leader.locks.lock(write_access(), CUT);
+    bench.leader.clock.raise(LATER);
+    bench.leader.tries.locks_mut().lock(write_access(), CUT);
     assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT.previous()), &[P]))).1, CUT.previous());
     assert_eq!(bench.ask(read(When::Snapshot(CUT), &[P])), None);
     bench.unlock(CUT);
@@ -126,7 +126,7 @@ fn a_read_waits_for_a_prepared_write_from_its_proposal_on() {
 fn a_write_is_seen_from_its_very_time() {
     let mut bench = Bench::serving();
     bench.state.pages.write(P, 0, &[1], CUT);
-    bench.leader.clock = LATER;
+    bench.leader.clock.raise(LATER);
     assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT), &[P]))), (CUT, LATER));
     assert!(matches!(bench.ask(confirm(CUT, LATER)), Some(HomeReply::Confirmed { .. })));
     assert_eq!(bench.ask(confirm(CUT.previous(), LATER)), refused(Refusal::Conflict(0)));
@@ -136,7 +136,7 @@ fn a_write_is_seen_from_its_very_time() {
 fn a_read_of_several_slots_holds_only_while_the_home_had_them_all() {
     for pages in [[P, Q], [Q, P]] {
         let mut bench = Bench::serving();
-        bench.leader.clock = LATER;
+        bench.leader.clock.raise(LATER);
         bench.give_slot_0();
         assert_eq!(span_of(bench.ask(read(When::Snapshot(START), &pages))).1, CUT.previous());
         assert_eq!(bench.ask(read(When::Snapshot(CUT), &pages)), refused(Refusal::WrongHome));
@@ -169,7 +169,7 @@ fn the_latest_bytes_wait_for_a_ceiling_that_covers_their_write() {
     let mut bench = Bench::serving();
     let written_at = Time::of_stamp(bench.state.books.ceiling.time().stamp_count() + 1);
     bench.state.pages.write(P, 0, &[1], written_at);
-    bench.leader.clock = written_at;
+    bench.leader.clock.raise(written_at);
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
     assert_eq!(span_of(bench.answer_after(SHORTLY)), (written_at, written_at));
 }
@@ -191,7 +191,7 @@ fn a_home_whose_slot_is_contested_answers_for_no_page() {
 fn a_peek_shows_the_bytes_of_a_held_slot_whatever_is_locked() {
     let mut bench = Bench::serving();
     bench.state.pages.write(P, 0, &[7; 8], START);
-    bench.leader.locks.lock(write_access(), START);
+    bench.leader.tries.locks_mut().lock(write_access(), START);
     let answer = bench.ask(read(When::Peek, &[P]));
     assert!(matches!(&answer, Some(HomeReply::Data { bytes, .. }) if bytes[..] == [7; 8]), "{answer:?}");
     assert_eq!(bench.ask(read(When::Peek, &[PAGES_PER_RUN])), refused(Refusal::WrongHome));
@@ -219,12 +219,12 @@ fn a_watch_is_answered_after_a_second_and_promises_nothing_new() {
 #[test]
 fn a_read_that_has_waited_out_of_line_for_a_while_gets_in_line() {
     let mut bench = Bench::serving();
-    bench.leader.locks.lock(write_access(), CUT);
+    bench.leader.tries.locks_mut().lock(write_access(), CUT);
     assert_eq!(bench.ask(read(latest(Claim::IfStarved), &[P])), None);
     for (pause_ms, is_in_line) in [(10, false), (50, true)] {
-        bench.leader.stir(write_access());
+        bench.leader.reads.stir(write_access(), &mut bench.leader.interests);
         assert_eq!(bench.answer_after(Duration::from_millis(pause_ms)), None);
-        assert_eq!(!bench.leader.claims.is_empty(), is_in_line);
+        assert_eq!(!bench.leader.interests.claims.is_empty(), is_in_line);
     }
 }
 
@@ -234,7 +234,7 @@ fn a_read_stops_waiting_for_an_older_section_in_the_end() {
     bench.claim_for_an_older_section();
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
     let answered_after = (1..100).find(|_| {
-        bench.leader.claims.renew(OLDER, bench.cx.clock.now);
+        bench.leader.interests.claims.renew(OLDER, bench.cx.clock.now);
         bench.answer_after(Duration::from_millis(100)).is_some()
     });
     assert_eq!(answered_after, Some(50));
@@ -244,29 +244,29 @@ fn a_read_stops_waiting_for_an_older_section_in_the_end() {
 fn nothing_stays_of_a_read_that_was_answered_or_given_up() {
     for is_answered in [true, false] {
         let mut bench = Bench::serving();
-        bench.leader.locks.lock(write_access(), CUT);
+        bench.leader.tries.locks_mut().lock(write_access(), CUT);
         assert_eq!(bench.ask(read(When::Snapshot(LATER), &[P])), None);
-        assert!(bench.leader.waiting.holds((READER, 1)));
+        assert!(bench.leader.reads.holds((READER, 1)));
         if is_answered {
             bench.unlock(CUT);
         }
         let pause = if is_answered { SHORTLY } else { Duration::from_secs(5) };
         assert_eq!(bench.answer_after(pause).is_some(), is_answered);
-        assert!(!bench.leader.waiting.holds((READER, 1)));
-        assert!(bench.leader.waiting.by_page.is_empty());
+        assert!(!bench.leader.reads.holds((READER, 1)));
+        assert!(bench.leader.reads.by_page.is_empty());
     }
 }
 
 #[test]
 fn only_so_many_requests_wait() {
     let mut bench = Bench::serving();
-    bench.leader.locks.lock(write_access(), CUT);
+    bench.leader.tries.locks_mut().lock(write_access(), CUT);
     let most = MAX_WAITING_REQUESTS as u64;
     for id in 0..=most {
         bench.leader.handle_read((READER, id), confirm(START, LATER), &bench.state, &mut bench.cx);
     }
-    assert!(bench.leader.waiting.holds((READER, most - 1)));
-    assert!(!bench.leader.waiting.holds((READER, most)));
+    assert!(bench.leader.reads.holds((READER, most - 1)));
+    assert!(!bench.leader.reads.holds((READER, most)));
 }
 
 /// A coordinator takes "queued" as a sign that the wait will end.
@@ -286,12 +286,13 @@ fn only_a_repeated_read_that_waits_behind_a_section_is_called_queued() {
 #[test]
 fn a_read_in_line_is_answered_in_the_round_that_frees_its_lines() {
     let mut bench = Bench::serving();
-    bench.leader.locks.lock(write_access(), CUT);
+    bench.leader.tries.locks_mut().lock(write_access(), CUT);
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
     assert_eq!(bench.answer_after(SHORTLY), None);
     bench.unlock(CUT);
-    bench.leader.serve_waiting(&bench.state, &mut bench.cx);
-    assert!(!bench.leader.waiting.holds((READER, 1)));
+    let (reads, mut source) = bench.leader.reading();
+    reads.serve_waiting(&mut source, &bench.state, &mut bench.cx);
+    assert!(!bench.leader.reads.holds((READER, 1)));
 }
 
 #[test]
@@ -301,7 +302,7 @@ fn a_read_whose_section_was_released_waits_for_no_claim_and_leaves_none() {
     assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
     assert!(matches!(bench.ask(HomeRequest::Release(AGE)), Some(HomeReply::Data { .. })));
     bench.ask(HomeRequest::Release(OLDER));
-    assert!(bench.leader.claims.is_empty());
+    assert!(bench.leader.interests.claims.is_empty());
 }
 
 #[test]
@@ -309,7 +310,7 @@ fn a_claim_keeps_its_place_in_line_when_it_is_looked_at_again() {
     let mut bench = Bench::serving();
     bench.claim_for_an_older_section();
     assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
-    bench.leader.waiting.stir_all();
+    bench.leader.reads.stir_all();
     assert_eq!(bench.answer_after(SHORTLY), None);
 }
 
@@ -320,7 +321,8 @@ fn only_a_section_that_means_to_write_waits_for_a_read_lock() {
         let mut bench = Bench::serving();
         bench
             .leader
-            .locks
+            .tries
+            .locks_mut()
             .lock(Access::Lines { lines: word(P).into(), mode: Mode::Read, validate: true }, CUT);
         assert_eq!(bench.ask(read(latest(claim), &[P])).is_none(), waits);
     }
@@ -329,20 +331,20 @@ fn only_a_section_that_means_to_write_waits_for_a_read_lock() {
 #[test]
 fn a_turn_that_has_come_holds_up_even_an_older_section() {
     let mut bench = Bench::serving();
-    bench.leader.locks.lock(write_access(), CUT);
+    bench.leader.tries.locks_mut().lock(write_access(), CUT);
     assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
     bench.unlock(CUT);
     assert!(bench.answer_after(SHORTLY).is_some());
-    assert!(bench.leader.claims.must_wait(word(P).into(), OLDER, Claim::IfContended));
+    assert!(bench.leader.interests.claims.must_wait(word(P).into(), OLDER, Claim::IfContended));
 }
 
 #[test]
 fn the_claims_of_a_compute_node_go_with_its_connection() {
     let mut bench = Bench::serving();
     assert!(bench.ask(read(latest(Claim::Exclusive), &[P])).is_some());
-    bench.leader.claims.note_disconnected(READER, bench.cx.clock.now);
+    bench.leader.interests.claims.note_disconnected(READER, bench.cx.clock.now);
     bench.round();
-    assert!(bench.leader.claims.is_empty());
+    assert!(bench.leader.interests.claims.is_empty());
 }
 
 /// The feed would never list a write that is prepared already, nor one at the slot's new home.
@@ -356,7 +358,7 @@ fn no_page_is_subscribed_that_is_locked_or_gone() {
         cursor.is_some()
     };
     let [quiet, mut locked, mut gone] = [(); 3].map(|()| Bench::serving());
-    locked.leader.locks.lock(write_access(), CUT);
+    locked.leader.tries.locks_mut().lock(write_access(), CUT);
     gone.give_slot_0();
     assert_eq!([quiet, locked, gone].map(is_subscribed), [true, false, false]);
 }

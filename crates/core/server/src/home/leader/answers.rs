@@ -1,0 +1,234 @@
+//! What a read is told: multi-version reads that take no locks.
+//!
+//! An answer carries the span of time over which its bytes hold, and the reader checks that all its spans share a moment. That gives
+//! opacity. A span's end is a promise, so it stops short of every prepared write to those lines, and of the clock and the ceiling.
+//! If the time asked for lies beyond that, there is no answer yet, and the request is [`Blocked`].
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::ids::{Age, HomeId};
+use holdfast_wire::message::{Claim, HomeReply, MAX_READ_BYTES, Read, Refusal, RequestId, When};
+use holdfast_wire::space::{Lines, PageNo};
+use holdfast_wire::time::{Now, Span, Time};
+use smallvec::{SmallVec, smallvec};
+
+use super::clock::Clock;
+use super::interests::Interests;
+use super::moves::Moves;
+use crate::home::claims::Waiter;
+use crate::home::locks::{Locks, Mode};
+use crate::home::state::State;
+use crate::home::tenure::Tenure;
+use crate::home::versions::Versions;
+use crate::host::Host;
+
+pub(super) type PageList = SmallVec<[PageNo; 2]>;
+
+/// Why a request has no answer yet.
+pub(super) enum Blocked {
+    /// By the ceiling or in a line, if there are no pages; otherwise until one of these is unlocked.
+    Wait(PageList),
+    Refused(Refusal),
+}
+
+/// The leader's parts that an answer is made from. A read may raise the clock and register an interest, and changes nothing else.
+pub(super) struct Source<'a> {
+    pub home: HomeId,
+    pub clock: &'a mut Clock,
+    pub interests: &'a mut Interests,
+    pub locks: &'a Locks,
+    pub versions: &'a Versions,
+    pub moves: &'a Moves,
+}
+
+impl Source<'_> {
+    /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
+    pub fn reach(&mut self, time: Time, state: &State, cx: &Host) -> Result<Promised, Blocked> {
+        if self.clock.is_wild(time, cx) {
+            return Err(Blocked::Refused(Refusal::Malformed));
+        }
+        self.clock.raise(time);
+        Some(self.clock.promised(state))
+            .filter(|until| until.time() >= time)
+            .ok_or(Blocked::Wait(PageList::new()))
+    }
+
+    /// The times for which this home knows the page. `for_latest`: they must have no end.
+    pub fn answers_for(
+        &self,
+        page: PageNo,
+        for_latest: bool,
+        state: &State,
+        cx: &Host,
+    ) -> Result<Span, Blocked> {
+        let slot = state.books.tenures.slot_of(page);
+        match self.moves.tenure(slot, state) {
+            _ if self.moves.awaits_map() => Err(Blocked::Wait(PageList::new())),
+            Tenure::Held { since, .. } if !(for_latest && self.moves.is_frozen(slot)) => {
+                Ok(Span { from: since, until: Time::MAX })
+            }
+            Tenure::Given { from, since, kept: true, .. } if !for_latest => {
+                Ok(Span { from, until: since.previous() })
+            }
+            // In mid-move nobody else could answer either, so the asker would only spin.
+            Tenure::Arriving { .. } | Tenure::Held { .. } => Err(Blocked::Wait(PageList::new())),
+            _ if cx.view.slots[slot as usize] == self.home => Err(Blocked::Wait(PageList::new())),
+            _ => Err(Blocked::Refused(Refusal::WrongHome)),
+        }
+    }
+
+    /// How long these lines are sure to stay as they are, unless a prepared write may fall at or before `time`.
+    pub fn holds_until(&self, lines: Lines, time: Time, until: Promised) -> Result<Promised, Blocked> {
+        match self.locks.earliest_write(lines) {
+            Some(_) if planted(Bug::ReadIgnoresPreparedWrite) => Ok(until),
+            Some(proposal) if proposal <= time => Err(Blocked::Wait(smallvec![lines.page])),
+            Some(proposal) => Ok(until.at_most(proposal.previous())),
+            None => Ok(until),
+        }
+    }
+
+    pub fn read(
+        &mut self,
+        waiter: Waiter,
+        read: &Read,
+        dismissed: bool,
+        state: &State,
+        cx: &Host,
+    ) -> Result<HomeReply, Blocked> {
+        let len: usize = read.extents.iter().map(|extent| usize::from(extent.len)).sum();
+        if len > MAX_READ_BYTES || !read.extents.iter().all(|extent| extent.is_valid()) {
+            return Err(Blocked::Refused(Refusal::Malformed));
+        }
+        let (When::Snapshot(mut time) | When::Latest { at_least: mut time, .. }) = read.when else {
+            return self.peek(waiter, read, state, cx);
+        };
+        let is_latest = matches!(read.when, When::Latest { .. });
+        let mut held = Span { from: Time::ZERO, until: Time::MAX };
+        for extent in &read.extents {
+            let Span { from, until } = self.answers_for(extent.page, is_latest, state, cx)?;
+            held = Span { from: held.from.max(from), until: held.until.min(until) };
+        }
+        if is_latest {
+            time = time.max(held.from);
+        } else if !(held.from..=held.until).contains(&time) {
+            return Err(Blocked::Refused(Refusal::WrongHome));
+        }
+        let mut span = Span { from: held.from, until: self.reach(time, state, cx)?.at_most(held.until) };
+        if let When::Latest { age, claim: Claim::IfStarved, .. } = read.when {
+            self.take_turn(waiter, read, age, Claim::IfContended, true, cx.clock.now)?;
+        } else if let When::Latest { age, claim, .. } = read.when {
+            self.take_turn(waiter, read, age, claim, dismissed, cx.clock.now)?;
+        } else {
+            for &extent in &read.extents {
+                span.until = self.holds_until(extent.into(), time, span.until)?;
+            }
+        }
+
+        let mut bytes = Vec::with_capacity(len);
+        let mut is_current = true;
+        for &extent in &read.extents {
+            let page = state.pages.get(extent.page);
+            let changed_at = page.changed_at(extent.lines(), time.min(self.versions.horizon()));
+            if changed_at <= time || is_latest {
+                span.from = span.from.max(changed_at);
+                bytes.extend_from_slice(page.read(extent));
+            } else if self.versions.read_past(extent, time, &state.pages, &mut bytes) {
+                is_current = false;
+            } else {
+                return Err(Blocked::Refused(Refusal::Stale));
+            }
+        }
+        if !is_current {
+            span = Span { from: time, until: span.until.at_most(time) };
+        } else if span.from > span.until.time() {
+            return Err(Blocked::Wait(PageList::new()));
+        }
+        assert!(span.until.time() <= self.clock.time(), "a later write could fall within the span");
+        let pages = || read.extents.iter().map(|extent| extent.page);
+        let is_quiet = |page| self.locks.earliest_write(Lines { page, mask: u64::MAX }).is_none();
+        let subscribes = read.subscribe && is_current && held.until == Time::MAX && pages().all(is_quiet);
+        let cursor = subscribes.then(|| self.interests.feed.subscribe(pages()));
+        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
+    }
+
+    fn peek(&mut self, waiter: Waiter, read: &Read, state: &State, cx: &Host) -> Result<HomeReply, Blocked> {
+        let mut bytes = Vec::new();
+        for &extent in &read.extents {
+            self.answers_for(extent.page, true, state, cx)?;
+            bytes.extend_from_slice(state.pages.read(extent));
+        }
+        let span = Span { from: Time::ZERO, until: Promised::NOTHING };
+        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor: None })
+    }
+
+    /// Passes once no prepared write covers the extents and nobody is ahead in line for them.
+    fn take_turn(
+        &mut self,
+        waiter: Waiter,
+        read: &Read,
+        age: Age,
+        claim: Claim,
+        dismissed: bool,
+        now: Now,
+    ) -> Result<(), Blocked> {
+        let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
+        let mode = if claim == Claim::Exclusive && !dismissed { Mode::Write } else { Mode::Read };
+        let blocker = all_lines().find(|&lines| {
+            self.locks.blocks(lines, mode)
+                || (!dismissed && self.interests.claims.must_wait(lines, age, claim))
+        });
+        match (claim, blocker) {
+            (Claim::IfContended, None) if self.interests.claims.is_empty() => {}
+            (Claim::IfContended, None) => {
+                all_lines().for_each(|lines| self.interests.claims.grant_turn(lines, age, now))
+            }
+            (Claim::IfContended, Some(_)) if dismissed => {}
+            (Claim::IfContended, Some(lines)) => {
+                self.interests.claims.place(lines, age, claim, Some(waiter), now)
+            }
+            // Its claims were released or have lapsed, and nobody would release new ones.
+            _ if dismissed && !self.interests.claims.has_holder(age) => {}
+            _ => {
+                all_lines().for_each(|lines| {
+                    self.interests.claims.place(lines, age, claim, blocker.and(Some(waiter)), now)
+                });
+                self.interests.claims.attribute(age, waiter.0);
+            }
+        }
+        blocker
+            .map_or(Ok(()), |lines| Err(Blocked::Wait(dismissed.then_some(lines.page).into_iter().collect())))
+    }
+
+    pub fn check_unchanged(
+        &self,
+        read_at: Time,
+        lines: &[Lines],
+        state: &State,
+        cx: &Host,
+    ) -> Result<(), Blocked> {
+        for &lines in lines {
+            if read_at < self.answers_for(lines.page, true, state, cx)?.from {
+                return Err(Blocked::Refused(Refusal::Stale));
+            }
+            if state.pages.get(lines.page).changed_at(lines.mask, read_at) > read_at {
+                return Err(Blocked::Refused(Refusal::Conflict(lines.offset())));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn confirm(
+        &mut self,
+        request: RequestId,
+        read_at: Time,
+        at: Time,
+        lines: &[Lines],
+        state: &State,
+        cx: &Host,
+    ) -> Result<HomeReply, Blocked> {
+        self.check_unchanged(read_at, lines, state, cx)?;
+        let until = self.reach(at, state, cx)?;
+        let until = lines.iter().try_fold(until, |until, &lines| self.holds_until(lines, at, until))?;
+        Ok(HomeReply::Confirmed { request, until })
+    }
+}

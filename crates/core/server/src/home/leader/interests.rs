@@ -1,0 +1,77 @@
+//! What compute nodes have at stake in this home's pages, short of a lock: cached copies, and places in line.
+//!
+//! A cached copy must be called in before its page is written, which is the [`Feed`]'s job. An old section must not lose to younger
+//! ones for ever, which is that of the [`Claims`]. Both follow the same few events in the life of a try or a slot, and the methods here
+//! are all of those events. Neither is replicated: after a failover, caches start afresh and sections claim again.
+
+use std::ops::Range;
+
+use holdfast_wire::ids::{Age, Peer, SlotId, Term, TryKey};
+use holdfast_wire::space::{Lines, PageNo};
+use holdfast_wire::time::{Now, Time};
+
+use super::tries::Tries;
+use crate::home::claims::Claims;
+use crate::home::feed::Feed;
+use crate::home::locks::{Access, Mode};
+use crate::home::state::State;
+use crate::host::Host;
+
+pub(super) struct Interests {
+    /// Advisory: a claim may refuse a try or delay a read, and no answer's truth depends on one.
+    pub claims: Claims,
+    /// Hears of every write when it is prepared, which is before any read can be promised a time at or past it.
+    pub feed: Feed,
+}
+
+impl Interests {
+    pub fn new(term: Term, cx: &Host) -> Interests {
+        Interests { claims: Claims::default(), feed: Feed::new(term, cx.shared.config.feed_changes) }
+    }
+
+    /// Whether a try of this age must give way to another section on these lines.
+    pub fn refuses(&self, lines: Lines, mode: Mode, age: Age, now: Now) -> bool {
+        self.claims.refuses(lines, mode, age, now)
+    }
+
+    /// A page in the range on which it must.
+    pub fn refuses_zero(&self, range: Range<PageNo>, age: Age) -> Option<PageNo> {
+        self.claims.refuses_zero(range, age)
+    }
+
+    /// A try has got a yes at `proposal`, and locks this.
+    pub fn note_lock(&mut self, access: &Access, proposal: Time) {
+        match access {
+            Access::Lines { mode: Mode::Read, .. } => {}
+            Access::Lines { lines, .. } => self.feed.note_write(lines.page, proposal),
+            Access::Zero(range) => self.feed.note_zero(range.clone(), proposal),
+        }
+    }
+
+    /// A prepare has had its vote, yes or no.
+    pub fn note_vote(&mut self, key: TryKey, age: Age, tries: &Tries) {
+        if !self.claims.is_empty() {
+            let accepted = tries.get(key).is_some();
+            self.claims.release(age, |lines| !accepted || tries.locks().earliest_write(lines).is_some());
+        }
+    }
+
+    /// A try has freed lines of these pages, and some read is waiting.
+    pub fn note_unlock(&mut self, pages: Range<PageNo>) {
+        self.claims.stir(pages);
+    }
+
+    /// The section's try has ended without a vote here.
+    pub fn release(&mut self, age: Age) {
+        self.claims.release(age, |_| false);
+    }
+
+    /// Another home may write the slot from `since` on.
+    pub fn note_departure(&mut self, slot: SlotId, since: Time, state: &State) {
+        self.feed.note_departure(|page| state.books.tenures.slot_of(page) == slot, since);
+    }
+
+    pub fn note_disconnected(&mut self, peer: Peer, now: Now) {
+        self.claims.note_disconnected(peer, now);
+    }
+}

@@ -1,0 +1,48 @@
+//! At most one vote on each prepare.
+//!
+//! The network may deliver a prepare twice. If the first got a no and the second a yes, the coordinator could abort a try that its
+//! participants then commit. So a prepare names the term of the leader that may vote on it, and has an order within its epoch.
+//! A leader votes only on orders above the last that it has seen.
+
+use holdfast_wire::ids::{Epoch, TryKey};
+use rustc_hash::FxHashMap;
+
+use crate::host::Host;
+
+#[derive(Default)]
+pub(super) struct Orders {
+    /// For each epoch, no prepare up to this order may be accepted any more. An entry never goes down.
+    last: FxHashMap<Epoch, u64>,
+    /// A fenced epoch below this may have been dropped from `last`, so all its prepares count as seen.
+    pruned_below: Epoch,
+}
+
+impl Orders {
+    /// Whether this is the first sight of the prepare. It is the last, too.
+    pub fn take_order(&mut self, key: TryKey, cx: &Host) -> bool {
+        let TryKey { epoch, order, .. } = key;
+        if epoch < self.pruned_below && cx.view.is_fenced(epoch) {
+            return false;
+        }
+        let last = self.last.entry(epoch).or_default();
+        let is_new = order > *last;
+        *last = order.max(*last);
+        is_new
+    }
+
+    /// The prepare will get no vote, should it still come.
+    pub fn rule_out(&mut self, key: TryKey) {
+        let last = self.last.entry(key.epoch).or_default();
+        *last = key.order.max(*last);
+    }
+
+    pub fn prune(&mut self, cx: &Host) {
+        self.last.retain(|&epoch, _| !cx.view.is_fenced(epoch));
+        self.pruned_below = cx.view.next_epoch;
+    }
+
+    #[cfg(test)]
+    pub fn epoch_count(&self) -> usize {
+        self.last.len()
+    }
+}

@@ -1,0 +1,161 @@
+//! The tries that this home has voted for, and their locks.
+//!
+//! A yes is a promise to commit if asked, so what the try read must stay unchanged, and what it writes unread, until it is decided.
+//! The lock table holds exactly the accesses of the open tries: only this module changes either. None of it is replicated. A
+//! successor rebuilds it from the yeses in the log.
+
+use std::time::Duration;
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::ids::{Peer, TryKey};
+use holdfast_wire::message::{Decision, Participant};
+use holdfast_wire::ops::Ops;
+use holdfast_wire::time::{Now, Time};
+use rustc_hash::FxHashMap;
+
+use crate::home::locks::{Access, Locks, accesses};
+use crate::home::state::{State, Yes};
+
+/// The witness settles first, so that usually only one participant does.
+const WITNESS_HEAD_START: Duration = Duration::from_millis(100);
+
+/// A try that holds locks here.
+pub(super) struct Open {
+    pub proposal: Time,
+    /// What it has locked. Empty once it is known to have aborted.
+    ops: Ops,
+    /// Its serial, if this home is its witness.
+    pub serial: Option<u64>,
+    /// None if it was prepared under an earlier leader.
+    pub coordinator: Option<Peer>,
+    /// Its decision is in the log, and is enacted when that is applied.
+    pub decided: bool,
+    /// When to ask the other participants, or to ask them again.
+    pub settle_at: Now,
+    /// Some once they have been asked.
+    pub settling: Option<Box<Settling>>,
+}
+
+impl Open {
+    fn new(yes: &Yes, coordinator: Option<Peer>, settle_at: Now) -> Open {
+        let serial = yes.witness.map(|witness| witness.serial);
+        let settle_at = if serial.is_some() { settle_at } else { settle_at + WITNESS_HEAD_START };
+        Open {
+            proposal: yes.proposal,
+            ops: yes.ops.clone(),
+            serial,
+            coordinator,
+            decided: false,
+            settle_at,
+            settling: None,
+        }
+    }
+}
+
+/// What the other participants have said so far.
+pub(super) struct Settling {
+    /// The participants that have not yet said yes.
+    pub unheard: Vec<Participant>,
+    /// Of this home and of those that have said yes.
+    pub largest_proposal: Time,
+    pub retry: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Tries {
+    /// From when a try's yes is queued for the log until its decision is enacted.
+    open: FxHashMap<TryKey, Open>,
+    /// One lock for each access in the `ops` of `open`.
+    locks: Locks,
+}
+
+impl Tries {
+    pub fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
+    #[cfg(test)]
+    pub fn locks_mut(&mut self) -> &mut Locks {
+        &mut self.locks
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn get(&self, key: TryKey) -> Option<&Open> {
+        self.open.get(&key)
+    }
+
+    pub fn get_mut(&mut self, key: TryKey) -> Option<&mut Open> {
+        self.open.get_mut(&key)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&TryKey, &Open)> {
+        self.open.iter()
+    }
+
+    pub fn of_coordinator(&mut self, coordinator: Peer) -> impl Iterator<Item = &mut Open> {
+        self.open.values_mut().filter(move |open| open.coordinator == Some(coordinator))
+    }
+
+    /// Takes over a try that an earlier leader prepared. It is settled at once.
+    pub fn inherit(&mut self, yes: &Yes, now: Now) {
+        let mut open = Open { settle_at: now, ..Open::new(yes, None, now) };
+        if planted(Bug::ReadLocksLostOnFailover) {
+            open.ops = crate::planted::without_reads(&open.ops);
+        }
+        accesses(&open.ops).for_each(|access| self.locks.lock(access, open.proposal));
+        self.open.insert(yes.key, open);
+    }
+
+    /// Locks what a validated try touches, and shows each access to `on_lock`.
+    pub fn open(&mut self, yes: &Yes, coordinator: Peer, settle_at: Now, mut on_lock: impl FnMut(&Access)) {
+        for access in accesses(&yes.ops) {
+            on_lock(&access);
+            self.locks.lock(access, yes.proposal);
+        }
+        self.open.insert(yes.key, Open::new(yes, Some(coordinator), settle_at));
+    }
+
+    /// Returns false if the try is not open, or was decided before.
+    pub fn decide(&mut self, key: TryKey, decision: Decision, on_unlock: impl FnMut(Access)) -> bool {
+        let Some(open) = self.open.get_mut(&key).filter(|open| !open.decided) else { return false };
+        open.decided = true;
+        // An abort need not wait for its yes to be applied, by when its own retry may have met its locks.
+        if decision == Decision::Abort {
+            unlock(&mut self.locks, &std::mem::take(&mut open.ops), open.proposal, on_unlock);
+        }
+        true
+    }
+
+    /// Frees the lines of a try whose decision is enacted. Returns false if it was not open.
+    pub fn close(&mut self, key: TryKey, on_unlock: impl FnMut(Access)) -> bool {
+        let Some(open) = self.open.remove(&key) else { return false };
+        unlock(&mut self.locks, &open.ops, open.proposal, on_unlock);
+        true
+    }
+
+    /// The locks that will go without any further message, since their tries are decided.
+    pub fn leaving_locks(&self) -> Locks {
+        let mut leaving = Locks::default();
+        for open in self.open.values().filter(|open| open.decided) {
+            accesses(&open.ops).for_each(|access| leaving.lock(access, open.proposal));
+        }
+        leaving
+    }
+
+    /// No try that is undecided here, or that is prepared later, can commit below this.
+    pub fn settled_below(&self, promised: Promised, state: &State) -> Promised {
+        let applied = state.prepared.values().map(|prepared| prepared.yes.proposal);
+        applied.chain(self.open.values().map(|open| open.proposal)).fold(promised, Promised::at_most)
+    }
+}
+
+fn unlock(locks: &mut Locks, ops: &Ops, proposal: Time, mut on_unlock: impl FnMut(Access)) {
+    for access in accesses(ops) {
+        locks.unlock(&access, proposal);
+        on_unlock(access);
+    }
+}

@@ -1,0 +1,168 @@
+//! A witness's duties: to tell anyone what became of a try, and never to change the answer.
+//!
+//! A program that loses its connection in mid-commit knows only the try's id. The id names one participant, the witness, which keeps
+//! the outcome. "Committed" is easy to stand by. "Aborted" is not, for the prepare may still be on its way. So the witness first logs
+//! that the id is closed, answers when that is applied, and refuses the id from the moment of the question.
+
+use std::collections::BTreeMap;
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::{Epoch, HomeId, TryId, TryKey};
+use holdfast_wire::message::{Decision, HomeReply, Prepare};
+use holdfast_wire::outcome::Outcome;
+use rustc_hash::FxHashMap;
+
+use super::acks::UnloggedAcks;
+use super::reply;
+use super::strangers::Strangers;
+use super::tries::Tries;
+use super::unapplied::Unapplied;
+use crate::home::claims::Waiter;
+use crate::home::state::{Command, State, Yes};
+use crate::host::Host;
+
+const MAX_ASKERS_OF_ONE_TRY: usize = 16;
+
+pub(super) struct Witness {
+    home: HomeId,
+    /// The tries that this home witnesses, by id, from their yes until their decision is applied. One try has an id at a time.
+    witnessed: FxHashMap<(Epoch, u64), TryKey>,
+    /// Who asked for the outcome of which id, while the answer is on its way through the log. No such id gets a yes.
+    askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
+    pub strangers: Strangers,
+    pub acks: UnloggedAcks,
+}
+
+impl Witness {
+    pub fn new(home: HomeId) -> Witness {
+        Witness {
+            home,
+            witnessed: FxHashMap::default(),
+            askers: BTreeMap::new(),
+            strangers: Strangers::default(),
+            acks: UnloggedAcks::default(),
+        }
+    }
+
+    /// Whether the prepare's id is witnessed here, and is closed or in use.
+    pub fn refuses(&self, prepare: &Prepare, state: &State) -> bool {
+        let Some(witness) = prepare.witness else { return false };
+        let id = (prepare.key.epoch, witness.serial);
+        let is_closed = self.askers.contains_key(&id) || state.books.ledgers.outcome(id.0, id.1).is_some();
+        // A copy of the program may have sent another try under the same id.
+        let is_taken = self.witnessed.contains_key(&id);
+        (is_taken && !planted(Bug::CopiesShareIds)) || (is_closed && !planted(Bug::WitnessAcceptsClosedId))
+    }
+
+    /// An earlier leader gave this yes.
+    pub fn inherit(&mut self, yes: &Yes) {
+        self.witnessed.extend(yes.witness.map(|witness| ((yes.key.epoch, witness.serial), yes.key)));
+    }
+
+    pub fn note_yes(&mut self, yes: &Yes) {
+        let Some(witness) = yes.witness else { return };
+        let other = self.witnessed.insert((yes.key.epoch, witness.serial), yes.key);
+        assert!(other.is_none() || planted(Bug::CopiesShareIds), "two tries are prepared under one id");
+    }
+
+    /// The log has the try's decision, which is about to be applied.
+    pub fn note_decision(
+        &mut self,
+        key: TryKey,
+        decision: Decision,
+        log: &mut Unapplied,
+        state: &State,
+        cx: &mut Host,
+    ) {
+        if let Some(witness) = state.prepared.get(&key).and_then(|prepared| prepared.yes.witness) {
+            let epoch = key.epoch;
+            let serial = witness.serial;
+            self.witnessed.remove(&(epoch, serial));
+            if decision != Decision::Abort {
+                self.answer_askers(epoch, serial, Some(Outcome::Committed), Some(key.tag), cx);
+            } else if planted(Bug::AbortLeavesIdOpen) {
+                self.answer_askers(epoch, serial, Some(Outcome::Aborted), None, cx);
+            } else if self.askers.contains_key(&(epoch, serial)) {
+                log.push(Command::Close { epoch, serial });
+            }
+        }
+    }
+
+    /// A [`Command::Close`] is applied.
+    pub fn note_closed(&mut self, epoch: Epoch, serial: u64, state: &State, cx: &mut Host) {
+        let ledgers = &state.books.ledgers;
+        self.answer_askers(epoch, serial, ledgers.outcome(epoch, serial), ledgers.tag(epoch, serial), cx);
+    }
+
+    /// The epoch of each witnessed try whose decision is not applied.
+    pub fn undecided(&self) -> impl ExactSizeIterator<Item = Epoch> {
+        self.witnessed.keys().map(|&(epoch, _)| epoch)
+    }
+
+    /// Answers now, or when the log allows. Returns a try that has to be settled first.
+    #[must_use]
+    pub fn handle_ask_outcome(
+        &mut self,
+        asker: Waiter,
+        id: TryId,
+        tries: &Tries,
+        log: &mut Unapplied,
+        state: &State,
+        cx: &mut Host,
+    ) -> Option<TryKey> {
+        let TryId { epoch, serial, witness } = id;
+        if witness != self.home {
+            return None;
+        }
+        let key = self.witnessed.get(&(epoch, serial));
+        // An abort is told only once the id is closed, or a copy of the program could still commit under it.
+        let has_committed = |key: &&TryKey| {
+            state
+                .prepared
+                .get(key)
+                .is_some_and(|prepared| matches!(prepared.enacted, Some(Decision::Commit(_))))
+        };
+        let ledgers = &state.books.ledgers;
+        let answer = match key.filter(has_committed) {
+            Some(key) => Some((Outcome::Committed, Some(key.tag))),
+            None => ledgers.outcome(epoch, serial).map(|outcome| (outcome, ledgers.tag(epoch, serial))),
+        };
+        let open =
+            key.and_then(|&key| tries.get(key).map(|open| (key, open.settling.is_none() && !open.decided)));
+        if let (None, Some((outcome, tag))) = (open, answer) {
+            let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
+            reply(self.home, asker.0, HomeReply::Outcome(asker.1, outcome, tag), cx);
+            return None;
+        }
+        if open.is_none() && epoch >= cx.view.next_epoch {
+            self.strangers.push(asker, id);
+            return None;
+        }
+        let askers = self.askers.entry((epoch, serial)).or_default();
+        let is_first = askers.is_empty();
+        if !askers.contains(&asker) && askers.len() < MAX_ASKERS_OF_ONE_TRY {
+            askers.push(asker);
+        }
+        match open {
+            Some((key, true)) => return Some(key),
+            None if is_first => log.push(Command::Close { epoch, serial }),
+            _ => {}
+        }
+        None
+    }
+
+    fn answer_askers(
+        &mut self,
+        epoch: Epoch,
+        serial: u64,
+        outcome: Option<Outcome>,
+        tag: Option<u32>,
+        cx: &mut Host,
+    ) {
+        let Some(outcome) = outcome else { return };
+        let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
+        for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
+            reply(self.home, peer, HomeReply::Outcome(request, outcome, tag), cx);
+        }
+    }
+}
