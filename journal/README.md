@@ -1,7 +1,7 @@
 # The journal
 
 Why Holdfast is as it is. Each entry gives a problem, the options with their figures, the choice, and the wrong guesses.
-Entries tell of the time when they were written; [docs](../docs/internals/architecture.md) says what is true now. "The starting
+Entries tell of the time when they were written; [docs](../docs/README.md) says what is true now. "The starting
 design" is the sketch that we had before any code, and "traps" are the twelve mistakes that it warned of
 ([listed here](simulator.md)). BOX, RACK, FLEET and the like are [the set-ups](../docs/reference/workloads.md).
 
@@ -32,6 +32,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [contention](contention.md): queueing, backing off, and how many tries to let in
 - [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
+- [runs-box](runs-box.md), [runs-contention](runs-contention.md), [runs-scale](runs-scale.md): the story of the runs in [bench/results](../bench/results)
 
 ## The program's side
 - [compute-node](compute-node.md): one try, written once, and a few lanes

@@ -1,4 +1,6 @@
-# Performance on one machine
+# Runs on one machine
+
+The story of the runs of 2027-01-04, as told at the time. [Performance](../docs/reference/performance.md) has the present figures.
 
 The [main job on BOX](../docs/reference/workloads.md): 6 nodes, 12 homes, 3 replicas, 1 GiB, 625 threads that never pause, encrypted and flushed. Every run was verified.
 See also [contention](runs-contention.md), [the cost of replication](runs-scale.md#the-cost-of-replication) and [many machines](runs-scale.md).
@@ -14,17 +16,7 @@ On all 32 cores of the Xeon described below, with nothing else of ours running. 
 | 200 us of CPU a section | 164 to 185 | met here; not on the EPYC |
 | a faulty run keeps 85%, and its slowest section takes under 1 s | 90%; 0.54 s | met, in one run |
 
-| in this order | sections/s | p50 ms | p99 ms | slowest ms | CPU us | KB written | KB sent | packets | flushes |
-|---|---|---|---|---|---|---|---|---|---|
-| **Holdfast** | **74,478** | 8.0 | 19 | 47 | 185 | 16.4 | 14.9 | 2.3 | 0.05 |
-| PostgreSQL 15 | 32,571 | 3.7 | 9 | 30 | 650 | 17.9 | 17.4 | 8.4 | 0.12 |
-| **Holdfast** | **86,747** | 6.8 | 16 | 84 | 164 | 16.4 | 14.8 | 2.1 | 0.04 |
-| PostgreSQL 15 | 31,788 | 3.8 | 9 | 27 | 604 | 17.2 | 17.5 | 8.4 | 0.12 |
-| **Holdfast** | **83,825** | 7.1 | 16 | 52 | 165 | 16.4 | 14.9 | 2.2 | 0.04 |
-| PostgreSQL 15 | 31,581 | 3.8 | 9 | 35 | 688 | 18.3 | 17.4 | 8.4 | 0.11 |
-| `--whole-pages`, three runs | 10,153; 10,001; 9,416 | 61 to 66 | 99 to 106 | 144 | 874 to 935 | 244 | 217 | 19 | 0.13 |
-| `--parts 4 --seconds 30` | 86,651 | 6.8 | 16 | 79 | 178 | 16.1 | 14.9 | 3.0 | 0.04 |
-| `--faults faulty` | 78,312 | 7.3 | 18 | 541 | 182 | 15.8 | 14.7 | 2.9 | 0.05 |
+The runs are the sitting `xeon-32` in [box.csv](../bench/results/box.csv).
 
 PostgreSQL gains more from the other 16 cores than we do, so the ratios of over 3 below hold only where cores are short. Earlier that day, `--parts 4 --seconds 15` in turn gave
 90,896, 100,917, 98,611 and 100,441 at `cd5e502`, against 85,512, 95,777, 98,131 and 98,877 at `8ac362a`.
@@ -47,26 +39,9 @@ The other targets were last measured [before these changes](#the-full-sitting-at
     bench/box --seconds 20
     bench/peers/run --systems postgres --rounds 1 --seconds 20 --warmup 5 --dir /var/tmp
 
-In this order. The last five columns are for each section, over all processes. `61802c3` is the old code.
+`61802c3` is the old code.
 
-| | sections/s | p50 ms | p99 ms | slowest ms | CPU us | KB written | KB sent | packets | flushes |
-|---|---|---|---|---|---|---|---|---|---|
-| `61802c3` | 54,814 | 9.8 | 34 | 365 | 204 | 14.7 | 15.1 | 3.1 | 0.11 |
-| `0755e90` | 71,536 | 8.3 | 19 | 46 | 164 | 14.1 | 14.9 | 2.1 | 0.06 |
-| PostgreSQL 15 | 21,124 | 5.7 | 14 | 44 | 697 | 19.1 | 17.4 | 8.4 | 0.15 |
-| `61802c3` | 62,531 | 8.8 | 29 | 96 | 181 | 14.2 | 15.2 | 3.4 | 0.10 |
-| `0755e90` | 72,166 | 8.2 | 19 | 46 | 169 | 14.1 | 14.9 | 2.1 | 0.06 |
-| PostgreSQL 15 | 23,001 | 5.1 | 14 | 134 | 569 | 18.5 | 17.5 | 8.4 | 0.14 |
-| `61802c3` | 70,085 | 8.1 | 24 | 79 | 156 | 14.3 | 15.1 | 3.1 | 0.10 |
-| `0755e90` | 86,272 | 6.8 | 16 | 43 | 129 | 14.1 | 14.9 | 2.3 | 0.05 |
-| PostgreSQL 15 | 25,101 | 4.8 | 11 | 33 | 573 | 19.0 | 17.5 | 8.4 | 0.14 |
-| `0755e90`, 15 s, the machine busier | 58,629 | 9.3 | 30 | 82 | 161 | 14.1 | 14.9 | 2.8 | 0.07 |
-| **`47f771f`**, 15 s | **65,730** | 8.8 | 23 | 72 | 158 | 16.3 | 14.9 | 2.6 | 0.05 |
-| `0755e90`, 15 s | 57,532 | 9.7 | 29 | 166 | 171 | 14.2 | 14.9 | 2.9 | 0.07 |
-| **`47f771f`**, 15 s | **64,610** | 9.0 | 23 | 82 | 163 | 16.4 | 14.9 | 2.6 | 0.06 |
-| **`47f771f`**, 20 minutes later | **79,522** | 7.4 | 17 | 43 | 148 | 16.4 | 14.9 | 2.1 | 0.05 |
-| PostgreSQL 15 | 19,573 | 5.8 | 18 | 129 | 637 | 18.2 | 17.5 | 8.4 | 0.27 |
-| **`47f771f`** | **66,190** | 8.6 | 23 | 147 | 161 | 16.3 | 14.9 | 2.6 | 0.05 |
+The runs are the sitting `xeon-16` in [box.csv](../bench/results/box.csv).
 
 ### With faults
     bench/box --parts 4 --seconds 30     # 40 s at 0755e90
@@ -74,44 +49,24 @@ In this order. The last five columns are for each section, over all processes. `
 
 Five minutes each, straight after the plain run. The machine's speed drifts by more than the faults cost, so the shares are rough.
 
-| | plain, sections/s | faulty | share | p99 ms | slowest ms | CPU us | a node's MiB | sections there exactly once |
-|---|---|---|---|---|---|---|---|---|
-| `0755e90` | 70,625 | 62,162 | 88% | 33 | 608 | 175 | 817 | 18,792,730 |
-| `0755e90` | 61,213 | 60,429 | 99% | 27 | 575 | 177 | 825 | 18,244,546 |
-| `47f771f` | 50,438 | 64,684 | 128% | 26 | 596 | 174 | 825 | 19,514,701 |
-| `47f771f` | 68,923 | 68,316 | 99% | 20 | 551 | 170 | 827 | 20,618,016 |
-| `47f771f` | 81,686 | 68,397 | **84%** | 20 | 557 | 169 | 827 | 20,676,143 |
+The runs are the sitting `xeon-16-faulty` in [box.csv](../bench/results/box.csv).
 
 ### With whole pages
     bench/box --whole-pages --seconds 10
 
-| | sections/s | p99 ms | slowest ms | KB written a section | in all, GB/s | `dd` just before, GB/s |
-|---|---|---|---|---|---|---|
-| `61802c3`, 12 s | 9,764; 8,760 | 109; 140 | 152; 239 | 211; 209 | 2.06; 1.83 | |
-| `0755e90`'s pace of checkpoints, 8 s | 8,141; 8,027; 11,337 | 116; 129; 83 | 177; 193; 113 | 211; 213; 208 | 1.72; 1.71; 2.35 | |
-| `47f771f` | 8,520; 8,386; 9,267 | 123; 118; 122 | 166; 158; 188 | 243; 242; 245 | 2.07; 2.03; 2.27 | 0.69; 1.7; 1.5 |
+The runs are the sitting `xeon-16-whole-pages` in [box.csv](../bench/results/box.csv).
 
 The nodes write faster than `dd`, so we take their own rate for the limit. Three copies of the pages are 141 KB: 67% of it with the old, longer log, and **58%** now.
 
 ## On the quiet machine
 The EPYC, in turn: 20 s of `rewrite`, `dd` of 1 GB, and 8 s of whole pages.
 
-| | sections/s | in the first 8 s | worst second | p99 ms | CPU us | packets | `dd`, GB/s | whole pages, sections/s | p99 ms | slowest ms |
-|---|---|---|---|---|---|---|---|---|---|---|
-| `61802c3` | 62,746 | 72,300 | 29,100 | 29 | 215 | 2.6 | 1.6 | 9,025 | 243 | 324 |
-| `0755e90` | 59,641 | 69,100 | 21,200 | 34 | 210 | 2.3 | 2.3 | 5,366 | 373 | 545 |
-| `61802c3` | 67,514 | 57,600 | 35,500 | 28 | 224 | 2.7 | 2.2 | 5,770 | 313 | 467 |
-| `0755e90` | 52,839 | 69,200 | 27,200 | 34 | 224 | 2.4 | 1.4 | 5,292 | 387 | 595 |
-| `61802c3` | 70,586 | 69,100 | 50,100 | 24 | 220 | 2.6 | 1.8 | 5,531 | 354 | 456 |
-| `0755e90` | 59,103 | 76,400 | 25,700 | 33 | 210 | 2.2 | 1.5 | 9,076 | 246 | 470 |
+The runs are the sitting `epyc-batching` in [box.csv](../bench/results/box.csv).
 
 `0755e90` lost, from the moment when [this disk slows down](#why-a-shorter-log-is-quicker-here). So nodes that share a disk now keep shorter logs, and BOX's files should stay under 12 GB.
 With that, in a later sitting of `bench/box --seconds 20`, in turn:
 
-| | sections/s | worst second | p99 ms | slowest ms |
-|---|---|---|---|---|
-| `61802c3` | 44,165; 64,169; 64,830 | 22,000; 24,000; 40,000 | 42; 35; 29 | 251; 222; 113 |
-| **with shorter logs** | 67,621; 72,190; 68,838 | 52,000; 60,000; 60,000 | 22; 20; 21 | 78; 60; 65 |
+The runs are the sitting `epyc-shorter-logs` in [box.csv](../bench/results/box.csv).
 
 The gain is that the slowdown is gone; the best seconds are no better. The program's own CPU was 113 to 117 us a section, as before.
 
@@ -124,7 +79,7 @@ The journal has what was tried, [at first](speed.md), [for the nodes](node-cpu.m
 
 # The full sitting at `3aacf52`
 All that follows is older. It is from one sitting on the EPYC, where the rate wanders between about 25,000 and 90,000 from one second to another. "Default" then meant a log of four times the data.
-Every run of the sitting is here or in [contention](runs-contention.md).
+The runs under [contention](runs-contention.md) are from the same sitting.
 
 | target | measured, with default settings | | with `--log-limit 1GiB` |
 |---|---|---|---|
@@ -143,30 +98,15 @@ Every run of the sitting is here or in [contention](runs-contention.md).
 | an idle node uses under 2% of a core | 1.0 to 1.6%, over 15 s in an empty cluster | met | |
 
 ## Against the baseline and PostgreSQL
-    git worktree add ../baseline baseline && make -C ../baseline build
+    git worktree add --detach ../baseline 8a5f903 && make -C ../baseline build
     ../baseline/bench/box --seconds 20
     bench/box --seconds 20
     bench/box --seconds 20 --node-flags=--log-limit=1GiB
     bench/peers/run --systems postgres --rounds 1 --seconds 20 --warmup 5 --dir /var/tmp
 
-Three rounds, in this order, and then one run of a minute (`--parts 4 --seconds 60`). The last five columns are for each section, over
-all processes. Packets include acknowledgements.
+Three rounds, in this order, and then one run of a minute (`--parts 4 --seconds 60`). Packets include acknowledgements.
 
-| | sections/s | p50 ms | p99 ms | slowest ms | CPU us | KB written | KB sent | packets | flushes |
-|---|---|---|---|---|---|---|---|---|---|
-| [baseline](../bench/BASELINE.md) | 37,032 | 15.9 | 41 | 136 | 334 | 15.0 | 15.1 | 3.5 | 0.13 |
-| PostgreSQL 15 | 24,336 | 4.7 | 14 | 39 | 891 | 24.0 | 17.4 | 8.4 | 0.13 |
-| **Holdfast** | **55,803** | 8.9 | 35 | 121 | 222 | 14.5 | 15.1 | 3.0 | 0.07 |
-| with a log of 1 GiB | 73,722 | 7.2 | 25 | 92 | 211 | 18.0 | 15.0 | 2.5 | 0.06 |
-| baseline | 45,099 | 13.0 | 33 | 128 | 281 | 14.5 | 15.0 | 3.1 | 0.11 |
-| **Holdfast** | **63,638** | 7.9 | 28 | 88 | 222 | 14.1 | 15.1 | 2.9 | 0.07 |
-| with a log of 1 GiB | 71,973 | 7.5 | 24 | 78 | 217 | 18.2 | 15.0 | 2.5 | 0.06 |
-| PostgreSQL 15 | 17,281 | 7.1 | 16 | 225 | 835 | 20.6 | 17.4 | 8.4 | 0.12 |
-| baseline | 40,702 | 13.1 | 43 | 452 | 287 | 14.2 | 15.0 | 3.2 | 0.10 |
-| **Holdfast** | **69,005** | 7.1 | 30 | 115 | 205 | 14.1 | 15.0 | 2.5 | 0.05 |
-| PostgreSQL 15 | 25,002 | 4.6 | 13 | 40 | 855 | 23.7 | 17.4 | 8.4 | 0.13 |
-| with a log of 1 GiB | 77,144 | 7.0 | 23 | 86 | 204 | 18.0 | 15.0 | 2.5 | 0.06 |
-| **Holdfast**, 60 s, four compute nodes | **64,292** | 7.5 | 28 | 108 | 228 | 14.3 | 15.0 | 3.2 | 0.06 |
+The runs are the sitting `against-baseline` in [box.csv](../bench/results/box.csv).
 
 - Holdfast does 1.4 to 1.7 times as much as its baseline, and a section takes a quarter of PostgreSQL's CPU. PostgreSQL, with its 128 clients, has the lower latency.
 - The ratio of 3.7 comes from PostgreSQL's one slow run. Its best on any machine was 30,811; Holdfast has not sustained three times that.
@@ -195,13 +135,7 @@ more, so it was not made the default then.
 
 One short run each, on a fresh cluster. With a rate, latency counts from the scheduled arrival. Flat out it counts from the section's start, so that run is not in the plot.
 
-| offered | one thread | 2,000 | 10,000 | 20,000 | 30,000 | 40,000 | 50,000 | 60,000 | 70,000 | flat out |
-|---|---|---|---|---|---|---|---|---|---|---|
-| served | 678 | 2,001 | 9,999 | 19,996 | 29,997 | 39,985 | 49,956 | 59,796 | 63,723 | 84,756 |
-| p50 ms | 1.5 | 2.0 | 2.6 | 2.8 | 3.5 | 4.5 | 6.0 | 7.0 | 485 | 7.0 |
-| p99 ms | 2 | 3 | 5 | 5 | 8 | 30 | 47 | 66 | 606 | 16 |
-| slowest ms | 3 | 5 | 16 | 10 | 20 | 73 | 84 | 91 | 623 | 40 |
-| CPU us a section | 4,867 | 2,621 | 756 | 403 | 299 | 270 | 269 | 248 | 230 | 201 |
+The runs are the sitting `latency-against-load` in [box.csv](../bench/results/box.csv).
 
 At 60,000, 675 arrivals were still waiting at the end. **At 70,000 it fell behind**, by 31,209. That the very next run did 84,756 shows how much short runs differ.
 
@@ -220,10 +154,7 @@ its nodes are in network namespaces on a bridge, and not on loopback. They then 
 
 A second sitting, on a busier host, ran both networks in turn with no fault (`--parts 4 --seconds 20`, which ends before the first fault is due):
 
-| | sections/s | p50 ms | p99 ms | packets a section |
-|---|---|---|---|---|
-| loopback | 51,827; 58,933; 55,390 | 10.9; 9.2; 8.6 | 30; 29; 40 | 3.6 to 3.7 |
-| the bridge, with `--faults faulty` | 51,085; 46,685; 48,553 | 11.6; 11.6; 11.7 | 26; 37; 32 | 2.0 to 2.1 |
+The runs are the sitting `bridge` in [box.csv](../bench/results/box.csv).
 
 So the bridge alone gives about the faulty run's rate, and most of the gap belongs to it. The pacer was the cause, and since `2abf753` it leaves small clusters alone. In turn on the bridge, 8 s each:
 47,954, 46,845 and 45,666 a second before, and 58,932, 57,557 and 66,474 after. The five-minute run [has since been repeated](#with-faults).
@@ -231,11 +162,7 @@ So the bridge alone gives about the faulty run's rate, and most of the gap belon
 ## Whole pages
     bench/box --whole-pages --seconds 10 [--node-flags=--log-limit=1GiB]
 
-| | sections/s | p50 ms | p99 ms | slowest ms | CPU us | written, GB/s | of which three copies of the pages | `dd` twice just before, GB/s |
-|---|---|---|---|---|---|---|---|---|
-| default | 5,127 | 82 | 401 | 642 | 1,157 | 1.09 | 0.72 | 1.27; 1.14 |
-| default | 4,197 | 74 | 1,360 | **2,086** | 1,117 | 0.88 | 0.59 | 1.27; 1.56 |
-| with a log of 1 GiB | 7,900 | 78 | 133 | 200 | 1,117 | 2.17 | 1.11 | 1.19; 1.44 |
+The runs are the sitting `first-whole-pages` in [box.csv](../bench/results/box.csv).
 
 Counting only the pages, that is 57%, 38% and 77% of the better `dd`. But the third run itself wrote 2.17 GB/s, so the disk's limit is at least that, and
 against it the shares are **33%, 27% and 51%**. Both default runs did 8,000 to 10,000 a second for three seconds, and then 4,000 or less, as their files grew. In the second,
@@ -245,11 +172,6 @@ Of the 211 KB written for a section, 141 are the pages; the rest is checkpoints 
 log allows. With 625 threads that never pause, the mean wait is already 80 ms or more, so p99 stays above 100 ms.
 
 ## Earlier sittings
-Other commits, on other machines, so compare only within a row. This page's history has their details.
+Other commits, on other machines, so compare only within a sitting.
 
-| commit | machine | sections/s |
-|---|---|---|
-| `b84fc71` | quiet | Holdfast 53,926; 51,528; 56,034. Baseline 47,856; 46,540; 47,207. A faulty run 51,449, slowest 0.58 s. Without huge pages, PostgreSQL 18,382; 19,836; 16,544, and etcd 1,410. Whole pages 7,113; 5,938. |
-| `38c32ee` | busy | Holdfast 70,991; 27,963. PostgreSQL 12,006; 21,521. etcd 2,231. |
-| about `d15cd77` | busy, then quiet twice | Whole pages 9,967; 8,000; and 5,705 with 20 tries in flight. |
-| `febe6ed` | quiet, on a busy host | Holdfast 38,765; 61,241. PostgreSQL 18,638. |
+The runs are the sittings `early-*` in [box.csv](../bench/results/box.csv).

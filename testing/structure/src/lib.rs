@@ -1,6 +1,8 @@
-//! Tests that the crates and their modules depend on each other as `docs/internals/architecture.md` says.
+//! Tests that the crates and their modules depend on each other as `docs/internals/architecture.md` says, and that the
+//! documents keep their form.
 #![cfg(test)]
 
+mod documents;
 mod graph;
 mod modules;
 
