@@ -1,4 +1,4 @@
-//! The program's side, after `compute/attempt` and `compute/coordinator/commits.rs`. Page `n` is at home `n`.
+//! The program's side, after the client's `attempt` and `coordinator/commits`. Page `n` is at home `n`.
 //!
 //! A try gets its stamp as it begins, and returns as soon as it is decided: that binds the order most, and gives the homes
 //! the least to go by. One that would fail just takes no further step. A prepare that reaches a deposed leader is as good as

@@ -1,109 +1,72 @@
-//! Keeping to the [`Limit`] on writing tries in flight.
+//! Admission control: the queue in front of the writing tries in flight.
 //!
-//! Beyond what the cluster can serve, more tries at once only conflict more. So a section's first try waits its turn,
-//! first come first served, before its first read. A retry goes straight in, since it has a place in line at the homes.
-//! A try stops counting when it ends or its turn lapses, so slow, stuck and idle ones hold nobody up for long.
+//! Under optimistic concurrency control, more tries at once than the cluster can serve only abort each other more. So a
+//! section's first try waits its [turn](super::turns), first come first served, before its first read. A retry goes straight
+//! in, since it has a place in line at the homes. Read-only tries conflict with nothing, and never come here.
 
 use std::collections::VecDeque;
 
 use holdfast_wire::time::Now;
 
-use super::Coordinator;
-use super::limit::Limit;
-use crate::port::{Caller, Failure, Request, Role, TryNo};
+use super::clock::Clock;
+use super::completions::Completions;
+use super::open_tries::OpenTries;
+use crate::port::{Caller, Failure, Request, Role};
 
 pub struct Admission<T> {
-    in_flight: usize,
-    /// Those among them that are first tries.
-    first_in_flight: usize,
-    pub limit: Limit,
-    /// The tries whose turns have not lapsed, oldest first.
-    admitted: VecDeque<(TryNo, Now)>,
-    /// At most one request for each open section, with when it came.
+    /// Oldest first. At most one request for each open section, with when it came.
     queue: VecDeque<(Now, Caller, T, Request)>,
 }
 
 impl<T> Admission<T> {
-    pub fn new(fixed_limit: Option<usize>) -> Admission<T> {
-        Admission {
-            in_flight: 0,
-            first_in_flight: 0,
-            limit: Limit::new(fixed_limit),
-            admitted: VecDeque::new(),
-            queue: VecDeque::new(),
-        }
+    pub fn new() -> Admission<T> {
+        Admission { queue: VecDeque::new() }
     }
 
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty()
     }
-}
 
-impl<T> Coordinator<T> {
-    pub(super) fn admit(&mut self, caller: Caller, ticket: T, request: Request) {
-        let Some(open) = self.open(caller) else { return self.complete(ticket, Err(Failure::Fenced)) };
-        if open.admitted || caller.role == Role::Reader {
-            self.start(ticket, request);
-        } else if caller.role == Role::Retry || (self.admission.is_idle() && self.has_room()) {
-            self.let_in(caller, ticket, request);
-        } else {
-            self.admission.queue.push_back((self.now, caller, ticket, request));
-        }
+    /// Gives an open try its turn if it need not queue, and returns whether it did.
+    pub fn admit_at_once(&self, caller: Caller, tries: &mut OpenTries, clock: &Clock) -> bool {
+        let may_pass = caller.role == Role::Retry || (self.is_idle() && tries.has_room());
+        may_pass && self.begin_turn(caller, tries, clock)
     }
 
-    /// One first try may always run, or a stream of retries could shut them out for ever. More would feed convoys.
-    fn has_room(&self) -> bool {
-        let Admission { in_flight, first_in_flight, ref limit, .. } = self.admission;
-        in_flight < limit.tries || first_in_flight == 0
+    pub fn enqueue(&mut self, caller: Caller, ticket: T, request: Request, clock: &Clock) {
+        self.queue.push_back((clock.now(), caller, ticket, request));
     }
 
-    fn let_in(&mut self, caller: Caller, ticket: T, request: Request) {
-        // Without a record, the try was fenced or dropped while it queued.
-        let Some(open) = self.tries.get_mut(caller.number) else {
-            return self.complete(ticket, Err(Failure::Fenced));
-        };
-        if !std::mem::replace(&mut open.admitted, true) {
-            open.in_flight = Some(caller.role);
-            self.admission.first_in_flight += usize::from(caller.role == Role::FirstTry);
-            self.admission.in_flight += 1;
-            let Admission { limit, queue, in_flight, .. } = &mut self.admission;
-            let wait = queue.front().map(|(since, ..)| self.now.saturating_sub(*since));
-            limit.note_try(caller.was_beaten, *in_flight, wait, self.timeouts.lag());
-            self.admission.admitted.push_back((caller.number, self.now));
+    /// The next request in the queue, if there is room for its try.
+    pub fn admit_next(
+        &mut self,
+        tries: &mut OpenTries,
+        clock: &Clock,
+        completions: &mut Completions<T>,
+    ) -> Option<(T, Request)> {
+        while tries.has_room() {
+            let (_, caller, ticket, request) = self.queue.pop_front()?;
+            if self.begin_turn(caller, tries, clock) {
+                return Some((ticket, request));
+            }
+            // Without a record, the try was fenced or dropped while it queued.
+            completions.push(ticket, Err(Failure::Fenced));
         }
-        self.start(ticket, request);
+        None
     }
 
-    pub(super) fn leave_flight(&mut self, number: TryNo) {
-        if let Some(role) = self.tries.get_mut(number).and_then(|open| open.in_flight.take()) {
-            self.admission.first_in_flight -= usize::from(role == Role::FirstTry);
-            self.admission.in_flight -= 1;
-        }
+    fn begin_turn(&self, caller: Caller, tries: &mut OpenTries, clock: &Clock) -> bool {
+        let longest_wait = self.queue.front().map(|&(since, ..)| clock.since(since));
+        tries.begin_turn(caller, longest_wait, clock)
     }
 
-    pub(super) fn admit_waiting(&mut self) {
-        while self.has_room()
-            && let Some((_, caller, ticket, request)) = self.admission.queue.pop_front()
-        {
-            self.let_in(caller, ticket, request);
-        }
-    }
-
-    pub(super) fn sweep_admission(&mut self) {
-        self.shared.set_crowded(self.admission.limit.is_crowded);
-        let lapse = self.timeouts.turn();
-        while let Some(&(number, at)) = self.admission.admitted.front()
-            && self.since(at) >= lapse
-        {
-            self.admission.admitted.pop_front();
-            self.leave_flight(number);
-        }
-        if self.admission.queue.iter().any(|(.., request)| self.has_passed(request.deadline)) {
-            for (since, caller, ticket, request) in std::mem::take(&mut self.admission.queue) {
-                if self.has_passed(request.deadline) {
-                    self.complete(ticket, Err(Failure::Overloaded));
+    pub fn sweep(&mut self, clock: &Clock, completions: &mut Completions<T>) {
+        if self.queue.iter().any(|(.., request)| clock.has_passed(request.deadline)) {
+            for (since, caller, ticket, request) in std::mem::take(&mut self.queue) {
+                if clock.has_passed(request.deadline) {
+                    completions.push(ticket, Err(Failure::Overloaded));
                 } else {
-                    self.admission.queue.push_back((since, caller, ticket, request));
+                    self.queue.push_back((since, caller, ticket, request));
                 }
             }
         }

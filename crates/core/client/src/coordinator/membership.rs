@@ -1,16 +1,27 @@
-//! Joining, beating, and being fenced.
+//! Joining the cluster, sending heartbeats, and being fenced.
+//!
+//! A program that stops for good must not hold locks and old versions for ever, and nobody can tell it from one that is
+//! only paused. So a compute node works under an *epoch*, which the root gives it when it joins and keeps alive while its
+//! *beats* arrive. When they stop the root *fences* the epoch, and nothing more commits under it. A compute node that wakes
+//! up to find this fails its open tries and joins again, under a higher epoch.
+//!
+//! This part holds the epoch and knows whom to tell. What a fence means for each other part is in `Coordinator::fence`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_wire::copies::Voice;
-use holdfast_wire::ids::{Epoch, GroupId, NodeId, Peer};
-use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, RootReply, RootRequest};
+use holdfast_wire::ids::{Epoch, GroupId, NodeId};
+use holdfast_wire::message::{BEAT_INTERVAL, Beat, Message, Readers, RootRequest};
 use holdfast_wire::time::Now;
-use holdfast_wire::view::ViewUpdate;
+use holdfast_wire::view::View;
 use holdfast_wire::view::restores::Purpose;
 
-use super::Coordinator;
+use super::clock::Clock;
+use super::completions::Completions;
+use super::router::Router;
 use super::stamper::STAMP_LIFE;
+use crate::Shared;
 use crate::port::{Done, Failure};
 
 /// After this long without a word from the root's leader, its other replicas are tried too.
@@ -23,251 +34,273 @@ const CLUSTER_SILENCE: Duration = Duration::from_secs(1);
 /// It gets round them in so many beats.
 const BEATS_PER_SEARCH: usize = 32;
 
-pub struct Membership<T> {
-    pub epoch: Option<Epoch>,
-    pub next_beat: Now,
-    pub has_left: bool,
+pub struct Membership {
+    name: String,
+    purpose: Purpose,
+    /// If there is one, it equals `last_epoch` and the epoch in [`Shared`].
+    epoch: Option<Epoch>,
+    /// Only rises, so an epoch that has ended never comes back. It is 0 until the first join.
     last_epoch: Epoch,
+    /// Once this is set, there is no further epoch.
+    has_left: bool,
     /// The root has answered a beat. A section born before that would be older than everybody's, and jump the line.
     knows_time: bool,
+    next_beat: Now,
+    /// What tells this process from a [copy](holdfast_wire::copies) of it. It also counts the beats.
+    voice: Voice,
     root_leader: Option<NodeId>,
+    /// When the root's leader last spoke.
     heard_at: Now,
-    /// It also counts the beats.
-    pub voice: Voice,
-    pub heard_any_node_at: Now,
+    heard_any_node_at: Now,
     /// How many nodes it has asked in its search.
     searched: usize,
-    /// Tickets that wait for an epoch, with their deadlines.
-    joiners: Vec<(T, Now)>,
+    shared: Arc<Shared>,
 }
 
-impl<T> Membership<T> {
-    pub fn new(now: Now) -> Membership<T> {
+impl Membership {
+    pub fn new(name: String, purpose: Purpose, shared: Arc<Shared>, now: Now) -> Membership {
         Membership {
+            name,
+            purpose,
             epoch: None,
-            next_beat: now,
-            has_left: false,
             last_epoch: 0,
+            has_left: false,
             knows_time: false,
+            next_beat: now,
+            voice: Voice::default(),
             root_leader: None,
             heard_at: now,
-            voice: Voice::default(),
             heard_any_node_at: now,
             searched: 0,
-            joiners: Vec::new(),
+            shared,
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.joiners.is_empty()
-    }
-}
-
-impl<T> Coordinator<T> {
-    /// Ends the epoch for good. Only the messages are still to be drained.
-    pub fn leave(&mut self) {
-        if let Some(epoch) = self.membership.epoch {
-            self.tell_root(RootRequest::Leave(epoch));
-            self.fence();
-        }
-        self.flush_acks();
-        self.membership.has_left = true;
-    }
-
-    /// The name that a node gave this process's newest connection. Call before the round's requests.
-    pub fn set_newest_name(&mut self, name: u64) {
-        let voice = &mut self.membership.voice;
-        if voice.name != name {
-            voice.name = name;
-            voice.since = voice.until + 1;
-            voice.named_at = self.shared.latest();
-            if self.membership.epoch.is_some() {
-                self.beat_now();
-            }
-        }
-    }
-
-    pub(super) fn await_epoch(&mut self, ticket: T, deadline: Now) {
-        match self.membership.epoch.filter(|_| self.membership.knows_time) {
-            Some(_) => self.complete(ticket, Ok(Done::Nothing)),
-            None if self.shared.cache.history.is_over() => self.complete(ticket, Err(Failure::OtherHistory)),
-            None => self.membership.joiners.push((ticket, deadline)),
-        }
-    }
-
-    pub(super) fn sweep_joiners(&mut self) {
-        for (ticket, deadline) in std::mem::take(&mut self.membership.joiners) {
-            if self.config.purpose != Purpose::Program && self.shared.is_shut_out() {
-                self.complete(ticket, Err(Failure::Fenced));
-            } else if self.has_passed(deadline) {
-                self.complete(ticket, Err(Failure::Unavailable(GroupId::Root)));
-            } else {
-                self.await_epoch(ticket, deadline);
-            }
-        }
-    }
-
-    pub(super) fn beat_if_due(&mut self) {
-        if self.now < self.membership.next_beat {
-            return;
-        }
-        self.membership.next_beat = self.now + BEAT_INTERVAL;
-        self.membership.voice.until += 1;
-        self.membership.voice.reached = self.shared.latest();
-        let view_version = self.view.version;
-        let request = match self.membership.epoch {
-            Some(epoch) => {
-                let (readers, open_sections) = (self.readers(), self.tries.len() as u32);
-                let activity = self.shared.tally.take();
-                RootRequest::Beat(Beat {
-                    epoch,
-                    voice: self.membership.voice,
-                    sent_at_ms: self.now.as_millis() as u64,
-                    view_version,
-                    readers,
-                    open_sections,
-                    activity,
-                })
-            }
-            None if self.shared.cache.history.is_over() => return self.probe_sought(),
-            None => RootRequest::Join {
-                history: self.view.history.clone(),
-                name: self.config.name.clone(),
-                view_version,
-                purpose: self.config.purpose,
-            },
-        };
-        self.search_for_cluster(&request);
-        self.tell_root(request);
-        self.mark_ended_tries();
-        self.probe_sought();
-    }
-
-    /// The newest nodes first, since they are the likeliest to be left.
-    fn search_for_cluster(&mut self, request: &RootRequest) {
-        if self.membership.last_epoch != 0 || self.since(self.membership.heard_any_node_at) < CLUSTER_SILENCE
-        {
-            return;
-        }
-        let count = self.view.nodes.len();
-        for _ in 0..count.div_ceil(BEATS_PER_SEARCH) {
-            let node = count - 1 - self.membership.searched % count;
-            self.membership.searched += 1;
-            self.direct_messages.push((Peer::Node(node as NodeId), Message::ToRoot(request.clone())));
-        }
-    }
-
-    fn tell_root(&mut self, request: RootRequest) {
-        if let (Some(uplink), RootRequest::Beat(_)) = (&mut self.uplink, &request) {
-            return uplink.post(None, &Message::ToRoot(request));
-        }
-        let silence = self.since(self.membership.heard_at);
-        let mut nodes = Vec::from_iter(self.membership.root_leader);
-        if nodes.is_empty() || silence > LEADER_SILENCE {
-            nodes.extend(self.view.root.hosts());
-        }
-        if silence > if self.membership.last_epoch == 0 { LEADER_SILENCE } else { ROOT_SILENCE } {
-            nodes.extend(self.view.any_node(self.membership.voice.until));
-        }
-        nodes.sort_unstable();
-        nodes.dedup();
-        self.messages
-            .extend(nodes.into_iter().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
-    }
-
-    pub(super) fn handle_root(&mut self, from: NodeId, reply: RootReply) {
-        match reply {
-            RootReply::Stamp { ask, mandate, grant } => self.handle_stamp(from, ask, mandate, grant),
-            RootReply::Joined { epoch, view } => {
-                self.follow_root(Some(from));
-                self.update_view(&view);
-                let is_new = epoch > self.membership.last_epoch && !self.view.is_fenced(epoch);
-                if is_new
-                    && self.membership.epoch.is_none()
-                    && !self.membership.has_left
-                    && self.shared.cache.history.allows_epoch(&self.view)
-                {
-                    (self.membership.epoch, self.membership.last_epoch) = (Some(epoch), epoch);
-                    self.uplink.iter_mut().for_each(|uplink| uplink.draw(epoch, &self.view, self.now));
-                    self.shared.begin_epoch(epoch, &self.view);
-                    self.drawn.begin_epoch(epoch, self.shared.slot_map().serials.clone(), self.awake);
-                    self.beat_now();
-                    self.sweep_now();
-                }
-            }
-            RootReply::Beaten { latest, view } => {
-                self.follow_root(Some(from));
-                self.shared.learn_time(latest.time());
-                if !std::mem::replace(&mut self.membership.knows_time, true) {
-                    self.sweep_now();
-                }
-                self.update_view(&view);
-                self.shared.set_shut_out(self.is_shut_out());
-                self.witnesses.root_heard_at = self.awake;
-            }
-            RootReply::Hearsay(view)
-                if !self.view.history.is_founded() && !view.accounts_for(self.view.nodes.len()) => {}
-            RootReply::Hearsay(view) if self.shared.cache.history.accepts(&view) => {
-                if !self.view.history.is_founded() {
-                    self.follow_root(None);
-                    self.beat_now();
-                }
-                self.update_view(&ViewUpdate::Whole(view));
-            }
-            RootReply::Hearsay(_) => {}
-            RootReply::Pulse(_) | RootReply::CellPulse(_) => {}
-        }
-    }
-
-    /// Whether waiting for an epoch is of no use: for a program until a restore has ended, for a restore once it is refused.
-    fn is_shut_out(&self) -> bool {
-        match self.config.purpose {
-            Purpose::Program => self.view.restoring.is_some(),
-            restore => self.membership.epoch.is_none() && !self.view.admits(restore),
-        }
+    /// The live epoch. None before the first join, and from a fence until the next.
+    #[inline]
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch
     }
 
     /// One that has not heard the root for a while may be fenced, or is about to be.
-    pub(super) fn epoch_if_root_is_heard(&self) -> Option<Epoch> {
-        self.membership.epoch.filter(|_| self.since(self.membership.heard_at) < STAMP_LIFE)
+    pub fn epoch_if_root_is_heard(&self, clock: &Clock) -> Option<Epoch> {
+        self.epoch.filter(|_| clock.since(self.heard_at) < STAMP_LIFE)
     }
 
-    pub(super) fn follow_root(&mut self, leader: Option<NodeId>) {
-        (self.membership.root_leader, self.membership.heard_at) = (leader, self.now);
+    pub fn has_left(&self) -> bool {
+        self.has_left
     }
 
-    pub(super) fn handle_not_root(&mut self, from: NodeId, hint: Option<NodeId>) {
-        let hint = hint.filter(|&node| node != from && (node as usize) < self.view.nodes.len());
-        let doubted = self.since(self.membership.heard_at) > LEADER_SILENCE && hint.is_some();
-        if doubted || self.membership.root_leader.is_none_or(|leader| leader == from) {
-            self.membership.root_leader = hint;
+    pub fn voice(&self) -> &Voice {
+        &self.voice
+    }
+
+    pub fn next_beat(&self) -> Now {
+        self.next_beat
+    }
+
+    /// Takes the epoch that the root offers, if that is safe, and returns whether it did. Joins are repeated, so an offer may be old.
+    pub fn begin_epoch(&mut self, epoch: Epoch, view: &View, clock: &Clock) -> bool {
+        let is_new = epoch > self.last_epoch && !view.is_fenced(epoch);
+        let is_taken =
+            is_new && self.epoch.is_none() && !self.has_left && self.shared.cache.history.allows_epoch(view);
+        if is_taken {
+            self.epoch = Some(epoch);
+            self.last_epoch = epoch;
+            self.shared.begin_epoch(epoch, view);
+            self.beat_now(clock);
         }
+        is_taken
     }
 
-    pub(super) fn beat_now(&mut self) {
-        self.membership.next_beat = self.now;
+    pub fn end_epoch(&mut self, clock: &Clock) {
+        self.epoch = None;
+        self.shared.end_epoch();
+        self.beat_now(clock);
     }
 
-    fn update_view(&mut self, update: &ViewUpdate) {
-        if self.view.update(update) {
-            self.shared.cache.history.follow(&self.view);
-            self.shared.follow_map(&self.view);
-            self.follow_view();
-            self.uplink.iter_mut().for_each(|uplink| uplink.follow_view(&self.view, self.now));
-            self.sweep_stamp_waiters();
-            if self.membership.epoch.is_some_and(|epoch| self.view.is_fenced(epoch)) {
-                self.fence();
+    /// Tells the root, so that it need not wait for the beats to stop. Returns whether there is an epoch to end.
+    pub fn leave(&mut self, clock: &Clock, router: &mut Router) -> bool {
+        self.has_left = true;
+        if let Some(epoch) = self.epoch {
+            self.tell_root(RootRequest::Leave(epoch), clock, router);
+        }
+        self.epoch.is_some()
+    }
+
+    pub fn set_newest_name(&mut self, name: u64, clock: &Clock) {
+        if self.voice.name != name {
+            self.voice.name = name;
+            self.voice.since = self.voice.until + 1;
+            self.voice.named_at = self.shared.latest();
+            if self.epoch.is_some() {
+                self.beat_now(clock);
             }
         }
     }
 
-    /// The epoch is over. The sweep fails its open tries, and settles those that were in mid-commit.
-    pub(super) fn fence(&mut self) {
-        self.membership.epoch = None;
-        self.shared.end_epoch();
-        self.end_all_tries();
-        self.stamper.reset();
-        self.beat_now();
-        self.sweep_now();
+    /// Also the way to get a fresh view.
+    pub fn beat_now(&mut self, clock: &Clock) {
+        self.next_beat = clock.now();
+    }
+
+    /// Sends a beat or, without an epoch, asks for one. Returns false if there will never be another.
+    /// `open_tries` gives the old versions that they need, and their number.
+    pub fn beat(
+        &mut self,
+        open_tries: impl FnOnce() -> (Readers, usize),
+        clock: &Clock,
+        router: &mut Router,
+    ) -> bool {
+        self.next_beat = clock.now() + BEAT_INTERVAL;
+        self.voice.until += 1;
+        self.voice.reached = self.shared.latest();
+        let view_version = router.view().version;
+        let request = match self.epoch {
+            Some(epoch) => {
+                let (readers, open_sections) = open_tries();
+                RootRequest::Beat(Beat {
+                    epoch,
+                    voice: self.voice,
+                    sent_at_ms: clock.now().as_millis() as u64,
+                    view_version,
+                    readers,
+                    open_sections: open_sections as u32,
+                    activity: self.shared.tally.take(),
+                })
+            }
+            None if self.shared.cache.history.is_over() => return false,
+            None => RootRequest::Join {
+                history: router.view().history.clone(),
+                name: self.name.clone(),
+                view_version,
+                purpose: self.purpose,
+            },
+        };
+        self.search_for_cluster(&request, clock, router);
+        self.tell_root(request, clock, router);
+        true
+    }
+
+    /// The newest nodes first, since they are the likeliest to be left.
+    fn search_for_cluster(&mut self, request: &RootRequest, clock: &Clock, router: &mut Router) {
+        if self.last_epoch != 0 || clock.since(self.heard_any_node_at) < CLUSTER_SILENCE {
+            return;
+        }
+        let count = router.view().nodes.len();
+        for _ in 0..count.div_ceil(BEATS_PER_SEARCH) {
+            let node = count - 1 - self.searched % count;
+            self.searched += 1;
+            router.outbox.send_past_cells(node as NodeId, Message::ToRoot(request.clone()));
+        }
+    }
+
+    fn tell_root(&self, request: RootRequest, clock: &Clock, router: &mut Router) {
+        if let (Some(uplink), RootRequest::Beat(_)) = (&mut router.outbox.uplink, &request) {
+            return uplink.post(None, &Message::ToRoot(request));
+        }
+        let silence = clock.since(self.heard_at);
+        let mut nodes = Vec::from_iter(self.root_leader);
+        if nodes.is_empty() || silence > LEADER_SILENCE {
+            nodes.extend(router.view().root.hosts());
+        }
+        if silence > if self.last_epoch == 0 { LEADER_SILENCE } else { ROOT_SILENCE } {
+            nodes.extend(router.view().any_node(self.voice.until));
+        }
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in nodes {
+            router.outbox.send(node, Message::ToRoot(request.clone()));
+        }
+    }
+
+    /// The root has answered a beat, and its view has been taken in.
+    pub fn handle_beaten(&mut self, view: &View, clock: &mut Clock) {
+        if !std::mem::replace(&mut self.knows_time, true) {
+            clock.sweep_now();
+        }
+        // Waiting for an epoch is of no use to a program until a restore has ended, nor to a restore once it is refused.
+        self.shared.set_shut_out(match self.purpose {
+            Purpose::Program => view.restoring.is_some(),
+            restore => self.epoch.is_none() && !view.admits(restore),
+        });
+    }
+
+    /// Returns whether to believe a view that comes from some node, and not from the root's leader.
+    pub fn handle_hearsay(&mut self, heard: &View, own: &View, clock: &Clock) -> bool {
+        let is_first = !own.history.is_founded();
+        if is_first && !heard.accounts_for(own.nodes.len()) || !self.shared.cache.history.accepts(heard) {
+            return false;
+        }
+        if is_first {
+            self.follow_root(None, clock);
+            self.beat_now(clock);
+        }
+        true
+    }
+
+    #[inline]
+    pub fn hear_any_node(&mut self, clock: &Clock) {
+        self.heard_any_node_at = clock.now();
+    }
+
+    pub fn follow_root(&mut self, leader: Option<NodeId>, clock: &Clock) {
+        self.root_leader = leader;
+        self.heard_at = clock.now();
+    }
+
+    pub fn handle_not_root(&mut self, from: NodeId, hint: Option<NodeId>, view: &View, clock: &Clock) {
+        let hint = hint.filter(|&node| node != from && (node as usize) < view.nodes.len());
+        let doubted = clock.since(self.heard_at) > LEADER_SILENCE && hint.is_some();
+        if doubted || self.root_leader.is_none_or(|leader| leader == from) {
+            self.root_leader = hint;
+        }
+    }
+
+    /// As if the compute node had been fenced and had joined again, unknown to the other parts.
+    #[cfg(test)]
+    pub fn jump_to_epoch(&mut self, epoch: Epoch) {
+        self.epoch = Some(epoch);
+    }
+}
+
+/// The requests that wait for an epoch, with their deadlines.
+pub struct Joiners<T>(Vec<(T, Now)>);
+
+impl<T> Joiners<T> {
+    pub fn new() -> Joiners<T> {
+        Joiners(Vec::new())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn serve(
+        &mut self,
+        ticket: T,
+        deadline: Now,
+        membership: &Membership,
+        completions: &mut Completions<T>,
+    ) {
+        match membership.epoch.filter(|_| membership.knows_time) {
+            Some(_) => completions.push(ticket, Ok(Done::Nothing)),
+            None if membership.shared.cache.history.is_over() => {
+                completions.push(ticket, Err(Failure::OtherHistory))
+            }
+            None => self.0.push((ticket, deadline)),
+        }
+    }
+
+    pub fn sweep(&mut self, membership: &Membership, clock: &Clock, completions: &mut Completions<T>) {
+        for (ticket, deadline) in std::mem::take(&mut self.0) {
+            if membership.purpose != Purpose::Program && membership.shared.is_shut_out() {
+                completions.push(ticket, Err(Failure::Fenced));
+            } else if clock.has_passed(deadline) {
+                completions.push(ticket, Err(Failure::Unavailable(GroupId::Root)));
+            } else {
+                self.serve(ticket, deadline, membership, completions);
+            }
+        }
     }
 }

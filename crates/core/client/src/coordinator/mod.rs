@@ -1,178 +1,133 @@
-//! The coordinator: one epoch's dealings with the cluster, on behalf of any number of tries.
+//! The coordinator: a compute node's transaction manager, on behalf of any number of tries.
 //!
-//! A round is any number of `submit`, `tell` and `handle_*` calls, then [`Coordinator::advance`], then the two
-//! drains. Every request completes, by its deadline at the latest. The common path keeps no timers: while anything
-//! is outstanding a sweep runs every [`SWEEP_EVERY`], or at once when a leader changes, and finds what is late.
+//! It is a state machine with no I/O and no clock of its own. A round is any number of `submit`, `tell` and `handle_*` calls,
+//! then [`Coordinator::advance`], then the two drains. Every request completes, by its deadline at the latest.
+//!
+//! The state belongs to parts, none of which knows of the [`Coordinator`]. Each is handed the few others that it needs, and
+//! returns what has happened. This file only passes that on. A commit goes through them in this order:
+//!
+//! | part | what it does for the commit |
+//! |---|---|
+//! | [`open_tries`] | opens its record, and has the [`stamper`] ask for a stamp |
+//! | [`admission`] | makes it wait its turn, unless its reads have done that |
+//! | [`commits::Waiting`] | holds it until it has the stamp, and every participant a leader |
+//! | [`commits::Voting`] | sends the prepares, counts the votes and sends the decision |
+//! | [`outcomes`] | remembers the result, and tells the witness when the program has it |
+//! | [`completions`] | hands the result back |
+//!
+//! Reads go through [`questions`], and the cache is kept coherent by [`notices`]. Below them all are [`membership`], which holds the
+//! epoch, the [`router`] with its [`outbox`], and the [`clock`].
 
-mod acks;
 mod admission;
+mod clock;
 mod commits;
+mod completions;
+mod config;
 mod limit;
-mod losses;
 mod membership;
 mod notices;
 mod open_tries;
+mod outbox;
+mod outcomes;
 mod questions;
-mod routes;
+mod router;
+mod stamp_waiters;
 mod stamper;
 #[cfg(test)]
 mod tests;
 mod timeouts;
+mod turns;
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::time::Duration;
 
 use holdfast_overlay::Uplink;
-use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer};
-use holdfast_wire::layout::{Layout, NodeInfo};
-use holdfast_wire::message::{Contents, HomeReply, Message, MessageBatch, RequestId};
-use holdfast_wire::time::Now;
-use holdfast_wire::view::View;
-use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::ids::{Epoch, GroupId, HomeId, NodeId, Peer, TryId, TryKey};
+use holdfast_wire::message::{
+    Contents, HomeReply, HomeRequest, Message, MessageBatch, Refusal, RequestId, RootReply, Vote,
+};
+use holdfast_wire::time::{Now, Reading};
+use holdfast_wire::view::{View, ViewUpdate};
 use rustc_hash::FxBuildHasher;
 
-use self::acks::Witnesses;
 use self::admission::Admission;
-use self::commits::Commits;
-use self::losses::{Drawn, Losses, Successes};
-use self::membership::Membership;
-use self::notices::Notices;
-use self::open_tries::OpenTries;
-use self::questions::Rounds;
-use self::routes::Routes;
-use self::stamper::Stamper;
-use self::timeouts::Timeouts;
-use crate::port::{Caller, Completion, Done, Failure, News, Note, Request, Task};
+use self::clock::Clock;
+use self::commits::{Ended, Lack, Ready, Unsent, Verdict, Voting, Waiting};
+use self::completions::Completions;
+pub use self::config::{Config, Direct};
+use self::membership::{Joiners, Membership};
+use self::notices::{Extension, Notices};
+use self::open_tries::{OpenTries, OpenTry};
+use self::outbox::Outbox;
+use self::outcomes::{Outcomes, Progress};
+use self::questions::{Round, Rounds};
+use self::router::Router;
+use self::stamp_waiters::StampWaiter;
+use self::stamper::{Answer, Stamper};
+use crate::port::{Caller, Completion, Failure, News, Note, Request, Role, Task, TryNo};
 use crate::{Cache, Shared};
 
-const SWEEP_EVERY: Duration = Duration::from_millis(15);
-/// Rounds are a beat apart at most, so a gap this long means that the process was paused.
-const PAUSE: Duration = Duration::from_secs(1);
-/// Time that the process slept through says nothing of the cluster, which gets this long to answer afterwards.
-const GRACE_AFTER_PAUSE: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub layout: Layout,
-    /// The nodes that were added since, as far as the cluster file tells.
-    pub added: Vec<NodeInfo>,
-    /// For the operator: host, program and process id.
-    pub name: String,
-    /// Writing tries beyond this many wait their turn: more would only add conflicts. With None, it adapts.
-    pub tries_in_flight: Option<usize>,
-    /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
-    pub stamp_asks_in_flight: usize,
-    pub direct: Direct,
-    pub purpose: Purpose,
-    /// A node on this machine. Matters only in a cluster with cells.
-    pub local_node: Option<NodeId>,
-}
-
-impl Config {
-    pub fn new(layout: Layout, name: String) -> Config {
-        Config {
-            layout,
-            added: Vec::new(),
-            purpose: Purpose::Program,
-            name,
-            tries_in_flight: None,
-            stamp_asks_in_flight: 2,
-            direct: Direct::WhenLight,
-            local_node: None,
-        }
-    }
-}
-
-/// When followers report a prepare straight to the coordinator: that saves half a round trip, and costs messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direct {
-    Never,
-    WhenLight,
-    Always,
-}
-
-/// `T` is a ticket: whatever the owner needs to deliver a request's completion.
+/// Runs a compute node's side of the protocol. `T` is a ticket: whatever the owner needs to deliver a request's completion.
 pub struct Coordinator<T> {
-    config: Config,
     shared: Arc<Shared>,
-    view: View,
-    now: Now,
-    /// Time spent running. What is promised to be kept for some time goes by this, since `now` may leap ahead.
-    awake: Now,
-    /// No deadline counts as passed before this.
-    grace_until: Now,
-    membership: Membership<T>,
-    stamper: Stamper<T>,
-    routes: Routes,
-    uplink: Option<Uplink>,
+    clock: Clock,
+    router: Router,
+    membership: Membership,
+    joiners: Joiners<T>,
+    stamper: Stamper,
+    stamp_waiters: Vec<StampWaiter<T>>,
     tries: OpenTries,
-    witnesses: Witnesses,
-    drawn: Drawn,
-    successes: Successes,
-    losses: Losses,
     admission: Admission<T>,
-    timeouts: Timeouts,
-    questions: Rounds<T>,
-    commits: Commits<T>,
+    rounds: Rounds<T>,
     notices: Notices<T>,
-    sleepers: BTreeMap<(Now, RequestId), T>,
-    requests: u64,
-    next_sweep: Now,
-    messages: Vec<(Peer, Message)>,
-    /// These bypass the cells, whose gateways may all be gone.
-    direct_messages: Vec<(Peer, Message)>,
-    completions: Vec<(T, Completion)>,
+    waiting: Waiting<T>,
+    voting: Voting<T>,
+    outcomes: Outcomes,
+    completions: Completions<T>,
 }
 
+/// What the owner calls.
 impl<T> Coordinator<T> {
     /// Starts to join at the first [`Coordinator::advance`].
     pub fn new(config: Config, cache: Arc<Cache>, now: Now) -> Coordinator<T> {
         let view = View::knowing(&config.layout, &config.added);
         let lot = FxBuildHasher.hash_one(&config.name);
+        let outbox = Outbox::new(Uplink::new(&config.layout, &view, config.local_node, lot, now));
+        let shared = Arc::new(Shared::new(&view, cache.clone()));
         Coordinator {
-            uplink: Uplink::new(&config.layout, &view, config.local_node, lot, now),
-            shared: Arc::new(Shared::new(&view, cache)),
-            now,
-            awake: Now::ZERO,
-            grace_until: now,
-            membership: Membership::new(now),
-            stamper: Stamper::new(),
-            routes: Routes::new(view.homes.len()),
-            tries: OpenTries::default(),
-            witnesses: Witnesses::default(),
-            drawn: Drawn::default(),
-            successes: Successes::default(),
-            losses: Losses::default(),
-            admission: Admission::new(config.tries_in_flight),
-            timeouts: Timeouts::default(),
-            questions: Rounds::default(),
-            commits: Commits::new(),
-            notices: Notices::new(),
-            sleepers: BTreeMap::new(),
-            requests: 0,
-            next_sweep: now,
-            messages: Vec::new(),
-            direct_messages: Vec::new(),
-            completions: Vec::new(),
-            view,
-            config,
+            clock: Clock::new(now),
+            router: Router::new(view, outbox, shared.clone()),
+            membership: Membership::new(config.name, config.purpose, shared.clone(), now),
+            joiners: Joiners::new(),
+            stamper: Stamper::new(config.stamp_asks_in_flight),
+            stamp_waiters: Vec::new(),
+            tries: OpenTries::new(config.tries_in_flight),
+            admission: Admission::new(),
+            rounds: Rounds::new(),
+            notices: Notices::new(cache),
+            waiting: Waiting::new(),
+            voting: Voting::new(config.direct, config.layout.timing.settle(), shared.clone()),
+            outcomes: Outcomes::new(shared.clone()),
+            completions: Completions::new(),
+            shared,
         }
     }
 
+    /// What a [`Try`](crate::Try) needs to begin under this coordinator.
     pub fn shared(&self) -> Arc<Shared> {
         self.shared.clone()
     }
 
+    /// The newest view that has reached this compute node. Until it has joined, what the cluster file says.
     pub fn view(&self) -> &View {
-        &self.view
+        self.router.view()
     }
 
+    /// Takes a try's request. The ticket comes back exactly once, from [`Coordinator::drain_completions`].
     pub fn submit(&mut self, now: Now, ticket: T, request: Request) {
-        self.set_clock(now);
+        self.clock.set(now);
         if let Task::Commit(caller, commit) = &request.task {
-            self.witnesses.await_receipt(commit.id);
+            self.outcomes.await_receipt(commit.id);
             self.name(*caller, commit.id);
         }
         match request.task {
@@ -181,77 +136,327 @@ impl<T> Coordinator<T> {
         }
     }
 
-    fn start(&mut self, ticket: T, Request { deadline, task }: Request) {
-        match task {
-            Task::Join => self.await_epoch(ticket, deadline),
-            Task::Sleep => {
-                let number = self.new_request();
-                self.sleepers.insert((deadline, number), ticket);
-            }
-            Task::Stamp { caller, fresh } => self.await_stamp(ticket, deadline, caller, fresh),
-            Task::Ask(caller, asked) => self.ask(ticket, deadline, caller, asked),
-            Task::Extend { at, homes, wide } => self.extend_cache(ticket, deadline, at, &homes, wide),
-            Task::Commit(caller, commit) => self.commit(ticket, deadline, caller, commit),
-        }
-    }
-
+    /// Takes a try's note. A try's notes and requests must come in the order in which it made them.
     pub fn tell(&mut self, now: Now, note: Note) {
-        self.set_clock(now);
+        self.clock.set(now);
+        let live = self.membership.epoch();
+        let is_light = self.voting.is_light();
         match note.0 {
             News::Named(caller, id) => self.name(caller, id),
-            News::Unasked(id) | News::Learnt(id) => self.end_doubt(id),
-            News::Received(id) => self.note_received(id),
+            News::Unasked(id) | News::Learnt(id) => {
+                self.outcomes.end_doubt(id, is_light, live, &self.clock, &mut self.router)
+            }
+            News::Received(id) => {
+                self.outcomes.note_received(id, is_light, live, &self.clock, &mut self.router)
+            }
             News::Ended { number, .. } => self.end_try(number),
-            News::StandsAside(number) => self.stand_aside(number),
+            News::StandsAside(number) => self.tries.stand_aside(number, &self.clock, &mut self.router),
         }
     }
 
+    /// Takes a message from the network. One that is stale, repeated or not meant for a compute node is dropped.
     pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
-        self.set_clock(now);
+        self.clock.set(now);
         let Peer::Node(from) = from else { return };
-        self.membership.heard_any_node_at = now;
-        let is_home = |home: HomeId| (home as usize) < self.view.homes.len();
+        self.membership.hear_any_node(&self.clock);
+        let is_home = |home: HomeId| (home as usize) < self.view().homes.len();
         match message {
-            Message::FromHome(home, reply) if is_home(home) => self.handle_reply(from, home, reply),
+            Message::FromHome(home, reply) if is_home(home) => self.handle_home(from, home, reply),
             Message::FromRoot(reply) => self.handle_root(from, reply),
             Message::Leads(GroupId::Home(home), term, reading) if is_home(home) => {
-                self.handle_leads(from, home, term, reading)
+                self.router.handle_leads(from, home, term, reading, &mut self.clock)
             }
             Message::NotLeader(GroupId::Home(home), hint) if is_home(home) => {
-                self.handle_not_leader(from, home, hint)
+                self.router.handle_not_leader(from, home, hint, &mut self.clock)
             }
             Message::Leads(GroupId::Root, ..) => {
-                self.follow_root(Some(from));
+                self.membership.follow_root(Some(from), &self.clock);
                 self.stamper.hurry(now);
             }
-            Message::NotLeader(GroupId::Root, hint) => self.handle_not_root(from, hint),
+            Message::NotLeader(GroupId::Root, hint) => {
+                self.membership.handle_not_root(from, hint, self.router.view(), &self.clock)
+            }
             Message::MessageBatch(message_batch) => self.handle_message_batch(from, &message_batch),
             _ => {}
         }
     }
 
+    /// The connection closed or was refused, so what was sent on it may be lost.
+    pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
+        self.clock.set(now);
+        if let Some(uplink) = &mut self.router.outbox.uplink {
+            uplink.handle_link_down(peer);
+        }
+        if let Peer::Node(node) = peer {
+            self.router.lose_node(node, &mut self.clock);
+            self.membership.handle_not_root(node, None, self.router.view(), &self.clock);
+        }
+    }
+
+    /// The name that a node gave this process's newest connection. Call before the round's requests.
+    pub fn set_newest_name(&mut self, name: u64) {
+        self.membership.set_newest_name(name, &self.clock);
+    }
+
+    /// Runs the timers, and sends what the round's requests have in common.
+    pub fn advance(&mut self, now: Now) {
+        self.clock.set(now);
+        if self.membership.has_left() {
+            return;
+        }
+        if let Some(uplink) = &mut self.router.outbox.uplink {
+            uplink.review(now);
+        }
+        if self.clock.begin_sweep() {
+            self.sweep();
+        }
+        self.completions.wake_sleepers(now);
+        while let Some((ticket, request)) =
+            self.admission.admit_next(&mut self.tries, &self.clock, &mut self.completions)
+        {
+            self.start(ticket, request);
+        }
+        self.notices.send(&self.clock, &mut self.router, &mut self.completions);
+        if let Some(epoch) = self.membership.epoch()
+            && self.stamper.is_wanted()
+        {
+            self.stamper.ask(epoch, self.shared.latest(), &self.clock, &mut self.router);
+        }
+        if now >= self.membership.next_beat() {
+            self.beat();
+        }
+    }
+
+    /// When [`Coordinator::advance`] is next due, if nothing arrives before.
+    pub fn next_wake(&self) -> Now {
+        if self.membership.has_left() {
+            return Now::MAX;
+        }
+        let is_idle = self.joiners.is_idle()
+            && !self.stamper.is_wanted()
+            && self.stamp_waiters.is_empty()
+            && self.admission.is_idle()
+            && self.rounds.is_idle()
+            && self.waiting.is_idle()
+            && self.voting.is_idle()
+            && self.notices.is_idle();
+        let sweep = if is_idle { Now::MAX } else { self.clock.next_sweep() };
+        self.membership.next_beat().min(sweep).min(self.completions.next_wake())
+    }
+
+    /// The round's messages, to be sent in this order.
+    pub fn drain_messages(&mut self) -> impl Iterator<Item = (Peer, Message)> {
+        self.router.outbox.drain(self.clock.now())
+    }
+
+    /// Deliver these after the round's messages are on their way, so that a program that exits as soon as its
+    /// commit returns leaves no locks behind.
+    pub fn drain_completions(&mut self) -> impl Iterator<Item = (T, Completion)> {
+        self.completions.drain()
+    }
+
+    /// Ends the epoch for good. Only the messages are still to be drained.
+    pub fn leave(&mut self) {
+        if self.membership.leave(&self.clock, &mut self.router) {
+            self.fence();
+        }
+        self.outcomes.flush(None, &self.clock, &mut self.router);
+    }
+}
+
+/// A request's way in.
+impl<T> Coordinator<T> {
+    /// The caller's record, made if this is its first word. None if its epoch is over.
+    fn open(&mut self, caller: Caller) -> Option<&mut OpenTry> {
+        let is_live = self.membership.epoch() == Some(caller.epoch);
+        is_live.then(|| self.tries.open(caller, &mut self.stamper, &self.clock))
+    }
+
+    fn name(&mut self, caller: Caller, id: TryId) {
+        match self.open(caller) {
+            Some(open) => open.name(id),
+            None => self.record_loss(id),
+        }
+    }
+
+    fn admit(&mut self, caller: Caller, ticket: T, request: Request) {
+        let Some(open) = self.open(caller) else {
+            return self.completions.push(ticket, Err(Failure::Fenced));
+        };
+        let needs_turn = !open.is_admitted() && caller.role != Role::Reader;
+        if needs_turn && !self.admission.admit_at_once(caller, &mut self.tries, &self.clock) {
+            return self.admission.enqueue(caller, ticket, request, &self.clock);
+        }
+        self.start(ticket, request);
+    }
+
+    fn start(&mut self, ticket: T, Request { deadline, task }: Request) {
+        match task {
+            Task::Join => self.joiners.serve(ticket, deadline, &self.membership, &mut self.completions),
+            Task::Sleep => self.completions.sleep_until(deadline, self.router.outbox.new_request(), ticket),
+            Task::Stamp { caller, fresh } => self.await_stamp(ticket, deadline, caller, fresh),
+            Task::Ask(caller, asked) => {
+                let round = Round::new(ticket, deadline, caller, asked, &self.clock);
+                self.rounds.ask(round, &mut self.tries, &self.clock, &mut self.router, &mut self.completions);
+            }
+            Task::Extend { at, homes, wide } => {
+                let extension = Extension { ticket, deadline, at, homes, wide };
+                self.notices.extend(extension, &mut self.router, &mut self.completions);
+            }
+            Task::Commit(caller, commit) => {
+                self.tries.begin_commit(caller.number);
+                self.send_when_ready(Unsent { ticket, caller, commit, since: self.clock.now(), deadline });
+            }
+        }
+    }
+
+    fn await_stamp(&mut self, ticket: T, deadline: Now, caller: Caller, fresh: bool) {
+        let Some(first_ask) = self.open(caller).map(|open| open.first_ask()) else {
+            return self.completions.push(ticket, Err(Failure::Fenced));
+        };
+        // A reader gets its stamp as it is granted, before the horizon can have passed it.
+        let first_ask = if fresh || caller.role == Role::Reader { self.stamper.want() } else { first_ask };
+        self.serve_stamp(StampWaiter { ticket, since: self.clock.now(), deadline, caller, first_ask });
+    }
+
+    fn serve_stamp(&mut self, waiter: StampWaiter<T>) {
+        let live = self.membership.epoch();
+        match waiter.poll(live, &mut self.stamper, &mut self.tries, &self.clock, &mut self.router) {
+            Some(result) => self.completions.push(waiter.ticket, result),
+            None => self.stamp_waiters.push(waiter),
+        }
+    }
+
+    fn serve_stamp_waiters(&mut self) {
+        for waiter in std::mem::take(&mut self.stamp_waiters) {
+            self.serve_stamp(waiter);
+        }
+    }
+}
+
+/// A commit's way through, in order.
+impl<T> Coordinator<T> {
+    fn recheck_commits(&mut self, lack: Lack) {
+        for unsent in self.waiting.take(lack, &self.clock) {
+            self.send_when_ready(unsent);
+        }
+    }
+
+    fn send_when_ready(&mut self, unsent: Unsent<T>) {
+        let latest = self.shared.latest();
+        match self.waiting.check(
+            unsent,
+            latest,
+            &mut self.stamper,
+            &mut self.tries,
+            &self.clock,
+            &mut self.router,
+        ) {
+            Verdict::Ready(ready) => self.send_prepares(ready),
+            Verdict::Failed(ended) => self.end_commit(ended),
+            Verdict::Waits => {}
+        }
+    }
+
+    fn send_prepares(&mut self, ready: Ready<T>) {
+        let Unsent { caller, commit, .. } = &ready.unsent;
+        let live = self.membership.epoch();
+        assert_eq!(live, Some(caller.epoch), "a try must not commit under the lease of a later epoch");
+        self.outcomes.expect(commit.id, live);
+        self.tries.note_prepares(caller.number, &commit.shares);
+        let len_bytes = commit.ops.len();
+        let key = self.voting.prepare(ready, self.membership.voice(), &self.clock, &mut self.router);
+        self.waiting.take_room(key, len_bytes, &self.clock);
+    }
+
+    fn handle_vote(&mut self, home: HomeId, key: TryKey, vote: Vote) {
+        match vote {
+            Vote::Yes(proposal) => {
+                if let Some(ended) =
+                    self.voting.count_yes(home, key, proposal, &mut self.clock, &mut self.router)
+                {
+                    self.end_commit(ended);
+                }
+            }
+            Vote::No(refusal) => {
+                if let Some(ended) = self.voting.count_no(key, refusal, &self.clock, &mut self.router) {
+                    self.end_commit(ended);
+                }
+                match refusal {
+                    Refusal::Fenced(epoch) if self.membership.epoch() == Some(epoch) => self.fence(),
+                    Refusal::WrongHome => self.membership.beat_now(&self.clock),
+                    _ => {}
+                }
+            }
+            Vote::Unsure => self.voting.handle_unsure(home, key, &mut self.clock, &mut self.router),
+        }
+    }
+
+    fn end_commit(&mut self, ended: Ended<T>) {
+        if ended.key.is_some_and(|key| self.waiting.free_room(key)) {
+            self.recheck_commits(Lack::Room);
+        }
+        self.outcomes.record(&ended, self.membership.epoch(), &self.clock, &mut self.router);
+        self.tries.end_commit(ended.caller.number);
+        self.end_try(ended.caller.number);
+        self.completions.push(ended.ticket, ended.result);
+    }
+
+    fn end_try(&mut self, number: TryNo) {
+        if let Some(id) = self.tries.end(number, &self.clock, &mut self.router) {
+            self.record_loss(id);
+        }
+    }
+
+    fn record_loss(&mut self, id: TryId) {
+        self.outcomes.record_loss(id, self.membership.epoch(), &self.clock, &mut self.router);
+    }
+}
+
+/// What the homes say.
+impl<T> Coordinator<T> {
     fn handle_message_batch(&mut self, gateway: NodeId, message_batch: &MessageBatch) {
-        self.uplink.iter_mut().for_each(|uplink| uplink.hear(Peer::Node(gateway), message_batch, self.now));
+        let now = self.clock.now();
+        if let Some(uplink) = &mut self.router.outbox.uplink {
+            uplink.hear(Peer::Node(gateway), message_batch, now);
+        }
         for (label, body) in message_batch.envelopes() {
             match Contents::open(body) {
-                Some(Contents::Message(message)) => self.handle_message(self.now, label.from.peer(), message),
-                Some(Contents::LinkDown) => self.handle_link_down(self.now, label.from.peer()),
+                Some(Contents::Message(message)) => self.handle_message(now, label.from.peer(), message),
+                Some(Contents::LinkDown) => self.handle_link_down(now, label.from.peer()),
                 None => {}
             }
         }
     }
 
-    fn handle_reply(&mut self, from: NodeId, home: HomeId, reply: HomeReply) {
-        self.heard_from(from, home);
+    fn handle_home(&mut self, from: NodeId, home: HomeId, reply: HomeReply) {
+        self.router.heard_from(from, home, &self.clock);
         match reply {
             HomeReply::Vote(key, vote) => self.handle_vote(home, key, vote),
-            HomeReply::Held { key, proposal, quorum } => self.handle_held(from, home, key, proposal, quorum),
-            HomeReply::Notice(request, notice) => self.handle_notice(home, request, &notice),
-            HomeReply::Outcome(request, outcome, tag) if self.commits.is_settling(request) => {
-                self.handle_outcome(request, outcome, tag)
+            HomeReply::Held { key, proposal, quorum } => {
+                if self.voting.count_holder(from, home, key, quorum) {
+                    self.handle_vote(home, key, Vote::Yes(proposal));
+                }
+            }
+            HomeReply::Outcome(request, outcome, tag) if self.voting.is_settling(request) => {
+                let live = self.membership.epoch();
+                let ended = self.voting.handle_outcome(
+                    request,
+                    outcome,
+                    tag,
+                    live,
+                    &mut self.clock,
+                    &mut self.router,
+                );
+                if let Some(ended) = ended {
+                    self.end_commit(ended);
+                }
+            }
+            HomeReply::Notice(request, notice) => {
+                self.notices.handle_notice(home, request, &notice, &mut self.completions)
             }
             HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
-            HomeReply::Queued(request) => self.handle_queued(request),
+            HomeReply::Queued(request) => self.rounds.handle_queued(request, &self.clock),
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }
             | HomeReply::Listing { request, .. }
@@ -261,101 +466,140 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// The connection closed or was refused, so what was sent on it may be lost.
-    pub fn handle_link_down(&mut self, now: Now, peer: Peer) {
-        self.set_clock(now);
-        self.uplink.iter_mut().for_each(|uplink| uplink.handle_link_down(peer));
-        if let Peer::Node(node) = peer {
-            self.lose_node(node);
-            self.handle_not_root(node, None);
+    fn handle_answer(&mut self, home: HomeId, request: RequestId, mut answer: HomeReply) {
+        if matches!(answer, HomeReply::Failed(_, Refusal::WrongHome)) {
+            self.membership.beat_now(&self.clock);
+        }
+        let mut ends_doubt = false;
+        if let HomeReply::Outcome(_, outcome, tag) = &mut answer
+            && let Some(id) = self.rounds.outcome_asked_for(request)
+        {
+            let progress = || progress_of(id, &self.tries, &self.waiting, &self.voting);
+            (*outcome, ends_doubt) = self.outcomes.handle_answer(id, *outcome, *tag, progress, &self.clock);
+        }
+        self.rounds.handle_answer(home, request, answer, ends_doubt, &mut self.completions);
+    }
+
+    /// Only a young stamp shows that the epoch lives: any other word of the root may have waited out a pause. Without one this
+    /// gets one for the home's next challenge, unless the root is silent.
+    fn handle_challenge(&mut self, node: NodeId, home: HomeId, reading: Reading) {
+        let live = self.membership.epoch_if_root_is_heard(&self.clock);
+        if live.is_none() || self.stamper.keep_young(self.clock.now()) {
+            self.router.outbox.send(node, Message::ToHome(home, HomeRequest::Echo(reading, live)));
+        }
+    }
+}
+
+fn progress_of<T>(id: TryId, tries: &OpenTries, waiting: &Waiting<T>, voting: &Voting<T>) -> Progress {
+    match voting.tag_of(id) {
+        Some(tag) => Progress::Sent(tag),
+        None if tries.has_id(id) || waiting.has_id(id) => Progress::Unsent,
+        None => Progress::Unknown,
+    }
+}
+
+/// What the root says.
+impl<T> Coordinator<T> {
+    fn handle_root(&mut self, from: NodeId, reply: RootReply) {
+        match reply {
+            RootReply::Stamp { ask, mandate, grant } => {
+                if let Some(answer) = self.stamper.handle_reply(from, ask, mandate, grant) {
+                    self.handle_stamp(answer);
+                }
+            }
+            RootReply::Joined { epoch, view } => {
+                self.membership.follow_root(Some(from), &self.clock);
+                self.update_view(&view);
+                self.handle_joined(epoch);
+            }
+            RootReply::Beaten { latest, view } => {
+                self.membership.follow_root(Some(from), &self.clock);
+                self.shared.learn_time(latest.time());
+                self.update_view(&view);
+                self.membership.handle_beaten(self.router.view(), &mut self.clock);
+                self.outcomes.hear_root(&self.clock);
+            }
+            RootReply::Hearsay(view) => {
+                if self.membership.handle_hearsay(&view, self.router.view(), &self.clock) {
+                    self.update_view(&ViewUpdate::Whole(view));
+                }
+            }
+            RootReply::Pulse(_) | RootReply::CellPulse(_) => {}
         }
     }
 
-    /// Runs the timers, and sends what the round's requests have in common.
-    pub fn advance(&mut self, now: Now) {
-        self.set_clock(now);
-        if self.membership.has_left {
-            return;
+    fn handle_stamp(&mut self, answer: Answer) {
+        if answer.map_version > self.view().map_version {
+            self.membership.beat_now(&self.clock);
         }
-        self.uplink.iter_mut().for_each(|uplink| uplink.review(now));
-        if now >= self.next_sweep {
-            self.next_sweep = now + SWEEP_EVERY;
-            self.sweep_joiners();
-            self.sweep_stamp_waiters();
-            self.sweep_admission();
-            self.sweep_questions();
-            self.sweep_commits();
-            self.sweep_notices();
-            self.renew_claims();
+        self.membership.follow_root(Some(answer.leader), &self.clock);
+        let Some(stamp) = answer.stamp else { return self.fence() };
+        self.shared.learn_time(stamp);
+        self.serve_stamp_waiters();
+        self.recheck_commits(Lack::Stamp);
+    }
+
+    fn handle_joined(&mut self, epoch: Epoch) {
+        if self.membership.begin_epoch(epoch, self.router.view(), &self.clock) {
+            assert_eq!(self.tries.len(), 0, "a try has outlived its epoch");
+            self.router.draw_gateways(epoch, &self.clock);
+            self.outcomes.begin_epoch(epoch, &self.clock);
+            self.clock.sweep_now();
         }
-        while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
-            self.completions.push((sleeper.remove(), Completion(Ok(Done::Nothing))));
+    }
+
+    fn update_view(&mut self, update: &ViewUpdate) {
+        if self.router.update_view(update, &mut self.clock) {
+            self.serve_stamp_waiters();
+            if self.membership.epoch().is_some_and(|epoch| self.view().is_fenced(epoch)) {
+                self.fence();
+            }
         }
-        self.admit_waiting();
-        self.ask_for_notices();
-        self.ask_for_stamp();
-        self.beat_if_due();
     }
 
-    pub fn next_wake(&self) -> Now {
-        if self.membership.has_left {
-            return Now::MAX;
+    /// The epoch is over. The sweep fails its open tries, and settles those that were in mid-commit.
+    fn fence(&mut self) {
+        self.membership.end_epoch(&self.clock);
+        for id in self.tries.end_all(&self.clock, &mut self.router) {
+            self.record_loss(id);
         }
-        let idle = self.membership.is_idle()
-            && self.stamper.is_idle()
-            && self.admission.is_idle()
-            && self.questions.is_empty()
-            && self.commits.is_idle()
-            && self.notices.is_idle();
-        let sweep = if idle { Now::MAX } else { self.next_sweep };
-        let sleeper = self.sleepers.first_key_value().map_or(Now::MAX, |((at, _), _)| *at);
-        self.membership.next_beat.min(sweep).min(sleeper)
+        self.stamper.reset();
+        self.clock.sweep_now();
     }
+}
 
-    pub fn drain_messages(&mut self) -> impl Iterator<Item = (Peer, Message)> {
-        self.uplink.iter_mut().for_each(|uplink| uplink.pack(&mut self.messages, self.now));
-        self.messages.append(&mut self.direct_messages);
-        self.messages.drain(..)
-    }
-
-    /// Deliver these after the round's messages are on their way, so that a program that exits as soon as its
-    /// commit returns leaves no locks behind.
-    pub fn drain_completions(&mut self) -> impl Iterator<Item = (T, Completion)> {
-        self.completions.drain(..)
-    }
-
-    fn complete(&mut self, ticket: T, result: Result<Done, Failure>) {
-        self.completions.push((ticket, Completion(result)));
-    }
-
-    fn is_current(&self, caller: Caller) -> bool {
-        self.membership.epoch == Some(caller.epoch)
-    }
-
-    /// A request id, with room in its low bits for the place of a question.
-    fn new_request(&mut self) -> RequestId {
-        self.requests += 1;
-        self.requests * super::port::MAX_QUESTIONS as u64
-    }
-
-    fn set_clock(&mut self, now: Now) {
-        let step = now.saturating_sub(self.now);
-        self.awake += step.min(PAUSE);
-        if step > PAUSE {
-            self.grace_until = now + GRACE_AFTER_PAUSE;
+/// What time brings.
+impl<T> Coordinator<T> {
+    /// Has each part fail what has run out of time, and repeat what may be lost.
+    fn sweep(&mut self) {
+        let live = self.membership.epoch();
+        self.joiners.sweep(&self.membership, &self.clock, &mut self.completions);
+        self.serve_stamp_waiters();
+        self.shared.set_crowded(self.tries.is_crowded());
+        self.tries.end_lapsed_turns(&self.clock);
+        self.admission.sweep(&self.clock, &mut self.completions);
+        self.rounds.sweep(live, &mut self.tries, &self.clock, &mut self.router, &mut self.completions);
+        for lack in [Lack::Room, Lack::Stamp, Lack::Leader] {
+            self.recheck_commits(lack);
         }
-        self.now = now;
+        for key in self.voting.sweep(live, &self.clock, &mut self.router) {
+            if let Some(ended) = self.voting.give_up(key, &self.clock, &mut self.router) {
+                self.end_commit(ended);
+            }
+        }
+        self.notices.sweep(&self.clock, &mut self.router, &mut self.completions);
+        self.tries.renew_claims(&self.clock, &mut self.router);
     }
 
-    fn has_passed(&self, deadline: Now) -> bool {
-        deadline.max(self.grace_until) <= self.now
-    }
-
-    fn sweep_now(&mut self) {
-        self.next_sweep = self.now;
-    }
-
-    fn since(&self, then: Now) -> Duration {
-        self.now.saturating_sub(then)
+    fn beat(&mut self) {
+        let open_tries = || {
+            let floor = self.stamper.floor(!self.stamp_waiters.is_empty());
+            let future = floor.unwrap_or_else(|| self.shared.latest());
+            (self.tries.readers(future, &self.clock), self.tries.len())
+        };
+        if self.membership.beat(open_tries, &self.clock, &mut self.router) {
+            self.outcomes.expire(self.membership.epoch(), &self.clock, &mut self.router);
+        }
+        self.router.probe_sought(&self.clock);
     }
 }

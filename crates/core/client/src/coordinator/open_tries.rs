@@ -1,4 +1,9 @@
-//! What the cluster must be told about the open tries: their claims, and the old versions that they need.
+//! The transaction table: the tries that are open, and what each keeps from others.
+//!
+//! A try may have a turn, which keeps this process's other tries queueing. It may have claims at homes, which keep other
+//! sections waiting, and lapse unless they are renewed. A read-only try keeps old versions from being collected. Whichever
+//! way a try ends, all of that is given back here. A try that is stuck *stands aside*: it gives up turn and claims and carries
+//! on, which is safe because a commit validates its reads whether or not they were claimed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,48 +14,78 @@ use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::Coordinator;
-use crate::port::{Caller, Role, TryNo};
+use super::clock::Clock;
+use super::router::Router;
+use super::stamper::Stamper;
+use super::turns::Turns;
+use crate::port::{Caller, Role, Shares, TryNo};
 
 /// Old versions are not kept for a reader that has been open for longer.
 const READER_LIFE: Duration = Duration::from_secs(600);
 /// Stamps listed one by one in a beat. With more readers than that, the horizon waits for them.
 const MAX_OLDER_READERS: usize = 256;
 
-/// The present epoch's tries that the coordinator has heard of, and that have not ended.
-#[derive(Default)]
 pub struct OpenTries {
+    /// The tries that the coordinator has heard of, and that have not ended. All are of the live epoch.
     open: FxHashMap<TryNo, OpenTry>,
-    /// Never decreases.
+    /// Counts exactly the open tries that have `in_flight` set.
+    turns: Turns,
+    /// Never decreases, across epochs too: the root may already have let older versions go.
     horizon: Time,
     renewed_at: Now,
 }
 
 pub struct OpenTry {
-    pub first_ask: u64,
+    /// The first ask for a stamp that is sent after the try began.
+    first_ask: u64,
     /// Until it commits: from then on the commit answers for it.
-    pub id: Option<TryId>,
+    id: Option<TryId>,
     /// It has been let in, and does not queue again.
-    pub admitted: bool,
+    admitted: bool,
     /// Set while it counts toward the limit on tries in flight.
-    pub in_flight: Option<Role>,
+    in_flight: Option<Role>,
     /// It ends with its commit, whatever becomes of its caller.
-    pub committing: bool,
-    /// The homes at which it holds or awaits claims.
-    pub claims: SmallVec<[HomeId; 8]>,
+    committing: bool,
+    /// The homes at which it holds or awaits claims, each once.
+    claims: SmallVec<[HomeId; 8]>,
     age: Age,
     /// By the time spent awake.
     opened_at: Now,
+    /// The snapshot of a read-only try.
     reads_at: Option<Time>,
 }
 
+impl OpenTry {
+    pub fn first_ask(&self) -> u64 {
+        self.first_ask
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.admitted
+    }
+
+    pub fn name(&mut self, id: TryId) {
+        self.id = Some(id);
+    }
+}
+
 impl OpenTries {
+    pub fn new(fixed_limit: Option<usize>) -> OpenTries {
+        OpenTries {
+            open: FxHashMap::default(),
+            turns: Turns::new(fixed_limit),
+            horizon: Time::ZERO,
+            renewed_at: Now::ZERO,
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.open.len()
     }
 
-    pub fn get_mut(&mut self, number: TryNo) -> Option<&mut OpenTry> {
-        self.open.get_mut(&number)
+    #[inline]
+    pub fn get(&self, number: TryNo) -> Option<&OpenTry> {
+        self.open.get(&number)
     }
 
     /// Whether a try that has not begun to commit has this id.
@@ -58,100 +93,150 @@ impl OpenTries {
         self.open.values().any(|open| open.id == Some(id))
     }
 
+    /// The record of a caller of the live epoch, made if this is its first word.
+    #[inline]
+    pub fn open(&mut self, caller: Caller, stamper: &mut Stamper, clock: &Clock) -> &mut OpenTry {
+        self.open.entry(caller.number).or_insert_with(|| OpenTry {
+            first_ask: stamper.want(),
+            id: None,
+            admitted: false,
+            in_flight: None,
+            committing: false,
+            claims: SmallVec::new(),
+            age: caller.age,
+            opened_at: clock.awake(),
+            reads_at: None,
+        })
+    }
+
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        self.turns.has_room()
+    }
+
+    /// Whether many of the recent tries were retries.
+    pub fn is_crowded(&self) -> bool {
+        self.turns.limit.is_crowded
+    }
+
+    /// Returns false if the try is no longer open.
+    pub fn begin_turn(&mut self, caller: Caller, longest_wait: Option<Duration>, clock: &Clock) -> bool {
+        let Some(open) = self.open.get_mut(&caller.number) else { return false };
+        if !std::mem::replace(&mut open.admitted, true) {
+            open.in_flight = Some(caller.role);
+            self.turns.begin(caller, longest_wait, clock);
+        }
+        true
+    }
+
+    pub fn end_lapsed_turns(&mut self, clock: &Clock) {
+        let lapse = clock.timeouts.turn();
+        while let Some(number) = self.turns.pop_lapsed(lapse, clock) {
+            if let Some(role) = self.open.get_mut(&number).and_then(|open| open.in_flight.take()) {
+                self.turns.end(role);
+            }
+        }
+    }
+
     pub fn reads_at(&mut self, number: TryNo, stamp: Time) {
         if let Some(open) = self.open.get_mut(&number) {
             open.reads_at = Some(stamp);
         }
     }
-}
 
-impl<T> Coordinator<T> {
-    /// The caller's record, made if this is its first word. None if its epoch is over.
-    pub(super) fn open(&mut self, caller: Caller) -> Option<&mut OpenTry> {
-        self.is_current(caller).then(|| {
-            self.tries.open.entry(caller.number).or_insert_with(|| OpenTry {
-                first_ask: self.stamper.want(),
-                id: None,
-                admitted: false,
-                in_flight: None,
-                committing: false,
-                claims: SmallVec::new(),
-                age: caller.age,
-                opened_at: self.awake,
-                reads_at: None,
-            })
-        })
-    }
-
-    pub(super) fn name(&mut self, caller: Caller, id: TryId) {
-        match self.open(caller) {
-            Some(open) => open.id = Some(id),
-            None => self.acknowledge_loss(id),
+    pub fn note_claim(&mut self, number: TryNo, home: HomeId) {
+        if let Some(open) = self.open.get_mut(&number)
+            && !open.claims.contains(&home)
+        {
+            open.claims.push(home);
         }
     }
 
-    pub(super) fn end_try(&mut self, number: TryNo) {
-        if self.tries.open.get(&number).is_some_and(|open| !open.committing) {
-            self.stand_aside(number);
-            if let Some(id) = self.tries.open.remove(&number).and_then(|open| open.id) {
-                self.acknowledge_loss(id);
-            }
+    #[inline]
+    pub fn begin_commit(&mut self, number: TryNo) {
+        if let Some(open) = self.open.get_mut(&number) {
+            open.committing = true;
+            open.id = None;
         }
+    }
+
+    /// A prepare ends the try's claims at its home, so those need no release.
+    pub fn note_prepares(&mut self, number: TryNo, shares: &Shares) {
+        if let Some(open) = self.open.get_mut(&number) {
+            open.claims.retain(|claimed| shares.iter().all(|(home, _)| home != claimed));
+        }
+    }
+
+    #[inline]
+    pub fn end_commit(&mut self, number: TryNo) {
+        if let Some(open) = self.open.get_mut(&number) {
+            open.committing = false;
+        }
+    }
+
+    /// Ends the try, unless it is committing. Returns its id if it has one that will now never commit.
+    pub fn end(&mut self, number: TryNo, clock: &Clock, router: &mut Router) -> Option<TryId> {
+        self.open.get(&number).filter(|open| !open.committing)?;
+        self.stand_aside(number, clock, router);
+        self.open.remove(&number)?.id
+    }
+
+    /// The epoch is over. Returns the ids that will now never commit.
+    pub fn end_all(&mut self, clock: &Clock, router: &mut Router) -> Vec<TryId> {
+        let numbers: Vec<TryNo> = self.open.keys().copied().collect();
+        numbers.into_iter().for_each(|number| self.stand_aside(number, clock, router));
+        assert!(self.turns.is_empty(), "a turn has outlived its try");
+        self.renewed_at = Now::ZERO;
+        std::mem::take(&mut self.open).values().filter_map(|open| open.id).collect()
     }
 
     /// Gives up whatever of the try's keeps others waiting.
-    pub(super) fn stand_aside(&mut self, number: TryNo) {
-        self.leave_flight(number);
-        let Some(open) = self.tries.open.get_mut(&number) else { return };
-        let age = open.age;
+    pub fn stand_aside(&mut self, number: TryNo, clock: &Clock, router: &mut Router) {
+        let Some(open) = self.open.get_mut(&number) else { return };
+        if let Some(role) = open.in_flight.take() {
+            self.turns.end(role);
+        }
         for home in std::mem::take(&mut open.claims) {
-            self.send(home, HomeRequest::Release(age));
+            router.send(home, HomeRequest::Release(open.age), clock);
         }
     }
 
     /// The try has been waiting for a group that is silent. Others may well reach that group, or not need it, and
     /// must not be kept waiting too. Returns whether it has waited too long, and has stood aside.
-    pub(super) fn note_stall(&mut self, caller: Caller, since: Now) -> bool {
-        let is_stalled = self.has_passed(since + self.timeouts.stalled_after());
+    #[inline]
+    pub fn note_stall(&mut self, caller: Caller, since: Now, clock: &Clock, router: &mut Router) -> bool {
+        let is_stalled = clock.has_passed(since + clock.timeouts.stalled_after());
         if is_stalled {
-            self.admission.limit.note_stall();
-            self.stand_aside(caller.number);
+            self.turns.limit.note_stall();
+            self.stand_aside(caller.number, clock, router);
         }
         is_stalled
     }
 
-    pub(super) fn end_all_tries(&mut self) {
-        let numbers: Vec<TryNo> = self.tries.open.keys().copied().collect();
-        numbers.into_iter().for_each(|number| self.stand_aside(number));
-        let ids: Vec<TryId> = self.tries.open.values().filter_map(|open| open.id).collect();
-        ids.into_iter().for_each(|id| self.acknowledge_loss(id));
-        self.tries = OpenTries { horizon: self.tries.horizon, ..OpenTries::default() };
-    }
-
-    pub(super) fn renew_claims(&mut self) {
+    pub fn renew_claims(&mut self, clock: &Clock, router: &mut Router) {
         // An idle coordinator wakes only to beat, so this must be due at every beat.
-        if self.since(self.tries.renewed_at) < CLAIM_LAPSE / 8 {
+        if clock.since(self.renewed_at) < CLAIM_LAPSE / 8 {
             return;
         }
-        self.tries.renewed_at = self.now;
+        self.renewed_at = clock.now();
         let mut ages = BTreeMap::<HomeId, Vec<Age>>::new();
-        for open in self.tries.open.values() {
+        for open in self.open.values() {
             open.claims.iter().for_each(|&home| ages.entry(home).or_default().push(open.age));
         }
         for (home, ages) in ages {
-            self.send(home, HomeRequest::Renew(ages));
+            router.send(home, HomeRequest::Renew(ages), clock);
         }
     }
 
-    pub(super) fn readers(&mut self) -> Readers {
-        let readers = self.tries.open.values().filter(|open| self.awake - open.opened_at < READER_LIFE);
+    /// The old versions that the homes must keep. No try that is yet to get its stamp gets one below `future`.
+    pub fn readers(&mut self, future: Time, clock: &Clock) -> Readers {
+        let readers = self.open.values().filter(|open| clock.awake() - open.opened_at < READER_LIFE);
         let mut older: Vec<Time> = readers.filter_map(|open| open.reads_at).collect();
         older.sort_unstable();
         older.dedup();
-        let future = self.stamper.floor().unwrap_or_else(|| self.shared.latest());
         let unlisted = older.get(MAX_OLDER_READERS).copied().unwrap_or(Time::MAX);
-        let horizon = self.tries.horizon.max(future.min(unlisted));
-        self.tries.horizon = horizon;
+        let horizon = self.horizon.max(future.min(unlisted));
+        self.horizon = horizon;
         older.retain(|&stamp| stamp < horizon);
         Readers { horizon, older }
     }

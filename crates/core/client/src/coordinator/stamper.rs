@@ -1,35 +1,42 @@
-//! Stamps: one ask serves every try that began before it was sent.
+//! Getting timestamps from the root, in batches.
 //!
-//! Asks are numbered. A try notes the number of the next ask when the coordinator first hears of it, and may use the
-//! stamp of that ask or of any later one. So a writing try's stamp arrives while it is reading.
+//! Strict serializability demands that a try be ordered after every commit that had returned before it began. A *stamp*
+//! that the root issues after the try began is later than all of those. One that was asked for earlier need not be.
+//!
+//! Asking once for each try would swamp the root, so one ask serves every try that began before it was sent. Asks are
+//! numbered. A try notes the number of the next ask when the coordinator first hears of it, and may use the stamp of that
+//! ask or of any later one. So a writing try's stamp arrives while it is reading.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_overlay::Tally;
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::ids::{GroupId, NodeId, Peer};
+use holdfast_wire::ids::{Epoch, NodeId};
 use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
 use holdfast_wire::time::{Now, Time};
 
-use super::Coordinator;
-use crate::port::{Caller, Done, Failure, Role};
+use super::clock::Clock;
+use super::router::Router;
 
 /// A try must commit with a stamp this young, so that a compute node which wakes up learns first whether it is fenced.
 pub(super) const STAMP_LIFE: Duration = Duration::from_secs(1);
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 32;
 
-pub struct Stamper<T> {
+pub struct Stamper {
+    /// No ask with this number or a higher one has been sent.
     next_ask: u64,
-    /// The highest ask number that somebody needs.
+    /// The highest ask number that somebody needs. At most `next_ask`.
     wanted: u64,
-    /// Oldest first.
+    /// Oldest first, all later than the one `granted`, and at most [`MAX_OPEN_ASKS`].
     asks: VecDeque<Ask>,
+    /// The answer to the latest ask that has one. Always of the live epoch.
     granted: Option<Granted>,
-    waiters: Vec<Waiter<T>>,
     /// When the last ask counts as lost.
     ask_again_at: Now,
+    /// More asks than this are out only if some count as lost.
+    asks_in_flight: usize,
 }
 
 struct Ask {
@@ -50,33 +57,35 @@ struct Granted {
     lease: Time,
 }
 
-struct Waiter<T> {
-    ticket: T,
-    since: Now,
-    deadline: Now,
-    caller: Caller,
-    first_ask: u64,
+/// What a majority of the root has said to an ask.
+pub struct Answer {
+    pub leader: NodeId,
+    pub map_version: u64,
+    /// None if the epoch is fenced.
+    pub stamp: Option<Time>,
 }
 
-impl<T> Stamper<T> {
-    pub fn new() -> Stamper<T> {
+impl Stamper {
+    pub fn new(asks_in_flight: usize) -> Stamper {
         Stamper {
             next_ask: 1,
             wanted: 0,
             asks: VecDeque::new(),
             granted: None,
-            waiters: Vec::new(),
             ask_again_at: Now::ZERO,
+            asks_in_flight,
         }
     }
 
     /// Sees to it that another ask is sent, and returns its number.
+    #[inline]
     pub fn want(&mut self) -> u64 {
         self.wanted = self.next_ask;
         self.wanted
     }
 
     /// A young stamp from ask `first_ask` or a later one. If there is none, one is on its way.
+    #[inline]
     pub fn stamp_for(&mut self, first_ask: u64, now: Now) -> Option<Time> {
         let granted = self.granted.filter(|granted| granted.ask >= first_ask || planted(Bug::StampReused))?;
         let is_young = now.saturating_sub(granted.sent_at) < STAMP_LIFE;
@@ -95,6 +104,7 @@ impl<T> Stamper<T> {
     }
 
     /// Like [`Stamper::stamp_for`], with the end of a lease. The homes would refuse one that time has `reached` already.
+    #[inline]
     pub fn lease_for(&mut self, first_ask: u64, reached: Time, now: Now) -> Option<(Time, Time)> {
         let stamp = self.stamp_for(first_ask, now)?;
         let granted = self.granted?;
@@ -106,9 +116,14 @@ impl<T> Stamper<T> {
         (!is_over).then_some((stamp, granted.lease))
     }
 
-    /// No stamp that is yet to be handed out is below this, if any ask is out.
-    pub fn floor(&self) -> Option<Time> {
-        let held_back = self.granted.filter(|_| !self.waiters.is_empty()).map(|granted| granted.stamp);
+    /// The version of the slot map that the present stamp was issued under.
+    pub fn map_version(&self) -> Option<u64> {
+        self.granted.map(|granted| granted.map_version)
+    }
+
+    /// No stamp that is yet to be handed out is below this, if any ask is out. One that `has_waiters` may still be.
+    pub fn floor(&self, has_waiters: bool) -> Option<Time> {
+        let held_back = self.granted.filter(|_| has_waiters).map(|granted| granted.stamp);
         self.asks.front().map(|ask| ask.floor).into_iter().chain(held_back).min()
     }
 
@@ -117,100 +132,58 @@ impl<T> Stamper<T> {
         self.ask_again_at = now;
     }
 
+    /// The epoch is over, and its lease must not serve the next one.
     pub fn reset(&mut self) {
-        (self.wanted, self.granted) = (0, None);
+        self.wanted = 0;
+        self.granted = None;
         self.asks.clear();
     }
 
-    fn is_wanted(&self) -> bool {
+    #[inline]
+    pub fn is_wanted(&self) -> bool {
         self.wanted > self.granted.map_or(0, |granted| granted.ask)
     }
 
-    pub fn is_idle(&self) -> bool {
-        !self.is_wanted() && self.waiters.is_empty()
-    }
-}
-
-impl<T> Coordinator<T> {
-    pub(super) fn await_stamp(&mut self, ticket: T, deadline: Now, caller: Caller, fresh: bool) {
-        let Some(first_ask) = self.open(caller).map(|open| open.first_ask) else {
-            return self.complete(ticket, Err(Failure::Fenced));
-        };
-        // A reader gets its stamp as it is granted, before the horizon can have passed it.
-        let first_ask = if fresh || caller.role == Role::Reader { self.stamper.want() } else { first_ask };
-        self.serve(Waiter { ticket, since: self.now, deadline, caller, first_ask });
-    }
-
-    fn serve(&mut self, waiter: Waiter<T>) {
-        // A reader picks its homes by its stamp, so it needs the map that the stamp was issued under.
-        let lacks_map = waiter.caller.role == Role::Reader
-            && self.stamper.granted.is_some_and(|granted| granted.map_version > self.view.map_version);
-        let result = if !self.is_current(waiter.caller) {
-            Err(Failure::Fenced)
-        } else if let Some(stamp) = self.stamper.stamp_for(waiter.first_ask, self.now).filter(|_| !lacks_map)
-        {
-            if waiter.caller.role == Role::Reader {
-                self.tries.reads_at(waiter.caller.number, stamp);
-            }
-            Ok(Done::Stamp(stamp))
-        } else if self.has_passed(waiter.deadline) {
-            Err(Failure::Unavailable(GroupId::Root))
-        } else {
-            self.note_stall(waiter.caller, waiter.since);
-            return self.stamper.waiters.push(waiter);
-        };
-        self.complete(waiter.ticket, result);
-    }
-
-    pub(super) fn sweep_stamp_waiters(&mut self) {
-        std::mem::take(&mut self.stamper.waiters).into_iter().for_each(|waiter| self.serve(waiter));
-    }
-
-    pub(super) fn ask_for_stamp(&mut self) {
-        let stamper = &mut self.stamper;
-        let Some(epoch) = self.membership.epoch.filter(|_| stamper.is_wanted()) else { return };
-        let has_room =
-            stamper.wanted == stamper.next_ask && stamper.asks.len() < self.config.stamp_asks_in_flight;
-        if !has_room && !stamper.asks.is_empty() && self.now < stamper.ask_again_at {
+    /// Asks for a stamp above `floor`, unless the asks that are out will do.
+    pub fn ask(&mut self, epoch: Epoch, floor: Time, clock: &Clock, router: &mut Router) {
+        let has_room = self.wanted == self.next_ask && self.asks.len() < self.asks_in_flight;
+        if !has_room && !self.asks.is_empty() && clock.now() < self.ask_again_at {
             return;
         }
-        stamper.ask_again_at = self.now + self.timeouts.ask_for_stamp_again();
-        if stamper.asks.len() >= MAX_OPEN_ASKS {
-            stamper.asks.pop_front();
+        self.ask_again_at = clock.now() + clock.timeouts.ask_for_stamp_again();
+        if self.asks.len() >= MAX_OPEN_ASKS {
+            self.asks.pop_front();
         }
-        let (number, floor) = (stamper.next_ask, self.shared.latest());
-        stamper.next_ask += 1;
-        stamper.asks.push_back(Ask { number, sent_at: self.now, floor, tally: Tally::default() });
+        let number = self.next_ask;
+        self.next_ask += 1;
+        self.asks.push_back(Ask { number, sent_at: clock.now(), floor, tally: Tally::default() });
         let request = RootRequest::AskStamp { ask: number, epoch: Some(epoch), above: floor };
-        if let Some(uplink) = &mut self.uplink {
-            return uplink.post(None, &Message::ToRoot(request));
-        }
-        self.messages
-            .extend(self.view.root.hosts().map(|node| (Peer::Node(node), Message::ToRoot(request.clone()))));
+        router.send_to_root_replicas(&Message::ToRoot(request));
     }
 
-    pub(super) fn handle_stamp(&mut self, from: NodeId, number: u64, mandate: Mandate, grant: Option<Grant>) {
-        let Some(place) = self.stamper.asks.iter().position(|ask| ask.number == number) else { return };
-        let ask = &mut self.stamper.asks[place];
-        let Some((leader, grant)) = ask.tally.count(from, mandate, grant) else { return };
-        let granted = Granted {
-            ask: number,
-            sent_at: ask.sent_at,
-            stamp: grant.stamp.time(),
-            lease: grant.lease.until.time(),
-            map_version: grant.map_version,
-        };
-        if grant.map_version > self.view.map_version {
-            self.beat_now();
-        }
-        self.follow_root(Some(leader));
+    /// Counts one replica's reply. A leader's grant holds only once a majority has confirmed that it still leads.
+    pub fn handle_reply(
+        &mut self,
+        from: NodeId,
+        number: u64,
+        mandate: Mandate,
+        grant: Option<Grant>,
+    ) -> Option<Answer> {
+        let place = self.asks.iter().position(|ask| ask.number == number)?;
+        let ask = &mut self.asks[place];
+        let (leader, grant) = ask.tally.count(from, mandate, grant)?;
+        let map_version = grant.map_version;
         if grant.fenced {
-            return self.fence();
+            return Some(Answer { leader, map_version, stamp: None });
         }
-        self.stamper.asks.drain(..=place);
-        self.stamper.granted = Some(granted);
-        self.shared.learn_time(granted.stamp);
-        self.sweep_stamp_waiters();
-        self.send_stamped_commits();
+        assert!(
+            self.granted.is_none_or(|granted| granted.ask < number),
+            "an older stamp is replacing a newer one"
+        );
+        let stamp = grant.stamp.time();
+        let lease = grant.lease.until.time();
+        self.granted = Some(Granted { ask: number, sent_at: ask.sent_at, stamp, lease, map_version });
+        self.asks.drain(..=place);
+        Some(Answer { leader, map_version, stamp: Some(stamp) })
     }
 }

@@ -5,9 +5,10 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use holdfast_wire::ids::{TryId, TryKey};
-use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::lease::Lease;
 use holdfast_wire::message::{Grant, HomeRequest, Prepare, Readers, Refusal, RootReply, RootRequest, Vote};
 use holdfast_wire::ops::Op;
@@ -36,6 +37,14 @@ struct World {
 
 #[derive(Clone)]
 struct Bench(Rc<RefCell<World>>);
+
+impl Coordinator<()> {
+    /// What the program would be told now, if the witness said "committed" and gave no tag.
+    fn told_if_committed(&self, id: TryId) -> Outcome {
+        let progress = || progress_of(id, &self.tries, &self.waiting, &self.voting);
+        self.outcomes.outcome_here(id, Outcome::Committed, None, progress)
+    }
+}
 
 impl World {
     fn step(&mut self) {
@@ -248,11 +257,11 @@ fn a_commit_whose_future_was_dropped_does_not_expire_with_the_losses_of_its_epoc
     assert!(pin!(attempt.commit()).poll(&mut Context::from_waker(Waker::noop())).is_pending());
     bench.wait(1);
     bench.0.borrow_mut().coordinator.fence();
-    bench.0.borrow_mut().coordinator.awake += Duration::from_secs(3 * 24 * 3600);
+    bench.0.borrow_mut().coordinator.clock.stay_awake_for(Duration::from_secs(3 * 24 * 3600));
     bench.wait(1);
     let coordinator = &bench.0.borrow().coordinator;
-    assert!(coordinator.losses.has_expired(id));
-    assert_eq!(coordinator.outcome_here(id, Outcome::Committed, None), Outcome::Committed);
+    assert!(coordinator.outcomes.has_loss_expired(id));
+    assert_eq!(coordinator.told_if_committed(id), Outcome::Committed);
 }
 
 #[test]
@@ -391,14 +400,13 @@ fn nothing_is_kept_of_a_commit_whose_witness_was_asked() {
     bench.0.borrow_mut().votes = false;
     assert_eq!(bench.run(bench.begin_writing(&[0]).commit()), Err(Failure::Unknown));
     let coordinator = &bench.0.borrow().coordinator;
-    let mut requests = (0..=coordinator.requests).map(|nth| nth * crate::port::MAX_QUESTIONS as u64);
-    assert!(!requests.any(|request| coordinator.commits.is_settling(request)));
+    assert!(!coordinator.voting.is_settling_any());
 }
 
 #[test]
 fn a_try_that_was_never_let_in_leaves_no_record() {
     let bench = Bench::new();
-    bench.0.borrow_mut().coordinator.admission = Admission::new(Some(1));
+    bench.0.borrow_mut().coordinator.tries = OpenTries::new(Some(1));
     let mut running = bench.begin(Mode::Writing);
     bench.run(running.read(0, &mut [0])).unwrap();
     bench.0.borrow_mut().timeout = 4 * STEP;
@@ -413,12 +421,12 @@ fn nothing_stays_of_an_ended_epoch_once_its_doubts_are_over() {
     let mut attempt = bench.begin_writing(&[0]);
     let id = attempt.id();
     assert_eq!(bench.run(attempt.commit()), Err(Failure::Unknown));
-    bench.0.borrow_mut().coordinator.membership.epoch = Some(id.epoch + 1);
-    bench.0.borrow_mut().coordinator.end_doubt(id);
+    bench.0.borrow_mut().coordinator.membership.jump_to_epoch(id.epoch + 1);
+    bench.clone().tell(Note(News::Learnt(id)));
     bench.wait(200);
     let coordinator = &mut bench.0.borrow_mut().coordinator;
-    coordinator.acknowledge(id);
-    assert!(coordinator.witnesses.is_empty() && coordinator.commits.doubted.is_empty());
+    coordinator.record_loss(id);
+    assert!(coordinator.outcomes.is_empty());
 }
 
 /// The first id that a try which writes at offset 0 draws.
@@ -431,11 +439,11 @@ impl Bench {
         let mut asking = Box::pin(async move { crate::outcome(&mut port, id).await });
         assert!(asking.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
         let coordinator = &mut self.0.borrow_mut().coordinator;
-        let request = *coordinator.questions.keys().next().unwrap();
+        let request = coordinator.rounds.any_request().unwrap();
         coordinator.handle_answer(id.witness, request, HomeReply::Outcome(request, Outcome::Committed, tag));
-        let completion = coordinator.completions.pop().unwrap();
+        let ((), Completion(result)) = coordinator.drain_completions().next().unwrap();
         move || {
-            self.0.borrow_mut().coordinator.completions.push(completion);
+            self.0.borrow_mut().coordinator.completions.push((), result);
             self.run(asking).unwrap()
         }
     }
@@ -454,12 +462,12 @@ impl Bench {
     }
 
     fn pass_days(&self, days: u64) {
-        self.0.borrow_mut().coordinator.awake += Duration::from_secs(days * 24 * 3600);
+        self.0.borrow_mut().coordinator.clock.stay_awake_for(Duration::from_secs(days * 24 * 3600));
         self.wait(1);
     }
 
     fn move_to_next_epoch(&self) {
-        self.0.borrow_mut().coordinator.membership.epoch = Some(FIRST_ID.epoch + 1);
+        self.0.borrow_mut().coordinator.membership.jump_to_epoch(FIRST_ID.epoch + 1);
     }
 }
 
@@ -478,7 +486,7 @@ fn an_answer_from_before_an_id_was_drawn_does_not_end_the_doubt_about_it() {
 fn a_try_of_which_the_coordinator_has_lost_track_is_forgotten_and_not_committed() {
     let bench = Bench::new();
     bench.doubt_first_try();
-    bench.0.borrow_mut().coordinator.commits.doubted.clear();
+    bench.0.borrow_mut().coordinator.outcomes.lose_track_of_doubts();
     assert_eq!(bench.told_if_committed(FIRST_ID, None), Outcome::Forgotten);
 }
 
@@ -499,7 +507,7 @@ fn a_success_is_remembered_for_minutes_or_past_a_fence_for_a_day_and_not_for_eve
     for is_fenced in [false, true] {
         let bench = Bench::new();
         bench.commit(bench.begin_writing(&[0]));
-        let told = || bench.0.borrow().coordinator.outcome_here(FIRST_ID, Outcome::Committed, None);
+        let told = || bench.0.borrow().coordinator.told_if_committed(FIRST_ID);
         bench.wait(125);
         if is_fenced {
             bench.move_to_next_epoch();
@@ -519,7 +527,7 @@ fn a_try_in_doubt_is_known_by_its_tag_however_late_and_stays_committed_without_i
     bench.move_to_next_epoch();
     bench.pass_days(30);
     assert_eq!(bench.told_if_committed(FIRST_ID, Some(tag)), Outcome::Committed);
-    assert!(bench.0.borrow().coordinator.commits.doubted.is_empty());
+    assert!(!bench.0.borrow().coordinator.outcomes.has_doubts());
     bench.wait(125);
     assert_eq!(bench.told_if_committed(FIRST_ID, None), Outcome::Committed);
 }

@@ -30,8 +30,8 @@ pub struct Timeouts {
 impl Timeouts {
     pub fn note_commit(&mut self, took: Duration, now: Now) {
         if now >= self.cap_until {
-            (self.cap, self.cap_until) =
-                ((self.lag * RISE_TIMES).clamp(LOWEST_CAP, LONGEST_LAG), now + RISE_PERIOD);
+            self.cap = (self.lag * RISE_TIMES).clamp(LOWEST_CAP, LONGEST_LAG);
+            self.cap_until = now + RISE_PERIOD;
         }
         self.lag = (self.lag * (COMMITS_IN_MEAN - 1) + took.min(self.cap)) / COMMITS_IN_MEAN;
     }

@@ -1,0 +1,95 @@
+//! The coordinator's sense of time.
+//!
+//! A process can be paused at any moment, and wake up to find that its clock has leapt. If it took the leap at face value,
+//! every request would time out at once, and records that were promised for two minutes would go before the program had a
+//! chance to ask. So deadlines get a grace period after a pause, and retention is measured in time spent awake.
+//!
+//! No request has a timer of its own. While any is outstanding, a periodic *sweep* looks for those that are late.
+
+use std::time::Duration;
+
+use holdfast_wire::time::Now;
+
+use super::timeouts::Timeouts;
+
+const SWEEP_EVERY: Duration = Duration::from_millis(15);
+/// Rounds are a beat apart at most, so a gap this long means that the process was paused.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Time that the process slept through says nothing of the cluster, which gets this long to answer afterwards.
+const GRACE_AFTER_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Clock {
+    now: Now,
+    /// Time spent running. It never gains more than [`PAUSE`] in one step.
+    awake: Now,
+    /// No deadline counts as passed before this.
+    grace_until: Now,
+    /// At most [`SWEEP_EVERY`] after the last sweep.
+    next_sweep: Now,
+    pub timeouts: Timeouts,
+}
+
+impl Clock {
+    pub fn new(now: Now) -> Clock {
+        Clock { now, awake: Now::ZERO, grace_until: now, next_sweep: now, timeouts: Timeouts::default() }
+    }
+
+    #[inline]
+    pub fn set(&mut self, now: Now) {
+        let step = now.saturating_sub(self.now);
+        self.awake += step.min(PAUSE);
+        if step > PAUSE {
+            self.grace_until = now + GRACE_AFTER_PAUSE;
+        }
+        self.now = now;
+    }
+
+    #[inline]
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    /// What is promised to be kept for some time goes by this, since `now` may leap ahead.
+    #[inline]
+    pub fn awake(&self) -> Now {
+        self.awake
+    }
+
+    #[inline]
+    pub fn since(&self, then: Now) -> Duration {
+        self.now.saturating_sub(then)
+    }
+
+    #[inline]
+    pub fn has_passed(&self, deadline: Now) -> bool {
+        deadline.max(self.grace_until) <= self.now
+    }
+
+    pub fn was_just_paused(&self) -> bool {
+        self.now < self.grace_until
+    }
+
+    pub fn next_sweep(&self) -> Now {
+        self.next_sweep
+    }
+
+    /// Something has changed that waiting requests should not be slow to notice.
+    pub fn sweep_now(&mut self) {
+        self.next_sweep = self.now;
+    }
+
+    /// Whether a sweep is due. If so, the next one is scheduled.
+    #[inline]
+    pub fn begin_sweep(&mut self) -> bool {
+        let is_due = self.now >= self.next_sweep;
+        if is_due {
+            self.next_sweep = self.now + SWEEP_EVERY;
+        }
+        is_due
+    }
+
+    #[cfg(test)]
+    pub fn stay_awake_for(&mut self, time: Duration) {
+        self.awake += time;
+    }
+}

@@ -1,0 +1,352 @@
+//! From the prepares to the decision.
+//!
+//! Once the prepares are out, only the homes can end the try: all vote yes, or one votes no, or the witness tells. A timeout
+//! decides nothing, since the last yes may be on its way, and a home that has settled the try may have shown its writes
+//! already. So when a vote is overdue the coordinator asks the witness, and at the deadline it says that it does not know.
+//!
+//! Each yes proposes a time, and the try commits at the largest. The decision only lets the participants unlock sooner
+//! than they would by settling, so nobody waits for it to arrive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::copies::{Voice, own_outcome, try_tag};
+use holdfast_wire::ids::{Epoch, HomeId, NodeId, TryId, TryKey};
+use holdfast_wire::message::{
+    Decision, HomeRequest, Participant, Participants, Prepare, Refusal, RequestId, SETTLE_DELAY_STEP, Witness,
+};
+use holdfast_wire::ops::Ops;
+use holdfast_wire::outcome::Outcome;
+use holdfast_wire::time::{Now, Time};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Ended, LARGE_BYTES, Ready, Unsent};
+use crate::Shared;
+use crate::coordinator::clock::Clock;
+use crate::coordinator::config::Direct;
+use crate::coordinator::router::Router;
+use crate::port::{Caller, Commit, Done, Failure};
+
+/// With no more commits than this under way, latency matters more than the number of messages.
+const LIGHT_LOAD: usize = 4;
+/// How much longer each MiB of a try is given to reach the disks.
+const TIMEOUT_PER_MIB: Duration = Duration::from_millis(100);
+
+pub struct Voting<T> {
+    /// Each lacks at least one yes.
+    sent: FxHashMap<TryKey, Sent<T>>,
+    /// The requests by which witnesses were asked. Each names a try in `sent`, whose `asked` names it in turn.
+    settling: FxHashMap<RequestId, TryKey>,
+    /// Keys rise in the order of sending, so none is used twice.
+    last_key: TryKey,
+    direct: Direct,
+    /// How long the homes usually wait before they settle a try themselves.
+    settle_after: Duration,
+    shared: Arc<Shared>,
+}
+
+struct Sent<T> {
+    ticket: T,
+    caller: Caller,
+    id: TryId,
+    /// One for each participant.
+    ballots: Vec<Ballot>,
+    /// What the ops came in, for the caller to use again.
+    buffer: Vec<u8>,
+    /// The largest proposal so far, and at least the stamp.
+    time: Time,
+    sent_at: Now,
+    /// When to ask the witness, or to ask again.
+    settle_at: Now,
+    /// The request to the witness, and the generation of the route that it last took.
+    asked: Option<(RequestId, Option<u32>)>,
+    deadline: Now,
+}
+
+struct Ballot {
+    home: HomeId,
+    /// The generation of the route that the prepare took.
+    sent_on: Option<u32>,
+    /// The vote is durable at a majority of the home. Never unset.
+    yes: bool,
+    /// The replicas that have said that they hold the prepare, each once.
+    holders: SmallVec<[NodeId; 4]>,
+}
+
+impl<T> Voting<T> {
+    pub fn new(direct: Direct, settle_after: Duration, shared: Arc<Shared>) -> Voting<T> {
+        Voting {
+            sent: FxHashMap::default(),
+            settling: FxHashMap::default(),
+            last_key: TryKey { epoch: 0, order: 0, tag: 0 },
+            direct,
+            settle_after,
+            shared,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.sent.is_empty()
+    }
+
+    pub fn is_light(&self) -> bool {
+        self.sent.len() < LIGHT_LOAD
+    }
+
+    pub fn is_settling(&self, request: RequestId) -> bool {
+        self.settling.contains_key(&request)
+    }
+
+    /// The tag of the try with this id, if its prepares are out.
+    pub fn tag_of(&self, id: TryId) -> Option<u32> {
+        self.sent.iter().find(|(_, sent)| sent.id == id).map(|(key, _)| key.tag)
+    }
+
+    /// The first phase: sends each participant its share.
+    pub fn prepare(&mut self, ready: Ready<T>, voice: &Voice, clock: &Clock, router: &mut Router) -> TryKey {
+        let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
+        let Commit { id, read_at, shares, ops, map_version } = commit;
+        let read_at = read_at.unwrap_or(stamp);
+        let after = read_at.max(stamp);
+        assert!(after < lease, "a try must commit within its epoch's lease");
+        assert!(
+            shares.iter().any(|&(home, _)| home == id.witness),
+            "a try without its witness cannot be settled"
+        );
+
+        let tag = if planted(Bug::CopiesShareKeys) { 0 } else { try_tag(id, &ops, voice, clock.now()) };
+        let key = self.next_key(caller.epoch, tag);
+        let participants: Participants =
+            shares.iter().map(|&(home, _)| Participant { home, term: router.term(home) }).collect();
+        let size_mib = (ops.len() >> 20) as u8;
+        let lag_steps = clock.timeouts.steps_before_settling(self.settle_after);
+        let direct = match self.direct {
+            // Through cells, followers seldom know the way to a compute node.
+            Direct::WhenLight => router.outbox.uplink.is_none() && self.is_light(),
+            forced => forced == Direct::Always,
+        };
+        let mut unsent_ops = &ops[..];
+        let mut ballots = Vec::with_capacity(shares.len());
+        for (home, len_bytes) in shares {
+            let ops = unsent_ops.split_off(..len_bytes as usize).expect("the shares add up");
+            let prepare = Prepare {
+                key,
+                participants: participants.clone(),
+                after,
+                lease,
+                echo: router.reading(home),
+                read_at,
+                age: caller.age,
+                witness: (home == id.witness).then_some(Witness { serial: id.serial }),
+                direct,
+                settle_delay: size_mib + lag_steps,
+                map_version,
+                ops: Ops::from_packed(ops),
+            };
+            let sent_on = router.send(home, HomeRequest::Prepare(prepare), clock);
+            ballots.push(Ballot { home, sent_on, yes: false, holders: SmallVec::new() });
+        }
+        assert!(unsent_ops.is_empty(), "a try would commit without some of its writes");
+
+        let settle_at = clock.now()
+            + self.settle_after
+            + SETTLE_DELAY_STEP * u32::from(lag_steps)
+            + TIMEOUT_PER_MIB * u32::from(size_mib);
+        let sent = Sent {
+            ticket,
+            caller,
+            id,
+            ballots,
+            buffer: if ops.len() < LARGE_BYTES { ops } else { Vec::new() },
+            time: stamp,
+            sent_at: clock.now(),
+            settle_at,
+            asked: None,
+            deadline,
+        };
+        let other = self.sent.insert(key, sent);
+        assert!(other.is_none(), "two tries would count each other's votes");
+        key
+    }
+
+    fn next_key(&mut self, epoch: Epoch, tag: u32) -> TryKey {
+        let last = self.last_key;
+        let order = if last.epoch == epoch { last.order + 1 } else { 1 };
+        self.last_key = TryKey { epoch, order, tag };
+        self.last_key
+    }
+
+    /// Counts a replica that holds the prepare. Returns whether a quorum does, which is as good as the leader's yes.
+    pub fn count_holder(&mut self, from: NodeId, home: HomeId, key: TryKey, quorum: u8) -> bool {
+        let Some(ballot) = self.sent.get_mut(&key).and_then(|sent| sent.ballot(home)) else { return false };
+        if !ballot.holders.contains(&from) {
+            ballot.holders.push(from);
+        }
+        ballot.holders.len() >= usize::from(quorum)
+    }
+
+    /// The last yes commits the try.
+    pub fn count_yes(
+        &mut self,
+        home: HomeId,
+        key: TryKey,
+        proposal: Time,
+        clock: &mut Clock,
+        router: &mut Router,
+    ) -> Option<Ended<T>> {
+        let sent = self.sent.get_mut(&key)?;
+        sent.ballot(home)?.yes = true;
+        sent.time = sent.time.max(proposal);
+        if !sent.is_unanimous() {
+            return None;
+        }
+        let time = sent.time;
+        let buffer = std::mem::take(&mut sent.buffer);
+        clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
+        self.shared.learn_time(time);
+        self.decide(key, Decision::Commit(time), Ok(Done::Committed(buffer)), clock, router)
+    }
+
+    /// Any no aborts it.
+    pub fn count_no(
+        &mut self,
+        key: TryKey,
+        refusal: Refusal,
+        clock: &Clock,
+        router: &mut Router,
+    ) -> Option<Ended<T>> {
+        self.decide(key, Decision::Abort, Err(refusal.into()), clock, router)
+    }
+
+    /// The home cannot tell whether it has voted, so the witness is asked at once.
+    pub fn handle_unsure(&mut self, home: HomeId, key: TryKey, clock: &mut Clock, router: &mut Router) {
+        let Some(sent) = self.sent.get_mut(&key) else { return };
+        sent.settle_at = clock.now();
+        // The same node may be leading in a new term.
+        router.probe(home, clock);
+        clock.sweep_now();
+    }
+
+    /// The witness has settled the try.
+    pub fn handle_outcome(
+        &mut self,
+        request: RequestId,
+        answer: Outcome,
+        tag: Option<u32>,
+        live: Option<Epoch>,
+        clock: &mut Clock,
+        router: &mut Router,
+    ) -> Option<Ended<T>> {
+        let key = *self.settling.get(&request)?;
+        let outcome = own_outcome(answer, tag, key.tag);
+        clock.timeouts.note_commit(clock.since(self.sent.get(&key)?.sent_at), clock.now());
+        let mut ended = match outcome {
+            // Whoever settled it knows the time, and has told the participants.
+            Outcome::Committed => self.finish(key, Ok(Done::Nothing)),
+            Outcome::Aborted => {
+                let failure = if live == Some(key.epoch) { Failure::Conflict(None) } else { Failure::Fenced };
+                self.decide(key, Decision::Abort, Err(failure), clock, router)
+            }
+            Outcome::Forgotten => self.finish(key, Err(Failure::Unknown)),
+        }?;
+        if outcome != answer {
+            // The copy that did commit may still need the witness to remember that.
+            ended.doubt = Some(key.tag);
+        }
+        Some(ended)
+    }
+
+    /// Chases the votes that are late. Returns the tries whose deadlines have passed, to be [given up](Voting::give_up).
+    pub fn sweep(&mut self, live: Option<Epoch>, clock: &Clock, router: &mut Router) -> Vec<TryKey> {
+        let mut expired = Vec::new();
+        for (&key, sent) in &mut self.sent {
+            if clock.has_passed(sent.deadline) {
+                expired.push(key);
+            } else if let Some(request) = sent.chase(live, clock, router) {
+                self.settling.insert(request, key);
+            }
+        }
+        expired
+    }
+
+    /// Ends the wait, and not the try, which may yet commit.
+    pub fn give_up(&mut self, key: TryKey, clock: &Clock, router: &mut Router) -> Option<Ended<T>> {
+        if planted(Bug::CoordinatorAbortsOnTimeout) {
+            return self.decide(key, Decision::Abort, Err(Failure::Conflict(None)), clock, router);
+        }
+        self.finish(key, Err(Failure::Unknown))
+    }
+
+    /// The second phase: tells each participant.
+    fn decide(
+        &mut self,
+        key: TryKey,
+        decision: Decision,
+        result: Result<Done, Failure>,
+        clock: &Clock,
+        router: &mut Router,
+    ) -> Option<Ended<T>> {
+        let sent = self.sent.get(&key)?;
+        let commits = matches!(decision, Decision::Commit(_));
+        assert_eq!(commits, sent.is_unanimous(), "a try commits exactly if every participant has voted yes");
+        assert_eq!(commits, result.is_ok(), "the program and the participants must be told the same");
+        for ballot in &sent.ballots {
+            router.send_decision(ballot.home, key, decision, clock);
+        }
+        self.finish(key, result)
+    }
+
+    fn finish(&mut self, key: TryKey, result: Result<Done, Failure>) -> Option<Ended<T>> {
+        let Sent { ticket, caller, id, asked, .. } = self.sent.remove(&key)?;
+        if let Some((request, _)) = asked {
+            self.settling.remove(&request);
+        }
+        let doubt = matches!(result, Err(Failure::Unknown)).then_some(key.tag);
+        Some(Ended { ticket, caller, id, key: Some(key), result, doubt })
+    }
+
+    #[cfg(test)]
+    pub fn is_settling_any(&self) -> bool {
+        !self.settling.is_empty()
+    }
+}
+
+impl<T> Sent<T> {
+    fn ballot(&mut self, home: HomeId) -> Option<&mut Ballot> {
+        self.ballots.iter_mut().find(|ballot| ballot.home == home)
+    }
+
+    fn is_unanimous(&self) -> bool {
+        self.ballots.iter().all(|ballot| ballot.yes)
+    }
+
+    /// Asks the witness if a vote is overdue or may be lost, and returns that request. Votes still count meanwhile.
+    fn chase(&mut self, live: Option<Epoch>, clock: &Clock, router: &mut Router) -> Option<RequestId> {
+        let is_late = clock.since(self.sent_at) > clock.timeouts.suspect_after();
+        let mut may_be_lost = live != Some(self.caller.epoch);
+        for ballot in self.ballots.iter().filter(|ballot| !ballot.yes) {
+            may_be_lost |= ballot.sent_on != Some(router.generation(ballot.home));
+            if is_late {
+                router.probe(ballot.home, clock);
+            }
+        }
+        let witness = self.id.witness;
+        let is_due = match self.asked {
+            None => may_be_lost,
+            Some((_, asked_on)) => {
+                router.probe(witness, clock);
+                asked_on != Some(router.generation(witness))
+            }
+        };
+        if !is_due && clock.now() < self.settle_at {
+            return None;
+        }
+        let request = self.asked.map_or_else(|| router.outbox.new_request(), |(request, _)| request);
+        let asked_on = router.send(witness, HomeRequest::AskOutcome(request, self.id), clock);
+        self.asked = Some((request, asked_on));
+        self.settle_at = clock.now() + clock.timeouts.ask_witness_again();
+        Some(request)
+    }
+}

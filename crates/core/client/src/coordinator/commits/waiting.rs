@@ -1,0 +1,152 @@
+//! Before the prepares: commits that wait until they can get through.
+//!
+//! A prepare locks lines at its home. If another participant had no leader, those locks would stay until the try was
+//! settled, and its program would be in doubt. So nothing is sent until the try has a young stamp and every participant a
+//! leader that is alive. A try that cannot get these fails cleanly, and has locked nothing.
+
+use std::time::Duration;
+
+use holdfast_wire::ids::{GroupId, TryId, TryKey};
+use holdfast_wire::time::{Now, Time};
+
+use super::{Ended, LARGE_BYTES, Ready, Unsent};
+use crate::coordinator::clock::Clock;
+use crate::coordinator::open_tries::OpenTries;
+use crate::coordinator::router::Router;
+use crate::coordinator::stamper::Stamper;
+use crate::port::Failure;
+
+/// How long to wait for a witness that the try does not otherwise need. The next try picks another.
+const IDLE_WITNESS_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_LARGE_BYTES_IN_FLIGHT: usize = 32 << 20;
+/// By now a large try is stuck at some home, and no longer in a queue.
+const LARGE_TURN_LAPSE: Duration = Duration::from_secs(2);
+
+/// Each queue is first come, first served.
+pub struct Waiting<T> {
+    /// Waiting for a stamp.
+    unstamped: Vec<Unsent<T>>,
+    /// Waiting for a leader.
+    unrouted: Vec<Unsent<T>>,
+    /// Large, and waiting for room.
+    oversize: Vec<Unsent<T>>,
+    /// The large tries that are sent, with their sizes and when. Either one, or at most [`MAX_LARGE_BYTES_IN_FLIGHT`] in all.
+    large: Vec<(TryKey, usize, Now)>,
+}
+
+/// What a commit may wait for.
+#[derive(Clone, Copy)]
+pub enum Lack {
+    Stamp,
+    Leader,
+    Room,
+}
+
+pub enum Verdict<T> {
+    Ready(Ready<T>),
+    Failed(Ended<T>),
+    Waits,
+}
+
+impl<T> Unsent<T> {
+    fn fail(self, failure: Failure) -> Verdict<T> {
+        let Unsent { ticket, caller, commit, .. } = self;
+        Verdict::Failed(Ended { ticket, caller, id: commit.id, key: None, result: Err(failure), doubt: None })
+    }
+}
+
+impl<T> Waiting<T> {
+    pub fn new() -> Waiting<T> {
+        Waiting { unstamped: Vec::new(), unrouted: Vec::new(), oversize: Vec::new(), large: Vec::new() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unstamped.is_empty() && self.unrouted.is_empty() && self.oversize.is_empty()
+    }
+
+    pub fn has_id(&self, id: TryId) -> bool {
+        self.unstamped.iter().chain(&self.unrouted).chain(&self.oversize).any(|unsent| unsent.commit.id == id)
+    }
+
+    /// Passes the commit on, fails it, or keeps it. `latest` is the latest time that this compute node knows.
+    #[inline]
+    pub fn check(
+        &mut self,
+        unsent: Unsent<T>,
+        latest: Time,
+        stamper: &mut Stamper,
+        tries: &mut OpenTries,
+        clock: &Clock,
+        router: &mut Router,
+    ) -> Verdict<T> {
+        let Some(first_ask) = tries.get(unsent.caller.number).map(|open| open.first_ask()) else {
+            return unsent.fail(Failure::Fenced);
+        };
+        let mut missing = None;
+        let mut is_needed = false;
+        for &(home, len_bytes) in &unsent.commit.shares {
+            if !router.is_alive(home, clock) {
+                router.probe(home, clock);
+                missing = Some(home);
+                is_needed |= len_bytes > 0;
+            }
+        }
+        tries.note_stall(unsent.caller, unsent.since, clock, router);
+        let expired = clock.has_passed(unsent.deadline);
+        let reached = latest.max(unsent.commit.read_at.unwrap_or_default());
+        let has_room = self.has_room_for(unsent.commit.ops.len());
+        match (missing, stamper.lease_for(first_ask, reached, clock.now())) {
+            (None, Some((stamp, lease))) if has_room => Verdict::Ready(Ready { unsent, stamp, lease }),
+            // A stamp grows old while its try waits for room, and the root is not to blame for that.
+            (None, _) if expired && !has_room => unsent.fail(Failure::Overloaded),
+            (None, Some(_)) => self.keep(unsent, Lack::Room),
+            (None, None) if expired => unsent.fail(Failure::Unavailable(GroupId::Root)),
+            (None, None) => self.keep(unsent, Lack::Stamp),
+            (Some(_), _) if !is_needed && (expired || clock.since(unsent.since) > IDLE_WITNESS_TIMEOUT) => {
+                unsent.fail(Failure::Conflict(None))
+            }
+            (Some(home), _) if expired => unsent.fail(Failure::Unavailable(GroupId::Home(home))),
+            (Some(_), _) => self.keep(unsent, Lack::Leader),
+        }
+    }
+
+    fn keep(&mut self, unsent: Unsent<T>, lack: Lack) -> Verdict<T> {
+        self.queue(lack).push(unsent);
+        Verdict::Waits
+    }
+
+    /// The commits that had this lack, to be checked again.
+    pub fn take(&mut self, lack: Lack, clock: &Clock) -> Vec<Unsent<T>> {
+        if let Lack::Room = lack {
+            self.large.retain(|&(.., sent_at)| clock.now() < sent_at + LARGE_TURN_LAPSE);
+        }
+        std::mem::take(self.queue(lack))
+    }
+
+    fn queue(&mut self, lack: Lack) -> &mut Vec<Unsent<T>> {
+        match lack {
+            Lack::Stamp => &mut self.unstamped,
+            Lack::Leader => &mut self.unrouted,
+            Lack::Room => &mut self.oversize,
+        }
+    }
+
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let in_flight = || self.large.iter().map(|&(_, bytes, _)| bytes).sum::<usize>();
+        bytes < LARGE_BYTES
+            || (self.oversize.is_empty()
+                && (self.large.is_empty() || in_flight() + bytes <= MAX_LARGE_BYTES_IN_FLIGHT))
+    }
+
+    pub fn take_room(&mut self, key: TryKey, len_bytes: usize, clock: &Clock) {
+        if len_bytes >= LARGE_BYTES {
+            self.large.push((key, len_bytes, clock.now()));
+        }
+    }
+
+    /// Returns whether the try had taken any.
+    pub fn free_room(&mut self, key: TryKey) -> bool {
+        let place = self.large.iter().position(|&(large, ..)| large == key);
+        place.map(|place| self.large.remove(place)).is_some()
+    }
+}

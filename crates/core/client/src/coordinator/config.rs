@@ -1,0 +1,53 @@
+//! What a program chooses about its coordinator.
+
+use holdfast_wire::ids::NodeId;
+use holdfast_wire::layout::{Layout, NodeInfo};
+use holdfast_wire::view::restores::Purpose;
+
+/// Where the cluster is, and how to treat it.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The cluster as it was founded, from the cluster file.
+    pub layout: Layout,
+    /// The nodes that were added since, as far as the cluster file tells.
+    pub added: Vec<NodeInfo>,
+    /// For the operator: host, program and process id.
+    pub name: String,
+    /// Writing tries beyond this many wait their turn: more would only add conflicts. With None, it adapts.
+    pub tries_in_flight: Option<usize>,
+    /// Asks for a stamp that may be out at once. More of them shorten the wait, and cost the root more.
+    pub stamp_asks_in_flight: usize,
+    /// When a commit may save half a round trip.
+    pub direct: Direct,
+    /// During a restore, the root gives epochs only to that restore.
+    pub purpose: Purpose,
+    /// A node on this machine. Matters only in a cluster with cells.
+    pub local_node: Option<NodeId>,
+}
+
+impl Config {
+    /// The defaults, which suit an ordinary program.
+    pub fn new(layout: Layout, name: String) -> Config {
+        Config {
+            layout,
+            added: Vec::new(),
+            purpose: Purpose::Program,
+            name,
+            tries_in_flight: None,
+            stamp_asks_in_flight: 2,
+            direct: Direct::WhenLight,
+            local_node: None,
+        }
+    }
+}
+
+/// When followers report a prepare straight to the coordinator: that saves half a round trip, and costs messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direct {
+    /// Only leaders vote.
+    Never,
+    /// While few commits are under way, and only in a cluster without cells.
+    WhenLight,
+    /// Whatever the load.
+    Always,
+}

@@ -1,0 +1,267 @@
+//! Finding each home's leader, and sending to it.
+//!
+//! A home is a replicated group, and only its leader serves requests. A *route* is this compute node's belief about who
+//! that is. It is learnt from the view and from `Leads`, and the higher term wins. It is lost when the link goes down or
+//! the node says that it does not lead. A leader that falls silent is not given up, but the home's replicas are asked who leads.
+//!
+//! A wrong belief costs only time, since a deposed leader cannot commit or answer. But a request that was sent to it is
+//! lost. So each change of route starts a new *generation*: a sender notes the one that it sent on, and its sweep compares.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_wire::identity::generation;
+use holdfast_wire::ids::{GroupId, HomeId, NodeId, Term, TryKey};
+use holdfast_wire::message::{Decision, HomeRequest, Message};
+use holdfast_wire::time::{Now, Reading};
+use holdfast_wire::view::{View, ViewUpdate};
+
+use super::clock::Clock;
+use super::outbox::Outbox;
+use crate::Shared;
+
+/// After this long without a word any leader is believed, since the operator may have started the group anew.
+const TERM_FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
+/// Decisions kept for a home's next leader, which otherwise has to settle those tries before it unlocks.
+const MAX_KEPT_DECISIONS: usize = 1024;
+const KEEP_DECISIONS_FOR: Duration = Duration::from_secs(3);
+/// A route in use asks this often for its leader's clock, so that the prepares' echoes are young.
+const READING_INTERVAL: Duration = Duration::from_millis(750);
+
+pub struct Router {
+    view: View,
+    /// One for each of the view's homes, whose number never changes.
+    routes: Vec<Route>,
+    pub outbox: Outbox,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Route {
+    leader: Option<NodeId>,
+    /// Outlasts the leader. It falls only after [`TERM_FORGOTTEN_AFTER`].
+    term: Term,
+    /// Changes whenever `leader` or `term` does.
+    generation: u32,
+    /// The latest of the leader's clock, and never one from another term.
+    reading: Option<Reading>,
+    ask_reading_at: Now,
+    /// When the leader of this term last spoke.
+    heard_at: Option<Now>,
+    probed_at: Option<Now>,
+    /// Since when the leader has been sought and not heard.
+    sought_since: Option<Now>,
+    /// Oldest first, and at most [`MAX_KEPT_DECISIONS`].
+    decisions: VecDeque<(TryKey, Decision, Now)>,
+}
+
+fn who_leads(home: HomeId) -> Message {
+    Message::WhoLeads(GroupId::Home(home))
+}
+
+impl Router {
+    pub fn new(view: View, outbox: Outbox, shared: Arc<Shared>) -> Router {
+        let routes = view.homes.iter().map(|_| Route::default()).collect();
+        Router { view, routes, outbox, shared }
+    }
+
+    #[inline]
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    #[inline]
+    pub fn generation(&self, home: HomeId) -> u32 {
+        self.routes[home as usize].generation
+    }
+
+    #[inline]
+    pub fn term(&self, home: HomeId) -> Term {
+        self.routes[home as usize].term
+    }
+
+    #[inline]
+    pub fn reading(&self, home: HomeId) -> Option<Reading> {
+        self.routes[home as usize].reading
+    }
+
+    /// Whether the home has a leader that has spoken lately.
+    #[inline]
+    pub fn is_alive(&self, home: HomeId, clock: &Clock) -> bool {
+        let route = &self.routes[home as usize];
+        route.leader.is_some()
+            && route.heard_at.is_some_and(|at| clock.since(at) < clock.timeouts.alive_for())
+    }
+
+    /// Sends to the home's leader, and returns the route's generation. Without a leader, looks for one.
+    #[inline]
+    pub fn send(&mut self, home: HomeId, request: HomeRequest, clock: &Clock) -> Option<u32> {
+        let route = &mut self.routes[home as usize];
+        let Some(leader) = route.leader else {
+            self.probe(home, clock);
+            return None;
+        };
+        if clock.now() >= route.ask_reading_at {
+            route.ask_reading_at = clock.now() + READING_INTERVAL;
+            self.outbox.send(leader, who_leads(home));
+        }
+        self.outbox.send(leader, Message::ToHome(home, request));
+        Some(route.generation)
+    }
+
+    /// Sends a decision, and keeps it for a while in case the home gets a new leader.
+    pub fn send_decision(&mut self, home: HomeId, key: TryKey, decision: Decision, clock: &Clock) {
+        let kept = &mut self.routes[home as usize].decisions;
+        while kept.len() >= MAX_KEPT_DECISIONS
+            || kept.front().is_some_and(|old| old.2 + KEEP_DECISIONS_FOR < clock.now())
+        {
+            kept.pop_front();
+        }
+        kept.push_back((key, decision, clock.now()));
+        self.send(home, HomeRequest::Decide(key, decision), clock);
+    }
+
+    /// Asks the home's replicas who leads, unless they have just been asked.
+    pub fn probe(&mut self, home: HomeId, clock: &Clock) {
+        let route = &mut self.routes[home as usize];
+        let sought_since = *route.sought_since.get_or_insert(clock.now());
+        if route.probed_at.is_some_and(|at| clock.since(at) < clock.timeouts.probe_every()) {
+            return;
+        }
+        route.probed_at = Some(clock.now());
+        if sought_since + clock.timeouts.alive_for() <= clock.now() {
+            self.shared.set_reachable(home, false);
+        }
+        for node in self.view.homes[home as usize].hosts() {
+            self.outbox.send(node, who_leads(home));
+        }
+    }
+
+    /// Tries keep away from a home that is unreachable, so they would not notice that it is back.
+    pub fn probe_sought(&mut self, clock: &Clock) {
+        for home in 0..self.routes.len() as HomeId {
+            if self.routes[home as usize].sought_since.is_some() {
+                self.probe(home, clock);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn heard_from(&mut self, node: NodeId, home: HomeId, clock: &Clock) {
+        let route = &mut self.routes[home as usize];
+        if route.leader == Some(node) {
+            route.heard_at = Some(clock.now());
+            route.sought_since = None;
+            self.shared.set_reachable(home, true);
+        }
+    }
+
+    pub fn handle_leads(
+        &mut self,
+        node: NodeId,
+        home: HomeId,
+        term: Term,
+        reading: Reading,
+        clock: &mut Clock,
+    ) {
+        let route = &self.routes[home as usize];
+        let is_forgotten = route.heard_at.is_some_and(|at| clock.since(at) > TERM_FORGOTTEN_AFTER);
+        let by_view = self.view.homes[home as usize].leader.map_or(0, |(_, term)| term);
+        // A leader that was only cut off when its home was forced on has data that no longer exists.
+        if term < route.term && !is_forgotten || generation(term) < generation(by_view) {
+            return;
+        }
+        if (route.leader, route.term) != (Some(node), term) {
+            self.reroute(home, Some(node), term, clock);
+        }
+        if !self.is_alive(home, clock) {
+            clock.sweep_now();
+        }
+        self.heard_from(node, home, clock);
+        let route = &mut self.routes[home as usize];
+        route.reading = Some(reading);
+        route.ask_reading_at = clock.now() + READING_INTERVAL;
+    }
+
+    pub fn handle_not_leader(&mut self, node: NodeId, home: HomeId, hint: Option<NodeId>, clock: &mut Clock) {
+        if self.routes[home as usize].leader == Some(node) {
+            self.lose_leader(home, clock);
+            let is_news = |&hint: &NodeId| {
+                (hint as usize) < self.view.nodes.len()
+                    && self.view.homes[home as usize].hosts().all(|host| host != hint)
+            };
+            if let Some(hint) = hint.filter(is_news) {
+                self.outbox.send(hint, who_leads(home));
+            }
+        }
+    }
+
+    pub fn lose_node(&mut self, node: NodeId, clock: &mut Clock) {
+        for home in 0..self.routes.len() as HomeId {
+            if self.routes[home as usize].leader == Some(node) {
+                self.lose_leader(home, clock);
+            }
+        }
+    }
+
+    fn lose_leader(&mut self, home: HomeId, clock: &mut Clock) {
+        self.reroute(home, None, self.term(home), clock);
+        self.shared.set_reachable(home, false);
+        self.probe(home, clock);
+    }
+
+    /// Returns whether the view has changed. If so, the tries' slot map, the routes and the uplink have followed it.
+    pub fn update_view(&mut self, update: &ViewUpdate, clock: &mut Clock) -> bool {
+        if !self.view.update(update) {
+            return false;
+        }
+        self.shared.cache.history.follow(&self.view);
+        self.shared.follow_map(&self.view);
+        for home in 0..self.routes.len() as HomeId {
+            if let Some((leader, term)) = self.view.homes[home as usize].leader
+                && term > self.term(home)
+            {
+                self.reroute(home, Some(leader), term, clock);
+            }
+        }
+        if let Some(uplink) = &mut self.outbox.uplink {
+            uplink.follow_view(&self.view, clock.now());
+        }
+        true
+    }
+
+    /// Compute nodes spread over the gateways by a lot of their own.
+    pub fn draw_gateways(&mut self, lot: u64, clock: &Clock) {
+        if let Some(uplink) = &mut self.outbox.uplink {
+            uplink.draw(lot, &self.view, clock.now());
+        }
+    }
+
+    /// Sends to each of the root's replicas or, in a cluster with cells, leaves that to a gateway.
+    pub fn send_to_root_replicas(&mut self, message: &Message) {
+        match &mut self.outbox.uplink {
+            Some(uplink) => uplink.post(None, message),
+            None => self.view.root.hosts().for_each(|node| self.outbox.send(node, message.clone())),
+        }
+    }
+
+    fn reroute(&mut self, home: HomeId, leader: Option<NodeId>, term: Term, clock: &mut Clock) {
+        let route = &mut self.routes[home as usize];
+        if route.term != term {
+            route.heard_at = None;
+            route.reading = None;
+            route.ask_reading_at = clock.now();
+        }
+        route.leader = leader;
+        route.term = term;
+        route.generation = route.generation.wrapping_add(1);
+        if let Some(leader) = leader {
+            let recent = route.decisions.iter().filter(|(.., at)| clock.now() < *at + KEEP_DECISIONS_FOR);
+            for &(key, decision, _) in recent {
+                self.outbox.send(leader, Message::ToHome(home, HomeRequest::Decide(key, decision)));
+            }
+        }
+        clock.sweep_now();
+    }
+}

@@ -1,0 +1,53 @@
+//! Tries that cannot go on without a stamp.
+//!
+//! A read-only try reads a snapshot of the multi-version store as of its stamp, so it waits for one before its first read.
+//! A writing try seldom waits here: it needs its stamp only to commit, or to move its reads up to a later time.
+
+use holdfast_wire::ids::{Epoch, GroupId};
+use holdfast_wire::time::Now;
+
+use super::clock::Clock;
+use super::open_tries::OpenTries;
+use super::router::Router;
+use super::stamper::Stamper;
+use crate::port::{Caller, Done, Failure, Role};
+
+pub struct StampWaiter<T> {
+    pub ticket: T,
+    pub since: Now,
+    pub deadline: Now,
+    pub caller: Caller,
+    /// The stamp of any earlier ask may be older than a commit that the try must see.
+    pub first_ask: u64,
+}
+
+impl<T> StampWaiter<T> {
+    /// How the wait ends, if it does now.
+    pub fn poll(
+        &self,
+        live: Option<Epoch>,
+        stamper: &mut Stamper,
+        tries: &mut OpenTries,
+        clock: &Clock,
+        router: &mut Router,
+    ) -> Option<Result<Done, Failure>> {
+        if live != Some(self.caller.epoch) {
+            return Some(Err(Failure::Fenced));
+        }
+        let is_reader = self.caller.role == Role::Reader;
+        // A reader picks its homes by its stamp, so it needs the map that the stamp was issued under.
+        let lacks_map =
+            is_reader && stamper.map_version().is_some_and(|version| version > router.view().map_version);
+        if let Some(stamp) = stamper.stamp_for(self.first_ask, clock.now()).filter(|_| !lacks_map) {
+            if is_reader {
+                tries.reads_at(self.caller.number, stamp);
+            }
+            return Some(Ok(Done::Stamp(stamp)));
+        }
+        if clock.has_passed(self.deadline) {
+            return Some(Err(Failure::Unavailable(GroupId::Root)));
+        }
+        tries.note_stall(self.caller, self.since, clock, router);
+        None
+    }
+}

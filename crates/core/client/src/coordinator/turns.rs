@@ -1,0 +1,58 @@
+//! Counting the writing tries in flight against the [`Limit`].
+//!
+//! A try that is let in has a *turn*. It stops counting when it ends, stands aside or its turn lapses, so slow, stuck and
+//! idle tries hold nobody up for long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use holdfast_wire::time::Now;
+
+use super::clock::Clock;
+use super::limit::Limit;
+use crate::port::{Caller, Role, TryNo};
+
+pub struct Turns {
+    /// How many turns have begun and not ended.
+    in_flight: usize,
+    /// Those among them that are first tries.
+    first_in_flight: usize,
+    pub limit: Limit,
+    /// The turns that have not lapsed, oldest first. Some may have ended.
+    begun: VecDeque<(TryNo, Now)>,
+}
+
+impl Turns {
+    pub fn new(fixed_limit: Option<usize>) -> Turns {
+        Turns { in_flight: 0, first_in_flight: 0, limit: Limit::new(fixed_limit), begun: VecDeque::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_flight == 0
+    }
+
+    /// One first try may always run, or a stream of retries could shut them out for ever. More would feed convoys.
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        self.in_flight < self.limit.tries || self.first_in_flight == 0
+    }
+
+    /// `longest_wait` is that of the first try in the queue, if there is one.
+    pub fn begin(&mut self, caller: Caller, longest_wait: Option<Duration>, clock: &Clock) {
+        self.first_in_flight += usize::from(caller.role == Role::FirstTry);
+        self.in_flight += 1;
+        self.limit.note_try(caller.was_beaten, self.in_flight, longest_wait, clock.timeouts.lag());
+        self.begun.push_back((caller.number, clock.now()));
+    }
+
+    pub fn end(&mut self, role: Role) {
+        self.in_flight = self.in_flight.checked_sub(1).expect("a turn ends only once");
+        self.first_in_flight -= usize::from(role == Role::FirstTry);
+    }
+
+    /// The next try whose turn began at least `lapse` ago.
+    pub fn pop_lapsed(&mut self, lapse: Duration, clock: &Clock) -> Option<TryNo> {
+        self.begun.front().filter(|&&(_, at)| clock.since(at) >= lapse)?;
+        self.begun.pop_front().map(|(number, _)| number)
+    }
+}
