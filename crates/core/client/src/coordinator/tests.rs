@@ -251,7 +251,7 @@ fn a_try_in_doubt_is_kept_only_while_the_program_can_ask_about_it() {
 #[test]
 fn a_commit_whose_future_was_dropped_does_not_expire_with_the_losses_of_its_epoch() {
     let bench = Bench::new();
-    bench.begin_writing(&[0]).id();
+    let lost = bench.begin_writing(&[0]).id();
     let mut attempt = bench.begin_writing(&[0]);
     let id = attempt.id();
     assert!(pin!(attempt.commit()).poll(&mut Context::from_waker(Waker::noop())).is_pending());
@@ -260,7 +260,7 @@ fn a_commit_whose_future_was_dropped_does_not_expire_with_the_losses_of_its_epoc
     bench.0.borrow_mut().coordinator.clock.stay_awake_for(Duration::from_secs(3 * 24 * 3600));
     bench.wait(1);
     let coordinator = &bench.0.borrow().coordinator;
-    assert!(coordinator.outcomes.has_loss_expired(id));
+    assert_eq!(coordinator.told_if_committed(lost), Outcome::Forgotten);
     assert_eq!(coordinator.told_if_committed(id), Outcome::Committed);
 }
 

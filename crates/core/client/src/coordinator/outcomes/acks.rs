@@ -137,11 +137,6 @@ impl Accounts {
         true
     }
 
-    /// The tries whose outcomes the witness may forget.
-    pub fn expired(&self, epoch: Epoch, witness: HomeId) -> Serials {
-        self.accounts.get(&(epoch, witness)).map(|account| account.expired.clone()).unwrap_or_default()
-    }
-
     fn send(
         &mut self,
         epoch: Epoch,

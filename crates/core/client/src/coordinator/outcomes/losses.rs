@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Epoch, HomeId, TryId};
-use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Now;
 
 /// Each is twice as long as a witness keeps an acknowledged outcome.
@@ -60,15 +59,11 @@ impl Drawn {
 #[derive(Default)]
 pub struct RecentTries {
     by_epoch: BTreeMap<Epoch, EpochTries>,
-    /// The epochs below this one ended days ago.
-    expired_below: Epoch,
 }
 
 #[derive(Default)]
 struct EpochTries {
     blocks: BTreeMap<BlockKey, Block>,
-    /// For each witness, tries whose outcomes need not be kept. They cover the bits that have been dropped.
-    expired: BTreeMap<HomeId, Serials>,
     /// When the epoch was last seen to be live, or last had a try added. By the time spent awake, as are all times here.
     active_at: Now,
 }
@@ -101,43 +96,14 @@ impl RecentTries {
         block.is_some_and(|block| block.words[word] & mask != 0)
     }
 
-    /// If so, it can no longer be told whether the try was in the set.
-    pub fn has_expired(&self, id: TryId) -> bool {
-        let expired = self.by_epoch.get(&id.epoch).and_then(|tries| tries.expired.get(&id.witness));
-        id.epoch < self.expired_below || expired.is_some_and(|serials| serials.contains(id.serial))
-    }
-
-    /// The `live` epoch is known to have lasted only until the root was last heard. `expired_at` gives its tries that a
-    /// witness may forget.
-    pub fn expire(
-        &mut self,
-        live: Option<Epoch>,
-        root_heard_at: Now,
-        awake: Now,
-        expired_at: impl Fn(Epoch, HomeId) -> Serials,
-    ) {
+    /// The `live` epoch is known to have lasted only until the root was last heard.
+    pub fn expire(&mut self, live: Option<Epoch>, root_heard_at: Now, awake: Now) {
         self.by_epoch.retain(|&epoch, tries| {
             if live == Some(epoch) {
                 tries.active_at = awake;
-                tries.drop_old_blocks(root_heard_at, |witness| expired_at(epoch, witness));
+                tries.blocks.retain(|_, block| root_heard_at < block.changed_at + KEEP_WHILE_LIVE);
             }
-            let is_kept = awake < tries.active_at + KEEP_ONCE_ENDED;
-            if !is_kept {
-                self.expired_below = self.expired_below.max(epoch + 1);
-            }
-            is_kept
-        });
-    }
-}
-
-impl EpochTries {
-    fn drop_old_blocks(&mut self, root_heard_at: Now, expired_at: impl Fn(HomeId) -> Serials) {
-        self.blocks.retain(|&(witness, _), block| {
-            let is_kept = root_heard_at < block.changed_at + KEEP_WHILE_LIVE;
-            if !is_kept {
-                self.expired.insert(witness, expired_at(witness));
-            }
-            is_kept
+            awake < tries.active_at + KEEP_ONCE_ENDED
         });
     }
 }
@@ -150,38 +116,40 @@ mod tests {
         Now::from_secs(nth * 24 * 3600)
     }
 
-    fn expired_at(_: Epoch, _: HomeId) -> Serials {
-        Serials::below(800)
-    }
-
     #[test]
-    fn a_loss_that_is_dropped_has_expired_for_good_and_no_recent_try_has() {
-        let id = |epoch, serial| TryId { epoch, witness: 3, serial };
-        let mut losses = Losses::default();
-        losses.insert(id(1, 700), Now::ZERO);
-        losses.insert(id(2, 700), Now::ZERO);
-        let ids = [id(1, 700), id(2, 700), id(2, 800), id(3, 0)];
-        for (live, nth, expected) in [
-            (2, 1, [false, true, false, false]),
-            (2, 5, [true, true, false, false]),
-            (3, 6, [true, true, false, false]),
-            (3, 7, [true, true, true, false]),
-        ] {
-            losses.expire(Some(live), day(nth), day(nth), expired_at);
-            assert_eq!(ids.map(|id| losses.has_expired(id)), expected, "day {nth}");
+    fn a_loss_that_is_dropped_stays_drawn_for_good_and_a_later_id_is_not_drawn_for_days() {
+        let id = |epoch, serial| TryId { epoch, witness: 0, serial };
+        let (mut drawn, mut losses) = (Drawn::default(), Losses::default());
+        for (epoch, next_serial, first_day) in [(1, 800, 0), (2, 800, 0), (3, 0, 6)] {
+            drawn.begin_epoch(epoch, Arc::new([AtomicU64::new(next_serial)]), day(first_day));
         }
-        assert!(losses.by_epoch.is_empty());
+        let lost = [id(1, 700), id(2, 700)];
+        lost.into_iter().for_each(|id| losses.insert(id, Now::ZERO));
+        let undrawn = [id(1, 800), id(2, 800), id(3, 0)];
+        for (live, nth, kept, may_be_drawn) in [
+            (2, 1, [true, false], [false, false, false]),
+            (2, 5, [false, false], [true, false, false]),
+            (3, 6, [false, false], [true, false, false]),
+            (3, 7, [false, false], [true, true, false]),
+        ] {
+            drawn.expire(Some(live), day(nth));
+            losses.expire(Some(live), day(nth), day(nth));
+            assert_eq!(lost.map(|id| losses.contains(id)), kept, "day {nth}");
+            assert_eq!(lost.map(|id| drawn.may_contain(id)), [true; 2], "day {nth}");
+            assert_eq!(undrawn.map(|id| drawn.may_contain(id)), may_be_drawn, "day {nth}");
+        }
+        assert!(losses.by_epoch.is_empty() && drawn.by_epoch.keys().eq(&[3]));
     }
 
-    /// The root was away for days, and the program committed between its return and a fence.
+    /// The root was away for days, and fenced the program on its return.
     #[test]
-    fn an_old_loss_does_not_expire_the_last_tries_of_its_epoch() {
+    fn an_epoch_is_kept_from_its_end_and_not_from_its_last_try() {
         let id = |serial| TryId { epoch: 1, witness: 3, serial };
-        let mut losses = Losses::default();
-        losses.insert(id(700), Now::ZERO);
-        losses.expire(Some(1), Now::ZERO, day(3), expired_at);
-        losses.expire(None, day(3), day(4), expired_at);
-        assert!(losses.contains(id(700)) && !losses.has_expired(id(800)));
+        let mut tries = RecentTries::default();
+        tries.insert(id(700), Now::ZERO);
+        tries.expire(Some(1), Now::ZERO, day(3));
+        tries.expire(None, day(3), day(4));
+        assert!(tries.contains(id(700)));
     }
 
     #[test]
@@ -192,11 +160,11 @@ mod tests {
         losses.insert(id(2, 700), Now::ZERO);
         assert!((0..2000).all(|serial| losses.contains(id(2, serial)) == (serial == 700)));
         let a_day = Now::from_secs(25 * 3600);
-        losses.expire(Some(2), Now::from_secs(200), a_day, expired_at);
+        losses.expire(Some(2), Now::from_secs(200), a_day);
         assert_eq!([1, 2].map(|epoch| losses.contains(id(epoch, 700))), [true, true]);
-        losses.expire(Some(2), a_day, a_day, expired_at);
+        losses.expire(Some(2), a_day, a_day);
         assert_eq!([1, 2].map(|epoch| losses.contains(id(epoch, 700))), [true, false]);
-        losses.expire(None, a_day, Now::ZERO + KEEP_ONCE_ENDED, expired_at);
+        losses.expire(None, a_day, Now::ZERO + KEEP_ONCE_ENDED);
         assert!(losses.by_epoch.values().all(|losses| losses.blocks.is_empty()));
     }
 }

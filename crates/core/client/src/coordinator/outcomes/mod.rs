@@ -167,12 +167,8 @@ impl Outcomes {
         if !self.accounts.mark_if_due(live, self.root_heard_at, clock, router) {
             return;
         }
-        // After the marks, so that the tries whose bits are dropped have expired.
-        for tries in [&mut self.successes, &mut self.losses] {
-            tries.expire(live, self.root_heard_at, clock.awake(), |epoch, witness| {
-                self.accounts.expired(epoch, witness)
-            });
-        }
+        self.successes.expire(live, self.root_heard_at, clock.awake());
+        self.losses.expire(live, self.root_heard_at, clock.awake());
         self.drawn.expire(live, clock.awake());
     }
 
@@ -230,7 +226,7 @@ impl Outcomes {
 
     /// Whether a try of this process has or had the id, or it is too old to tell.
     fn may_be_own(&self, id: TryId) -> bool {
-        self.shared.has_had_epoch(id.epoch) && (self.drawn.may_contain(id) || self.losses.has_expired(id))
+        self.shared.has_had_epoch(id.epoch) && self.drawn.may_contain(id)
     }
 
     /// The try has ended, and the program is not in doubt about how, or will not be once it has the result.
@@ -268,9 +264,5 @@ impl Outcomes {
 
     pub fn lose_track_of_doubts(&mut self) {
         self.doubted.clear();
-    }
-
-    pub fn has_loss_expired(&self, id: TryId) -> bool {
-        self.losses.has_expired(id)
     }
 }
