@@ -481,3 +481,61 @@ fn a_home_that_was_forced_on_just_before_the_root_serves_no_slot_that_may_be_els
         assert_eq!(fresh_read(&mut world, Y), 20, "{phase} µs after the order");
     }
 }
+
+/// Home 1 serves [`Y`] for the lost home 2, which is forced on, and goes away before the root has heard of its slot. Then the root
+/// is forced on a second time. It knows that home 1 was forced on, so that home does not wait for the others.
+fn stage_a_second_forced_root(before_it: impl FnOnce(&mut World)) -> World {
+    let (mut world, a) = stage_three_homes();
+    [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    write(&mut world, a, Y, 2);
+    lose_all_power(&mut world);
+    [3, 4, 6, 7].into_iter().for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    force_home_from(&mut world, 1, 5);
+    world.run_for(3 * SECOND);
+    before_it(&mut world);
+
+    world.intercept(|envelope| match &envelope.message {
+        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.strays.is_empty()),
+        _ => false,
+    });
+    force_home_from(&mut world, 2, 8);
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    force_root_from_node_2(&mut world, 6);
+    force_home_0(&mut world);
+    assert!(world.view().is_some_and(|view| view.forcing.map_doubted_since == Some(2)));
+    world
+}
+
+fn write_y(world: &mut World) {
+    let writer = world.attach();
+    write(world, writer, Y, 20);
+}
+
+fn read_y_once_home_2_is_back(mut world: World) -> u64 {
+    start_all(&mut world, 6..9);
+    world.run_for(5 * SECOND);
+    fresh_read(&mut world, Y)
+}
+
+#[test]
+fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_written_since() {
+    let mut world = stage_a_second_forced_root(|_| {});
+    write_y(&mut world);
+    assert_eq!(read_y_once_home_2_is_back(world), 20);
+}
+
+#[test]
+fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_written_in_between() {
+    assert_eq!(read_y_once_home_2_is_back(stage_a_second_forced_root(write_y)), 20);
+}
+
+#[test]
+fn a_root_that_is_forced_on_again_brings_back_a_slot_that_nobody_has_written() {
+    assert_eq!(read_y_once_home_2_is_back(stage_a_second_forced_root(|_| {})), 2);
+}

@@ -329,11 +329,11 @@ impl Leader {
                 // Strays are told by the leader's own view and state. One that has committed a ceiling since was not deposed then.
                 if state.view.history.generation() > 0
                     && state.view.is_of_this_history(report.view_version)
-                    && settled_below >= state.forced_at
+                    && settled_below >= state.forcings.last_at()
                 {
                     self.strays.hear(home, strays);
                     if let Some((version, written_at)) = contested {
-                        self.strays.hear_answer(version, written_at > state.forced_at);
+                        self.strays.hear_answer(version, written_at);
                     }
                     if state.view.forcing.unplaced.contains(&home) && changed_at <= known.changed_at {
                         self.propose(Change::Placed(home));
@@ -389,7 +389,7 @@ impl Leader {
                 self.propose(change);
             }
             if self.pending.is_empty()
-                && let Some(change) = self.strays.next_change(&state.view, self.latest())
+                && let Some(change) = self.strays.next_change(&state.view, &state.forcings, self.latest())
             {
                 tracing::warn!(?change, "putting the map right");
                 self.propose(change);

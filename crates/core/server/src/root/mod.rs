@@ -11,6 +11,7 @@ mod silences;
 mod steward;
 mod strays;
 
+use self::strays::Forcings;
 use bytes::Bytes;
 use holdfast_replication::Seat;
 use holdfast_wire::ceiling::Ceiling;
@@ -44,8 +45,7 @@ struct State {
     view: View,
     /// No leader has issued a later stamp, or given a longer lease.
     ceiling: Ceiling,
-    /// Where the stamps began when the root was last forced on.
-    forced_at: Time,
+    forcings: Forcings,
     silences: silences::Steps,
     #[serde(skip)]
     recent: RecentChanges,
@@ -68,7 +68,7 @@ impl State {
                 // Each fence skips stamps, so the leap alone covers only some hours.
                 self.ceiling.raise(salvaged.forcing.salvaged_time);
                 self.ceiling.raise(Time::of_stamp(leap(self.ceiling_count())));
-                self.forced_at = self.ceiling.time();
+                self.forcings.note(history.generation(), self.ceiling.time());
                 self.view.version = leap(self.view.version);
                 self.view.next_epoch = leap(self.view.next_epoch);
                 self.view.computes.clear();
@@ -107,7 +107,7 @@ impl Root {
         let state = State {
             view: View::initial(layout),
             ceiling: Ceiling::default(),
-            forced_at: Time::ZERO,
+            forcings: Forcings::default(),
             silences: silences::Steps::new(),
             recent: RecentChanges::default(),
         };

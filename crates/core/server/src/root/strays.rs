@@ -6,20 +6,43 @@
 //!
 //! A home that is lost cannot say, and a forced home that lacks the same move serves the slot meanwhile. When the first is back,
 //! one of two copies must go. Forcing gives up writes from before it and none from after, so a copy that has any of those stays.
+//! That goes by the forcing which lost the move, however often the root has been forced on since.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_wire::ids::{HomeId, SlotId};
 use holdfast_wire::time::Time;
+use holdfast_wire::view::forcing::FORCED_LEAP;
 use holdfast_wire::view::{Change, Stray, StrayClaim, View};
+use serde::{Deserialize, Serialize};
+
+/// Where the stamps began each time that the root was forced on, as far as its log knows. By the generation of the history.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Forcings(BTreeMap<u64, Time>);
+
+impl Forcings {
+    pub fn note(&mut self, generation: u64, at: Time) {
+        self.0.insert(generation, at);
+    }
+
+    pub fn last_at(&self) -> Time {
+        self.0.last_key_value().map_or(Time::ZERO, |(_, &at)| at)
+    }
+
+    /// The generation and time of the forcing that lost the stray's move: the first after it. Moves' numbers leap at each.
+    fn that_lost(&self, stray: &Stray) -> (u64, Time) {
+        let later = self.0.range(stray.by_move / FORCED_LEAP + 1..).next();
+        later.or(self.0.last_key_value()).map_or((0, Time::ZERO), |(&generation, &at)| (generation, at))
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Strays {
     heard: BTreeMap<HomeId, Vec<Stray>>,
     /// These say nothing until the operator accepts another loss, so the other forced homes do not wait for them.
     lost: BTreeSet<HomeId>,
-    /// For the contest of this version, whether the slot has been written since the root was forced on.
-    answer: Option<(u64, bool)>,
+    /// For the contest of this version, when the slot was last written.
+    answer: Option<(u64, Time)>,
 }
 
 impl Strays {
@@ -28,15 +51,15 @@ impl Strays {
         self.heard.insert(home, strays);
     }
 
-    pub fn hear_answer(&mut self, contest: u64, is_written: bool) {
-        self.answer = self.answer.max(Some((contest, is_written)));
+    pub fn hear_answer(&mut self, contest: u64, written_at: Time) {
+        self.answer = self.answer.max(Some((contest, written_at)));
     }
 
     pub fn hear_of_losses(&mut self, homes: &[HomeId]) {
         self.lost.extend(homes);
     }
 
-    pub fn next_change(&self, view: &View, latest: Time) -> Option<Change> {
+    pub fn next_change(&self, view: &View, forcings: &Forcings, latest: Time) -> Option<Change> {
         let is_known = |home| self.heard.contains_key(&home) || self.lost.contains(&home);
         if !(0..view.homes.len() as HomeId).all(is_known) {
             return None;
@@ -52,22 +75,34 @@ impl Strays {
             .max_by_key(|(_, stray)| (stray.by_move, stray.claim));
         match best {
             Some(_) if self.heard.len() < view.homes.len() && view.forcing.contested.is_none() => None,
-            Some((home, stray)) if view.forcing.map_doubted_since.is_some() => {
-                Some(Change::Found { slot: stray.slot, home, since: latest })
+            Some((home, stray)) => {
+                let (lost_in, lost_at) = forcings.that_lost(stray);
+                // Nobody has served the slot in its home's stead only if the map has been in doubt ever since the move was lost.
+                if view.forcing.map_doubted_since.is_some_and(|since| since <= lost_in) {
+                    Some(Change::Found { slot: stray.slot, home, since: latest })
+                } else {
+                    self.contest(stray.slot, home, lost_at, view, latest)
+                }
             }
-            Some((home, stray)) => self.contest(stray.slot, home, view, latest),
             None => view.forcing.is_map_in_doubt().then_some(Change::AllFound),
         }
     }
 
-    fn contest(&self, slot: SlotId, claimant: HomeId, view: &View, since: Time) -> Option<Change> {
+    fn contest(
+        &self,
+        slot: SlotId,
+        claimant: HomeId,
+        lost_at: Time,
+        view: &View,
+        since: Time,
+    ) -> Option<Change> {
         let Some((_, version)) = view.forcing.contested.filter(|&(contested, _)| contested == slot) else {
             return Some(Change::Contested(slot));
         };
-        let (_, is_written) = self.answer.filter(|&(answered, _)| answered == version)?;
+        let (_, written_at) = self.answer.filter(|&(answered, _)| answered == version)?;
         Some(Change::Found {
             slot,
-            home: if is_written { view.slots[slot as usize] } else { claimant },
+            home: if written_at > lost_at { view.slots[slot as usize] } else { claimant },
             since,
         })
     }
