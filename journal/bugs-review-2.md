@@ -120,6 +120,23 @@ On real processes, `a_lone_root_that_has_grown_is_not_revived_by_its_first_direc
 In the two failures whose logs we kept, the directory had been copied while the write was only prepared there, and in none of 15 passing runs. That is an old disk of a home with one replica, which
 the assumptions exclude. We suppose that the other homes had dropped their record of the commit, but did not trace it. The test now waits for the write to be decided before it takes the copy.
 
+## Identity: a seventh reading
+The tests are in `testing/sim/tests/suite/forced.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **After a second `force --root`, a returning home took back a slot that had been written, even after every order.** Another forced home had served the slot while the first was `LOST`. The second order put the map in doubt again, and in doubt the root asked nobody, as if nobody could have served. | No test of a lost move forced the root twice. | The root skips the question only if the map has been in doubt ever since the forcing that lost the move. |
+| **The same for a write between the two orders.** "Written since" went by the last one. | The same. | The root keeps the time of each forcing, and goes by the first after the move. |
+
+The root's state changed, so the disk format is now 4 and the wire version 8. Taking the time from the generation alone would have saved that, but stamps pass one leap within hours, and old writes would count as new.
+
+Left, by reading: if the second order's copy of the root is from before the first doubt ended, the root cannot know that anybody served the slot. Writes from between the two orders then go. They are from before a `force`.
+
+The lone root's blocked read is now traced, in the simulator. A home of one replica comes back with a disk on which a try is only prepared. It asks the other participant, which has since seen that home's mark pass the try,
+and has dropped the commit. That one keeps silent, since "aborted" would leave half a section. With a copy from after the decision the read succeeds.
+
+Read without a finding: the sixth reading's fix, with a root that has forgotten one process of a node or none; `may_hold_strays` across two forcings of a home or of the root.
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 
@@ -209,6 +226,23 @@ Reading "committed" from the acknowledged tries that have no loss would need no 
 512 commits, for five minutes: 19 MB at 250,000 sections/s. An ended epoch keeps its last five minutes for two days. The serials that have expired no longer decide any answer that the counters would not, and could go.
 
 Left as it is, by reading: the evidence belongs to an attachment. A copy that detaches, attaches again and then asks is a third program.
+
+### An eighth reading of outcomes and copies
+We found no wrong answer. We followed the counters through a change of map and a fence, a try that takes an id and writes nothing, and the order in which the three records expire.
+
+The serials that had expired are gone from the coordinator. Each of them was below its counter, and an epoch's counters expire no later than the bits of any later epoch.
+
+Runs of consecutive serials would not bound the successes better, since every lost try ends a run. For five minutes at 250,000 tries/s, with losses at random:
+
+| tries lost | bits, as allocated by a map of the same shape | runs, at only 16 bytes each and with no time |
+|---|---|---|
+| none | 24 MB | 0 |
+| 0.1% | 24 MB | 1.2 MB |
+| 1% | 24 MB | 12 MB |
+| 10% | 24 MB | 108 MB |
+| 30% | 24 MB | 252 MB |
+
+So the bits stay. Losses take as much again once most blocks have one. Left as it is: each fence keeps that much for two days, and nothing caps the sum. It is a third of a byte for each try, in each of the two sets.
 
 ## Time, fences and moves
 The models leave out forced groups, and the seeds that force one either move no slots or check no data afterwards. All but the last two faults lay there. The tests are in `forced.rs` and `fences.rs`, in `testing/sim/tests/suite`.
