@@ -11,8 +11,10 @@ use serde_json::json;
 use crate::runner::{LEAD, Lap, Pace, Report, Runner, commit_once, look, update};
 use crate::team::cells::{get, put};
 
+/// The arguments of `holdfast bench counter`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
+    /// How many threads run, how fast, and for how long.
     #[command(flatten)]
     pub pace: Pace,
     /// Increment by add, instead of by read and write
@@ -20,6 +22,7 @@ pub struct Options {
     pub add: bool,
 }
 
+/// Measures the increments, and then checks the counter against the commits that were acknowledged.
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
     // A whole line, so that no other allocation conflicts with it.
     let block = update(space, |section| section.alloc(128, Addr::NULL))?;

@@ -9,8 +9,10 @@ use holdfast::{Addr, Foresight, Space};
 
 use crate::runner::{LEAD, Lap, Pace, Report, Runner, commit_once, look, update};
 
+/// The arguments of `holdfast bench heap`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
+    /// How many threads run, how fast, and for how long.
     #[command(flatten)]
     pub pace: Pace,
     /// The size of each block
@@ -18,6 +20,7 @@ pub struct Options {
     pub block_bytes: usize,
 }
 
+/// Measures the sections, and then checks that the heap has neither lost nor leaked a block.
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let len = options.block_bytes;
     // A thread leaves its new block here, and takes the one that it finds.

@@ -5,6 +5,8 @@
 //! - [`rewrite`] is the main job, [`counter`] the worst case of contention, and [`slow`] a test of fairness.
 //! - [`queue`] measures the priority queues, and [`heap`] allocation.
 
+#![deny(missing_docs)]
+
 pub mod counter;
 pub mod heap;
 pub mod queue;

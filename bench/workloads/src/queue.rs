@@ -20,8 +20,10 @@ const ENTRIES_PER_SHARD: u64 = 40;
 const MIN_ENTRIES: u64 = 4_000;
 const PUSHES_PER_SECTION: usize = 2_000;
 
+/// The arguments of `holdfast bench queue`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
+    /// How many threads run, how fast, and for how long.
     #[command(flatten)]
     pub pace: Pace,
     /// 1 is the exact queue [default: 8 for each thread]
@@ -29,6 +31,7 @@ pub struct Options {
     pub shards: Option<u32>,
 }
 
+/// Fills a queue of its own, measures the sections, and works out their rank errors.
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let shards = options.shards.unwrap_or(8 * options.pace.threads);
     let queue = &update(space, |section| ShardedQueue::<u64>::create(section, shards as usize))?;

@@ -13,8 +13,10 @@ use serde_json::json;
 use crate::runner::{LEAD, Lap, Pace, Report, Runner, commit_once, look, update};
 use crate::team::cells::{get, put};
 
+/// The arguments of `holdfast bench slow`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
+    /// How many threads run, how fast, and for how long.
     #[command(flatten)]
     pub pace: Pace,
     /// Hot pages, each with a counter. A quick section increments one, and a slow section all of them
@@ -33,6 +35,7 @@ fn increment(section: &mut Section, counter: Addr) -> holdfast::Result<()> {
     put(section, counter, &(value + 1))
 }
 
+/// Measures the slow sections among the quick ones, and then checks the counters.
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let &Options { pages, dawdle_ms, .. } = options;
     let block = update(space, |section| section.alloc(pages as usize * PAGE_BYTES, Addr::NULL))?;

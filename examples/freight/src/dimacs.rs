@@ -13,6 +13,7 @@ use crate::roads::{Arc, Graph, Point};
 /// Ten times the largest graph of the challenge. It keeps a mistyped header from exhausting memory.
 const MAX_NODES: u32 = 1 << 28;
 
+/// Reads a `.gr` file. Its nodes are numbered from 1, and the graph's from 0.
 pub fn read_graph(path: &Path) -> Result<Graph> {
     parse_graph(open(path)?).with_context(|| format!("{} is not a DIMACS graph", path.display()))
 }

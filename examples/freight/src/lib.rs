@@ -5,6 +5,8 @@
 //! [`bench`](mod@bench) measures the two kinds of section, [`cvrp`] is a second solver, and [`demo`] shows the
 //! first one riding out crashes.
 
+#![deny(missing_docs)]
+
 pub mod bench;
 pub mod cvrp;
 pub mod demo;

@@ -30,6 +30,7 @@ const TRUCK_CAPACITY: u32 = 100;
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=12;
 const PERIODS: std::ops::Range<u64> = 500_000..2_000_000;
 
+/// What a world is made from. The same recipe always gives the same world.
 #[derive(clap::Args, Clone)]
 pub struct Recipe {
     /// The roads: a DIMACS .gr file, gzipped or not
@@ -41,11 +42,13 @@ pub struct Recipe {
     /// Each is based at a node of its own, so there are at most as many as nodes
     #[arg(long, default_value_t = 65_536, value_parser = clap::value_parser!(u32).range(1..))]
     pub trucks: u32,
+    /// How many shipments there are to dispatch
     #[arg(long, default_value_t = 524_288, value_parser = clap::value_parser!(u32).range(1..))]
     pub shipments: u32,
     /// Shards of the queue: about 16 for each thread that will dispatch
     #[arg(long, default_value_t = 16_384)]
     pub shards: u32,
+    /// Draws the trucks and the shipments
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }

@@ -7,22 +7,30 @@ use holdfast::collections::Array;
 use holdfast::{Ptr, Result, Section};
 
 holdfast::plain! {
+    /// A position on a plane, in units that are alike in both directions.
     #[derive(Debug, Default, PartialEq, Eq)]
     pub struct Point {
+        /// Grows eastwards.
         pub x: i32,
+        /// Grows northwards.
         pub y: i32,
     }
 
+    /// A road in one direction.
     #[derive(Debug, Default, PartialEq, Eq)]
     pub struct Arc {
+        /// The node that it leads to.
         pub to: u32,
         /// The travel time as it is now.
         pub time: u32,
     }
 
+    /// A node of the graph.
     #[derive(Debug, Default, PartialEq, Eq)]
     pub struct Junction {
+        /// The index of the first arc that leaves it.
         pub first_arc: u32,
+        /// How many do. They follow one another.
         pub arc_count: u32,
         /// One more than the number of the truck that is based here, or 0.
         pub yard: u32,
@@ -30,8 +38,11 @@ holdfast::plain! {
 
     /// The graph in the space.
     pub struct Roads {
+        /// Indexed by node.
         pub junctions: Array<Junction>,
+        /// Sorted by the node that they leave.
         pub arcs: Array<Arc>,
+        /// Each node's position.
         pub points: Array<Point>,
         /// The sum of the arcs' times. A reader that finds another sum has seen part of a section.
         pub total_time: Ptr<i64>,
@@ -39,6 +50,7 @@ holdfast::plain! {
 }
 
 impl Point {
+    /// In a straight line, rounded to the nearest whole unit.
     pub fn distance(self, other: Point) -> i64 {
         let (east, north) = (f64::from(self.x) - f64::from(other.x), f64::from(self.y) - f64::from(other.y));
         (east * east + north * north).sqrt().round() as i64
@@ -53,7 +65,9 @@ pub trait Network {
 
 /// The graph in this process's memory.
 pub struct Graph {
+    /// Indexed by node.
     pub junctions: Vec<Junction>,
+    /// Sorted by the node that they leave.
     pub arcs: Vec<Arc>,
 }
 
@@ -69,6 +83,7 @@ impl Graph {
         Graph { junctions, arcs: arcs.into_iter().map(|(_, arc)| arc).collect() }
     }
 
+    /// The arcs that leave `node`.
     pub fn arcs_from(&self, node: u32) -> &[Arc] {
         let junction = self.junctions[node as usize];
         &self.arcs[junction.first_arc as usize..][..junction.arc_count as usize]
@@ -82,6 +97,7 @@ impl Network for &Graph {
     }
 }
 
+/// What [`Roads::total_time`] should hold, for these arcs.
 pub fn total_time(arcs: &[Arc]) -> i64 {
     arcs.iter().map(|arc| i64::from(arc.time)).sum()
 }
@@ -98,6 +114,7 @@ impl Roads {
         section.prefetch(&[self.junctions.range(), self.arcs.range()])
     }
 
+    /// Reads the whole graph into this process's memory.
     pub fn copy(&self, section: &mut Section) -> Result<Graph> {
         Ok(Graph { junctions: self.junctions.to_vec(section)?, arcs: self.arcs.to_vec(section)? })
     }
@@ -108,6 +125,7 @@ impl Roads {
     }
 }
 
+/// The graph in the space, as a [`Network`] that reads through one section.
 pub struct Live<'a> {
     roads: &'a Roads,
     section: &'a mut Section,

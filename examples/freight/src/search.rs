@@ -26,6 +26,7 @@ pub struct Searcher {
 }
 
 impl Searcher {
+    /// For graphs of so many nodes. Keep it from search to search, since it has a label for each.
     pub fn new(nodes: usize) -> Searcher {
         let labels = vec![Label { time: UNREACHED, from: 0, arc: 0 }; nodes];
         Searcher { labels, reached: Vec::new(), frontier: BinaryHeap::new() }

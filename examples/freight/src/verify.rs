@@ -18,17 +18,24 @@ use crate::roads::Roads;
 /// A check that fails in many places reports this many.
 const MAX_EXAMPLES: usize = 5;
 
+/// The solver's whole state at one moment, in this process's memory.
 #[derive(Clone)]
 pub struct Snapshot {
+    /// The handles by which the rest was found.
     pub world: World,
+    /// In the order of the world's array.
     pub trucks: Vec<Truck>,
+    /// In the order of the world's array.
     pub shipments: Vec<Shipment>,
+    /// In the order of the world's array.
     pub edges: Vec<Edge>,
+    /// Every entry, with its priority.
     pub queue: Vec<(u64, Ptr<Shipment>)>,
     /// The stops on the trucks' routes, save any that are not allocated.
     pub stops: HashMap<Ptr<Stop>, Stop>,
     /// Each crew's committed dispatches, by thread.
     pub crews: BTreeMap<u64, Vec<i64>>,
+    /// Whether the arcs' times summed to their total.
     pub times_add_up: bool,
     /// What the heap says is allocated.
     pub allocated: BTreeSet<Addr>,
@@ -39,6 +46,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Reads everything in one read-only section, so that workers need not stop.
     pub fn take(space: &Space) -> Result<Snapshot> {
         let world = World::open(space)?;
         look(space, |section| Snapshot::read(section, world))
@@ -114,6 +122,7 @@ impl Snapshot {
         checks.into_iter().flat_map(|problems| problems.into_iter().take(MAX_EXAMPLES)).collect()
     }
 
+    /// How many dispatches have committed, by the shipments' own counts.
     pub fn dispatches(&self) -> i64 {
         self.shipments.iter().map(|shipment| shipment.dispatches).sum()
     }

@@ -8,6 +8,8 @@
 //!
 //! Recording and judging are also commands of their own, for clusters on real machines.
 
+#![deny(missing_docs)]
+
 mod clock;
 mod history_file;
 mod lab;
@@ -17,6 +19,7 @@ mod sandbox;
 mod scenario;
 mod verdict;
 
+/// The arguments of `holdfast chaos`: a whole run, or one of its parts alone.
 #[derive(clap::Args, Debug)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {

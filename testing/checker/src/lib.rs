@@ -5,6 +5,8 @@
 //! drives the load (the simulator, or `holdfast chaos`) collects the [`Event`]s of all clients, in any order,
 //! and hands them to [`check`]. Nothing here does I/O or reads a clock.
 
+#![deny(missing_docs)]
+
 mod check;
 mod history;
 mod report;

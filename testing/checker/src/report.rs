@@ -8,22 +8,33 @@ use crate::history::Micros;
 /// One bug tends to show thousands of times. This many of each anomaly are explained; all are counted.
 const EXPLAINED_PER_ANOMALY: u64 = 3;
 
+/// What the system promises, by which a report is arranged. `docs/` states each in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
+    /// P1: a commit that returned is there for good, and no part of a failed try ever is.
     Saved,
+    /// P2: all sections fall in one serial order that respects real time.
     OneOrder,
+    /// P3: a dead program's tries are settled within a fixed time.
     CleanedUp,
+    /// P4: a program that was fenced commits nothing more in that epoch.
     Fenced,
+    /// P5: a home without a majority stops rather than go wrong, and stops no other.
     NeverWrong,
+    /// P6: a single fault holds up no section for long.
     NoFreeze,
+    /// P7: an old or empty disk makes the cluster forget nothing.
     NoAmnesia,
+    /// All answers about a try's outcome agree, and are kept for long enough.
     Outcomes,
+    /// Nothing fails without a cause.
     Steady,
     /// Not the system's promise but the run's: it did enough for a pass to mean something.
     Meaningful,
 }
 
 impl Promise {
+    /// Each promise with its heading, in the order in which a report prints them.
     pub const ALL: [(Promise, &str); 10] = [
         (Promise::Saved, "P1 saved"),
         (Promise::OneOrder, "P2 one order"),
@@ -38,6 +49,7 @@ impl Promise {
     ];
 }
 
+/// One way in which a history can be wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Anomaly {
     /// A read returned bytes that no try wrote there.
@@ -64,11 +76,13 @@ pub enum Anomaly {
     CommitWithoutMajority,
     /// A section that needed no lost home waited for one.
     BystanderBlocked,
+    /// A section took longer than its bound, with no outage to excuse it.
     SlowSection,
     /// The cluster did not become whole again after a fault.
     NoRecovery,
     /// Answers about a try disagree with each other, or with what commit returned.
     ContradictoryOutcome,
+    /// The answer was "forgotten" while the outcome should still have been kept.
     ForgottenEarly,
     /// With no fault: a read-only try lost, a try was fenced or unanswered, or a leader was replaced.
     FailureWithoutFault,
@@ -79,6 +93,7 @@ pub enum Anomaly {
 }
 
 impl Anomaly {
+    /// The promises that a report marks as broken when this is found.
     pub fn breaks(self) -> &'static [Promise] {
         use Anomaly::*;
         match self {
@@ -98,62 +113,85 @@ impl Anomaly {
     }
 }
 
+/// One case of an anomaly, explained.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
+    /// Its kind, which decides the promises that it breaks.
     pub anomaly: Anomaly,
+    /// The tries and values that show it, for a person to read.
     pub explanation: String,
 }
 
 /// How much there was to check.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Counts {
+    /// All that were recorded, however they ended.
     pub tries: u64,
+    /// Tries that are known to have committed.
     pub committed: u64,
+    /// Those of them that wrote or added.
     pub committed_writers: u64,
+    /// Tries that are known not to have committed.
     pub failed: u64,
+    /// Tries that ended because their process was fenced.
     pub fenced: u64,
     /// Tries that changed something, and whose client got no answer from commit.
     pub in_doubt: u64,
     /// Those of them that nothing later showed to have committed or failed.
     pub never_resolved: u64,
+    /// Reads of registers.
     pub reads: u64,
+    /// Writes of registers that the try had not read, whose order only others' reads can show.
     pub blind_writes: u64,
+    /// Adds to counters.
     pub adds: u64,
     /// Sums that were compared with the adds, rather than only balanced.
     pub sums_decoded: u64,
+    /// Answers to questions about outcomes.
     pub answers: u64,
     /// Tries that were in commit when their process was silenced, and the longest until their registers were read.
     pub orphans: u64,
+    /// The longest until the registers of one of those were read again.
     pub slowest_settling: Micros,
     /// Writing tries that were open while their process was silent for long enough to be fenced.
     pub outlived_fence: u64,
     /// Tries made on a home while it had no majority, and sections on other homes meanwhile.
     pub blocked_tries: u64,
+    /// The sections on other homes during those times, which had to stay quick.
     pub bystanders: u64,
 }
 
 /// The sections that were bound to be quick and that overlapped faults of one kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FaultFigures {
+    /// How many faults of the kind there were.
     pub faults: u64,
+    /// How many such sections overlapped one.
     pub sections: u64,
+    /// The longest that one of them took, retries included.
     pub slowest: Micros,
 }
 
+/// The verdict on a history, and the figures that show how much it is worth.
 #[derive(Clone, Debug, Default)]
 pub struct Report {
     /// The first few of each anomaly.
     pub violations: Vec<Violation>,
+    /// How often each anomaly was found, explained or not.
     pub anomalies: BTreeMap<Anomaly, u64>,
+    /// What the history held.
     pub counts: Counts,
+    /// By [`Fault::kind`](crate::history::Fault::kind).
     pub by_fault: BTreeMap<String, FaultFigures>,
 }
 
 impl Report {
+    /// Whether nothing was found. A run that did too little has not passed.
     pub fn passed(&self) -> bool {
         self.violations.is_empty()
     }
 
+    /// Counts an anomaly. `explain` is called only for the first few of each kind.
     pub fn flag(&mut self, anomaly: Anomaly, explain: impl FnOnce() -> String) {
         let count = self.anomalies.entry(anomaly).or_default();
         *count += 1;

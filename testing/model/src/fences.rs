@@ -10,6 +10,7 @@ use stateright::{Model, Property};
 use crate::cluster::{self, At, Budget, Cluster, Rule, Rules, Tenure, Time, TryNo};
 use crate::reads::tries::{self, Program, Tries};
 
+/// The property that is P4, as programs can see it.
 pub const FENCED_WRITE_COMES_FIRST: &str =
     "a fenced epoch's commit comes before all that begins after the fence";
 
@@ -17,12 +18,16 @@ pub const FENCED_WRITE_COMES_FIRST: &str =
 pub const FENCED: TryNo = 0;
 const LEASE_STAMPS: u8 = 2;
 
+/// How much one check covers. Every bound multiplies the states that it must visit.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
+    /// What each try does, by its number.
     pub tries: &'static [Program],
     /// Only the runs in which the fenced try's prepares arrive after the second try has ended.
     pub prepares_come_last: bool,
+    /// How many elections and other steps of the cluster may happen.
     pub budget: Budget,
+    /// Leave one out to see the counterexample that it prevents.
     pub rules: Rules,
 }
 
@@ -34,6 +39,7 @@ struct Heard {
     lease: Time,
 }
 
+/// One state of the model.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     cluster: Cluster<Heard>,
@@ -47,9 +53,12 @@ pub struct World {
     was_slow: bool,
 }
 
+/// One move from a state to the next. A counterexample is a list of these.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
+    /// An election, a stamp or the like, as all these models have them.
     Cluster(cluster::Step),
+    /// One of the tries goes on.
     Try(tries::Step),
     /// The epoch ends, for whatever reason.
     Fence,

@@ -14,6 +14,8 @@
 //! the homes of [`cluster`]. The rules on which safety rests can be left out one by one, and the tests demand a
 //! counterexample for each: a model that could not fail would show nothing.
 
+#![deny(missing_docs)]
+
 pub mod cache;
 pub mod cluster;
 pub mod commit;

@@ -11,9 +11,12 @@
 use smallvec::SmallVec;
 use stateright::{Model, Property};
 
+/// The property that the stamps are a counter which never goes back.
 pub const STAMPS_RISE: &str = "a stamp exceeds every time that was known when it was asked for";
+/// The property that no stamp hides a fence or a move from its asker.
 pub const VIEWS_ARE_FRESH: &str = "a stamp names a view as new as any that was known when it was asked for";
 
+/// The property that no lease outlasts a fence that it leaves out.
 pub const LEASES_END_AT_THE_FENCE: &str =
     "a leader that knows of a fence counts from the end of every earlier lease";
 
@@ -28,30 +31,46 @@ const LEASE_STAMPS: u8 = 2;
 /// The rules on which safety rests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
+    /// A leader alone cannot tell that it has been deposed.
     MajorityMustAnswer,
+    /// A replica in a later term is no evidence for this leader.
     AnswersMustBeOfTheGrantsTerm,
+    /// An answer from before the ask shows nothing about who leads now.
     AnswerNamesItsAsk,
+    /// A leader issues no stamp past the ceiling, at which its successor starts.
     GrantsStopAtTheCeiling,
+    /// A ceiling that is only in the tail may be lost in an election.
     CeilingCountsOnceCommitted,
+    /// It cannot know how far below that its predecessor got.
     NewLeaderStartsAtTheCeiling,
+    /// Otherwise it could start from a ceiling or a view that is out of date.
     NewLeaderAppliesItsWholeLog,
     /// Asks share a stamp only within a round, and nothing leaves the leader before the round ends.
     EachRoundTakesANewStamp,
+    /// A home's new leader names its ceiling, and needs a stamp above that.
     StampExceedsWhatTheAskerNames,
+    /// A cut is logged only under a ceiling that covers it, so that a successor starts above it too.
     MoveWaitsForTheCeiling,
+    /// Once a slot has moved, no stamp is below its cut.
     StampsLeapToTheCut,
+    /// A successor can then end every lease that it does not know of, by starting at the ceiling.
     LeasesStopAtTheCeiling,
+    /// Whatever begins after a fence is later than all that the fenced epoch can commit.
     FenceLeapsPastTheLeases,
 }
 
+/// How much one check covers. Every bound multiplies the states that it must visit.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
+    /// How often the root may change leaders.
     pub elections: u8,
     /// Whether an epoch is fenced, and whether a slot moves.
     pub fence: bool,
+    /// Whether a slot moves, so that the stamps must leap to its cut.
     pub cut: bool,
     /// No leader counts beyond this, or repeated asks would never end.
     pub max_stamp: u8,
+    /// A rule to leave out, to see the counterexample that it prevents.
     pub without: Option<Rule>,
 }
 
@@ -139,6 +158,7 @@ impl Ask {
     }
 }
 
+/// One state of the model.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     replicas: [Replica; REPLICAS],
@@ -155,37 +175,52 @@ pub struct World {
     ask: Option<Ask>,
 }
 
+/// One move from a state to the next. A counterexample is a list of these.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     /// A compute node asks, or the new leader of a home, which names its ceiling.
     Ask {
+        /// The stamp must exceed this count.
         above: u8,
     },
     /// The ask reaches a replica, perhaps after another in the same round, and the answer is counted.
     Answer {
+        /// The replica that it reaches.
         replica: usize,
+        /// Whether the leader has yet to take a stamp in this round.
         is_first_of_round: bool,
     },
     /// A leader grants a stamp to somebody else, or its answer is lost.
     Grant {
+        /// The leader's replica. It may have been deposed.
         replica: usize,
     },
+    /// A leader logs a higher ceiling.
     LogCeiling {
+        /// The leader's replica. It may have been deposed.
         replica: usize,
     },
+    /// The current leader logs the end of an epoch.
     Fence,
     /// A home reports that it has given a slot.
     HearOfCut {
+        /// The cut, as a count of stamps.
         since: u8,
     },
+    /// The oldest entry of the tail is committed.
     Replicate,
     /// All but `kept` entries of the tail are lost.
     Elect {
+        /// The replica that wins.
         candidate: usize,
+        /// The other replica of its majority.
         voter: usize,
+        /// How many uncommitted entries survive.
         kept: usize,
     },
+    /// A replica hears of the current term, and stops leading if it did.
     LearnTerm {
+        /// The replica that hears.
         replica: usize,
     },
 }

@@ -7,7 +7,9 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 /// What a check found.
 #[derive(Debug)]
 pub struct Verdict<Step> {
+    /// How many states were visited.
     pub states: usize,
+    /// None if every property held in all of them.
     pub counterexample: Option<Counterexample<Step>>,
     /// Things that should be possible and were never seen: if there are any, the model is too tame.
     pub never_seen: Vec<&'static str>,
@@ -16,7 +18,9 @@ pub struct Verdict<Step> {
 /// A property that fails, and the steps that lead there.
 #[derive(Debug)]
 pub struct Counterexample<Step> {
+    /// The name of the property, which is one of its model's constants.
     pub property: &'static str,
+    /// From an initial state to one in which it fails.
     pub steps: Vec<Step>,
 }
 

@@ -4,70 +4,123 @@
 //! assertions. Only the simulator's tests turn the feature on. The second condition is there because Cargo shares
 //! features across a workspace: without it, `cargo test --release` would leave a server that could hold them.
 
+#![deny(missing_docs)]
+
 macro_rules! bugs {
-    ($($bug:ident,)*) => {
+    ($($(#[$doc:meta])* $bug:ident,)*) => {
+        /// A mistake that can be switched on in the real code. The simulator must find each.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Bug {
-            $($bug,)*
+            $($(#[$doc])* $bug,)*
         }
 
         impl Bug {
+            /// For the test that plants them one after another.
             pub const ALL: &[Bug] = &[$(Bug::$bug,)*];
         }
     };
 }
 
 bugs! {
+    /// Storage reports a write durable without flushing it.
     SkippedFlush,
+    /// A follower acknowledges entries that are not yet on its disk.
     FollowerAnswersBeforeFlush,
+    /// A restarted replica goes on as the incarnation that its disk admits, however old the disk is.
     OldDiskVotes,
+    /// A member's word counts even if another incarnation of it has been admitted since.
     FormerIncarnationCounts,
+    /// A new incarnation counts before its admission has taken effect.
     NewcomerAdmitsItself,
+    /// A majority wins a recovery election, which needs every member.
     MajorityRecovers,
+    /// A recovery election overlooks a change of members that the candidate's log lacks.
     LaterMembersIgnored,
+    /// A root with a single voter recovers without asking the other nodes.
     LoneVoterAsksNobody,
+    /// A replica keeps its incarnation after voting in a recovery election.
     VoterStaysAdmitted,
+    /// A recovery election is won however many of the voters' disks are blank.
     EmptyDisksSuffice,
+    /// A process that has been replaced takes part in a recovery election.
     TwinRecovers,
+    /// A stamp is believed on the word of a root replica that is no longer admitted.
     TwinBacksStamp,
+    /// A program carries on after a home was forced on, with what it read before.
     ProgramOutlivesForce,
+    /// A checkpoint leaves out writes to the pages that it has already passed.
     CheckpointMissesWrites,
+    /// A home accepts the prepare of an epoch that it knows to be fenced.
     IgnoredFence,
+    /// A leader accepts a prepare that names another term.
     PrepareAcceptedInAnyTerm,
+    /// A coordinator aborts a try whose votes are late, though all may be yes.
     CoordinatorAbortsOnTimeout,
+    /// A witness accepts a try of which it has said "not committed".
     WitnessAcceptsClosedId,
+    /// A participant keeps no record of a commit for those that have yet to settle it.
     CommitForgottenEarly,
+    /// A coordinator lets the witness forget an outcome as soon as the try has ended.
     OutcomeForgottenEarly,
+    /// A coordinator acknowledges a try about which its program is still in doubt.
     DoubtAcknowledged,
+    /// A new leader inherits the locks of prepared writes, but not those of reads.
     ReadLocksLostOnFailover,
+    /// A read's span runs on past a write that is prepared.
     ReadIgnoresPreparedWrite,
+    /// A home's clock stays at its own proposal when the try commits later.
     ClockNotRaisedByCommit,
+    /// A leader promises times past its ceiling.
     NoCeiling,
+    /// A stamp is believed on the word of the root's leader alone.
     StampWithoutMajority,
+    /// A try takes a stamp that was asked for before it began.
     StampReused,
+    /// A commit that the leader has enacted already is applied again from the log.
     AddAppliedTwice,
+    /// A write to a subscribed page is left out of the feed.
     CacheNotTold,
+    /// A notice vouches for a changed page beyond the ceiling, and the cache believes it.
     NoticePastCeiling,
+    /// A home ships a slot for a move that does not start from it.
     AnyHomeShips,
+    /// A home takes a slot's pages without checking the move against its view.
     ShipperTrusted,
+    /// A home proposes a time past the end of the try's lease.
     LeaseIgnored,
+    /// The stamps do not leap past the leases when an epoch ends.
     FenceWithoutLeap,
+    /// A node's lease extends a try's even while the root is finding out who is dead.
     LeaseOutlivesRootLeader,
+    /// A suspect program's lease goes on being extended until it is fenced.
     LeaseWaitsForFence,
+    /// A new leader of the root counts each program's silence from zero.
     FailoverRestartsSilence,
+    /// A beat that was long on its way puts the fence off as much as a prompt one.
     LateBeatCountsAsFresh,
+    /// A follower reports holding an entry of an earlier term, which can still be replaced.
     OldEntryReported,
+    /// A leader of an earlier term than the prepare named says that the home has no yes.
     DeposedLeaderDeniesYes,
+    /// A slot's new home validates a read from before the slot came, whose changes it cannot know.
     ReadFromBeforeMoveAccepted,
+    /// A restore that was fenced is given a new epoch.
     RestoreRejoins,
+    /// The order of a restore that was fenced still opens the cluster.
     AnyRestoreOpens,
+    /// Tries have no tags, so a home takes one copy's try for the other's.
     CopiesShareKeys,
+    /// A witness accepts two copies' tries under one id.
     CopiesShareIds,
+    /// The root does not fence an epoch that two copies of a program share.
     CopiesShareEpoch,
+    /// A copy takes the commit of the other copy's try for its own.
     CopiesShareOutcomes,
+    /// A witness answers "not committed" when a try aborts, without closing its id.
     AbortLeavesIdOpen,
 }
 
+/// Whether the bug is on, which in this build it never is. The compiler removes the code that it guards.
 #[cfg(not(all(feature = "planted-bugs", debug_assertions)))]
 #[inline(always)]
 pub const fn planted(_: Bug) -> bool {
@@ -88,6 +141,7 @@ mod switch {
         PLANTED.set(Some(bug));
     }
 
+    /// Whether this thread has turned the bug on.
     #[inline]
     pub fn planted(bug: Bug) -> bool {
         PLANTED.get() == Some(bug)

@@ -5,80 +5,148 @@ use std::ops::{AddAssign, Index};
 
 use strum::{EnumCount, EnumIter, IntoEnumIterator};
 
+/// Something that a run can reach. Each is counted where it is done, or where the wiretap overhears it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter)]
 pub enum Seen {
     // The network.
+    /// Any message was sent.
     Message,
+    /// The weather lost a packet.
     PacketLost,
+    /// A packet arrived more than once.
     PacketRepeated,
+    /// A packet was held up, perhaps for longer than a failover.
     PacketLate,
     // Faults.
+    /// A node's process was killed, and its machine ran on.
     NodeKilled,
+    /// A node's machine lost power, and with it unflushed writes.
     PowerLoss,
+    /// A node died half way through a write.
     CrashInMidWrite,
+    /// Every node lost power at once.
     PowerLossOfAll,
+    /// A node was frozen, to be resumed later.
     NodePaused,
+    /// Links were cut in both directions.
     Cut,
+    /// Some link was cut in one direction only.
     OneWayCut,
+    /// A process's clock leapt ahead.
     ClockJump,
+    /// A disk became slow, or stalled.
     SlowDisk,
+    /// A disk's capacity was lowered.
     FullDisk,
+    /// A flush returned an error.
     FailedFlush,
+    /// A node started from an earlier copy of its disk.
     OldDisk,
+    /// A node started with nothing on its disk.
     EmptyDisk,
+    /// A node started with some of its files' bytes changed.
     DamagedDisk,
+    /// A disk rotted under a running node.
     LatentDamage,
+    /// All of a group's voters had damaged disks at once.
     EveryCopyDamaged,
+    /// A disk refused to read some blocks.
     ReadErrors,
+    /// A node was kept down for a long time.
     LongAbsence,
+    /// A program was killed.
     ComputeKilled,
+    /// A program was frozen, to be resumed later.
     ComputePaused,
+    /// A fault was timed to strike just as a chosen message was sent.
     Ambush,
     // What the system did about them.
+    /// A group had a leader of a later term than before.
     NewLeader,
+    /// A leader served a read although it already had a successor.
     DeposedLeaderAnswered,
+    /// A home answered a prepare with "unsure".
     VoteUnsure,
+    /// A home refused a prepare because its epoch was fenced.
     VoteFenced,
+    /// A home refused a prepare for lack of room.
     VoteNoSpace,
+    /// A voter told the coordinator directly that it held a yes.
     DirectReport,
+    /// The participants settled a try themselves, and it committed.
     SettledToCommit,
+    /// The participants settled a try themselves, and it aborted.
     SettledToAbort,
+    /// A witness answered that a try had committed.
     OutcomeCommitted,
+    /// A witness answered that a try had not.
     OutcomeAborted,
+    /// A witness could no longer tell.
     OutcomeForgotten,
+    /// A replica logged a base that names a checkpoint.
     Checkpoint,
+    /// A leader sent the last part of a copy of its state.
     CopyFinished,
+    /// A replica sent entries to a damaged peer.
     EntriesLent,
+    /// A replica sent part of its state to a damaged peer.
     StateLent,
+    /// The scrubber found damage that a checkpoint had to heal.
     DamageScrubbed,
+    /// A leader sent an entry that changes the configuration.
     Reconfiguration,
+    /// A node dropped a replica that had moved away.
     ReplicaDropped,
+    /// A slot's new home acknowledged some of its pages.
     SlotShipped,
+    /// An envelope left the usual way through the cells.
     Detour,
+    /// An envelope went round a stalled link.
     Sidestep,
+    /// A node was drained, and removed.
     NodeRemoved,
+    /// A node restarted because its turn in a rolling restart had come.
     RestartedInTurn,
+    /// A group had too few sound disks to go on by itself.
     GroupLost,
+    /// The operator forced a group on.
     Forced,
+    /// A node was replaced while its former process still existed.
     Twin,
+    /// A process stopped itself, on learning that it must not go on.
     TwinGaveUp,
+    /// A cache got a notice that listed no page.
     CacheNotice,
+    /// A cache got a notice that listed some.
     CachedPageChanged,
+    /// A home confirmed that lines had not changed.
     ReadsConfirmed,
     // What programs saw.
+    /// A try committed.
     Committed,
+    /// A try lost to another section, or to a failover.
     Conflict,
+    /// A try failed because its epoch had ended.
     Fenced,
+    /// A call ran out of time.
     Unavailable,
+    /// A commit's answer was lost.
     Unknown,
+    /// A read-only section stayed open for over a second.
     LongRead,
+    /// A backup was finished.
     BackedUp,
+    /// One needed more than one pass.
     BackedUpInPasses,
+    /// A program read a page that it expected to be all zeros.
     Zeroed,
+    /// A wait for a change ended because of one.
     WokenByChange,
+    /// At the end, each home's replicas were found to hold the same.
     ReplicasCompared,
 }
 
+/// How often each thing was [`Seen`]. Index it by the thing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coverage([u64; Seen::COUNT]);
 
@@ -89,10 +157,12 @@ impl Default for Coverage {
 }
 
 impl Coverage {
+    /// Counts one more.
     pub fn note(&mut self, seen: Seen) {
         self.0[seen as usize] += 1;
     }
 
+    /// What was never counted, and so was not tested.
     pub fn never_seen(&self) -> Vec<Seen> {
         Seen::iter().filter(|&seen| self[seen] == 0).collect()
     }

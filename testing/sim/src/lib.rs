@@ -7,6 +7,8 @@
 //! Scripted scenarios, in `tests/`, drive the same world by hand. `journal/simulator.md` says what all this can
 //! find and what it cannot.
 
+#![deny(missing_docs)]
+
 mod coverage;
 pub mod load;
 pub mod seed;
@@ -21,7 +23,9 @@ pub use world::World;
 
 /// Simulated time.
 pub type Micros = u64;
+/// A millisecond of simulated time.
 pub const MILLI: Micros = 1_000;
+/// A second of simulated time.
 pub const SECOND: Micros = 1_000_000;
 
 /// Draws from `least..=most` so that each doubling is about as likely as the next.

@@ -14,6 +14,7 @@ use crate::{MILLI, Micros, spread};
 /// Leases shrink with the ceilings' steps, but must outlast most commits.
 const LEAST_LEASE_STAMPS: u64 = 64;
 
+/// How harsh a run's faults are, and so what may be expected of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Regime {
     /// No faults: nothing may fail but by a conflict.
@@ -26,23 +27,32 @@ pub enum Regime {
     Reckless,
 }
 
+/// All that is fixed before a world starts.
 #[derive(Clone, Debug)]
 pub struct Setup {
+    /// The first nodes, the homes and the timeouts.
     pub layout: Layout,
     /// One way.
     pub latency: Micros,
+    /// The least that a disk op takes.
     pub disk_latency: Micros,
     /// Packets and disks take up to twice their latency.
     pub jitter: bool,
     /// Clocks run fast or slow by up to this many thousandths.
     pub skew: u64,
+    /// Small segments and limits, so that short runs trim their logs.
     pub storage: holdfast_storage::Config,
     /// As in a node's [`Config`].
     pub memory_budget_bytes: usize,
+    /// The size of one piece of a checkpoint or a copy.
     pub chunk_bytes: usize,
+    /// How fast a node streams out a replica's state.
     pub stream_bytes_per_s: u64,
+    /// A leader with this many open tries makes fewer and fuller entries.
     pub busy_tries: usize,
+    /// How many stamps ahead of its clock a leader logs its ceiling. A small step has runs reach it.
     pub ceiling_step: u64,
+    /// How many changes a home's feed keeps. With few, caches fall behind it.
     pub feed_changes: usize,
     /// None: the real step, which no run is long enough to see.
     pub age_step: Option<Duration>,
@@ -50,6 +60,7 @@ pub struct Setup {
     pub max_unflushed_bytes: Option<usize>,
     /// Whether homes go by the age of a prepare. If not, as where their clocks stand still, only leases keep a fenced one out.
     pub ages_prepares: bool,
+    /// The size of a compute node's cache.
     pub cache_bytes: usize,
     /// All compute nodes have one cache, as the lanes of one process do.
     pub shares_cache: bool,
@@ -160,6 +171,7 @@ impl Setup {
         }
     }
 
+    /// The real defaults, but for what this set-up changes.
     pub fn node_config(&self, id: NodeId, seed: u64) -> Config {
         let real = Config::new(id, self.layout.clone(), seed);
         Config {

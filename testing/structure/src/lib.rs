@@ -1,6 +1,7 @@
 //! Tests that the crates and their modules depend on each other as `docs/internals/architecture.md` says, and that the
 //! documents keep their form.
 #![cfg(test)]
+#![deny(missing_docs)]
 
 mod documents;
 mod graph;

@@ -3,6 +3,8 @@
 //! Everything here panics on failure. Dropping the cluster kills its nodes and deletes their data, and if
 //! the test is failing, it first prints the end of each node's log.
 
+#![deny(missing_docs)]
+
 mod build;
 mod skip;
 
@@ -25,6 +27,7 @@ pub use skip::skip;
 const TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 25;
 
+/// Real nodes on this machine, which a test can kill, pause and wipe.
 pub struct Cluster {
     // Dropped in this order: the nodes must be gone before their folder.
     nodes: LocalNodes,
@@ -74,10 +77,12 @@ impl Cluster {
         self.nodes.extra_args = args.iter().map(|&arg| arg.into()).collect();
     }
 
+    /// The path to attach to, or to give a command.
     pub fn cluster_file(&self) -> &Path {
         &self.path
     }
 
+    /// As the cluster was created.
     pub fn layout(&self) -> &Layout {
         &self.file.layout
     }
@@ -87,6 +92,7 @@ impl Cluster {
         self.folder.path()
     }
 
+    /// The node's data directory.
     pub fn dir(&self, node: NodeId) -> PathBuf {
         self.nodes.dir(node)
     }
@@ -96,6 +102,7 @@ impl Cluster {
         self.nodes.log_tail(node, usize::MAX)
     }
 
+    /// Panics if the node is not running.
     pub fn pid(&self, node: NodeId) -> u32 {
         self.nodes.pid(node).expect("the node is running")
     }
@@ -106,6 +113,7 @@ impl Cluster {
         self.nodes.start(node).unwrap();
     }
 
+    /// Starts every node afresh, and does not wait for them.
     pub fn start_all(&mut self) {
         self.node_ids().for_each(|node| self.start_node(node));
     }
@@ -117,15 +125,18 @@ impl Cluster {
         }
     }
 
+    /// `kill -9` for every node. Panics if one had already died by itself.
     pub fn kill_all(&mut self) {
         self.assert_none_died();
         self.nodes.kill_all();
     }
 
+    /// Freezes the node's process. Its connections stay open, so its peers meet only silence.
     pub fn pause(&self, node: NodeId) {
         self.nodes.signal(node, Signal::STOP).unwrap();
     }
 
+    /// Lets a paused node run again.
     pub fn resume(&self, node: NodeId) {
         self.nodes.signal(node, Signal::CONT).unwrap();
     }
@@ -137,10 +148,12 @@ impl Cluster {
         fs::create_dir(self.dir(node)).unwrap();
     }
 
+    /// Panics if a node has ended that the test did not kill.
     pub fn assert_none_died(&mut self) {
         assert_eq!(self.nodes.reap(), [], "nodes ended by themselves");
     }
 
+    /// Surveys the cluster once. Panics if no node answers.
     pub fn status(&self) -> Status {
         self.try_status().unwrap()
     }
@@ -151,10 +164,12 @@ impl Cluster {
         leader(&self.wait_for("a leader", |status| leader(status).is_some())).unwrap()
     }
 
+    /// Waits until every group has a leader and every replica has caught up.
     pub fn wait_healthy(&mut self) -> Status {
         self.wait_for("health", |status| status.healthy)
     }
 
+    /// Surveys until `holds`. Panics after a minute, naming `what` it waited for, or as soon as a node dies.
     pub fn wait_for(&mut self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
         let deadline = Instant::now() + TIMEOUT;
         loop {

@@ -30,12 +30,14 @@ pub const STOPPED: u64 = 1 << 63;
 /// How the records are cut into pieces for loading and scanning, each with its own buckets.
 #[derive(Clone, Copy, Debug)]
 pub struct Pieces {
+    /// In the whole data.
     pub records: u64,
     piece_records: u64,
     piece_buckets: u64,
 }
 
 impl Pieces {
+    /// The pieces grow with the data, so that their number and the number of buckets stay bounded.
     pub fn new(records: u64) -> Pieces {
         let piece_records = records.div_ceil(MAX_CHECK_TASKS).next_power_of_two().max(MIN_PIECE_RECORDS);
         let piece_buckets =
@@ -43,10 +45,12 @@ impl Pieces {
         Pieces { records, piece_records, piece_buckets }
     }
 
+    /// How many pieces there are. The last may be short.
     pub fn count(self) -> u64 {
         self.records.div_ceil(self.piece_records)
     }
 
+    /// The numbers of the records in one piece.
     pub fn records_of(self, piece: u64) -> std::ops::Range<u64> {
         piece * self.piece_records..self.records.min((piece + 1) * self.piece_records)
     }
@@ -61,17 +65,21 @@ impl Pieces {
 /// What a scan found in some consecutive pieces.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sums {
+    /// How many records failed their checksum. They are in no other sum.
     pub damaged: u64,
+    /// The number of the first such record.
     pub first_damaged: Option<u64>,
     /// The balances, less the opening balances and all that other runs in the lanes moved. Leaving that out
     /// makes it zero over all records even if those runs go on during the scan.
     pub imbalance: u64,
     /// The audited run's writes.
     pub writes: u64,
+    /// For each bucket, the sum of what the audited run moved into its records.
     pub buckets: Vec<u64>,
 }
 
 impl Sums {
+    /// All zero, with the buckets of one piece.
     pub fn for_piece(pieces: Pieces) -> Sums {
         Sums { buckets: vec![0; pieces.piece_buckets as usize], ..Sums::default() }
     }
@@ -112,16 +120,20 @@ impl Sums {
     }
 }
 
+/// What the audit of one run concluded.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Finding {
     /// Each acknowledged section is there once; so are `recovered` more, of threads that died; and nothing else.
     Exact {
+        /// Sections whose threads saw them commit.
         acknowledged: u64,
+        /// Sections that committed after the last that a dead thread had published.
         recovered: u64,
     },
     /// Why that cannot be told.
     Unknowable(String),
+    /// The data cannot have come from the run's sections; the text says how it differs.
     Wrong(String),
 }
 

@@ -29,10 +29,14 @@ const SCAN_RECORDS: u64 = 16 * STRIPE_RECORDS;
 /// How long no piece may get done before the missing ones are taken to be a dead process's.
 pub const PIECE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The records of one size, loaded in a space.
 #[derive(Clone, Copy)]
 pub struct Data<'a> {
+    /// The space that it lies in.
     pub space: &'a Space,
+    /// How many records there are, and how loading and scanning are shared out.
     pub pieces: Pieces,
+    /// The recent runs on these records.
     pub directory: Directory<'a>,
     records: Addr,
 }
@@ -65,6 +69,7 @@ impl<'a> Data<'a> {
         Ok(data)
     }
 
+    /// Where the record with this number starts.
     pub fn addr_of(&self, record: u64) -> Addr {
         self.records + record * RECORD_BYTES as u64
     }
@@ -96,6 +101,7 @@ impl<'a> Data<'a> {
         Ok(())
     }
 
+    /// Reads one piece and sums it up. `owners` are the lanes of all the runs whose tallies count.
     pub fn scan(&self, piece: u64, audited: Option<Lane>, owners: &[Lane]) -> Result<Sums> {
         let mut sums = Sums::for_piece(self.pieces);
         for batch in self.batches(piece, SCAN_RECORDS) {
@@ -117,11 +123,13 @@ pub struct Rewriter<'a> {
 }
 
 impl<'a> Rewriter<'a> {
+    /// For one thread. With a `lane`, what it does is tallied there for the audit.
     pub fn new(data: &'a Data<'a>, lane: Option<Lane>, whole_pages: bool) -> Rewriter<'a> {
         let buffer = vec![Sealed::zeroed(); if whole_pages { RECORDS_PER_PAGE as usize } else { 1 }];
         Rewriter { data, lane, nonces: SplitMix64::from_rng(&mut rand::rng()), buffer }
     }
 
+    /// Credits each pick's amount to its record, all in one section that commits exactly once.
     pub fn commit(&mut self, picks: &[Pick], lap: &mut Lap) -> Result<()> {
         let (space, len) = (self.data.space, size_of_val(&self.buffer[..]));
         let ranges: SmallVec<[(Addr, usize); MAX_PICKS]> =

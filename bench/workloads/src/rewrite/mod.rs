@@ -24,8 +24,10 @@ use ledger::{Files, Ledger};
 use picks::{Mix, Picker, Plan};
 use verify::{Charter, Verifier, lane_of};
 
+/// The arguments of `holdfast bench rewrite`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
+    /// How many threads run, how fast, and for how long.
     #[command(flatten)]
     pub pace: Pace,
     /// How much data to work on; it is loaded if it is missing
@@ -34,8 +36,10 @@ pub struct Options {
     /// Draws the sections, together with the number of earlier runs on the data [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
+    /// Which variant of the workload to run.
     #[command(flatten)]
     pub mix: Mix,
+    /// How this process runs together with others.
     #[command(flatten)]
     pub teaming: Teaming,
     /// Also count acknowledged sections in files here, so that even a killed process's last ones must be found
@@ -46,6 +50,7 @@ pub struct Options {
     pub verify_only: bool,
 }
 
+/// Loads what is missing, takes this part's share of a run, and audits the data afterwards.
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let data = &Data::open(space, options.data.as_u64(), options.teaming.part)?;
     let verifier = Verifier { data, part: options.teaming.part, ledgers: options.ledger.as_deref() };

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::record::RECORDS_PER_PAGE;
 
+/// The most records that one section picks.
 pub const MAX_PICKS: usize = 20;
 /// The library stripes memory over the homes in runs of this many pages.
 pub const PAGES_PER_STRIPE: u64 = 16;
@@ -40,7 +41,9 @@ fn exponent(text: &str) -> Result<f64, &'static str> {
 /// What all parts of a run agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
+    /// Draws the sections, together with the run's generation.
     pub seed: u64,
+    /// The variant of the workload.
     pub mix: Mix,
     stripes: u64,
     /// The stripes' homes when the run was opened. The pattern repeats, so it does not grow with the data.
@@ -67,13 +70,16 @@ fn shortest_period(items: &[u32]) -> usize {
     items.len() - borders[items.len() - 1]
 }
 
+/// One record of a section, and what the section moves into it.
 #[derive(Clone, Copy, Debug)]
 pub struct Pick {
+    /// The record's number.
     pub record: u64,
     /// A section's amounts sum to zero, wrapping.
     pub amount: u64,
 }
 
+/// All of one section's picks, without an allocation.
 pub type Picks = SmallVec<[Pick; MAX_PICKS]>;
 
 /// One home's pages, numbered from 0. Every `hot_stride`th is hot, until there are `hot`.
@@ -86,6 +92,7 @@ struct Home {
     zipf: Option<Zipf<f64>>,
 }
 
+/// Works out any section of one run from its name.
 pub struct Picker {
     seed: u64,
     period: u64,
@@ -123,6 +130,7 @@ impl Picker {
         Picker { seed: xxh3_64_with_seed(&generation.to_le_bytes(), plan.seed), period, homes, totals }
     }
 
+    /// The picks of a thread's section number `sequence`. Every process gets the same.
     pub fn picks(&self, seat: u64, thread: u64, sequence: u64) -> Picks {
         let name = xxh3_64_with_seed(bytemuck::bytes_of(&[seat, thread, sequence]), self.seed);
         let rng = &mut SplitMix64::seed_from_u64(name);

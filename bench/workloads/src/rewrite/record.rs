@@ -10,9 +10,13 @@
 use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// Four whole lines, so that different records never conflict.
 pub const RECORD_BYTES: usize = 256;
+/// No record crosses a page.
 pub const RECORDS_PER_PAGE: u64 = 16;
+/// How many runs can be audited on the same data at once.
 pub const LANES: usize = 8;
+/// Every record's balance when it is loaded.
 pub const OPENING_BALANCE: u64 = 1_000_000;
 
 /// What one run did to a record.
@@ -20,6 +24,7 @@ pub const OPENING_BALANCE: u64 = 1_000_000;
 #[repr(C)]
 pub struct Tally {
     generation: u32,
+    /// How often the run wrote the record, wrapping.
     pub writes: u32,
     /// The sum of the amounts that the run added to the balance.
     pub moved: u64,
@@ -28,15 +33,19 @@ pub struct Tally {
 /// A run's claim on a lane. A lane's later owners have higher generations.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Lane {
+    /// Which of each record's lanes, below [`LANES`].
     pub index: usize,
+    /// The run's own. A tally of any other counts as zero.
     pub generation: u32,
 }
 
+/// A record's content, without its mask and checksum.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub struct Record {
     /// Amounts are random 64-bit numbers and sums wrap, so no two mistakes cancel.
     pub balance: u64,
+    /// How often it has been credited, by all runs.
     pub writes: u64,
     lanes: [Tally; LANES],
     filler: [u64; 12],
@@ -54,10 +63,12 @@ pub struct Sealed {
 const _: () = assert!(size_of::<Sealed>() == RECORD_BYTES);
 
 impl Record {
+    /// As it is loaded: the opening balance, and no writes.
     pub fn opening() -> Record {
         Record { balance: OPENING_BALANCE, ..Record::zeroed() }
     }
 
+    /// Adds `amount` to the balance, and tallies it in `lane` unless a later run has taken that.
     pub fn credit(&mut self, amount: u64, lane: Option<Lane>) {
         self.balance = self.balance.wrapping_add(amount);
         self.writes += 1;
@@ -69,10 +80,12 @@ impl Record {
         }
     }
 
+    /// What the lane's owner has done to this record.
     pub fn tally(&self, lane: Lane) -> Tally {
         Some(self.lanes[lane.index]).filter(|tally| tally.generation == lane.generation).unwrap_or_default()
     }
 
+    /// Masks it and adds its checksum, for storing as record `number`.
     pub fn seal(self, number: u64, nonce: u64) -> Sealed {
         let mut sealed = Sealed { nonce, masked: mask(bytemuck::cast(self), nonce), checksum: 0 };
         sealed.checksum = sealed.compute_checksum(number);

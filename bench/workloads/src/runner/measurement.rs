@@ -11,9 +11,12 @@ use super::activity::Activity;
 /// Threads tend to fail all alike, so a few messages tell the story.
 const MAX_ERRORS: usize = 4;
 
+/// What some threads did in the measured time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measurement {
+    /// How long that was.
     pub seconds: f64,
+    /// How many threads ran.
     pub threads: u64,
     /// Sections that committed within the measured time.
     pub sections: u64,
@@ -21,16 +24,21 @@ pub struct Measurement {
     pub latency: Latencies,
     /// The commit calls that succeeded.
     pub commit: Latencies,
+    /// The longest section, exactly. The histogram rounds.
     pub slowest: Duration,
     /// The tries of the sections in `latency`.
     pub tries: u64,
     /// Scheduled arrivals that no thread took up in time.
     pub shed: u64,
+    /// One entry for each second.
     pub timeline: Vec<Second>,
+    /// The processor time that the measuring processes used.
     pub cpu: Duration,
     /// The longest that the process was not scheduled.
     pub longest_pause: Duration,
+    /// Whether any try found its process fenced.
     pub fenced: bool,
+    /// The first few different errors that threads met.
     pub errors: Vec<String>,
     pub(super) activity: Option<Activity>,
 }
@@ -43,6 +51,7 @@ pub struct Second {
 }
 
 impl Measurement {
+    /// Empty, with a timeline for a run of this length.
     pub fn new(seconds: f64) -> Measurement {
         Measurement { seconds, timeline: vec![Second::default(); seconds.ceil() as usize], ..Self::default() }
     }
@@ -71,6 +80,7 @@ impl Measurement {
         }
     }
 
+    /// Adds what other threads measured over the same time.
     pub fn merge(&mut self, other: &Measurement) {
         self.merge_work(other);
         self.latency.merge(&other.latency);

@@ -104,6 +104,7 @@ impl Pace {
 /// What a workload tells the runner about one section. [`commit_once`] fills in all but the homes.
 #[derive(Debug)]
 pub struct Lap {
+    /// How many the section needed, the one that committed included.
     pub tries: u32,
     /// The time spent in the commit call that succeeded.
     pub commit: Duration,
@@ -115,6 +116,7 @@ pub struct Lap {
 }
 
 impl Lap {
+    /// For a section that is about to begin.
     pub fn new(give_up: Instant) -> Lap {
         Lap { tries: 0, commit: Duration::ZERO, fenced: false, give_up, homes: SmallVec::new() }
     }

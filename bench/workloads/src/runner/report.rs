@@ -8,10 +8,12 @@ use serde_json::{Map, Value, json};
 
 use super::Measurement;
 
+/// A run's result. It is printed even if the verification failed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// The result is verified if there are none.
     pub problems: Vec<String>,
+    /// By name. The names are the keys of the JSON, on which scripts rely.
     pub figures: Map<String, Value>,
 }
 
@@ -51,10 +53,12 @@ impl Report {
         Report { problems, figures }
     }
 
+    /// Milliseconds, rounded as a report prints them.
     pub fn ms(time: Duration) -> f64 {
         round(time.as_secs_f64() * 1e3)
     }
 
+    /// Adds a figure, in place of any with that name.
     pub fn set(&mut self, name: &str, figure: impl Serialize) {
         self.figures.insert(name.into(), json!(figure));
     }

@@ -18,6 +18,7 @@ use crate::runner::{look, update};
 const ENTRIES: u64 = 256;
 /// Processes that may join one run. A part that restarts takes a new seat.
 pub(super) const MAX_SEATS: u64 = 8_192;
+/// The most pieces that the checking of a run can be shared out in.
 pub const MAX_CHECK_TASKS: u64 = 4_096;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -49,6 +50,7 @@ pub(super) struct Head {
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Seat {
+    /// The `I` of its `--part I/N`.
     pub part: u64,
     pub(super) beats: u64,
     pub(super) beat_unix_ms: u64,
@@ -59,6 +61,7 @@ pub struct Seat {
 }
 
 impl Seat {
+    /// Whether a process has ever sat here. It may have died since.
     pub fn is_taken(&self) -> bool {
         self.beat_unix_ms != 0
     }
@@ -77,13 +80,16 @@ impl Seat {
 /// Line 0 counts the generations, and each further line is an entry. It starts as zeros.
 #[derive(Clone, Copy)]
 pub struct Directory<'a> {
+    /// The space that it lies in.
     pub space: &'a Space,
+    /// The start of a block of [`Directory::BYTES`].
     pub addr: Addr,
     /// New runs take one of the first so many places if they can.
     pub preferred_places: usize,
 }
 
 impl<'a> Directory<'a> {
+    /// The size of the block that a directory needs.
     pub const BYTES: u64 = (1 + ENTRIES) * LINE;
 
     /// Every place that has been used, with its latest run and whether that is open.
@@ -157,6 +163,7 @@ pub struct Run<'a> {
     pub(super) block: Addr,
     /// Its place in the directory. No two open runs have the same.
     pub place: usize,
+    /// Counts the directory's runs from 1, so it tells this run from others that had its place.
     pub generation: u64,
 }
 
@@ -196,6 +203,7 @@ impl<'a> Run<'a> {
         get_many(section, self.seat(0), head.seats)
     }
 
+    /// The seats that have been given out, in order.
     pub fn seats(&self) -> Result<Vec<Seat>> {
         self.look(|section| self.read_seats(section))
     }

@@ -33,14 +33,18 @@ struct Task {
 /// Line 0 says whether anybody has volunteered, line 1 counts the tasks done, and each further line is a task. It starts as zeros.
 #[derive(Clone, Copy)]
 pub struct Job<'a> {
+    /// The space that it lies in.
     pub space: &'a Space,
+    /// The start of a block of [`Job::bytes`].
     pub addr: Addr,
+    /// How many there are. They are numbered from 0.
     pub tasks: u64,
     /// The run whose memory holds the job, if that can be freed.
     pub owner: Option<Run<'a>>,
 }
 
 impl Job<'_> {
+    /// The size of the block that a job with so many tasks needs.
     pub const fn bytes(tasks: u64) -> u64 {
         (2 + tasks) * LINE
     }

@@ -41,13 +41,17 @@ const WATCHED_SILENCE: Duration = Duration::from_secs(2);
 /// How long one part may take over the report before another starts on it too.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// One process's share of a run, as `--part I/N` gives it.
 #[derive(Clone, Copy, Debug)]
 pub struct Part {
+    /// Which share, from 0.
     pub index: u32,
+    /// How many shares there are.
     pub count: u32,
 }
 
 impl Part {
+    /// A run by one process alone.
     pub const WHOLE: Part = Part { index: 0, count: 1 };
 
     fn period(self, least: Duration) -> Duration {
@@ -71,6 +75,7 @@ impl FromStr for Part {
     }
 }
 
+/// The arguments by which the processes of one run find each other.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Teaming {
     /// Be part I of N processes that run together and print one merged result; give all the same workload
@@ -86,7 +91,9 @@ pub struct Teaming {
 
 /// This process's seat in a run.
 pub struct Member<'a> {
+    /// The run that it has joined or opened.
     pub run: Run<'a>,
+    /// Its number among the run's seats. A part that restarts gets a new one.
     pub seat: u64,
     teaming: &'a Teaming,
     pace: &'a Pace,

@@ -18,6 +18,7 @@ use serde_json::json;
 use crate::feed::feed;
 use crate::model::{BENCH_ROOT, World};
 
+/// The kind of section to measure.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Workload {
     /// Pop a shipment, move it between trucks' routes, rebook its edges, and requeue it
@@ -26,11 +27,15 @@ pub enum Workload {
     Route,
 }
 
+/// The arguments of `freight bench`.
 #[derive(clap::Args)]
 pub struct Options {
+    /// The kind of section to measure
     pub workload: Workload,
+    /// How many threads run, how fast, and for how long.
     #[command(flatten)]
     pub pace: Pace,
+    /// How this process runs together with others.
     #[command(flatten)]
     pub teaming: Teaming,
     /// Edges that change each second meanwhile, over all parts
@@ -41,6 +46,7 @@ pub struct Options {
     pub json: bool,
 }
 
+/// Takes this part's share of a run on a world that is loaded already.
 pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let world = World::open(space)?;
     let addr = update(space, |section| {

@@ -11,9 +11,12 @@ use crate::roads::Point;
 const MAX_SITES: usize = 1 << 24;
 
 holdfast::plain! {
+    /// The depot, or a customer.
     #[derive(Debug, Default, PartialEq, Eq)]
     pub struct Site {
+        /// Its position on the plane.
         pub at: Point,
+        /// How much of a vehicle's capacity it takes.
         pub demand: u32,
     }
 }
@@ -21,7 +24,9 @@ holdfast::plain! {
 /// Site 0 is the depot, and the others are the customers, numbered as in a `.sol` file.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Instance {
+    /// The most that one vehicle can carry.
     pub capacity: u64,
+    /// The depot, then the customers.
     pub sites: Vec<Site>,
 }
 
@@ -29,6 +34,7 @@ pub struct Instance {
 pub type Route = Vec<u32>;
 
 impl Instance {
+    /// Parses a CVRPLIB `.vrp` file.
     pub fn read(path: &Path) -> Result<Instance> {
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -80,18 +86,22 @@ impl Instance {
         Ok(Instance { capacity, sites: sites.into_iter().zip(1..).map(site).collect::<Result<_>>()? })
     }
 
+    /// Between two sites, in a straight line and rounded, as CVRPLIB has it.
     pub fn distance(&self, from: u32, to: u32) -> i64 {
         self.sites[from as usize].at.distance(self.sites[to as usize].at)
     }
 
+    /// How much of a vehicle's capacity the customer takes.
     pub fn demand(&self, customer: u32) -> u64 {
         self.sites[customer as usize].demand.into()
     }
 
+    /// The demands of a route's customers together.
     pub fn load(&self, route: &[u32]) -> u64 {
         route.iter().map(|&customer| self.demand(customer)).sum()
     }
 
+    /// The length of all routes, each from the depot and back to it.
     pub fn cost(&self, routes: &[Route]) -> i64 {
         routes.iter().flat_map(|route| legs(route)).map(|(from, to)| self.distance(from, to)).sum()
     }

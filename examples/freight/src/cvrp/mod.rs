@@ -26,6 +26,7 @@ const NEIGHBOURS: usize = 200;
 const ROUNDS_PER_STEP: u32 = 2_000;
 
 holdfast::plain! {
+    /// The routes that all processes improve together, as they lie in the space.
     pub struct Plan {
         /// More than the routes need: the spare ones are empty.
         vehicles: Array<Vehicle>,

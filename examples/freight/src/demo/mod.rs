@@ -43,6 +43,7 @@ const SCRIPT: [(f64, Act); 6] = [
     (0.86, Act::ResumeWorker),
 ];
 
+/// The arguments of `freight demo`.
 #[derive(clap::Args)]
 pub struct Options {
     /// The folder with New York's roads
@@ -62,6 +63,7 @@ pub struct Options {
     pub picture: PathBuf,
 }
 
+/// Starts a cluster, plays the script against it and draws the picture. Setting `interrupted` ends it early.
 pub fn run(options: &Options, interrupted: &AtomicBool) -> Result<()> {
     let mut stage = Stage::start(options)?;
     let space = Space::attach(stage.cluster_file())?;

@@ -20,6 +20,7 @@ use crate::history::{Event, Micros};
 use crate::report::Report;
 use crate::workload::Shape;
 
+/// What a history is held to, beyond having a serial order.
 #[derive(Clone, Debug)]
 pub struct Rules {
     /// If given, a committed try must have read all of this after every writer had ended.
@@ -48,6 +49,7 @@ impl Rules {
     }
 }
 
+/// Judges a whole history, from all its recorders, against every promise.
 pub fn check(events: impl IntoIterator<Item = Event>, rules: &Rules) -> Report {
     let mut report = Report::default();
     let history = fates::gather(events, rules, &mut report);

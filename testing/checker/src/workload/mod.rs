@@ -28,17 +28,23 @@ pub fn lane_delta(lane: u8) -> u64 {
     1 << (usize::from(lane) * LANE_BITS)
 }
 
+/// One thing that a section does, to the register or counter with this number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
+    /// Reads a register, and notes who wrote it.
     Read(u32),
+    /// Writes the try's own name to a register.
     Write(u32),
+    /// Adds to both halves of a counter, without reading it.
     Add(u32),
+    /// Reads both halves of a counter.
     Sum(u32),
 }
 
 /// A section's body. A retry keeps the plan.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
+    /// The driver should begin a read-only section for it.
     pub read_only: bool,
     /// Adds to no counter twice, and sums none twice.
     pub steps: Vec<Step>,
@@ -86,6 +92,7 @@ pub struct Client {
 }
 
 impl Client {
+    /// Clients with the same seed and different ids draw different plans.
     pub fn new(shape: Shape, id: ClientId, seed: u64) -> Client {
         let own_seed = seed ^ TryId { client: id, number: 0 }.to_bits();
         Client { shape, id, tries: 0, rng: SmallRng::seed_from_u64(own_seed) }

@@ -13,19 +13,28 @@ use crate::history::{Ending, Event, Flaw, Micros, Try, TryId, Version};
 pub enum Op {
     /// Answer with [`OpenTry::got`] before taking the next operation.
     Read {
+        /// From the start of the load's range.
         offset: u64,
+        /// How many bytes.
         len: usize,
     },
+    /// Needs no answer.
     Write {
+        /// From the start of the load's range.
         offset: u64,
+        /// All of them are to be written there.
         bytes: Vec<u8>,
     },
+    /// A wrapping add to an aligned `i64`. Needs no answer.
     Add {
+        /// From the start of the load's range.
         offset: u64,
+        /// What to add.
         delta: i64,
     },
 }
 
+/// A try that a driver is carrying out, and what it has seen so far.
 #[derive(Clone, Debug)]
 pub struct OpenTry {
     shape: Shape,
@@ -84,6 +93,7 @@ impl OpenTry {
         OpenTry { shape, id, began, lane, ops, reading: None, first_word: None, known, record: Some(record) }
     }
 
+    /// The name that the try has in the record, and writes to registers.
     pub fn id(&self) -> TryId {
         self.id
     }

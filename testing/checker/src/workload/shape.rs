@@ -20,6 +20,7 @@ const HALVES_PER_PAGE: u32 = 12;
 const LOCAL_AT: u64 = 3968;
 const QUIET_AT: u64 = 8 * PAGE + 100;
 
+/// How many registers, counters and pages a load has. All its clients, and the checker, must use the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub(super) registers: u32,
@@ -46,10 +47,12 @@ impl Shape {
         u64::from(self.pages) * STRIDE
     }
 
+    /// How many pages the shared registers and the counters are spread over.
     pub fn pages(&self) -> u32 {
         self.pages
     }
 
+    /// Counters are numbered from 0 up to this.
     pub fn counters(&self) -> u32 {
         self.counters
     }
@@ -59,6 +62,7 @@ impl Shape {
         self.quiet_register(self.quiet)
     }
 
+    /// Where one of those pages starts, from the start of the load's range.
     pub fn page_offset(&self, page: u32) -> u64 {
         u64::from(page) * STRIDE + PAGE
     }

@@ -23,16 +23,20 @@ use crate::cluster::{
     self, At, Budget, Claim, Cluster, Rule, Rules, Tenure, Time, Truth, TryNo, Version, When,
 };
 
+/// The property that whatever a look-up could return is the page's content at that time.
 pub const CACHE_IS_TRUE: &str = "every cached page is true";
 
 /// The try that writes the page at its next home.
 const STRANGER: TryNo = TryNo::MAX;
 
+/// How much one check covers. Every bound multiplies the states that it must visit.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
+    /// How many tries write the page.
     pub writes: usize,
     /// How many different answers to reads are sent, and how many different notices.
     pub pages: usize,
+    /// How many different notices are sent.
     pub notices: usize,
     /// How many changes of other pages a feed may get.
     pub other_changes: u8,
@@ -40,13 +44,18 @@ pub struct Scope {
     pub max_changes: usize,
     /// Whether the home may give the page's slot away.
     pub departure: bool,
+    /// How many elections and other steps of the cluster may happen.
     pub budget: Budget,
+    /// Leave one out to see the counterexample that it prevents.
     pub rules: Rules,
 }
 
+/// A state of the model, in one of its two phases.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum World {
+    /// The home acts, and nothing has arrived yet.
     Sending(Sender),
+    /// The home is done, and its messages arrive in any order.
     Receiving(Receiver),
 }
 
@@ -57,6 +66,7 @@ struct Sent {
     notices: Vec<Notice>,
 }
 
+/// The home, and all that it has sent so far.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Sender {
     cluster: Cluster<Feed>,
@@ -65,6 +75,7 @@ pub struct Sender {
     sent: Sent,
 }
 
+/// The cache, the messages that can reach it, and the truth to judge it by.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Receiver {
     truth: Truth,
@@ -74,10 +85,14 @@ pub struct Receiver {
     shelf: Shelf,
 }
 
+/// One move from a state to the next. A counterexample is a list of these.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
+    /// An election, a stamp or the like, as all these models have them.
     Cluster(cluster::Step),
+    /// A write of the page is prepared or decided.
     Write(writes::Step),
+    /// This leader's feed gets an entry for another page.
     OtherPageChanges(At),
     /// The leader gives the slot up, as of so many stamps from its clock.
     Give(At, u8),
@@ -85,16 +100,22 @@ pub enum Step {
     WriteElsewhere,
     /// A leader answers a read at this stamp, which asks to subscribe.
     SendPage(At, Time),
+    /// This leader answers a question about changes.
     SendNotice(At),
     /// The home does no more.
     Turn,
+    /// The cache gets the answer with this index among those sent.
     PageArrives(usize),
     /// It lists so many entries, or says that the feed does not reach back to the ask's cursor.
     NoticeArrives(usize, Option<usize>),
+    /// The cache gets another page of the home, and with it a cursor.
     OtherPageArrives {
+        /// The term of that cursor.
         term: u8,
+        /// How far that term's feed had got.
         sequence: u8,
     },
+    /// The cache drops the page, as if for room.
     Evict,
 }
 

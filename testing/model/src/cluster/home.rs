@@ -5,9 +5,12 @@ use smallvec::{SmallVec, smallvec};
 use super::leader::Leader;
 use super::{Rules, Time, TryNo, Version};
 
+/// How a try ends, at all of its participants alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Decision {
+    /// Its writes take effect at this time.
     Commit(Time),
+    /// None of them does.
     Abort,
 }
 

@@ -25,12 +25,15 @@ pub(crate) use self::truth::{Claim, Truth, Value, Version};
 /// How many stamps ahead of its clock a leader puts its ceiling. With only one, every new stamp would reach it anyway.
 const CEILING_STEP: u8 = 2;
 
+/// Names a try within one model, from 0.
 pub type TryNo = u8;
 
 /// Names a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct At {
+    /// The home's number.
     pub home: usize,
+    /// Which of the home's leaders, counting from 0. All but the last are deposed.
     pub term: usize,
 }
 
@@ -45,20 +48,25 @@ pub struct Budget {
     pub pulses: bool,
 }
 
+/// What the cluster may do at any time, whatever the model's tries are doing.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     /// The root issues a stamp to somebody.
     Stamp,
     /// A pulse, or anybody's request, raises a leader's clock to a stamp that has been issued.
     Hear(At, Time),
+    /// The leader logs a higher ceiling.
     RaiseCeiling(At),
     /// The next entry that the current leader waits for is committed.
     Replicate {
+        /// The home's number.
         home: usize,
     },
     /// What has not been replicated is lost, but for `kept` entries. The new leader has its stamp.
     Elect {
+        /// The home's number.
         home: usize,
+        /// How many uncommitted entries survive.
         kept: usize,
     },
 }

@@ -10,13 +10,17 @@ const TIES: u8 = 4;
 pub struct Time(u8);
 
 impl Time {
+    /// Before every stamp.
     pub const ZERO: Time = Time(0);
+    /// After every time that a model reaches.
     pub const MAX: Time = Time(u8::MAX);
 
+    /// The time of the root's `count`-th stamp.
     pub const fn of_stamp(count: u8) -> Time {
         Time(count * TIES)
     }
 
+    /// How many stamps the root had issued when this time was made.
     pub const fn stamp_count(self) -> u8 {
         self.0 / TIES
     }
@@ -26,6 +30,7 @@ impl Time {
         Some(Time(self.0 + 1)).filter(|next| next.stamp_count() == self.stamp_count())
     }
 
+    /// The time just before. Zero stays zero.
     pub const fn previous(self) -> Time {
         Time(self.0.saturating_sub(1))
     }
@@ -40,13 +45,17 @@ impl fmt::Debug for Time {
 /// The times, both ends included, at which a value is said to be a page's content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Span {
+    /// The first such time.
     pub from: Time,
+    /// The last.
     pub until: Time,
 }
 
 impl Span {
+    /// What a try that has read nothing starts from.
     pub const ALWAYS: Span = Span { from: Time::ZERO, until: Time::MAX };
 
+    /// Whether the value is said to hold at `time`.
     pub fn contains(self, time: Time) -> bool {
         self.from <= time && time <= self.until
     }

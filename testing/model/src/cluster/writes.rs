@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::{Access, At, Cluster, Decision, Prepare, Rules, Time, Truth, TryNo, Version};
 
+/// What happens to a write, as its home sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     /// A leader accepts the next write.

@@ -15,27 +15,43 @@ mod world;
 /// The rules on which safety rests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
+    /// Otherwise a late prepare could be accepted after a later leader had said that there was none.
     PrepareIsBoundToItsTerm,
+    /// A repeat of a prepare that was refused is not judged afresh.
     PreparesComeInRisingOrder,
     /// A repeated prepare of a fenced epoch gets "unsure", since its first copy may have been accepted.
     OrderIsCheckedBeforeFence,
+    /// A yes that is only in the tail may be lost after the try has committed.
     VoteWaitsForTheLog,
+    /// Every home may have said yes, and then those that settle the try commit it.
     CoordinatorNeverAbortsOnTimeout,
+    /// Otherwise it would deny a yes that its predecessor had committed.
     NewLeaderAppliesItsWholeLog,
+    /// A leader that is elected after a fence knows of it before it serves.
     NewLeaderLearnsOfFences,
+    /// A leader that has said "no yes here" refuses the prepare if it comes later.
     InquiryUsesUpTheOrder,
+    /// A leader of an earlier term than the prepare named cannot know that it was not accepted.
     EarlierLeaderDoesNotTestify,
+    /// A leader says "prepared" only of a yes that is committed.
     TestimonyWaitsForTheLog,
+    /// Otherwise its successor could accept a try of which it had said "not committed".
     WitnessLogsBeforeItAnswers,
+    /// Once it has said "not committed" of an id, it accepts no prepare under it.
     WitnessRefusesClosedIds,
+    /// It can no longer tell whether it said "not committed" of such an id.
     WitnessRefusesForgottenIds,
+    /// A forgotten try may have committed, so it is never reported as aborted.
     ForgottenIsNotNo,
     /// No length of time, and no fence, stands in for the coordinator's word that the program has its answer.
     OutcomeIsKeptUntilAcknowledged,
+    /// A participant that is still prepared would be told "no yes here", and abort.
     CommitIsKeptUntilAllHaveSettled,
+    /// A decision that is only in memory may be lost, and the try would have to be settled again.
     MarkCountsOnlyLoggedDecisions,
     /// A leader may hear a decision before it knows that its own yes was committed.
     MarkCountsPreparesInTheTail,
+    /// It comes from a deposed leader, about a commit that may be forgotten here.
     InquiryBelowTheMarkIsIgnored,
     /// Whoever inherits a state from which commits were dropped inherits the marks that allowed it.
     MarksAreKeptWithTheState,
@@ -44,10 +60,13 @@ pub enum Rule {
 /// How much of the protocol one check covers.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
+    /// Each takes part in every try.
     pub homes: usize,
+    /// All of one epoch, sent in order.
     pub tries: usize,
     /// Over all homes.
     pub elections: usize,
+    /// Whether the epoch may be fenced.
     pub fencing: bool,
     /// Whether anybody asks the witness, and whether it forgets.
     pub outcomes: bool,
@@ -55,6 +74,7 @@ pub struct Scope {
     pub copies: bool,
     /// Whether participants forget commits.
     pub forgetting: bool,
+    /// A rule to leave out, to see the counterexample that it prevents.
     pub without: Option<Rule>,
 }
 

@@ -15,15 +15,22 @@ use self::zeroing::Zeroing;
 use crate::cluster::writes::{self, Writes};
 use crate::cluster::{self, At, Budget, Cluster, Entry, Rule, Rules, Shipment, Tenure, Time, Version};
 
+/// The property that a move carries every write along.
 pub const NO_WRITE_IS_LOST: &str = "the home that holds the slot has its last committed write";
+/// The property that no leader, deposed or not, could vouch for bytes at a time when they were not the
+/// page's.
 pub const SPANS_ARE_TRUE: &str = "every span is true";
+/// The property that a move leaves the order true to real time.
 pub const STAMPS_ARE_FRESH: &str = "the next stamp is above every commit";
+/// The property that two homes never both take writes for the slot.
 pub const ONE_HOLDER: &str = "at most one home holds the slot";
 
+/// How much one check covers. Every bound multiplies the states that it must visit.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
     /// The homes that hold the slot in turn. Move `n` takes it from `route[n - 1]` to `route[n]`.
     pub route: &'static [usize],
+    /// How many tries write the page.
     pub writes: usize,
     /// How often a leader may give up its shipment and start another.
     pub restarts: u8,
@@ -31,7 +38,9 @@ pub struct Scope {
     pub purges: bool,
     /// Whether a try zeroes a range that has the page in it, and pages of every home.
     pub zeroing: bool,
+    /// How many elections and other steps of the cluster may happen.
     pub budget: Budget,
+    /// Leave one out to see the counterexample that it prevents.
     pub rules: Rules,
 }
 
@@ -58,6 +67,7 @@ struct Stream {
     is_open: bool,
 }
 
+/// One state of the model.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     cluster: Cluster<()>,
@@ -72,23 +82,33 @@ pub struct World {
     restarts: u8,
 }
 
+/// One move from a state to the next. A counterexample is a list of these.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
+    /// An election, a stamp or the like, as all these models have them.
     Cluster(cluster::Step),
+    /// A write of the page is prepared or decided.
     Write(writes::Step),
+    /// The zeroing try goes on.
     Zero(ZeroStep),
     /// The root lists the next move.
     Begin,
     /// A leader sees the move in its view, and starts a shipment.
     Depart {
+        /// The sending leader.
         from: At,
+        /// The move's number, from 1.
         by_move: u8,
     },
     /// A part is committed in the new home's log.
     Load {
+        /// The sending leader.
         from: At,
+        /// The move's number, from 1.
         by_move: u8,
+        /// Which of that leader's shipments.
         attempt: u8,
+        /// Which of the shipment's parts.
         part: u8,
     },
     /// The leader gives the slot up, as of so many stamps from its clock.
@@ -97,11 +117,14 @@ pub enum Step {
     Report(At),
     /// The home's leader sees in its view that the move is complete.
     Take {
+        /// The home's number.
         home: usize,
+        /// The move's number, from 1.
         by_move: u8,
     },
     /// The home drops the pages that it gave in this move. It may have decided that long ago.
     Purge {
+        /// The move's number, from 1.
         by_move: u8,
     },
 }

@@ -9,20 +9,26 @@ use crate::cluster::{Access, At, Decision, Prepare, Rule, Tenure, Time, TryNo, V
 
 const BY: TryNo = TryNo::MAX;
 
+/// What happens to the zeroing try.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     /// The try sends its prepares, by the map after so many moves.
     Send {
+        /// How many moves that map includes.
         map_version: u8,
     },
     /// A home's leader accepts it, with a view whose map has this version.
     Prepare {
+        /// The home's number.
         home: usize,
+        /// How many moves that map includes.
         map_version: u8,
     },
     /// The slot's home by the try's map has logged its yes, and so have all others that the try went to.
     Commit,
+    /// The try gives up.
     Abort,
+    /// The decision reaches this leader.
     Decide(At),
 }
 

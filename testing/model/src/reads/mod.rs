@@ -11,25 +11,36 @@ use stateright::{Model, Property};
 use self::tries::{Program, Tries};
 use crate::cluster::{self, Budget, Cluster, Rules, Tenure};
 
+/// The property that no leader, deposed or not, could vouch for bytes at a time when they were not the
+/// page's.
 pub const SPANS_ARE_TRUE: &str = "every span is true";
+/// The property of strict serializability.
 pub const ONE_ORDER: &str = "there is one serial order that respects real time";
 
+/// How much one check covers. Every bound multiplies the states that it must visit.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
+    /// What each try does, by its number.
     pub tries: &'static [Program],
+    /// How many elections and other steps of the cluster may happen.
     pub budget: Budget,
+    /// Leave one out to see the counterexample that it prevents.
     pub rules: Rules,
 }
 
+/// One state of the model.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     cluster: Cluster<()>,
     tries: Tries,
 }
 
+/// One move from a state to the next. A counterexample is a list of these.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
+    /// An election, a stamp or the like, as all these models have them.
     Cluster(cluster::Step),
+    /// One of the tries goes on.
     Try(tries::Step),
 }
 

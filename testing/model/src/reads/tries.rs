@@ -11,21 +11,31 @@ use crate::cluster::{
     Access, At, Claim, Cluster, Decision, Prepare, Rule, Rules, Span, Time, Truth, TryNo, Version, When,
 };
 
+/// The most pages that the tries may name, each on a home of its own.
 pub const MAX_PAGES: usize = 2;
 
 /// What a try does. It reads in the order given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Program {
+    /// Reads these pages at its stamp.
     ReadOnly(&'static [usize]),
-    Writing { reads: &'static [usize], writes: &'static [usize] },
+    /// Reads the latest bytes, and commits by preparing.
+    Writing {
+        /// The pages that it reads, which are validated.
+        reads: &'static [usize],
+        /// The pages that it writes. There may be none.
+        writes: &'static [usize],
+    },
 }
 
 impl Program {
+    /// The pages that it reads, in order.
     pub fn reads(self) -> &'static [usize] {
         let (Program::ReadOnly(reads) | Program::Writing { reads, .. }) = self;
         reads
     }
 
+    /// None for a read-only try.
     pub fn writes(self) -> &'static [usize] {
         match self {
             Program::ReadOnly(_) => &[],
@@ -33,6 +43,7 @@ impl Program {
         }
     }
 
+    /// Each page that it reads or writes, once: its participants.
     pub fn pages(self) -> impl Iterator<Item = usize> {
         (0..MAX_PAGES).filter(move |page| self.reads().contains(page) || self.writes().contains(page))
     }
@@ -41,24 +52,33 @@ impl Program {
 /// A try names its reads by any one time at which all of them hold. The ends are the cases that matter.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ReadAt {
+    /// The start of the span in which they all hold.
     Earliest,
+    /// The end of that span.
     Latest,
 }
 
+/// What a try does next.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
+    /// It begins, and gets its stamp.
     Begin(TryNo),
+    /// This leader answers its next read.
     Read(TryNo, At),
+    /// This leader confirms that what it read there holds until later.
     Confirm(TryNo, At),
+    /// This leader accepts its prepare.
     Prepare(TryNo, At, ReadAt),
     /// Every yes is logged, or the try wrote nothing and has read all.
     Commit(TryNo),
+    /// It gives up.
     Abort(TryNo),
     /// The decision reaches a leader that holds the try's lock.
     Decide(TryNo, At),
 }
 
 impl Step {
+    /// The try that takes the step.
     pub fn by(self) -> TryNo {
         let (Step::Begin(by)
         | Step::Read(by, _)

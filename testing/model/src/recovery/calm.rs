@@ -11,9 +11,12 @@ use super::world::{Id, Step, World};
 pub enum Scene {
     /// Those of these machines that exist elect the first of them if need be, catch up, and take this many steps of the moves.
     Calm {
+        /// The machines that hear each other, the one to lead first.
         among: &'static [Id],
+        /// How many changes of members they make.
         changes: u8,
     },
+    /// Exactly this step.
     Step(Step),
 }
 

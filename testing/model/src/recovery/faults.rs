@@ -9,13 +9,18 @@ use super::{Design, Faults, Group, Rule, Scope};
 /// What a process starts with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
+    /// All that the node had.
     Intact,
     /// Intact, but without the entries that it had sent as a leader and not yet flushed.
     Unflushed,
+    /// An earlier copy of the node's disk.
     Old {
+        /// Where that copy's log ends.
         last: Position,
+        /// How much of it was known to be committed.
         applied: Position,
     },
+    /// Nothing at all.
     Empty,
 }
 

@@ -16,6 +16,7 @@ pub type Start = u8;
 pub struct Set(pub(super) u16);
 
 impl Set {
+    /// The set of these numbers, each below 16.
     pub const fn of(mut members: &[u8]) -> Set {
         let mut bits = 0;
         while let [first, rest @ ..] = members {
@@ -86,7 +87,9 @@ impl fmt::Debug for Set {
 /// Ordered as Raft orders logs: the greater is more up to date.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
+    /// The term of the leader that wrote the entry.
     pub term: Term,
+    /// Its place in the log, from 1.
     pub index: u8,
 }
 

@@ -31,61 +31,90 @@ pub use self::log::{Position, Set};
 pub use self::sample::sample;
 pub use self::world::Step;
 
+/// The property of election safety.
 pub const ONE_LEADER: &str = "a term has one leader";
+/// The property that a confirmed write survives whatever disks come back.
 pub const NOTHING_LOST: &str = "no committed entry is lost or changed";
+/// The property that a majority's report of a term is as good with old disks and twins as without.
 pub const STAMPS_ARE_FRESH: &str = "a stamp's tally shows that no later leader was elected";
+/// The property of liveness, checked from every state if [`Scope::liveness`] is set.
 pub const RECOVERS: &str = "the group recovers when everybody is present";
 
 /// The clauses of the design. Each can be left out. The tests name three without which nothing is found to fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
+    /// A start cannot tell whether its disk is old, so it never inherits the admission of the one before.
     EachStartIsANewIncarnation,
     /// Without it, a replica votes as soon as the candidate's log admits it.
     VoterIsAdmittedByItsOwnLog,
+    /// A vote counts only from the incarnation that the candidate's log admits.
     OnlyAdmittedVotesCount,
+    /// An entry is held only by the incarnations that the leader's log admits.
     OnlyAdmittedAcknowledgementsCount,
+    /// The same goes for the reports of a term that back a stamp.
     OnlyAdmittedTermReportsCount,
+    /// The former incarnation stops counting as soon as its successor's admission is logged, not once that is
+    /// applied.
     AdmissionTakesEffectWhenLogged,
+    /// One change of who counts at a time, so that successive majorities overlap.
     AdmissionWaitsForPendingChanges,
+    /// A leader counts a new incarnation only once its admission is committed.
     NewcomerWaitsForTheCommit,
     /// A new leader may not know that the entry which admits its followers is committed.
     MemberMaySayThatItIsAdmitted,
+    /// The winner of a recovery election need not wait for the entry that admits them.
     WinnerTalksToItsVoters,
 
     /// Without it, a majority wins a recovery election.
     EveryVoterVotes,
+    /// In a recovery election, the learners must vote too.
     LearnersVote,
+    /// So must the members of a change that is logged and not yet applied.
     PendingMembersVote,
     /// A process that started after the election began has no vote in it.
     ElectionNamesItsVoters,
+    /// As in Raft, it refuses a candidate whose log is behind its own.
     VoterComparesLogs,
+    /// It refuses a candidate whose log lacks a change of members that its node has heard of.
     VoterComparesTheLastChange,
     /// The candidate may have heard of a change since it voted for itself.
     WinnerComparesTheLastChange,
+    /// It votes at most once in a term, in a recovery election too.
     VoteNeedsAHigherTerm,
+    /// Its term survives a restart with an intact disk.
     VoteIsFlushed,
+    /// Voting in a recovery election ends its admission, so that it backs no former leader.
     VoterBecomesANewIncarnation,
     /// Without it, a replica that is no member judges by its own log and term, like any other.
     OutsiderVotesAsAnEmptyDisk,
     /// A wiped member does not know that it is one.
     OutsiderIsAdmittedToo,
+    /// The voters that are not blank must overlap every majority, unless the group has never served.
     EnoughDisksAreWhole,
+    /// The same goes for the voters of a change that is pending.
     EnoughPendingDisksAreWhole,
     /// Otherwise the former voters commit a write that follows the change.
     WriteWaitsForNewVoters,
+    /// A restart does not make an emptied disk count as whole.
     BlankIsDurable,
+    /// Part of a log does not make a disk whole: it must reach the entry that admits it.
     BlankLastsUntilAdmission,
     /// Without it, a group counts as having served once any log has an entry.
     ServingMeansCommitting,
 
+    /// A home's leader changes its members again only when the view shows the last change.
     StepWaitsForTheView,
+    /// A node that starts hears from the root before its replicas of homes take part.
     StartWaitsForTheView,
+    /// What a node has heard of the root's members survives its restart.
     NoteIsDurable,
+    /// A root with one voter cannot tell that its disk is old, so its recovery election includes all nodes.
     LoneVoterAsksEveryNode,
     /// A root with one voter grows only when the nodes have noted those that joined after them.
     LoneVoterWaitsForNotes,
     /// Those notes must also show that the root has shrunk to one voter.
     NotesShowTheLoneVoter,
+    /// Empty disks found a root only if no node remembers an earlier one.
     FoundersAskEveryNode,
     /// No voter leaves until all who stay have the last change.
     LeaverWaitsForThoseWhoStay,
@@ -105,6 +134,7 @@ pub enum Design {
     Accounts,
 }
 
+/// Which kind of group is modelled. They differ in how a node knows who the members are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Group {
     /// Its nodes learn its members from the view, and drop their replicas when they are removed.
@@ -128,23 +158,32 @@ pub enum Faults {
 /// How often each kind of step may be taken after the opening. Other steps are not limited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Budget {
+    /// Ordinary elections that are begun.
     pub elections: u8,
+    /// Recovery elections that are begun.
     pub recoveries: u8,
+    /// Entries with data.
     pub writes: u8,
+    /// Entries that admit an incarnation.
     pub admissions: u8,
+    /// Entries that change the members.
     pub changes: u8,
     /// With the disk intact.
     pub restarts: u8,
     /// Restarts with an old or empty disk.
     pub spoilings: u8,
+    /// Second processes that start while the first runs on.
     pub twins: u8,
 }
 
 /// How much of the protocol one check covers.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
+    /// The present design, or the one that it replaced.
     pub design: Design,
+    /// Whether the group is a home or the root.
     pub group: Group,
+    /// How many nodes there are, members or not.
     pub nodes: u8,
     /// The nodes that the cluster had at first. An old disk may know of no others.
     pub founders: Set,
@@ -152,8 +191,11 @@ pub struct Scope {
     pub voters: Set,
     /// The voters that the group is to have, in turn. A node that has left a home does not return.
     pub moves: &'static [Set],
+    /// Played before the search begins, and not charged to the budget.
     pub opening: &'static [Scene],
+    /// How many elections and other steps of the cluster may happen.
     pub budget: Budget,
+    /// How many disks may be spoiled at once.
     pub faults: Faults,
     /// Whether anybody acts on the order in which a node's processes started. Safety must not rest on it while
     /// [`Faults::Assumed`] holds.
@@ -162,6 +204,7 @@ pub struct Scope {
     pub late_messages: bool,
     /// Whether [`RECOVERS`] is checked, which takes several times as long as the rest.
     pub liveness: bool,
+    /// A rule to leave out, to see the counterexample that it prevents.
     pub without: Option<Rule>,
 }
 

@@ -12,41 +12,64 @@ use super::{Budget, Design, Group, NOTHING_LOST, ONE_LEADER, RECOVERS, STAMPS_AR
 /// A machine. Node `n` begins on machine `n`, and each twin gets the next number.
 pub type Id = u8;
 
+/// One move from a state to the next. A counterexample is a list of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
+    /// A replica stands in an ordinary election.
     Stand {
+        /// The candidate's machine.
         id: Id,
+        /// The term that it stands for.
         term: Term,
     },
+    /// A replica stands in a recovery election, in which all must vote.
     StandForRecovery {
+        /// The candidate's machine.
         id: Id,
+        /// The term that it stands for.
         term: Term,
     },
+    /// A vote is cast, and arrives at once.
     Vote {
+        /// The voter's machine.
         id: Id,
+        /// The machine that it votes for.
         candidate: Id,
     },
     /// The log of the leader of `term` arrives, as far as `upto`.
     Append {
+        /// The follower's machine.
         id: Id,
+        /// Names the leader, which may have gone since.
         term: Term,
+        /// The last entry that arrives.
         upto: Position,
     },
+    /// A leader advances its commit over what a majority has acknowledged.
     Commit {
+        /// The leader's machine.
         leader: Id,
     },
+    /// A leader logs an entry with data.
     Write {
+        /// The leader's machine.
         leader: Id,
     },
     /// A client takes a write for committed, since a majority has said that it holds it.
     Confirm {
+        /// The write's entry.
         at: Position,
     },
+    /// A leader logs the admission of a member's present incarnation.
     Admit {
+        /// The leader's machine.
         leader: Id,
+        /// The member's machine.
         id: Id,
     },
+    /// A leader logs the next change on the way to the wanted voters.
     Reconfigure {
+        /// The leader's machine.
         leader: Id,
     },
     /// The view catches up with a home's members.
@@ -55,20 +78,28 @@ pub enum Step {
     Join,
     /// A node hears from the root.
     Hear {
+        /// The node's machine.
         id: Id,
     },
+    /// A process ends, and another starts on the same machine.
     Restart {
+        /// The machine.
         id: Id,
+        /// What the new process finds.
         disk: Disk,
     },
     /// Another machine starts under the same name, and this one runs on.
     Twin {
+        /// The machine that runs on.
         id: Id,
+        /// What the new process finds.
         disk: Disk,
     },
     /// Only in [`Design::Accounts`].
     Probe {
+        /// The machine that asks.
         id: Id,
+        /// Those whose accounts reach it.
         answering: Set,
     },
 }

@@ -19,10 +19,14 @@ use rand::{Rng, SeedableRng};
 use crate::world::{Job, Program};
 use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
+/// How many threads run which sections, and how hard.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
+    /// The registers and counters that they work on.
     pub shape: Shape,
+    /// How many programs run.
     pub computes: u16,
+    /// In each program.
     pub threads: u16,
     /// The mean pause between a thread's bursts of sections.
     pub think: Micros,
@@ -30,6 +34,7 @@ pub struct Load {
     pub burst: u32,
     /// The share of sections that only read. With many, pages get cached.
     pub readers: f64,
+    /// The share of tries that prefetch their reads.
     pub prefetches: f64,
     /// The share of tries whose outcome somebody asks for, perhaps while they are open.
     pub questions: f64,
@@ -48,6 +53,7 @@ pub struct Load {
 }
 
 impl Load {
+    /// A small load, whose every trait is drawn at random.
     pub fn draw(rng: &mut SmallRng) -> Load {
         let registers = spread(rng, 1, 48) as u32;
         let (computes, threads) = (rng.random_range(2..=3), rng.random_range(1..=3));

@@ -7,13 +7,18 @@ use std::sync::Mutex;
 use super::{Options, run};
 use crate::{Coverage, Micros};
 
+/// What many runs came to, together.
 #[derive(Debug, Default)]
 pub struct Summary {
+    /// How many were run.
     pub seeds: u64,
+    /// Their simulated time, added up.
     pub simulated: Micros,
+    /// Their counts, added up.
     pub coverage: Coverage,
     /// For each kind of fault that came alone, the slowest section and its seed.
     pub slowest: BTreeMap<String, (Micros, u64)>,
+    /// Each seed that failed, and why.
     pub failures: BTreeMap<u64, String>,
     /// Each seed's [`Run::hash`](super::Run::hash).
     pub hashes: BTreeMap<u64, u64>,

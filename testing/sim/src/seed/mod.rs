@@ -32,8 +32,10 @@ use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
 /// With no fault left, the cluster must be whole within this, and then every thread must finish within this.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
 
+/// What narrows a run down. A seed names the same run only under the same options.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
+    /// Keep the run's story in words. It changes nothing that happens.
     pub trace: bool,
     /// Instead of the one that the seed draws.
     pub regime: Option<Regime>,
@@ -57,18 +59,24 @@ pub struct Options {
     pub histories: bool,
 }
 
+/// What one seed came to.
 #[derive(Debug, Default)]
 pub struct Run {
+    /// Why it failed. None if it passed.
     pub failure: Option<String>,
+    /// How long it lasted, in simulated time.
     pub simulated: Micros,
+    /// What it reached.
     pub coverage: Coverage,
     /// For each kind of fault that came alone, the slowest section of a compute node that it spared.
     pub slowest: BTreeMap<String, Micros>,
     /// Of every packet, disk op and disk event with its time, and of the history that the checker was given.
     pub hash: u64,
+    /// The story in words, if [`Options::trace`] asked for it.
     pub trace: Option<String>,
 }
 
+/// Draws a run from `seed`, carries it out and checks it. The same arguments always give the same result.
 pub fn run(seed: u64, options: Options) -> Run {
     let mut rng = SmallRng::seed_from_u64(seed);
     let regime = match rng.random_range(0..100) {

@@ -37,6 +37,7 @@ struct Thread {
 pub struct Job<T>(Rc<RefCell<Option<T>>>);
 
 impl<T> Job<T> {
+    /// Whether the thread has ended, and left its result.
     pub fn is_done(&self) -> bool {
         self.0.borrow().is_some()
     }
@@ -111,6 +112,7 @@ impl World {
         self.attach_for(Purpose::Program)
     }
 
+    /// As [`World::attach`], for a compute node that may join to restore a backup.
     pub fn attach_for(&mut self, purpose: Purpose) -> Peer {
         let number = self.computes.len() as u64;
         self.say(format_args!("*** c{number} starts"));

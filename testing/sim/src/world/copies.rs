@@ -15,6 +15,7 @@ use super::trace::Brief;
 use super::{Input, Process, Program, World};
 use crate::Micros;
 
+/// A program at one moment, from which a copy can resume later.
 pub struct Snapshot {
     compute: Compute,
     clock: Clock,
@@ -49,6 +50,7 @@ impl World {
         peer
     }
 
+    /// The program runs on. Panics unless it has a mirror left.
     pub fn take_snapshot(&mut self, peer: Peer) -> Snapshot {
         self.say(format_args!("*** a snapshot of {} is taken", Brief(peer)));
         let Peer::Compute(number) = peer else { panic!("only programs are copied") };
@@ -87,6 +89,7 @@ impl World {
         compute.coordinator.set_newest_name(name);
     }
 
+    /// None for a node, for a program that is dead, and for one that has no epoch just now.
     pub fn epoch_of(&self, peer: Peer) -> Option<Epoch> {
         let Peer::Compute(number) = peer else { return None };
         self.computes[number as usize].1.as_ref()?.program.epoch()

@@ -14,6 +14,7 @@ use super::trace::Brief;
 use super::{Death, Event, Input, World};
 use crate::{Micros, Seen};
 
+/// One machine's disk and the ops that wait for it. It outlasts the node's processes.
 pub struct Drive {
     /// Replace it only while the node is down.
     pub disk: MemoryDisk,
@@ -65,6 +66,7 @@ impl Drive {
         all.into_iter().filter_map(|(chore, is_on)| is_on.then_some(chore)).collect()
     }
 
+    /// Has the next flush return an error. Does nothing while the node is down.
     pub fn fail_next_flush(&mut self) {
         self.failing = self.storage.is_some();
         if self.failing {
@@ -111,14 +113,17 @@ impl Drive {
 }
 
 impl World {
+    /// For slowing, stalling or replacing the node's disk.
     pub fn drive(&mut self, node: NodeId) -> &mut Drive {
         &mut self.machines[node as usize].drive
     }
 
+    /// For looking at the node's files, or tampering with them.
     pub fn disk(&self, node: NodeId) -> &MemoryDisk {
         &self.machines[node as usize].drive.disk
     }
 
+    /// What the node's directory must say of itself, for storage to open it.
     pub fn identity(&self, node: NodeId) -> Identity {
         Identity { cluster: 1, node }
     }

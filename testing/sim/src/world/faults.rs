@@ -16,6 +16,7 @@ use crate::{Micros, Seen};
 /// How far a dying node may still get with the writes that it had queued.
 const MAX_LAST_CHANGES: u64 = 6;
 
+/// How a process ends, which decides what its peers and its disk see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Death {
     /// `kill -9`: its connections close, and what it wrote stays readable, though it may not be durable yet.
@@ -82,6 +83,7 @@ impl World {
         self.process(peer).pauses += 1;
     }
 
+    /// Undoes one pause. The process runs again once all are undone.
     pub fn resume(&mut self, peer: Peer) {
         self.say(format_args!("*** {} is resumed", Brief(peer)));
         let process = self.process(peer);
@@ -96,6 +98,7 @@ impl World {
         machine.node.as_mut().expect("it is up").handle_link_samples(now, samples);
     }
 
+    /// Sets the process's clock forward. Nobody else's moves.
     pub fn jump_clock(&mut self, peer: Peer, ahead: Micros) {
         self.say(format_args!("*** {}'s clock jumps {ahead} us", Brief(peer)));
         self.coverage.note(Seen::ClockJump);
@@ -169,6 +172,7 @@ impl World {
         }
     }
 
+    /// Cuts each link from its first process to its second. Cuts add up, so each needs its own mending.
     pub fn cut(&mut self, links: &[(Peer, Peer)]) {
         self.say(format_args!("*** cut:{}", Brief(links)));
         let all: rustc_hash::FxHashSet<_> = links.iter().collect();
@@ -177,6 +181,7 @@ impl World {
         links.iter().for_each(|&(from, to)| self.network.cut(from, to));
     }
 
+    /// Undoes one cut of each link, and sends on the packets that were held back.
     pub fn mend(&mut self, links: &[(Peer, Peer)]) {
         self.say(format_args!("*** mended:{}", Brief(links)));
         links.iter().for_each(|&(from, to)| self.network.mend(from, to));

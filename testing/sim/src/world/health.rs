@@ -17,6 +17,7 @@ fn leader_among(replicas: &Replicas) -> Option<&(NodeId, ReplicaStatus)> {
 }
 
 impl World {
+    /// None while the node is down.
     pub fn node(&self, id: NodeId) -> Option<&Node> {
         self.machines[id as usize].node.as_ref()
     }
@@ -77,6 +78,7 @@ impl World {
         voters.collect()
     }
 
+    /// Whether every group is led by the node that the root wants first.
     pub fn has_preferred_leaders(&self) -> bool {
         let groups = self.replicas();
         let leader = |group| leader_among(groups.get(&group)?).map(|(node, _)| node);

@@ -71,6 +71,7 @@ impl World {
         self.dismiss_oracle();
     }
 
+    /// The nodes that have a second process just now.
     pub fn twinned(&self) -> Vec<NodeId> {
         self.twins.keys().copied().collect()
     }

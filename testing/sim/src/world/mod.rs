@@ -71,18 +71,27 @@ const POLL_PERIOD: Micros = 50_000;
 
 type Filter = Box<dyn FnMut(&Envelope) -> bool>;
 
+/// The whole simulation: every process, disk and packet, and the time.
 pub struct World {
+    /// If set, it moves the slots that are being written.
     pub mover: Option<Mover>,
+    /// If set, it adds, drains and restarts nodes.
     pub operator: Option<Operator>,
     /// Any other, but for a twin's, fails the run.
     pub expected_ending: Option<Ending>,
+    /// If set, it judges every claim about logical time when the world ends.
     pub oracle: Option<Oracle>,
     /// The added nodes that a new program's cluster file lists.
     filed: Vec<NodeInfo>,
+    /// What the world was made from. A change affects the processes that start afterwards.
     pub setup: Setup,
+    /// The source of all chance. Drawing from it changes the rest of the run.
     pub rng: SmallRng,
+    /// The cuts and the weather.
     pub network: Network,
+    /// What the run has reached so far.
     pub coverage: Coverage,
+    /// The run's hash, and its story if that is wanted.
     pub trace: Trace,
     /// Counted only while this is set.
     pub traffic: Option<Traffic>,
@@ -212,10 +221,12 @@ impl World {
         world
     }
 
+    /// The true time since the world began. No process's clock shows it.
     pub fn now(&self) -> Micros {
         self.now
     }
 
+    /// Every node's number, whether it is up, down or removed.
     pub fn nodes(&self) -> std::ops::Range<NodeId> {
         0..self.machines.len() as NodeId
     }
@@ -225,6 +236,7 @@ impl World {
         (0..self.computes.len() as u64).map(Peer::Compute).filter(|&peer| self.is_up(peer)).collect()
     }
 
+    /// Whether the process exists. One that is paused or cut off does.
     pub fn is_up(&self, peer: Peer) -> bool {
         match peer {
             Peer::Node(node) => self.machines[node as usize].node.is_some(),

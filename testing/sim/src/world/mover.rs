@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use super::{Envelope, World};
 use crate::Seen;
 
+/// Watches the prepares, and asks the root to move some of the slots that they touch.
 pub struct Mover {
     /// Its own, so that a run without a mover is not changed by there being such a thing.
     rng: SmallRng,
@@ -25,6 +26,7 @@ pub struct Mover {
 }
 
 impl Mover {
+    /// One that sets off a move for this share of the prepares.
     pub fn new(seed: u64, share: f64) -> Mover {
         Mover { rng: SmallRng::seed_from_u64(!seed), share, moved: None }
     }

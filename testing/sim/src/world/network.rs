@@ -14,18 +14,23 @@ const LATEST: Micros = 8 * SECOND;
 /// How badly the network behaves, everywhere at once. The chances are per packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Weather {
+    /// That it never arrives.
     pub loss: f64,
+    /// That it arrives again later.
     pub repeats: f64,
+    /// That it is held up, for as much as several seconds.
     pub lateness: f64,
     /// Each message travels alone, and may overtake others.
     pub reorders: bool,
 }
 
+/// The links between all processes.
 #[derive(Debug, Default)]
 pub struct Network {
     /// As in the [`Setup`](crate::Setup).
     latency: Micros,
     jitter: bool,
+    /// May be changed at any time, for the packets that are sent from then on.
     pub weather: Weather,
     /// A cut holds packets back until it is mended, as TCP does, instead of losing them.
     pub cuts_delay: bool,
@@ -42,6 +47,7 @@ pub struct Network {
 }
 
 impl Network {
+    /// With no cuts, and fair weather.
     pub fn new(latency: Micros, jitter: bool) -> Network {
         Network { latency, jitter, ..Network::default() }
     }
@@ -59,6 +65,7 @@ impl Network {
         }
     }
 
+    /// Whether a cut lies in this direction. The other may be open.
     pub fn is_cut(&self, from: Peer, to: Peer) -> bool {
         self.cuts.contains_key(&(from, to))
     }

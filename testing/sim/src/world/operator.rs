@@ -33,6 +33,7 @@ fn added_node(id: usize) -> NodeInfo {
 }
 
 impl World {
+    /// Perhaps orders a node added, removed or replaced. Does nothing in a world without an operator.
     pub fn consider_an_order(&mut self) {
         let Some(view) = self.operator.as_ref().and(self.view()).cloned() else { return };
         let Some(Operator(rng)) = &mut self.operator else { return };
@@ -49,11 +50,13 @@ impl World {
         self.order_resize(&view, joining.min(room), &leaving);
     }
 
+    /// Orders a rolling restart of the nodes that `view` shows to be serving.
     pub fn order_restart(&mut self, view: &View) {
         let serving = view.node_ids().filter(|&node| view.duty(node) == Duty::Serving);
         self.order(view, serving.map(|node| Step::Assign(node, Duty::DueToRestart)).collect());
     }
 
+    /// Orders so many new nodes in and these out, unless that would leave too few.
     pub fn order_resize(&mut self, view: &View, joining: usize, leaving: &[NodeId]) {
         let joining: Vec<_> = (view.nodes.len()..).take(joining).map(added_node).collect();
         if let Ok(steps) = view.resize(self.setup.layout.replicas, &joining, leaving) {
@@ -99,6 +102,8 @@ impl World {
         }
     }
 
+    /// Hands the order to every live node, once. It does nothing if `view` is behind on orders, or no program
+    /// runs to send it.
     pub fn order(&mut self, view: &View, steps: Vec<Step>) {
         let Some(&from) = self.computes().first().filter(|_| !steps.is_empty()) else { return };
         self.say(format_args!("*** the operator orders {steps:?}"));
@@ -135,14 +140,17 @@ impl World {
         &self.machines[node as usize].note
     }
 
+    /// Replaces the note on the disk, which the node reads at its next start.
     pub fn set_note(&mut self, node: NodeId, note: Note) {
         self.machines[node as usize].note = note;
     }
 
+    /// While it is stuck, what the node notes does not reach the disk.
     pub fn set_note_stuck(&mut self, node: NodeId, is_stuck: bool) {
         self.machines[node as usize].note_is_stuck = is_stuck;
     }
 
+    /// Empties the note on the disk, as wiping the directory would.
     pub fn lose_note(&mut self, node: NodeId) {
         self.set_note(node, Note::default());
     }

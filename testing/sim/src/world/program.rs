@@ -22,10 +22,13 @@ pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
 /// What all programs write down, outside the system and safe from its faults.
 #[derive(Default)]
 pub struct Books {
+    /// The checker's record.
     pub history: Vec<Event>,
     /// Tries that changed something and called commit, or may yet: by the checker's name and the system's.
     pub ids: Vec<(holdfast_checker::TryId, TryId)>,
+    /// The tries that the oracle judges byte by byte.
     pub scribbles: Vec<super::Scribble>,
+    /// What the programs have seen.
     pub coverage: Coverage,
     /// How many threads were started to run a single section.
     pub extra_threads: u16,
@@ -59,21 +62,26 @@ pub(super) struct Desk {
     pub completions: FxHashMap<Ticket, Completion>,
 }
 
+/// A thread's handle on its compute node. Its clones share that.
 #[derive(Clone)]
 pub struct Program {
     pub(super) desk: Rc<RefCell<Desk>>,
     pub(super) shared: Arc<Shared>,
+    /// Shared by all programs in the world.
     pub books: Rc<RefCell<Books>>,
     /// Its compute node's number.
     pub process: u16,
+    /// The longest that one call waits.
     pub timeout: Duration,
 }
 
 impl Program {
+    /// Begins a section's first try, on the real client code.
     pub fn begin(&self, mode: Mode) -> Try<Program> {
         Try::begin(self.clone(), self.shared.clone(), mode)
     }
 
+    /// None while the compute node is joining.
     pub fn epoch(&self) -> Option<holdfast_wire::Epoch> {
         self.shared.epoch()
     }
@@ -88,14 +96,17 @@ impl Program {
         self.desk.borrow().now
     }
 
+    /// Counts something that the program has seen.
     pub fn note(&self, seen: Seen) {
         self.books.borrow_mut().coverage.note(seen);
     }
 
+    /// Appends to the checker's record, which survives the program's death.
     pub fn record(&self, events: impl IntoIterator<Item = Event>) {
         self.books.borrow_mut().history.extend(events);
     }
 
+    /// Lets simulated time pass for this thread alone.
     pub async fn sleep(&self, duration: Micros) {
         self.wait(duration, None).await;
     }

@@ -10,29 +10,42 @@ use crate::Micros;
 const FIRST_PAGE: u64 = 1 << 15;
 const STRIDE_PAGES: u64 = 7;
 
+/// One access of a try.
 pub enum Stroke {
+    /// It read these bytes there.
     Saw(Extent, Vec<u8>),
+    /// It wrote these bytes there.
     Wrote(Extent, Vec<u8>),
+    /// It added this to the word there.
     Added(Extent, i64),
+    /// It zeroed these pages.
     Zeroed(std::ops::Range<PageNo>),
 }
 
+/// One try on the few pages whose every byte the oracle follows.
 pub struct Scribble {
+    /// In the order in which it made them.
     pub strokes: Vec<Stroke>,
     /// Set if it changed something and called commit.
     pub id: Option<TryId>,
+    /// By the true time, before the try began.
     pub began: Micros,
+    /// By the true time, after it had ended.
     pub ended: Micros,
+    /// What its program was told.
     pub result: Result<(), Failure>,
 }
 
 impl Scribble {
+    /// How many pages there are to scribble on. With few, tries often meet.
     pub const PAGES: u64 = 9;
 
+    /// One of those pages, counting from 0. They lie apart, in several runs.
     pub fn page(nth: u64) -> PageNo {
         FIRST_PAGE + nth * STRIDE_PAGES
     }
 
+    /// All of them, in order.
     pub fn pages() -> impl Iterator<Item = PageNo> {
         (0..Scribble::PAGES).map(Scribble::page)
     }

@@ -10,10 +10,14 @@ use crate::Micros;
 
 const MAX_ECHOES: usize = 128;
 
+/// A message as a script sees it, with the processes at its two ends, however it travels between them.
 #[derive(Clone, Debug)]
 pub struct Envelope {
+    /// The process that made the message, and not a gateway on its way.
     pub from: Peer,
+    /// The process that it is meant for.
     pub to: Peer,
+    /// Decoded, so that a script can match on it or deliver it again.
     pub message: Message,
 }
 
@@ -36,6 +40,7 @@ impl World {
         self.interceptor = Some(Box::new(wanted));
     }
 
+    /// What has been kept so far, oldest first.
     pub fn intercepted(&self) -> &[Envelope] {
         &self.intercepted
     }

@@ -22,6 +22,7 @@ pub fn raft_kind(message: &RaftMessage) -> &'static str {
     names[usize::from(message.kind)]
 }
 
+/// Takes in all that happens in a world.
 #[derive(Default)]
 pub struct Trace {
     hasher: FxHasher,
@@ -31,6 +32,7 @@ pub struct Trace {
 }
 
 impl Trace {
+    /// Of all that has happened so far. Two runs with the same hash went alike.
     pub fn hash(&self) -> u64 {
         self.hasher.finish()
     }

@@ -11,6 +11,7 @@ pub struct Flow {
     pub bytes: u64,
 }
 
+/// What was sent while [`World::traffic`](super::World::traffic) was set.
 #[derive(Debug, Default)]
 pub struct Traffic {
     /// By sender and receiver.

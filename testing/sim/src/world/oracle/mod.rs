@@ -29,6 +29,7 @@ use self::notices::Notices;
 use super::{Envelope, World};
 use crate::Micros;
 
+/// All that was claimed about logical time so far, and what is needed to judge it.
 #[derive(Default)]
 pub struct Oracle {
     prepares: Prepares,
@@ -66,6 +67,7 @@ impl Drop for World {
 }
 
 impl Oracle {
+    /// Begins with no history: the commits that this thread's earlier worlds recorded are dropped.
     pub fn new() -> Oracle {
         take_commits();
         Oracle::default()
