@@ -121,7 +121,8 @@ fn a_lost_home_comes_first() {
 #[test]
 fn a_copy_shows_its_progress() {
     let mut scene = Scene::new(3, 3, 1);
-    (scene.of_home_0(2).standing, scene.of_home_0(2).pages_received) = (Standing::CatchingUp, 256);
+    scene.of_home_0(2).standing = Standing::CatchingUp;
+    scene.of_home_0(2).pages_received = 256;
     assert!(scene.status().to_string().contains("node 2 is being copied: 25% of 1024 pages"));
 }
 

@@ -167,7 +167,8 @@ export! {
         let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
         let (value, wait) = (zeroed(value, value_len, "value")?, Duration::from_millis(wait_ms.into()));
         let popped = raw::queue::pop_wait(section, given(queue)?, value, wait).await?;
-        (*found, *priority) = (popped.is_some(), popped.unwrap_or(0));
+        *found = popped.is_some();
+        *priority = popped.unwrap_or(0);
         Ok(())
     }
 
@@ -177,7 +178,8 @@ export! {
     ) {
         let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
         let seen = raw::queue::peek(section, given(queue)?, zeroed(value, value_len, "value")?).await?;
-        (*found, *priority) = (seen.is_some(), seen.unwrap_or(0));
+        *found = seen.is_some();
+        *priority = seen.unwrap_or(0);
         Ok(())
     }
 

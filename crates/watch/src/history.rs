@@ -80,7 +80,9 @@ impl History {
         });
         self.home_rates = rates.collect();
         self.timeline.add(&self.status, &status, unix_ms);
-        (self.verdict, self.status, self.surveyed_at) = (status.verdict(), status, began);
+        self.verdict = status.verdict();
+        self.status = status;
+        self.surveyed_at = began;
     }
 
     pub fn to_json(&self) -> String {

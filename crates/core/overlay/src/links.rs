@@ -65,7 +65,8 @@ impl Links {
     pub fn watch(&mut self, peer: Peer, now: Now) {
         let link = self.links.entry(peer).or_default();
         if !std::mem::replace(&mut link.watched, true) && link.up_until <= now {
-            (link.up_until, link.offer.gateway) = (now + self.silence, true);
+            link.up_until = now + self.silence;
+            link.offer.gateway = true;
         }
     }
 
@@ -100,7 +101,8 @@ impl Links {
         if let Some(ago) = message_batch.heard_ms_ago.map(|ms| Duration::from_millis(ms.into())) {
             link.up_until = link.up_until.max((now + self.silence).saturating_sub(ago));
         }
-        (link.offer, link.echo_us) = (message_batch.offer, message_batch.sent_at_us);
+        link.offer = message_batch.offer;
+        link.echo_us = message_batch.sent_at_us;
         if message_batch.wants_echo {
             link.heartbeat_at = link.heartbeat_at.min(now + ECHO_DELAY);
         }
@@ -110,7 +112,9 @@ impl Links {
     /// The connection has closed.
     pub fn lose(&mut self, peer: Peer) {
         if let Some(link) = self.links.get_mut(&peer) {
-            (link.up_until, link.watched_until, link.heard_at) = (Now::ZERO, Now::ZERO, None);
+            link.up_until = Now::ZERO;
+            link.watched_until = Now::ZERO;
+            link.heard_at = None;
         }
     }
 

@@ -68,7 +68,8 @@ impl Receipts {
             self.kept_bytes += envelopes.len();
             self.kept.push_back((now, envelopes.clone()));
         } else {
-            (self.unkept_at, self.kept_bytes) = (now, 0);
+            self.unkept_at = now;
+            self.kept_bytes = 0;
             self.kept.clear();
         }
         is_busy
@@ -106,7 +107,8 @@ impl Receipts {
         }
         // In case the link is only slower than it was, the next time takes twice as long.
         self.mean_wait = timeout * 2 / TIMEOUT_IN_WAITS;
-        (self.stalled_at, self.kept_bytes) = (self.sent_at, 0);
+        self.stalled_at = self.sent_at;
+        self.kept_bytes = 0;
         Some(self.kept.drain(..).map(|(_, envelopes)| envelopes).collect())
     }
 }

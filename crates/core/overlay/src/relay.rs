@@ -149,7 +149,8 @@ impl Relay {
     /// The beats and reports to send to the root, if they are due. None while it is better to gather more.
     pub fn take_gathered(&mut self, view: &View, now: Now) -> Option<Gathered> {
         self.gathers_until().filter(|&until| until <= now)?;
-        (self.sent_at, self.is_hurried) = (Some(now), false);
+        self.sent_at = Some(now);
+        self.is_hurried = false;
         Some(Gathered { view_version: view.version, ..std::mem::take(&mut self.gathered) })
     }
 
@@ -160,7 +161,8 @@ impl Relay {
 
     /// The root's answer to what was gathered, after the node has taken it in.
     pub fn handle_pulse(&mut self, leader: NodeId, pulse: &Pulse, view: &View, now: Now) {
-        (self.answered_at, self.latest) = (Some(now), pulse.latest.time());
+        self.answered_at = Some(now);
+        self.latest = pulse.latest.time();
         self.hand_out_stamps(view);
         for (peer, (address, version)) in std::mem::take(&mut self.listeners) {
             let (latest, view) = (pulse.latest, self.recent.update_after(view, version));

@@ -22,7 +22,8 @@ fn follow(guide: &str, example: Option<&str>) {
             ("c" | "cpp", lines) => {
                 let name = lines.strip_prefix("// ").and_then(|rest| rest.lines().next());
                 if let Some(name) = name.filter(|name| !name.contains(' ')) {
-                    (file, code) = (Some(cluster.folder().join(name)), String::new());
+                    file = Some(cluster.folder().join(name));
+                    code = String::new();
                 }
                 code += lines;
                 fs::write(file.as_ref().expect("the first block names a file"), &code).unwrap();

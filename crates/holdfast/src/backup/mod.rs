@@ -127,7 +127,8 @@ fn copy(
                 }
                 let (done, all) = copier.progress();
                 progress((done * PAGE_BYTES) as u64, (all * PAGE_BYTES) as u64);
-                (fetched_at, has_failed) = (Instant::now(), false);
+                fetched_at = Instant::now();
+                has_failed = false;
                 continue;
             }
             Ok(Copied::All) => return Ok(()),

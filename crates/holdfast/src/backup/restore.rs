@@ -50,7 +50,8 @@ impl Backup {
         let (file_bytes, mut done, mut data_end) = (file.metadata()?.len(), 0, 0);
         let (contents, summary) = file::read(BufReader::new(&file), |pages| {
             for (lines, bytes) in pages.iter() {
-                (done, data_end) = (done + bytes.len() as u64, data_end.max((lines.page + 1) * PAGE));
+                done += bytes.len() as u64;
+                data_end = data_end.max((lines.page + 1) * PAGE);
             }
             progress(done, file_bytes);
             Ok(())

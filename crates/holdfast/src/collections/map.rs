@@ -153,7 +153,8 @@ async fn split(section: &mut AsyncSection, map: &Handle, mut full: Block, depth:
 
 fn table_at(map: &Handle, addr: u64) -> Handle {
     let mut table = *map;
-    (table.addr, table.count) = (addr, FANOUT);
+    table.addr = addr;
+    table.count = FANOUT;
     table
 }
 

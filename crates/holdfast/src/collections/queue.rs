@@ -90,7 +90,8 @@ pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option
             // These have been read, so they are not empty, whatever a glance at them says.
             return Ok(most_urgent(section, queue, &found).await?.or(Some(found[0])));
         }
-        (scanned, batch) = (end, batch * SCAN_GROWTH);
+        scanned = end;
+        batch *= SCAN_GROWTH;
     }
     Ok(None)
 }
@@ -102,7 +103,9 @@ pub fn shard(queue: &Handle, index: u64) -> Result<Handle> {
         return Err(invalid(format!("there is no shard {index} in a queue of {}", queue.count)));
     }
     let mut shard = *queue;
-    (shard.addr, shard.count, shard.kind) = (Shard::of(queue, index).front.0, 1, Kind::Shard as u32);
+    shard.addr = Shard::of(queue, index).front.0;
+    shard.count = 1;
+    shard.kind = Kind::Shard as u32;
     Ok(shard)
 }
 

@@ -45,7 +45,8 @@ fn path(books: &Books, name: &[u8]) -> Vec<u64> {
     let (slot, mut digits, mut page) = ((hash >> 64) as u64 % books.slots, hash as u64, 0);
     std::iter::from_fn(|| {
         let place = page * PLACES_PER_PAGE + digits % PLACES_PER_PAGE;
-        (digits, page) = (digits / PLACES_PER_PAGE, place + 1);
+        digits /= PLACES_PER_PAGE;
+        page = place + 1;
         place_offset(books, slot, place)
     })
     .collect()

@@ -173,7 +173,9 @@ impl Stripe {
         stock.crowding -= stock.crowding.div_ceil(16);
         stock.trips += 1;
         if stock.trips > stock.families_passed * TRIPS_PER_FAMILY {
-            (stock.ceiling, stock.families_passed, stock.trips) = (None, 0, 0);
+            stock.ceiling = None;
+            stock.families_passed = 0;
+            stock.trips = 0;
         }
         stock.ceiling.unwrap_or(u64::MAX)
     }

@@ -104,7 +104,8 @@ pub(super) async fn find_gap(
     let mut behind: Option<Piece> = None;
     while let Some(piece) = survey.ahead.pop() {
         if piece.free_bytes == 0 || piece.data.end <= from {
-            (gap, behind) = (piece.data.end..piece.data.end, None);
+            gap = piece.data.end..piece.data.end;
+            behind = None;
             continue;
         }
         let at_most = behind.as_ref().map_or(0, |piece| piece.free_bytes) + len_of(&gap) + piece.free_bytes;
@@ -121,7 +122,8 @@ pub(super) async fn find_gap(
             if at_most >= len {
                 survey.open(memory, node).await?;
             } else {
-                (gap, behind) = (piece.data.end..piece.data.end, Some(piece));
+                gap = piece.data.end..piece.data.end;
+                behind = Some(piece);
             }
         } else {
             gap.end = piece.data.end;

@@ -116,10 +116,12 @@ impl AsyncSection {
     /// Drops the present try and begins the next, keeping the section's place in line.
     pub async fn retry(&mut self) -> Result<()> {
         if self.attempt.has_committed() {
-            (self.heap, self.tries) = (Default::default(), 0);
+            self.heap = Default::default();
+            self.tries = 0;
         }
         self.heap.restart();
-        (self.error, self.tries) = (None, self.tries.saturating_add(1));
+        self.error = None;
+        self.tries = self.tries.saturating_add(1);
         self.attempt.retry().await.map_err(|failure| self.explain(failure))
     }
 

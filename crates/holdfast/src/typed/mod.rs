@@ -197,7 +197,8 @@ fn changes(addr: Addr, old: &[u8], new: &[u8]) -> Vec<std::ops::Range<usize>> {
                 _ => runs.push(first..past),
             }
         }
-        (start, end) = (end, end + LINE_BYTES);
+        start = end;
+        end += LINE_BYTES;
     }
     runs
 }

@@ -46,7 +46,9 @@ fn cached_readers_see_whole_sections_and_every_earlier_commit() {
     // The second cache is too small, so it evicts all the time.
     let readers = [256, 1].map(|cache_mib| {
         let mut options = Options::default();
-        (options.cache_mib, options.lanes, options.sections_per_lane) = (cache_mib, 2, 1);
+        options.cache_mib = cache_mib;
+        options.lanes = 2;
+        options.sections_per_lane = 1;
         Space::attach_with(cluster.cluster_file(), options).unwrap()
     });
     meanwhile(2, transfer, || {

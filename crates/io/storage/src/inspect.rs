@@ -168,9 +168,14 @@ impl Replay for Tally {
         let report = self.of(record.group());
         match record {
             Record::Base { at, members, .. } => {
-                (report.base, report.last, report.members) = (at, at, members)
+                report.base = at;
+                report.last = at;
+                report.members = members;
             }
-            Record::State { term, blank, .. } => (report.term, report.blank) = (term, blank),
+            Record::State { term, blank, .. } => {
+                report.term = term;
+                report.blank = blank;
+            }
             Record::Entry { entry, .. } => {
                 report.last = entry.at;
                 report.entry_bytes += entry.data.len() as u64;

@@ -108,8 +108,10 @@ mod tests {
         let (mut haste, mut totals, start) = (Haste::default(), Segments::default(), Instant::now());
         let mut is_hasty = false;
         let seconds = (0..).zip(troubles).map(|(second, &count)| {
-            (totals.sent, totals.received) = (totals.sent + 100, totals.received + 100);
-            (totals.sent_bytes, totals.acked_bytes) = (totals.sent_bytes + 900, totals.acked_bytes + 900);
+            totals.sent += 100;
+            totals.received += 100;
+            totals.sent_bytes += 900;
+            totals.acked_bytes += 900;
             trouble(&mut totals, count);
             is_hasty = haste.review(totals, start + Duration::from_secs(second)).unwrap_or(is_hasty);
             is_hasty
@@ -123,7 +125,8 @@ mod tests {
         assert_eq!(haste_with(&troubles, |it, count| it.out_of_order += count), expected);
         assert_eq!(haste_with(&troubles, |it, count| it.repeated += count)[1..], expected[..6]);
         let late = |it: &mut Segments, count| {
-            (it.repeated, it.needless) = (it.repeated + count, it.needless + count)
+            it.repeated += count;
+            it.needless += count;
         };
         assert_eq!(haste_with(&troubles, late), [false; 7]);
     }

@@ -47,7 +47,8 @@ fn a_real_directory_is_locked_and_gives_back_what_it_was_given() {
     let mut driver = Driver::open(RealDisk::open(&path).unwrap(), config, 0).unwrap();
     std::fs::write(path.join("notes.txt"), "not ours").unwrap();
     // Checkpoints larger than a reader's window, and batches larger than a segment.
-    (driver.entry_bytes, driver.checkpoint_bytes) = (10_000, 5 << 20);
+    driver.entry_bytes = 10_000;
+    driver.checkpoint_bytes = 5 << 20;
     driver.wander(200).unwrap();
     assert!(matches!(RealDisk::open(&path), Err(Error::InUse)));
 

@@ -102,7 +102,8 @@ impl Endpoint {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => door.knocked = false,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    (door.knocked, door.jammed) = (false, true);
+                    door.knocked = false;
+                    door.jammed = true;
                     self.check_soon();
                 }
             }
