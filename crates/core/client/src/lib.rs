@@ -7,6 +7,8 @@
 //!
 //! The two also have a little memory in common: [`Shared`] and the [`Cache`].
 
+#![deny(missing_docs)]
+
 mod attached_history;
 mod attempt;
 mod buffers;

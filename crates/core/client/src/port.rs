@@ -38,6 +38,7 @@ pub trait Port {
         Scratch::default()
     }
 
+    /// Takes back a finished section's memory. A port may just drop it.
     fn keep_scratch(&mut self, _scratch: Scratch) {}
 }
 
@@ -46,13 +47,17 @@ pub trait Port {
 pub enum Failure {
     /// With the offset of the line that it lost on, if there was one.
     Conflict(Option<u64>),
+    /// The try's epoch has ended. The section may run again, once the compute node has joined anew.
     Fenced,
     /// This group did not answer within the timeout.
     Unavailable(GroupId),
     /// The timeout passed while the try waited for this compute node's other tries.
     Overloaded,
+    /// The prepares were sent, and no verdict came in time. The try may have committed, or may yet: ask for its [`outcome`].
     Unknown,
+    /// The program asked for something that can never succeed, for this reason.
     Invalid(&'static str),
+    /// A home has no room for the writes.
     NoSpace,
     /// The cluster has given up commits since this program attached. It gets no further epoch.
     OtherHistory,
@@ -92,6 +97,7 @@ pub(super) enum Role {
     Retry,
 }
 
+/// Something that a try asks of its coordinator and waits for, with a deadline.
 #[derive(Debug)]
 pub struct Request {
     pub(super) deadline: Now,
@@ -227,6 +233,7 @@ pub(super) struct Commit {
 
 pub(super) type Shares = SmallVec<[(HomeId, u32); 12]>;
 
+/// The coordinator's one answer to a [`Request`].
 #[derive(Debug)]
 pub struct Completion(pub(super) Result<Done, Failure>);
 
@@ -273,6 +280,7 @@ pub(super) enum News {
 pub struct Claimant(pub(super) Caller);
 
 impl Claimant {
+    /// Its section's place in line: at a home, the older claim goes first.
     pub fn age(&self) -> Age {
         self.0.age
     }

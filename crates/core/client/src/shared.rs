@@ -130,6 +130,7 @@ impl Shared {
         self.epochs.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// By the newest slot map that has arrived. A hint only, since the slot may be moving.
     pub fn home_of(&self, page: PageNo) -> HomeId {
         self.slots[slot_of(page, self.slots.len()) as usize].load(Relaxed)
     }

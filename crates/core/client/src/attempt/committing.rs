@@ -22,6 +22,8 @@ enum Part<'a> {
 }
 
 impl<P: Port> Try<P> {
+    /// Makes all of the try's writes visible and durable, or none. Only [`Failure::Unknown`] leaves open which, as does
+    /// dropping the future. [`outcome`](crate::outcome) then tells.
     pub async fn commit(&mut self) -> Result<(), Failure> {
         self.begin_call()?;
         self.this.ran_through = true;

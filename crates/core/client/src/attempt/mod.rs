@@ -46,17 +46,23 @@ const OUT_OF_MEMORY: Failure =
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
 const AGE_EPOCH_BITS: u32 = 20;
 
+/// Whether a section may write, which decides how it reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
+    /// Optimistic: reads the latest data, buffers its writes, and is validated when it commits.
     Writing,
+    /// Reads a snapshot as of one stamp, and conflicts with nothing.
     ReadOnly,
 }
 
 /// What a try has touched, and how often it has waited for homes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Footprint {
+    /// Distinct pages that it has read or written.
     pub pages: usize,
+    /// Distinct homes of those pages.
     pub homes: usize,
+    /// Questions that go out side by side count as one.
     pub round_trips: u32,
 }
 
@@ -187,10 +193,12 @@ impl<P: Port> Try<P> {
         }
     }
 
+    /// The way to its coordinator, which the try has owned since it began.
     pub fn port(&self) -> &P {
         &self.port
     }
 
+    /// The same for all of a section's tries.
     pub fn mode(&self) -> Mode {
         if self.this.caller.role == Role::Reader { Mode::ReadOnly } else { Mode::Writing }
     }
@@ -220,6 +228,7 @@ impl<P: Port> Try<P> {
         }
     }
 
+    /// Whether [`Try::commit`] has succeeded. After [`Failure::Unknown`] this is false, though the try may have committed.
     pub fn has_committed(&self) -> bool {
         self.this.state == State::Committed
     }
@@ -281,12 +290,14 @@ impl<P: Port> Try<P> {
         self.touched_pages().next().map(|page| self.this.slot_map.home_of(page))
     }
 
+    /// For diagnostics: it walks all that the try has touched.
     pub fn footprint(&self) -> Footprint {
         let pages: BTreeSet<PageNo> = self.touched_pages().collect();
         let homes: BTreeSet<HomeId> = pages.iter().map(|&page| self.this.slot_map.home_of(page)).collect();
         Footprint { pages: pages.len(), homes: homes.len(), round_trips: self.this.round_trips }
     }
 
+    /// Buffers the bytes until the commit. Only this try's own reads see them before then.
     pub fn write(&mut self, offset: u64, mut from: &[u8]) -> Result<(), Failure> {
         self.check_write(offset, from.len() as u64)?;
         if from.len() > holdfast_wire::message::MAX_TRY_BYTES {

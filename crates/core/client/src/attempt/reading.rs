@@ -109,6 +109,7 @@ impl<P: Port> Try<P> {
         true
     }
 
+    /// Fills `into` with bytes that agree with all the try's earlier reads, and that show its own writes.
     pub async fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
         self.begin_call()?;
         let cacheable = self.is_worth_caching(offset, into.len());

@@ -28,23 +28,27 @@ type Runs = BTreeMap<u64, u16>;
 /// Some lines of some pages. No page comes twice in a pass.
 #[derive(Clone, Debug)]
 pub struct Changes {
+    /// One entry for each page.
     pub lines: Vec<Lines>,
     /// Those lines, one after another.
     pub bytes: Bytes,
 }
 
 impl Changes {
+    /// Each page's lines, with their bytes end to end.
     pub fn pages(&self) -> impl Iterator<Item = (Lines, &[u8])> {
         let mut rest = &self.bytes[..];
         self.lines.iter().map_while(move |&lines| Some((lines, rest.split_off(..lines.len_bytes())?)))
     }
 
+    /// Each stretch of adjacent lines, with its bytes.
     pub fn extents(&self) -> impl Iterator<Item = (Extent, &[u8])> {
         let (extents, mut rest) = (self.lines.iter().flat_map(|lines| lines.extents()), &self.bytes[..]);
         extents.map_while(move |extent| Some((extent, rest.split_off(..usize::from(extent.len))?)))
     }
 }
 
+/// What one step of a [`Copier`] brings.
 pub enum Copied {
     /// To be laid over what came before.
     Some(Vec<Changes>),
@@ -54,6 +58,7 @@ pub enum Copied {
     All,
 }
 
+/// Copies the whole space while others write to it, in passes that each fetch what has changed since the last.
 pub struct Copier {
     round_bytes: usize,
     passes_ended: u32,

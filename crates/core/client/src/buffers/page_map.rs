@@ -84,7 +84,8 @@ impl<V> PageMap<V> {
 
     pub fn clear(&mut self) {
         recycle(&mut self.entries);
-        (self.filter, self.index) = Default::default();
+        self.filter = Default::default();
+        self.index = Default::default();
     }
 }
 

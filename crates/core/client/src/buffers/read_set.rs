@@ -91,7 +91,8 @@ impl ReadSet {
         recycle(&mut self.gathered);
         recycle(&mut self.spare);
         recycle(&mut self.large);
-        (self.span, self.newest) = (ALWAYS, Time::ZERO);
+        self.span = ALWAYS;
+        self.newest = Time::ZERO;
     }
 
     /// An empty buffer, which may come back through [`ReadSet::hold_gathered`].

@@ -63,7 +63,8 @@ impl Steps {
         let head = (start.next_multiple_of(WORD) - start).min(from.len());
         if head > 0 && self.cover(start) {
             self.push(start / WORD * WORD, Change::Put(start % WORD, from[..head].into()));
-            (start, from) = (start + head, &from[head..]);
+            start += head;
+            from = &from[head..];
         }
         let end = start + from.len();
         let tail = end % WORD;

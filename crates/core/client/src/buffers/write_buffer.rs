@@ -108,7 +108,8 @@ impl WriteBuffer {
         self.pages.clear();
         recycle(&mut self.store.bytes);
         recycle(&mut self.store.written);
-        (self.zeroed, self.step_bytes) = Default::default();
+        self.zeroed = Default::default();
+        self.step_bytes = 0;
     }
 
     /// So much may be about to be written.
@@ -182,7 +183,8 @@ impl WriteBuffer {
             self.zeroed.range(..=end).next_back().filter(|(_, last)| **last >= start)
         {
             self.zeroed.remove(&first);
-            (start, end) = (start.min(first), end.max(last));
+            start = start.min(first);
+            end = end.max(last);
         }
         self.zeroed.insert(start, end);
     }
@@ -239,8 +241,8 @@ impl Store {
             } else {
                 self.bytes.extend_from_within(first..first + had);
                 self.written.extend_from_within(first..first + had);
-                (entry.first, entry.room) =
-                    (end as u32, needed.max(2 * entry.room).min((PAGE_BYTES / LINE_BYTES) as u32));
+                entry.first = end as u32;
+                entry.room = needed.max(2 * entry.room).min((PAGE_BYTES / LINE_BYTES) as u32);
             }
             self.bytes.resize((entry.first + entry.room) as usize, [0; LINE_BYTES]);
             self.written.resize((entry.first + entry.room) as usize, 0);
@@ -251,10 +253,12 @@ impl Store {
         let mut rest = lines;
         while from < to {
             let line = rest.ilog2();
-            (rest, to) = (rest ^ 1 << line, to - 1);
+            rest ^= 1 << line;
+            to -= 1;
             if old >> line & 1 == 1 {
                 from -= 1;
-                (self.bytes[to], self.written[to]) = (self.bytes[from], self.written[from]);
+                self.bytes[to] = self.bytes[from];
+                self.written[to] = self.written[from];
             } else {
                 self.written[to] = 0;
             }

@@ -36,6 +36,7 @@ const HOT_AFTER_WASTED: u8 = 2;
 /// One miss in this many fetches a write-hot page whole, to see whether it has cooled.
 const HOT_RETRY_EVERY: u8 = 16;
 
+/// A process's multi-version cache of pages, which all its coordinators and tries share.
 #[derive(Debug)]
 pub struct Cache {
     homes: Box<[RwLock<HomeCache>]>,
@@ -88,6 +89,7 @@ pub(super) enum Lookup {
 }
 
 impl Cache {
+    /// The capacity is split evenly among the cluster's homes.
     pub fn new(homes: u32, capacity_bytes: usize) -> Cache {
         Cache {
             homes: (0..homes).map(|_| RwLock::default()).collect(),
