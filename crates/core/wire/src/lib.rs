@@ -10,6 +10,7 @@
 //! - [`view`]: the root's state, of which everybody has a copy
 //! - [`disk`]: the log's records, and what a node asks of its disk
 //! - [`status`]: what a node says of itself
+//! - [`channel`]: an ordered stream over messages that may be lost
 //! - [`message`]: every message, and the encoding
 //! - [`chunk`]: the pieces of checkpoints and copies
 
@@ -17,6 +18,7 @@
 
 pub mod activity;
 pub mod ceiling;
+pub mod channel;
 pub mod chunk;
 pub mod copies;
 pub mod disk;

@@ -1,0 +1,165 @@
+//! The messages of a call: from its caller to its witness, from there to an executor, and back inside a batch.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ceiling::Promised;
+use crate::channel::Segment;
+use crate::ids::{Age, Epoch, Term, TryId};
+use crate::space::Lines;
+use crate::time::Time;
+
+/// A hash of a procedure's name, the length of its output and the build of its program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcedureId(pub u128);
+
+/// Names one sending of a call. It is numbered like a try of its caller's, and has an outcome like one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallId {
+    /// Its witness is the home of the busy line.
+    pub id: TryId,
+    /// Tells it from the call of a copy of its program, which counts alike.
+    pub tag: u32,
+}
+
+/// A call on its way to an executor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// Its name.
+    pub id: CallId,
+    /// What to run.
+    pub procedure: ProcedureId,
+    /// The offset of the busy line that sent it here.
+    pub about: u64,
+    /// The procedure's argument.
+    pub input: Bytes,
+    /// A hint: what it had read in its caller's process before it met the busy line.
+    pub reads: Vec<Lines>,
+}
+
+/// What a run of a call returned. It reaches the caller only by way of the witness's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Return {
+    /// The call.
+    pub call: CallId,
+    /// False for a run that failed or was cancelled, and wrote nothing.
+    pub succeeded: bool,
+    /// The output, or the failure. Only the library knows what the bytes mean.
+    pub result: Bytes,
+}
+
+/// What a batch's prepare has besides that of an ordinary try.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchPart {
+    /// The executor's session with this home. Its own writes do not revoke its lines, so no other session will do.
+    pub session: SessionId,
+    /// The calls of which this home is the witness.
+    pub returns: Vec<Return>,
+    /// The epochs of all the batch's callers, at whichever witness. A fence of any of them stops the batch.
+    pub callers: Vec<Epoch>,
+}
+
+/// Names one session between an executor and a home's leader. The leader chooses it, and never uses it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionId {
+    /// The leader's term.
+    pub term: Term,
+    /// Counts that leader's sessions.
+    pub number: u64,
+}
+
+/// From an executor to a home's leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromExecutor {
+    /// Asks for a session. Answered by [`ToExecutor::Opened`].
+    Open {
+        /// The executor's epoch. Calls go to the oldest that offers their procedure.
+        epoch: Epoch,
+        /// Counts the process's requests for a session, so that a repeat opens no second one.
+        attempt: u64,
+    },
+    /// The next orders of a session.
+    Orders(SessionId, Segment<Order>),
+    /// Ends a session. Not answered.
+    Close(SessionId),
+}
+
+/// From a home's leader to an executor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToExecutor {
+    /// Answers [`FromExecutor::Open`].
+    Opened {
+        /// As it was asked.
+        attempt: u64,
+        /// The new session.
+        session: SessionId,
+    },
+    /// The next events of a session.
+    Events(SessionId, Segment<Event>),
+    /// The sender has no such session with this connection, and never will.
+    Closed(SessionId),
+}
+
+/// What an executor asks of a home, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// The procedures that it can run.
+    Offer(Vec<ProcedureId>),
+    /// Send these lines, hold them, and report any other's write to them. Each is answered by [`Event::Lines`] or
+    /// [`Event::Withheld`].
+    Fetch {
+        /// The lines.
+        lines: Lines,
+        /// If a call waits for them, its place in line. Without one, lines that others are using are withheld.
+        needed: Option<Age>,
+    },
+    /// Stop holding these lines, but go on reporting writes to them.
+    Share(Lines),
+    /// The executor has dropped these lines.
+    Release(Lines),
+    /// Answered by [`Event::Synced`], once the home can vouch for the time `at`.
+    Sync {
+        /// Counts the session's syncs. Only the last needs an answer.
+        round: u64,
+        /// A time that the root has issued.
+        at: Time,
+    },
+    /// The call should run in its caller's process.
+    Decline(CallId),
+}
+
+/// What a home tells an executor, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// Run this.
+    Call(Call),
+    /// No batch of this session can commit the call any more.
+    Cancel(CallId),
+    /// Lines that were fetched.
+    Lines {
+        /// Which.
+        lines: Lines,
+        /// Their bytes, one line after another.
+        bytes: Bytes,
+        /// They hold from this time on, up to the last [`Event::Synced`] before they are revoked.
+        since: Time,
+    },
+    /// Lines that were fetched and will not come.
+    Withheld(Lines),
+    /// Another section waits for these lines.
+    Recall {
+        /// Which.
+        lines: Lines,
+        /// Whether calls still gather at any of them.
+        is_busy: bool,
+    },
+    /// Somebody else may write these lines.
+    Revoked(Lines),
+    /// Every order up to the sync has been carried out.
+    Synced {
+        /// The sync's.
+        round: u64,
+        /// Up to this time, only the session's own batches write the lines that have not been revoked.
+        until: Promised,
+    },
+}
