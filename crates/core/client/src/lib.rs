@@ -14,6 +14,7 @@ mod attempt;
 mod buffers;
 mod cache;
 mod coordinator;
+pub mod executor;
 mod port;
 mod shared;
 

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, TryId};
-use holdfast_wire::message::{HomeReply, HomeRequest, Period, Read, Refusal, RequestId};
+use holdfast_wire::message::{
+    BatchPart, FromExecutor, HomeReply, HomeRequest, Period, Read, Refusal, RequestId, ToExecutor,
+};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::prefetch::warm;
 use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
@@ -136,6 +138,8 @@ pub(super) enum Task {
         wide: bool,
     },
     Commit(Caller, Commit),
+    /// Waits, until the deadline at most, for messages to the executor with this number.
+    Listen(u64),
 }
 
 pub(super) const MAX_QUESTIONS: usize = 1 << 12;
@@ -229,6 +233,8 @@ pub(super) struct Commit {
     /// Packed, one share after another.
     pub ops: Vec<u8>,
     pub map_version: u64,
+    /// For an executor's batch, one for each share. Otherwise empty.
+    pub batch: Box<[BatchPart]>,
 }
 
 pub(super) type Shares = SmallVec<[(HomeId, u32); 12]>;
@@ -251,6 +257,8 @@ pub(super) enum Done {
     Answers(Questions),
     /// With the buffer that the ops came in.
     Committed(Vec<u8>),
+    /// For an executor.
+    Events(Vec<(HomeId, ToExecutor)>),
 }
 
 /// Something that a try tells its coordinator without waiting.
@@ -273,6 +281,8 @@ pub(super) enum News {
     },
     /// The try goes on, without the claims that it has.
     StandsAside(TryNo),
+    /// From an executor, to be sent to the homes' leaders once.
+    Orders(Vec<(HomeId, FromExecutor)>),
 }
 
 /// A try that may hold claims, for somebody who does not hold the try.
@@ -294,7 +304,7 @@ impl Claimant {
 impl Note {
     /// Whether others may be waiting for this. If not, it can wait for the coordinator's next round.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.0, News::Ended { urgent: true, .. } | News::StandsAside(_))
+        matches!(self.0, News::Ended { urgent: true, .. } | News::StandsAside(_) | News::Orders(_))
     }
 }
 

@@ -6,13 +6,16 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use holdfast_wire::activity::Tally;
-use holdfast_wire::ids::{Epoch, HomeId, SlotId, TryId};
+use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
 use holdfast_wire::space::{PageNo, slot_of};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::{Moved, View};
 
 use crate::Cache;
 use crate::port::TryNo;
+
+/// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
+const AGE_EPOCH_BITS: u32 = 20;
 
 /// The memory that a coordinator has in common with its tries.
 #[derive(Debug)]
@@ -188,6 +191,17 @@ impl Shared {
 
     pub(super) fn new_try(&self) -> TryNo {
         self.tries.fetch_add(1, Relaxed)
+    }
+
+    /// The place in line of a section whose first try has this number.
+    pub(super) fn new_age(&self, number: TryNo, epoch: Epoch) -> Age {
+        let tie_break = (number << AGE_EPOCH_BITS) | (epoch % (1 << AGE_EPOCH_BITS));
+        // Even before any time is known, there must be room for another section to precede this one.
+        Age { born: self.latest().max(Time::of_stamp(1)), tie_break }
+    }
+
+    pub(super) fn home_count(&self) -> usize {
+        self.reachable.len()
     }
 
     pub(super) fn is_crowded(&self) -> bool {

@@ -197,6 +197,7 @@ impl Wiretap {
             | HomeReply::Changes { .. }
             | HomeReply::Queued(_)
             | HomeReply::Challenge(_)
+            | HomeReply::Executor(_)
             | HomeReply::Failed(..) => {}
         }
         Ok(())

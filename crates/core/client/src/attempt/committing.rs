@@ -92,7 +92,14 @@ impl<P: Port> Try<P> {
         let result = self
             .call(Task::Commit(
                 self.this.caller,
-                Commit { id, read_at, shares, ops, map_version: self.this.slot_map.map_version },
+                Commit {
+                    id,
+                    read_at,
+                    shares,
+                    ops,
+                    map_version: self.this.slot_map.map_version,
+                    batch: Box::default(),
+                },
             ))
             .await;
         self.port.tell(Note(News::Received(id)));

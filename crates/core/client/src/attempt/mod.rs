@@ -43,8 +43,6 @@ const PROMISED_WRITE_BYTES: usize = 16 << 20;
 const TOO_LARGE: Failure = Failure::Invalid("the section writes too much; split it into smaller ones");
 const OUT_OF_MEMORY: Failure =
     Failure::Invalid("this process has no memory for the section's writes; split it into smaller ones");
-/// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
-const AGE_EPOCH_BITS: u32 = 20;
 
 /// Whether a section may write, which decides how it reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,9 +140,7 @@ impl Progress {
             (Mode::Writing, None) => Role::FirstTry,
             (Mode::Writing, Some(_)) => Role::Retry,
         };
-        let tie_break = (number << AGE_EPOCH_BITS) | (slot_map.epoch % (1 << AGE_EPOCH_BITS));
-        // Even before any time is known, there must be room for another section to precede this one.
-        let age = age.unwrap_or(Age { born: shared.latest().max(Time::of_stamp(1)), tie_break });
+        let age = age.unwrap_or_else(|| shared.new_age(number, slot_map.epoch));
         Progress {
             caller: Caller { number, epoch: slot_map.epoch, age, role, was_beaten: false },
             slot_map,

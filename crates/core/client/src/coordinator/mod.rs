@@ -15,7 +15,8 @@
 //! | [`outcomes`] | remembers the result, and tells the witness when the program has it |
 //! | [`completions`] | hands the result back |
 //!
-//! Reads go through [`questions`], and the cache is kept coherent by [`notices`]. Below them all are [`membership`], which holds the
+//! Reads go through [`questions`], and the cache is kept coherent by [`notices`]. An executor hears from the homes
+//! through the [`listener`]. Below them all are [`membership`], which holds the
 //! epoch, the [`router`] with its [`outbox`], and the [`clock`].
 
 mod admission;
@@ -24,6 +25,7 @@ mod commits;
 mod completions;
 mod config;
 mod limit;
+mod listener;
 mod membership;
 mod notices;
 mod open_tries;
@@ -55,6 +57,7 @@ use self::clock::Clock;
 use self::commits::{Ended, Lack, Ready, Unsent, Verdict, Voting, Waiting};
 use self::completions::Completions;
 pub use self::config::{Config, Direct};
+use self::listener::Listener;
 use self::membership::{Joiners, Membership};
 use self::notices::{Extension, Notices};
 use self::open_tries::{OpenTries, OpenTry};
@@ -80,6 +83,7 @@ pub struct Coordinator<T> {
     admission: Admission<T>,
     rounds: Rounds<T>,
     notices: Notices<T>,
+    listener: Listener<T>,
     waiting: Waiting<T>,
     voting: Voting<T>,
     outcomes: Outcomes,
@@ -105,6 +109,7 @@ impl<T> Coordinator<T> {
             admission: Admission::new(),
             rounds: Rounds::new(),
             notices: Notices::new(cache),
+            listener: Listener::new(),
             waiting: Waiting::new(),
             voting: Voting::new(config.direct, config.layout.timing.settle(), shared.clone()),
             outcomes: Outcomes::new(shared.clone()),
@@ -150,6 +155,14 @@ impl<T> Coordinator<T> {
                 self.outcomes.note_received(id, is_light, live, &self.clock, &mut self.router)
             }
             News::Ended { number, .. } => self.end_try(number),
+            News::Orders(orders) => {
+                for (home, order) in orders {
+                    if !self.router.is_alive(home, &self.clock) {
+                        self.router.probe(home, &self.clock);
+                    }
+                    self.router.send(home, HomeRequest::Executor(order), &self.clock);
+                }
+            }
             News::StandsAside(number) => self.tries.stand_aside(number, &self.clock, &mut self.router),
         }
     }
@@ -211,6 +224,7 @@ impl<T> Coordinator<T> {
             self.sweep();
         }
         self.completions.wake_sleepers(now);
+        self.listener.serve(now, &mut self.completions);
         while let Some((ticket, request)) =
             self.admission.admit_next(&mut self.tries, &self.clock, &mut self.completions)
         {
@@ -241,7 +255,11 @@ impl<T> Coordinator<T> {
             && self.voting.is_idle()
             && self.notices.is_idle();
         let sweep = if is_idle { Now::MAX } else { self.clock.next_sweep() };
-        self.membership.next_beat().min(sweep).min(self.completions.next_wake())
+        self.membership
+            .next_beat()
+            .min(sweep)
+            .min(self.completions.next_wake())
+            .min(self.listener.next_wake())
     }
 
     /// The round's messages, to be sent in this order.
@@ -302,6 +320,9 @@ impl<T> Coordinator<T> {
             Task::Extend { at, homes, wide } => {
                 let extension = Extension { ticket, deadline, at, homes, wide };
                 self.notices.extend(extension, &mut self.router, &mut self.completions);
+            }
+            Task::Listen(number) => {
+                self.listener.listen(number, ticket, deadline, self.clock.now(), &mut self.completions)
             }
             Task::Commit(caller, commit) => {
                 self.tries.begin_commit(caller.number);
@@ -456,6 +477,7 @@ impl<T> Coordinator<T> {
                 self.notices.handle_notice(home, request, &notice, &mut self.completions)
             }
             HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
+            HomeReply::Executor(message) => self.listener.receive(home, message, self.clock.now()),
             HomeReply::Queued(request) => self.rounds.handle_queued(request, &self.clock),
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }

@@ -93,6 +93,12 @@ impl Claims {
         self.overlapping(lines).any(|place| place.holds_up(age, claim))
     }
 
+    /// Whether a section that is older than `age`, or whose turn has come, is in line. Without an age, whether any is.
+    pub fn is_ahead_of(&self, lines: Lines, age: Option<Age>) -> bool {
+        let has_the_turn = |place: &Place| place.is_turn() && place.waiter.is_none();
+        self.overlapping(lines).any(|place| has_the_turn(place) || age.is_none_or(|age| place.age < age))
+    }
+
     /// Whether a prepare must give way to an older section.
     pub fn refuses(&self, lines: Lines, mode: Mode, age: Age, now: Now) -> bool {
         let has_waited = || self.overlapping(lines).any(|place| place.age == age);

@@ -7,6 +7,7 @@
 
 mod claims;
 mod custody;
+mod executors;
 mod feed;
 mod follower;
 mod leader;

@@ -5,6 +5,7 @@ use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::{BatchPart, FromExecutor, ToExecutor};
 use crate::ceiling::Promised;
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
@@ -116,6 +117,8 @@ pub enum HomeRequest {
     Acknowledge(Box<Acks>),
     /// Answers a `Challenge`, with the sender's epoch if the root has lately let that live.
     Echo(Reading, Option<Epoch>),
+    /// Part of an executor's session. Answered by the reply of the same name, if at all.
+    Executor(FromExecutor),
 }
 
 /// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
@@ -246,6 +249,8 @@ pub enum HomeReply {
     Queued(RequestId),
     /// Some prepares have come late, and wait for an `Echo` of this.
     Challenge(Reading),
+    /// Part of an executor's session.
+    Executor(ToExecutor),
 }
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.
@@ -404,6 +409,8 @@ pub struct Prepare {
     pub settle_delay: u8,
     /// The version of the map by which the try was split among its homes.
     pub map_version: u64,
+    /// Set if the try is an executor's batch of calls.
+    pub batch: Option<Box<BatchPart>>,
     /// What the try read and wrote at this home alone.
     pub ops: Ops,
 }

@@ -107,7 +107,8 @@ impl<T> Voting<T> {
     /// The first phase: sends each participant its share.
     pub fn prepare(&mut self, ready: Ready<T>, voice: &Voice, clock: &Clock, router: &mut Router) -> TryKey {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
-        let Commit { id, read_at, shares, ops, map_version } = commit;
+        let Commit { id, read_at, shares, ops, map_version, batch } = commit;
+        let mut batch = batch.into_iter().map(Box::new);
         let read_at = read_at.unwrap_or(stamp);
         let after = read_at.max(stamp);
         assert!(after < lease, "a try must commit within its epoch's lease");
@@ -143,6 +144,7 @@ impl<T> Voting<T> {
                 direct,
                 settle_delay: size_mib + lag_steps,
                 map_version,
+                batch: batch.next(),
                 ops: Ops::from_packed(ops),
             };
             let sent_on = router.send(home, HomeRequest::Prepare(prepare), clock);

@@ -41,19 +41,45 @@ pub(super) struct Source<'a> {
     pub moves: &'a Moves,
 }
 
-impl Source<'_> {
-    /// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
-    pub fn reach(&mut self, time: Time, state: &State, cx: &Host) -> Result<Promised, Blocked> {
-        if self.clock.is_wild(time, cx) {
-            return Err(Blocked::Refused(Refusal::Malformed));
+/// Raises the clock to `time`, and returns how far this leader may promise, unless that falls short.
+pub(super) fn reach(clock: &mut Clock, time: Time, state: &State, cx: &Host) -> Result<Promised, Blocked> {
+    if clock.is_wild(time, cx) {
+        return Err(Blocked::Refused(Refusal::Malformed));
+    }
+    clock.raise(time);
+    Some(clock.promised(state)).filter(|until| until.time() >= time).ok_or(Blocked::Wait(PageList::new()))
+}
+
+/// The times for which this home knows the page. `for_latest`: they must have no end.
+pub(super) fn answers_for(
+    home: HomeId,
+    moves: &Moves,
+    page: PageNo,
+    for_latest: bool,
+    state: &State,
+    cx: &Host,
+) -> Result<Span, Blocked> {
+    let slot = state.books.tenures.slot_of(page);
+    match moves.tenure(slot, state) {
+        _ if moves.awaits_map() => Err(Blocked::Wait(PageList::new())),
+        Tenure::Held { since, .. } if !(for_latest && moves.is_frozen(slot)) => {
+            Ok(Span { from: since, until: Time::MAX })
         }
-        self.clock.raise(time);
-        Some(self.clock.promised(state))
-            .filter(|until| until.time() >= time)
-            .ok_or(Blocked::Wait(PageList::new()))
+        Tenure::Given { from, since, kept: true, .. } if !for_latest => {
+            Ok(Span { from, until: since.previous() })
+        }
+        // In mid-move nobody else could answer either, so the asker would only spin.
+        Tenure::Arriving { .. } | Tenure::Held { .. } => Err(Blocked::Wait(PageList::new())),
+        _ if cx.view.slots[slot as usize] == home => Err(Blocked::Wait(PageList::new())),
+        _ => Err(Blocked::Refused(Refusal::WrongHome)),
+    }
+}
+
+impl Source<'_> {
+    pub fn reach(&mut self, time: Time, state: &State, cx: &Host) -> Result<Promised, Blocked> {
+        reach(self.clock, time, state, cx)
     }
 
-    /// The times for which this home knows the page. `for_latest`: they must have no end.
     pub fn answers_for(
         &self,
         page: PageNo,
@@ -61,20 +87,7 @@ impl Source<'_> {
         state: &State,
         cx: &Host,
     ) -> Result<Span, Blocked> {
-        let slot = state.books.tenures.slot_of(page);
-        match self.moves.tenure(slot, state) {
-            _ if self.moves.awaits_map() => Err(Blocked::Wait(PageList::new())),
-            Tenure::Held { since, .. } if !(for_latest && self.moves.is_frozen(slot)) => {
-                Ok(Span { from: since, until: Time::MAX })
-            }
-            Tenure::Given { from, since, kept: true, .. } if !for_latest => {
-                Ok(Span { from, until: since.previous() })
-            }
-            // In mid-move nobody else could answer either, so the asker would only spin.
-            Tenure::Arriving { .. } | Tenure::Held { .. } => Err(Blocked::Wait(PageList::new())),
-            _ if cx.view.slots[slot as usize] == self.home => Err(Blocked::Wait(PageList::new())),
-            _ => Err(Blocked::Refused(Refusal::WrongHome)),
-        }
+        answers_for(self.home, self.moves, page, for_latest, state, cx)
     }
 
     /// How long these lines are sure to stay as they are, unless a prepared write may fall at or before `time`.
@@ -177,6 +190,9 @@ impl Source<'_> {
             self.locks.blocks(lines, mode)
                 || (!dismissed && self.interests.claims.must_wait(lines, age, claim))
         });
+        // All are recalled at once, or each would take a round trip of its own.
+        let held = all_lines().filter(|&lines| self.interests.executors.recall(lines, None)).last();
+        let blocker = blocker.or(held);
         match (claim, blocker) {
             (Claim::IfContended, None) if self.interests.claims.is_empty() => {}
             (Claim::IfContended, None) => {

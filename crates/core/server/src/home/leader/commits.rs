@@ -100,7 +100,7 @@ impl Leader {
             }
             return;
         }
-        match self.validate(&prepare, state, cx) {
+        match self.validate(from, &prepare, state, cx) {
             Ok(proposal) => self.accept(from, prepare, proposal, state, cx),
             Err(refusal) => {
                 if let Refusal::Conflict(offset) = refusal {
@@ -113,7 +113,7 @@ impl Leader {
     }
 
     /// Returns the time to propose.
-    fn validate(&mut self, prepare: &Prepare, state: &State, cx: &Host) -> Result<Time, Refusal> {
+    fn validate(&mut self, from: Peer, prepare: &Prepare, state: &State, cx: &Host) -> Result<Time, Refusal> {
         let epoch = prepare.key.epoch;
         if cx.view.is_fenced(epoch) && !planted(Bug::IgnoredFence) {
             return Err(Refusal::Fenced(epoch));
@@ -124,6 +124,11 @@ impl Leader {
             return Err(Refusal::Malformed);
         }
         if self.witness.refuses(prepare, state) || self.seat.handing_over {
+            return Err(Refusal::Stale);
+        }
+        // The executor would take the lines that it writes for watched, and they would not be.
+        if prepare.batch.as_ref().is_some_and(|it| !self.interests.executors.is_session_of(it.session, from))
+        {
             return Err(Refusal::Stale);
         }
         for access in accesses(&prepare.ops) {
@@ -153,7 +158,7 @@ impl Leader {
     }
 
     fn check_lines(
-        &self,
+        &mut self,
         lines: Lines,
         mode: Mode,
         validate: bool,
@@ -174,7 +179,7 @@ impl Leader {
         } else if self.tries.locks().blocks(lines, mode)
             || (validate
                 && state.pages.get(lines.page).changed_at(lines.mask, prepare.read_at) > prepare.read_at)
-            || self.interests.refuses(lines, mode, prepare.age, cx.clock.now)
+            || self.interests.refuses(lines, mode, prepare, cx.clock.now)
         {
             Err(Refusal::Conflict(lines.offset()))
         } else {
@@ -186,7 +191,8 @@ impl Leader {
 // 3. Lock and log, and 4. Vote
 impl Leader {
     fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Host) {
-        let Prepare { key, participants, witness, direct, settle_delay, ops, .. } = prepare;
+        let Prepare { key, participants, witness, direct, settle_delay, ops, batch, .. } = prepare;
+        let session = batch.map(|batch| batch.session);
         assert!(proposal > self.clock.time(), "a write must not fall within a span that was promised");
         let report = match from {
             Peer::Compute(coordinator)
@@ -205,7 +211,7 @@ impl Leader {
             + cx.shared.config.layout.timing.settle()
             + SETTLE_DELAY_STEP * u32::from(settle_delay);
         self.tries.open(&yes, from, settle_at, |access| {
-            self.interests.note_lock(access, proposal);
+            self.interests.note_lock(access, proposal, session);
             if let Access::Lines { lines, .. } = access {
                 self.statistics.count_access(state.books.tenures.slot_of(lines.page));
             }

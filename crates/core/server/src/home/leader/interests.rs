@@ -1,17 +1,19 @@
 //! What compute nodes have at stake in this home's pages, short of a lock: cached copies, and places in line.
 //!
 //! A cached copy must be called in before its page is written, which is the [`Feed`]'s job. An old section must not lose to younger
-//! ones for ever, which is that of the [`Claims`]. Both follow the same few events in the life of a try or a slot, and the methods here
-//! are all of those events. Neither is replicated: after a failover, caches start afresh and sections claim again.
+//! ones for ever, which is that of the [`Claims`]. The [`Executors`] have both at once. All follow the same few events in the life of a try or a slot, and the methods here
+//! are all of those events. None is replicated: after a failover, caches start afresh and sections claim again.
 
 use std::ops::Range;
 
 use holdfast_wire::ids::{Age, Peer, SlotId, Term, TryKey};
+use holdfast_wire::message::{Prepare, SessionId};
 use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::time::{Now, Time};
 
 use super::tries::Tries;
 use crate::home::claims::Claims;
+use crate::home::executors::Executors;
 use crate::home::feed::Feed;
 use crate::home::locks::{Access, Mode};
 use crate::home::state::State;
@@ -22,16 +24,24 @@ pub(super) struct Interests {
     pub claims: Claims,
     /// Hears of every write when it is prepared, which is before any read can be promised a time at or past it.
     pub feed: Feed,
+    /// Likewise.
+    pub executors: Executors,
 }
 
 impl Interests {
     pub fn new(term: Term, cx: &Host) -> Interests {
-        Interests { claims: Claims::default(), feed: Feed::new(term, cx.shared.config.feed_changes) }
+        Interests {
+            claims: Claims::default(),
+            feed: Feed::new(term, cx.shared.config.feed_changes),
+            executors: Executors::new(term),
+        }
     }
 
-    /// Whether a try of this age must give way to another section on these lines.
-    pub fn refuses(&self, lines: Lines, mode: Mode, age: Age, now: Now) -> bool {
-        self.claims.refuses(lines, mode, age, now)
+    /// Whether the try must give way on these lines: to an older section, or to an executor, which is then asked for them.
+    pub fn refuses(&mut self, lines: Lines, mode: Mode, prepare: &Prepare, now: Now) -> bool {
+        let session = prepare.batch.as_ref().map(|batch| batch.session);
+        self.claims.refuses(lines, mode, prepare.age, now)
+            || (mode != Mode::Read && self.executors.recall(lines, session))
     }
 
     /// A page in the range on which it must.
@@ -39,12 +49,18 @@ impl Interests {
         self.claims.refuses_zero(range, age)
     }
 
-    /// A try has got a yes at `proposal`, and locks this.
-    pub fn note_lock(&mut self, access: &Access, proposal: Time) {
+    /// A try has got a yes at `proposal`, and locks this. If it is a batch, `session` is its executor's.
+    pub fn note_lock(&mut self, access: &Access, proposal: Time, session: Option<SessionId>) {
         match access {
             Access::Lines { mode: Mode::Read, .. } => {}
-            Access::Lines { lines, .. } => self.feed.note_write(lines.page, proposal),
-            Access::Zero(range) => self.feed.note_zero(range.clone(), proposal),
+            Access::Lines { lines, mode, .. } => {
+                self.feed.note_write(lines.page, proposal);
+                self.executors.note_write(*lines, *mode == Mode::Add, session);
+            }
+            Access::Zero(range) => {
+                self.feed.note_zero(range.clone(), proposal);
+                self.executors.note_zero(range.clone());
+            }
         }
     }
 
@@ -68,10 +84,13 @@ impl Interests {
 
     /// Another home may write the slot from `since` on.
     pub fn note_departure(&mut self, slot: SlotId, since: Time, state: &State) {
-        self.feed.note_departure(|page| state.books.tenures.slot_of(page) == slot, since);
+        let leaves = |page| state.books.tenures.slot_of(page) == slot;
+        self.feed.note_departure(leaves, since);
+        self.executors.note_departure(leaves);
     }
 
     pub fn note_disconnected(&mut self, peer: Peer, now: Now) {
         self.claims.note_disconnected(peer, now);
+        self.executors.note_disconnected(peer);
     }
 }

@@ -11,6 +11,7 @@ mod answers;
 mod backups;
 mod clock;
 mod commits;
+mod executing;
 mod gathering;
 mod inbox;
 mod interests;
@@ -35,11 +36,13 @@ use holdfast_wire::ids::{HomeId, NodeId, Peer, Term, TryId};
 use holdfast_wire::message::{
     Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse, Refusal, SlotPart, Way,
 };
+use holdfast_wire::space::{LineMask, Lines};
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::{Now, Time};
 
 use self::answers::Source;
 use self::clock::Clock;
+use self::executing::Supplier;
 use self::gathering::Gathering;
 use self::inbox::Inbox;
 use self::interests::Interests;
@@ -56,6 +59,8 @@ use self::tries::Tries;
 use self::unapplied::Unapplied;
 use self::witness::Witness;
 use super::claims::Waiter;
+use super::executors::Notice;
+use super::locks::{Access, Mode};
 use super::state::{Command, State};
 use crate::host::Host;
 
@@ -170,6 +175,11 @@ impl Leader {
             }
             HomeRequest::Echo(..) => {}
             HomeRequest::Decide(key, decision) => self.receive_decision(from, key, decision, state, cx),
+            HomeRequest::Executor(message) => {
+                if let Some(answer) = self.interests.executors.receive(from, message, cx.clock.now) {
+                    reply(self.home, from, HomeReply::Executor(answer), cx);
+                }
+            }
             HomeRequest::Release(age) => self.interests.release(age),
             HomeRequest::Renew(ages) => {
                 ages.into_iter().for_each(|age| self.interests.claims.renew(age, cx.clock.now))
@@ -294,15 +304,19 @@ impl Leader {
         self.answer_strangers(state, cx);
         self.take_second_look(state, cx);
         self.advance_moves(tick, state, cx);
+        // The reads that wait for a recalled line come before its executor's next fetch of it.
+        self.follow_executors();
         let (reads, mut source) = self.reading();
         reads.serve_waiting(&mut source, state, cx);
         reads.serve_fresh_reads(&mut source, state, cx);
+        self.serve_executors(state, cx);
         self.clock.extend_ceiling(&mut self.log, state, cx);
         self.gathering.take_entries(&mut self.log, self.tries.count(), &self.seat, cx)
     }
 
     fn tick(&mut self, state: &mut State, cx: &mut Host) {
         self.interests.claims.lapse(cx.clock.now, |waiter| self.reads.holds(waiter));
+        self.interests.executors.lapse(cx.clock.now, |epoch| cx.view.is_fenced(epoch));
         let (reads, mut source) = self.reading();
         reads.expire_waiting(&mut source, state, cx);
         self.latecomers.challenge(cx);
@@ -316,6 +330,33 @@ impl Leader {
         self.witness.acks.take_due(cx).into_iter().for_each(|command| self.log.push(command));
         let prepared = self.tries.count() + state.prepared.len();
         assert!(self.witness.undecided().len() <= prepared, "an id is taken only by a prepared try");
+    }
+
+    fn follow_executors(&mut self) {
+        for notice in std::mem::take(&mut self.interests.executors.notices) {
+            match notice {
+                Notice::Freed(page) => {
+                    let lines = Lines { page, mask: LineMask::MAX };
+                    self.reads.stir(
+                        Access::Lines { lines, mode: Mode::Write, validate: false },
+                        &mut self.interests,
+                    );
+                }
+                Notice::Offered | Notice::Declined(..) | Notice::Ended { .. } => {}
+            }
+        }
+    }
+
+    fn serve_executors(&mut self, state: &State, cx: &mut Host) {
+        let Interests { claims, executors, .. } = &mut self.interests;
+        if executors.is_empty() {
+            return;
+        }
+        let (home, locks, moves) = (self.home, self.tries.locks(), &self.moves);
+        let mut supplier = Supplier { home, clock: &mut self.clock, claims, locks, moves, state, cx };
+        for (to, message) in executors.serve(&mut supplier, cx.clock.now) {
+            reply(home, to, HomeReply::Executor(message), cx);
+        }
     }
 
     fn answer_strangers(&mut self, state: &mut State, cx: &mut Host) {
@@ -341,7 +382,8 @@ impl Leader {
     }
 
     pub fn next_wake(&self) -> Option<Now> {
-        [self.gathering.next_wake(&self.log, &self.seat), self.moves.next_part_at()]
+        let fetches = self.interests.executors.is_behind().then_some(Now::ZERO);
+        [self.gathering.next_wake(&self.log, &self.seat), self.moves.next_part_at(), fetches]
             .into_iter()
             .flatten()
             .min()

@@ -1,0 +1,183 @@
+//! Fetching what the busy lines lead to, before a call misses it.
+//!
+//! Calls about one address depend on each other, so every miss stops them all for a round trip. The crawler therefore
+//! takes any word that looks like an address for a pointer, and follows it, nearest first. It knows nothing of the
+//! program's types. How long an object is, it learns from the heap's books.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::store::{Line, LineNo, State, Store, UNREACHED, line_at, words};
+
+/// Pointers this close to a busy line go first, and are followed even if that pushes other lines out.
+const NEAR: u8 = 3;
+const MAX_POINTERS_WAITING: usize = 1 << 18;
+/// What is fetched of an object that is not a small block of its own, such as an element of an array.
+const ASSUMED_OBJECT_BYTES: u64 = 256;
+const MAX_OBJECT_BYTES: u64 = 1024;
+/// Once this many pointers of a kind in a row have led to no block, only one in as many is looked up in the books.
+const ARRAY_STREAK: u32 = 16;
+const WORDS_PER_LINE: usize = LINE_BYTES / 8;
+
+/// What an executor must know of the addresses that programs store, and of the heap.
+pub trait Geometry {
+    /// The offset that `word` points to, if it is an address in the space.
+    fn offset_of(&self, word: u64) -> Option<u64>;
+    /// Where the books say whether a block starts at `offset`. Freeing the block reads them there too.
+    fn entry_of(&self, offset: u64) -> u64;
+    /// The length of the block that starts at `offset`, if one does, given the line that holds its entry.
+    fn block_len(&self, offset: u64, line: &[u8; LINE_BYTES]) -> Option<u64>;
+}
+
+#[derive(Clone, Copy)]
+struct Pointer {
+    offset: u64,
+    distance: u8,
+    /// Where in what size of object it was found. Pointers of a kind usually lead to objects of one type.
+    kind: u8,
+}
+
+#[derive(Clone, Copy)]
+struct Kind {
+    last_len: u64,
+    blockless_streak: u32,
+}
+
+/// A line that the crawler would like fetched.
+#[derive(Clone, Copy)]
+pub struct Wish {
+    pub line: LineNo,
+    pub distance: u8,
+    pub is_in_large_object: bool,
+}
+
+pub struct Crawler {
+    geometry: Box<dyn Geometry>,
+    near: VecDeque<Pointer>,
+    far: VecDeque<Pointer>,
+    /// By the line of the books that will tell their objects' lengths.
+    unmeasured: FxHashMap<LineNo, SmallVec<[Pointer; 1]>>,
+    kinds: [Kind; 2 * WORDS_PER_LINE],
+    pub wishes: Vec<Wish>,
+}
+
+fn lines_of(offset: u64, len: u64) -> Range<LineNo> {
+    let end = (offset + len).min((offset + 1).next_multiple_of(PAGE_BYTES as u64));
+    line_at(offset)..line_at(end - 1) + 1
+}
+
+impl Crawler {
+    pub fn new(geometry: Box<dyn Geometry>) -> Crawler {
+        Crawler {
+            geometry,
+            near: VecDeque::new(),
+            far: VecDeque::new(),
+            unmeasured: FxHashMap::default(),
+            kinds: [Kind { last_len: 1, blockless_streak: 0 }; 2 * WORDS_PER_LINE],
+            wishes: Vec::new(),
+        }
+    }
+
+    /// The lines that the words of `bytes` point to.
+    pub fn targets<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Range<LineNo>> + 'a {
+        let words = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+        let offsets = words.filter_map(|word| self.geometry.offset_of(word));
+        offsets.map(|offset| lines_of(offset, ASSUMED_OBJECT_BYTES))
+    }
+
+    /// Calls gather at this line.
+    pub fn start_at(&mut self, line: LineNo, store: &mut Store) {
+        self.reach(Wish { line, distance: 0, is_in_large_object: false }, store);
+    }
+
+    /// The line has become visible.
+    pub fn note_arrival(&mut self, line: &Line) {
+        if line.distance != UNREACHED {
+            self.scan(line, line.distance, None);
+        }
+        for pointer in self.unmeasured.remove(&line.number).into_iter().flatten() {
+            self.near.push_front(pointer);
+        }
+    }
+
+    /// The line will not arrive. Its pointers are given up, or they would ask for it again and again.
+    pub fn note_loss(&mut self, line: LineNo) {
+        self.unmeasured.remove(&line);
+    }
+
+    /// A call has written the line, so what it points to now is likely to be needed soon.
+    pub fn note_write(&mut self, line: &Line, before: Option<[u8; LINE_BYTES]>) {
+        if line.distance != UNREACHED {
+            self.scan(line, 0, before);
+        }
+    }
+
+    fn scan(&mut self, line: &Line, distance: u8, before: Option<[u8; LINE_BYTES]>) {
+        let distance = (distance + 1).min(UNREACHED - 1);
+        let queue = if distance <= NEAR { &mut self.near } else { &mut self.far };
+        let words = line.words().zip(words(before.unwrap_or([0; LINE_BYTES])));
+        for (place, (word, _)) in words.enumerate().filter(|(_, (word, former))| word != former) {
+            if let Some(offset) = self.geometry.offset_of(word)
+                && queue.len() < MAX_POINTERS_WAITING
+            {
+                let kind = place + WORDS_PER_LINE * usize::from(line.is_in_large_object);
+                queue.push_back(Pointer { offset, distance, kind: kind as u8 });
+            }
+        }
+    }
+
+    /// Follows one pointer, which may add [`Crawler::wishes`]. Returns false if there is none to follow.
+    pub fn step(&mut self, store: &mut Store, has_room: bool) -> bool {
+        let next = self.near.pop_front().or_else(|| has_room.then(|| self.far.pop_front()).flatten());
+        let Some(pointer) = next else { return false };
+        if store.get(line_at(pointer.offset)).is_some_and(|line| line.distance != UNREACHED) {
+            return true;
+        }
+        let Some(len) = self.measure(pointer, store) else { return true };
+        let lines = lines_of(pointer.offset, len);
+        let is_in_large_object = lines.end - lines.start > 1;
+        for line in lines {
+            self.reach(Wish { line, distance: pointer.distance, is_in_large_object }, store);
+        }
+        true
+    }
+
+    /// If the books are not at hand, asks for them, and meanwhile for as much as such objects have had.
+    fn measure(&mut self, pointer: Pointer, store: &Store) -> Option<u64> {
+        let kind = &mut self.kinds[usize::from(pointer.kind)];
+        if kind.blockless_streak >= ARRAY_STREAK && !kind.blockless_streak.is_multiple_of(ARRAY_STREAK) {
+            kind.blockless_streak = kind.blockless_streak.saturating_add(1);
+            return Some(ASSUMED_OBJECT_BYTES);
+        }
+        let books = line_at(self.geometry.entry_of(pointer.offset));
+        let Some(entries) = store.get(books).filter(|line| line.is_visible()) else {
+            let wish = |line| Wish { line, distance: UNREACHED, is_in_large_object: false };
+            self.wishes.extend(lines_of(pointer.offset, kind.last_len).chain([books]).map(wish));
+            self.unmeasured.entry(books).or_default().push(pointer);
+            return None;
+        };
+        let len = self.geometry.block_len(pointer.offset, &entries.bytes);
+        kind.blockless_streak = if len.is_some() { 0 } else { kind.blockless_streak + 1 };
+        kind.last_len = len.map_or(ASSUMED_OBJECT_BYTES, |len| len.clamp(1, MAX_OBJECT_BYTES));
+        Some(kind.last_len)
+    }
+
+    /// Marks the line as one that a busy line leads to. Its pointers are followed now, or when it arrives.
+    fn reach(&mut self, wish: Wish, store: &mut Store) {
+        match store.get_mut(wish.line) {
+            None => self.wishes.push(wish),
+            Some(line) if line.distance == UNREACHED || (wish.distance == 0 && line.distance > 0) => {
+                line.distance = wish.distance;
+                line.is_in_large_object = wish.is_in_large_object;
+                if matches!(line.state, State::Ready | State::Shared) {
+                    self.scan(line, wish.distance, None);
+                }
+            }
+            Some(_) => {}
+        }
+    }
+}

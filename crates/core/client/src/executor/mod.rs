@@ -1,0 +1,479 @@
+//! The executor: runs the calls about busy addresses, many to a section, at the speed of local memory.
+//!
+//! A line that sections fight over across a network serves one of them per round trip. An executor instead keeps the busy
+//! lines, and all that they lead to, in its own memory. It runs calls on them one after another, and commits those that have
+//! gathered as one ordinary section, a *batch*. While one batch commits, the next already runs on its writes. If the first
+//! loses, both are undone and run again.
+//!
+//! **Who executes never affects an answer.** A call waits at its witness, which hands it to one executor at a time, accepts it
+//! in one batch at most, and answers the caller from its own log. An executor may die, hang or be doubled.
+//!
+//! **What a procedure sees** is the state at the executor's *time*, plus the whole calls of its batches. Each home
+//! tells the executor of foreign writes to its lines before it vouches for a later time ([`sessions`]). If such a line was
+//! touched by an undecided batch, that batch is undone first. If that is too late, because its prepares are out, nothing runs until it is
+//! decided. A line that arrives stays invisible until the executor's time has reached its last change.
+//!
+//! The parts: [`queue`] orders the calls, [`workspace`] is what a run sees and can be undone, [`batch`] packs the runs for
+//! the coordinator, [`supply`] and [`crawl`] keep the [`store`] filled, and [`driver`] connects all that to a port.
+
+mod batch;
+mod crawl;
+mod driver;
+mod queue;
+mod sessions;
+mod store;
+mod supply;
+mod workspace;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use holdfast_wire::channel::HEARTBEAT;
+use holdfast_wire::ids::{Epoch, HomeId};
+use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
+use holdfast_wire::space::{Lines, OFFSET_LIMIT};
+use holdfast_wire::time::Now;
+
+use self::batch::{Open, Sealed};
+pub use self::crawl::Geometry;
+pub use self::driver::execute;
+use self::queue::{Awaited, Queue, Ticket};
+use self::sessions::{Report, Sessions};
+use self::store::{LINES_PER_PAGE, LineNo, RunNo, line_at, numbers};
+use self::supply::{Parts, Supply};
+use self::workspace::Stop;
+pub use self::workspace::Workspace;
+use crate::port::{Caller, Done, Failure, News, Note, Role, Task, TryNo};
+use crate::shared::Shared;
+
+/// A round ends after this many runs or this long, so that messages are taken in and sent.
+const MAX_RUNS_PER_ROUND: usize = 256;
+const MAX_ROUND: Duration = Duration::from_millis(2);
+/// A batch takes no more calls once it has touched this many lines, or has results of this size.
+const MAX_BATCH_LINES: usize = 1 << 17;
+const MAX_BATCH_RESULT_BYTES: usize = 8 << 20;
+/// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
+const MAX_STOPS: u32 = 1024;
+const MAX_LOSSES: u32 = 8;
+/// An executor that has had no call for this long gives back its lines and ends.
+const IDLE_LIFE: Duration = Duration::from_secs(2);
+
+/// The procedures of a process, as its executor runs them.
+pub trait Procedures {
+    /// Those that are defined. It may only grow.
+    fn defined(&mut self) -> &[ProcedureId];
+    /// Runs a call's procedure. It may swap the workspace away meanwhile, but must put it back.
+    fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran;
+    /// Whether the executor is to end now.
+    fn is_dismissed(&self) -> bool;
+}
+
+/// How a run ended, as far as its procedure knows. It is ignored if the workspace stopped the run.
+#[derive(Debug)]
+pub enum Ran {
+    /// With its output.
+    Succeeded(Bytes),
+    /// With its failure. Its writes are dropped.
+    Failed(Bytes),
+    /// The call is to run in its caller's process.
+    Declined,
+}
+
+/// An executor's settings.
+pub struct ExecutorConfig {
+    /// The bound on the memory for its lines.
+    pub memory_bytes: usize,
+    /// How to tell pointers and blocks.
+    pub geometry: Box<dyn Geometry>,
+}
+
+struct Executor {
+    shared: Arc<Shared>,
+    epoch: Epoch,
+    now: Now,
+    sessions: Sessions,
+    workspace: Box<Workspace>,
+    supply: Supply,
+    queue: Queue,
+    open: Open,
+    sealed: Option<Sealed>,
+    progress: Progress,
+    /// How many procedures the homes know of.
+    offered: Vec<ProcedureId>,
+    last_busy_at: Now,
+    next_moment: Now,
+    notes: Vec<Note>,
+}
+
+/// What the executor may do besides taking in messages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Running,
+    /// A line of the batch that is being committed has been lost. Whether its writes and the newer lines make one state
+    /// depends on whether it commits, so nothing runs or is fetched until that is known.
+    AwaitingDecision,
+    /// The last batch has committed at an unknown time. The next must be validated after that, so it needs a new stamp.
+    NeedingStamp,
+    AwaitingStamp(TryNo),
+    Over,
+}
+
+impl Executor {
+    fn new(shared: Arc<Shared>, epoch: Epoch, config: ExecutorConfig, now: Now) -> Executor {
+        let homes = shared.home_count();
+        Executor {
+            sessions: Sessions::new(shared.clone(), epoch, homes),
+            workspace: Box::new(Workspace::new(shared.slot_map(), homes)),
+            supply: Supply::new(config.geometry, config.memory_bytes),
+            queue: Queue::default(),
+            open: Open::default(),
+            sealed: None,
+            progress: Progress::Running,
+            offered: Vec::new(),
+            last_busy_at: now,
+            next_moment: now,
+            notes: Vec::new(),
+            shared,
+            epoch,
+            now,
+        }
+    }
+
+    fn first_undecided(&self) -> RunNo {
+        self.sealed.as_ref().map_or(self.workspace.log.first_run, Sealed::first_run)
+    }
+
+    fn supply(&mut self) -> (&mut Supply, Parts<'_>) {
+        let first_undecided = self.first_undecided();
+        (
+            &mut self.supply,
+            Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided },
+        )
+    }
+
+    fn new_caller(&self) -> Caller {
+        let number = self.shared.new_try();
+        let age = self.shared.new_age(number, self.epoch);
+        Caller { number, epoch: self.epoch, age, role: Role::Retry, was_beaten: false }
+    }
+
+    fn handle_message(&mut self, home: HomeId, message: ToExecutor) {
+        match self.sessions.receive(home, message, self.now) {
+            Report::Nothing => {}
+            Report::Opened => {
+                self.workspace.is_connected[home as usize] = true;
+                self.sessions.order(home, Order::Offer(self.offered.clone()));
+                self.supply.recover_home(home);
+                self.queue.wake(Awaited::Home(home));
+            }
+            Report::Events(events) => events.into_iter().for_each(|event| self.handle_event(home, event)),
+            Report::Ended => self.lose_home(home),
+        }
+    }
+
+    fn handle_event(&mut self, home: HomeId, event: Event) {
+        match event {
+            Event::Call(call) => self.accept(call),
+            Event::Cancel(id) => self.cancel(id),
+            Event::Lines { lines, bytes, since } => {
+                self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
+            }
+            Event::Withheld(lines) => {
+                numbers(lines).for_each(|line| _ = self.supply.forget(line, &mut self.workspace));
+            }
+            Event::Recall { lines, is_busy } => self.supply.note_recall(home, lines, is_busy),
+            Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
+            Event::Synced { round, until } => self.sessions.note_synced(home, round, until.time(), self.now),
+        }
+    }
+
+    fn accept(&mut self, call: Call) {
+        if self.progress != Progress::AwaitingDecision && call.about < OFFSET_LIMIT {
+            let (supply, mut parts) = self.supply();
+            supply.anticipate(line_at(call.about), &call.input, &mut parts);
+            let reads = call.reads.iter().filter(|lines| lines.offset() < OFFSET_LIMIT).copied();
+            reads.flat_map(numbers).for_each(|line| _ = supply.prefetch(line, &mut parts));
+        }
+        let age = self.new_caller().age;
+        self.queue.add(call, age);
+    }
+
+    /// A batch that is out with the call will be refused. Its runs were whole all the same, so the next may go on.
+    fn cancel(&mut self, id: CallId) {
+        let Some(ticket) = self.queue.ticket_of(id) else { return };
+        if !self.queue.remove(ticket).is_some_and(|queued| queued.is_in_batch) {
+            return;
+        }
+        if self.open.tickets.contains(&ticket) {
+            self.undo_open();
+        } else if self.sealed.as_ref().is_some_and(|sealed| sealed.unsent.is_some()) {
+            self.undo_sealed();
+        }
+    }
+
+    fn lose_line(&mut self, home: HomeId, number: LineNo) {
+        let is_lost = |line: &&store::Line| line.home == home && !line.is_asked_for();
+        let touched_by =
+            |this: &Executor| this.workspace.store.get(number).filter(is_lost).map(|it| it.touched_by);
+        if touched_by(self) >= Some(self.first_undecided()) {
+            self.undo_open();
+        }
+        if touched_by(self) >= Some(self.first_undecided()) {
+            self.distrust_sealed();
+        }
+        if touched_by(self).is_some() {
+            self.supply.forget(number, &mut self.workspace);
+        }
+        self.supply.changed.push(number);
+    }
+
+    fn lose_home(&mut self, home: HomeId) {
+        self.undo_open();
+        self.distrust_sealed();
+        self.supply.forget_home(home, &mut self.workspace);
+        self.queue.remove_those_of(home);
+        self.workspace.is_connected[home as usize] = false;
+        self.sessions.reopen(home);
+    }
+
+    fn distrust_sealed(&mut self) {
+        match &self.sealed {
+            Some(Sealed { unsent: Some(_), .. }) => self.undo_sealed(),
+            Some(_) if self.progress == Progress::Running => self.progress = Progress::AwaitingDecision,
+            _ => {}
+        }
+    }
+
+    fn undo_open(&mut self) {
+        self.workspace.undo_open_batch();
+        std::mem::take(&mut self.open).tickets.into_iter().for_each(|ticket| self.queue.put_back(ticket));
+    }
+
+    fn undo_sealed(&mut self) {
+        self.undo_open();
+        let Some(sealed) = self.sealed.take() else { return };
+        self.workspace.undo_sealed_batch(sealed.log);
+        sealed.tickets.into_iter().for_each(|ticket| self.queue.put_back(ticket));
+        self.notes.push(Note(News::Ended { number: sealed.caller.number, urgent: false }));
+    }
+
+    /// The result of the last [`Executor::take_task`].
+    fn handle_result(&mut self, result: Result<Done, Failure>) {
+        if let Progress::AwaitingStamp(number) = self.progress {
+            self.notes.push(Note(News::Ended { number, urgent: false }));
+            self.progress = Progress::Over;
+            if let Ok(Done::Stamp(stamp)) = result {
+                self.sessions.aim_at(stamp);
+                self.progress = Progress::Running;
+            }
+            return;
+        }
+        let id = self.sealed.as_ref().expect("a batch that is out stays sealed").id;
+        self.notes.push(Note(News::Unasked(id)));
+        self.progress = Progress::Running;
+        match result {
+            Ok(Done::Committed(_)) => self.keep_sealed(),
+            Ok(_) => {
+                self.keep_sealed();
+                self.progress = Progress::NeedingStamp;
+            }
+            // Nobody can tell what the lines hold now. The homes settle the batch, and another executor starts afresh.
+            Err(Failure::Unknown | Failure::Fenced | Failure::OtherHistory) => self.progress = Progress::Over,
+            Err(failure) => self.lose_sealed(failure),
+        }
+    }
+
+    fn keep_sealed(&mut self) {
+        let sealed = self.sealed.take().expect("a batch that is out stays sealed");
+        self.workspace.keep_sealed_batch(&sealed.log);
+        sealed.tickets.into_iter().for_each(|ticket| drop(self.queue.remove(ticket)));
+    }
+
+    fn lose_sealed(&mut self, failure: Failure) {
+        let tickets = self.sealed.as_ref().map(|sealed| sealed.tickets.clone()).unwrap_or_default();
+        self.undo_sealed();
+        // Such a failure is due to some of the calls only, and each finds out for itself.
+        let is_lasting = matches!(failure, Failure::NoSpace | Failure::Invalid(_));
+        for ticket in tickets {
+            let Some(queued) = self.queue.get_mut(ticket) else { continue };
+            queued.losses += 1;
+            if is_lasting || queued.losses > MAX_LOSSES {
+                self.decline(ticket);
+            }
+        }
+        // A refusal names only the page. Fetching its lines again waits in line behind whoever has claimed them.
+        if let Failure::Conflict(Some(offset)) = failure {
+            let (supply, mut parts) = self.supply();
+            let page = Lines { page: line_at(offset) / LINES_PER_PAGE, mask: u64::MAX };
+            numbers(page).for_each(|line| _ = supply.release(line, &mut parts));
+        }
+    }
+
+    fn decline(&mut self, ticket: Ticket) {
+        if let Some(queued) = self.queue.remove(ticket) {
+            self.sessions.order(queued.call.id.id.witness, Order::Decline(queued.call.id));
+        }
+    }
+
+    /// Does a round's work, after its messages have been taken in. Returns whether there is more to do at once.
+    fn work(&mut self, procedures: &mut impl Procedures, clock: impl Fn() -> Now) -> bool {
+        self.keep_house(procedures);
+        if matches!(self.progress, Progress::AwaitingDecision | Progress::Over) {
+            return false;
+        }
+        self.sessions.advance_time(&self.workspace.store);
+        let (supply, mut parts) = self.supply();
+        supply.admit(&mut parts);
+        self.wake_for_changed_lines();
+        for _ in 0..MAX_RUNS_PER_ROUND {
+            let is_over = self.is_batch_full() || clock() > self.now + MAX_ROUND;
+            let Some(ticket) = (!is_over).then(|| self.queue.next()).flatten() else { break };
+            self.run(ticket, procedures);
+        }
+        self.seal();
+        let age = self.new_caller().age;
+        let (supply, mut parts) = self.supply();
+        supply.answer_recalls(&mut parts);
+        let is_crawling = supply.replenish(age, &mut parts);
+        self.wake_for_changed_lines();
+        is_crawling || (self.queue.has_ready() && !self.is_batch_full())
+    }
+
+    fn keep_house(&mut self, procedures: &mut impl Procedures) {
+        if !self.queue.is_empty() || self.sealed.is_some() {
+            self.last_busy_at = self.now;
+        }
+        let is_idle = self.now > self.last_busy_at + IDLE_LIFE;
+        if is_idle || procedures.is_dismissed() || self.shared.epoch() != Some(self.epoch) {
+            self.progress = Progress::Over;
+        }
+        if procedures.defined().len() > self.offered.len() {
+            self.offered = procedures.defined().to_vec();
+            for home in 0..self.shared.home_count() as HomeId {
+                self.sessions.order(home, Order::Offer(self.offered.clone()));
+            }
+        }
+        if self.now >= self.next_moment {
+            self.next_moment = self.now + HEARTBEAT / 10;
+            let map = self.shared.slot_map();
+            if map.epoch == self.epoch {
+                self.workspace.map = Some(map);
+            }
+            self.queue.wake(Awaited::Moment);
+            while let Some(home) = self.sessions.find_stuck(self.now) {
+                self.lose_home(home);
+            }
+        }
+    }
+
+    fn wake_for_changed_lines(&mut self) {
+        self.supply.changed.drain(..).for_each(|line| self.queue.wake(Awaited::Line(line)));
+    }
+
+    fn is_batch_full(&self) -> bool {
+        self.workspace.log.len() >= MAX_BATCH_LINES || self.open.result_bytes >= MAX_BATCH_RESULT_BYTES
+    }
+
+    fn run(&mut self, ticket: Ticket, procedures: &mut impl Procedures) {
+        let queued = self.queue.get_mut(ticket).expect("the queue has just named it");
+        self.workspace.begin_run();
+        let ran = procedures.run(&queued.call, &mut self.workspace);
+        let (succeeded, result) = match (self.workspace.stopped(), ran) {
+            (None, Ran::Succeeded(output)) => (true, output),
+            (None | Some(Stop::Failed(_)), Ran::Failed(failure)) => (false, failure),
+            (stop, _) => return self.set_aside(ticket, stop),
+        };
+        queued.is_in_batch = true;
+        if succeeded {
+            self.supply.note_writes_of_run(&self.workspace);
+        } else {
+            self.workspace.undo_writes_of_run();
+        }
+        self.open.result_bytes += result.len();
+        self.open.tickets.push(ticket);
+        self.open.returns.push(Return { call: queued.call.id, succeeded, result });
+        self.follow_hints();
+    }
+
+    /// Undoes a run that did not end, and has its call wait for what it lacked.
+    fn set_aside(&mut self, ticket: Ticket, stop: Option<Stop>) {
+        self.workspace.undo_run();
+        let queued = self.queue.get_mut(ticket).expect("it has just run");
+        queued.stops += 1;
+        let about = queued.call.about;
+        match stop.filter(|_| queued.stops <= MAX_STOPS) {
+            Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
+            Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),
+            Some(Stop::Later) => self.queue.park(ticket, Awaited::Moment),
+            Some(Stop::Unfit | Stop::Failed(_)) | None => self.decline(ticket),
+        }
+        self.follow_hints();
+    }
+
+    fn await_lines(&mut self, ticket: Ticket, about: u64, last: LineNo) {
+        // The age is new, so that the section for which a line was given back has its turn first.
+        let age = self.new_caller().age;
+        let missing = std::mem::take(&mut self.workspace.missing);
+        let (supply, mut parts) = self.supply();
+        let demanded = missing.iter().try_for_each(|&line| supply.demand(line, age, &mut parts));
+        self.workspace.missing = missing;
+        if let Err(home) = demanded {
+            self.queue.park(ticket, Awaited::Home(home));
+        } else if self.queue.park_on_miss(ticket, about, last) {
+            let (supply, mut parts) = self.supply();
+            supply.widen(last, &mut parts);
+        }
+    }
+
+    fn follow_hints(&mut self) {
+        while let Some(line) = self.workspace.hinted.pop() {
+            let (supply, mut parts) = self.supply();
+            supply.prefetch(line, &mut parts);
+        }
+    }
+
+    fn seal(&mut self) {
+        let Some(&oldest) = self.open.tickets.iter().min() else { return };
+        if self.sealed.is_some() || self.progress != Progress::Running {
+            return;
+        }
+        let age = self.queue.get_mut(oldest).expect("a batch ends with a call that is removed").age;
+        let caller = Caller { age, ..self.new_caller() };
+        let open = std::mem::take(&mut self.open);
+        let sealed = Sealed::new(open, caller, &mut self.workspace, &mut self.sessions, self.now);
+        // This asks for its stamp, after the last of its calls has arrived.
+        self.notes.push(Note(News::Named(caller, sealed.id)));
+        self.sealed = Some(sealed);
+    }
+
+    /// What to ask of the coordinator. The next comes only after [`Executor::handle_result`].
+    fn take_task(&mut self) -> Option<Task> {
+        match self.progress {
+            Progress::Running => {
+                let sealed = self.sealed.as_mut()?;
+                Some(Task::Commit(sealed.caller, sealed.take_commit(&self.sessions)?))
+            }
+            Progress::NeedingStamp => {
+                let caller = self.new_caller();
+                self.progress = Progress::AwaitingStamp(caller.number);
+                Some(Task::Stamp { caller, fresh: true })
+            }
+            _ => None,
+        }
+    }
+
+    fn flush(&mut self) -> Vec<(HomeId, FromExecutor)> {
+        self.sessions.flush(&self.workspace.store, self.now)
+    }
+
+    /// Its last words to the coordinator.
+    fn end(mut self) -> Vec<Note> {
+        if let Some(sealed) = &self.sealed {
+            self.notes.push(Note(News::Ended { number: sealed.caller.number, urgent: false }));
+            self.notes.push(Note(News::Unasked(sealed.id)));
+        }
+        self.notes.push(Note(News::Orders(self.sessions.close(&self.workspace.store, self.now))));
+        self.notes
+    }
+}

@@ -1,0 +1,129 @@
+//! The calls that an executor has been handed: which runs next, and what the others wait for.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use holdfast_wire::ids::{Age, HomeId};
+use holdfast_wire::message::{Call, CallId};
+use rustc_hash::FxHashMap;
+
+use super::store::LineNo;
+
+/// Counts the calls in the order of their arrival, which is the order in which they run.
+pub type Ticket = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Awaited {
+    Line(LineNo),
+    Home(HomeId),
+    Moment,
+}
+
+pub struct Queued {
+    pub call: Call,
+    pub age: Age,
+    /// How often it has been stopped, and how often its batch has lost.
+    pub stops: u32,
+    pub losses: u32,
+    pub is_in_batch: bool,
+}
+
+/// The last miss of the calls about one address.
+struct Miss {
+    line: LineNo,
+    /// A second call has missed it too. The rest probably would, so they wait without being run.
+    is_common: bool,
+}
+
+/// A ticket in `ready` or `parked` may belong to a call that has been removed since.
+#[derive(Default)]
+pub struct Queue {
+    calls: FxHashMap<Ticket, Queued>,
+    tickets: FxHashMap<CallId, Ticket>,
+    last_ticket: Ticket,
+    ready: BinaryHeap<Reverse<Ticket>>,
+    parked: FxHashMap<Awaited, Vec<Ticket>>,
+    /// By address. Each is of a line on which calls are parked.
+    misses: FxHashMap<u64, Miss>,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Returns false, and adds nothing, if the call is here already.
+    pub fn add(&mut self, call: Call, age: Age) -> bool {
+        if self.tickets.contains_key(&call.id) {
+            return false;
+        }
+        self.last_ticket += 1;
+        self.tickets.insert(call.id, self.last_ticket);
+        self.calls.insert(self.last_ticket, Queued { call, age, stops: 0, losses: 0, is_in_batch: false });
+        self.ready.push(Reverse(self.last_ticket));
+        true
+    }
+
+    pub fn get_mut(&mut self, ticket: Ticket) -> Option<&mut Queued> {
+        self.calls.get_mut(&ticket)
+    }
+
+    pub fn ticket_of(&self, id: CallId) -> Option<Ticket> {
+        self.tickets.get(&id).copied()
+    }
+
+    pub fn remove(&mut self, ticket: Ticket) -> Option<Queued> {
+        let queued = self.calls.remove(&ticket)?;
+        self.tickets.remove(&queued.call.id);
+        Some(queued)
+    }
+
+    pub fn remove_those_of(&mut self, witness: HomeId) {
+        self.calls.retain(|_, queued| queued.call.id.id.witness != witness);
+        self.tickets.retain(|id, _| id.id.witness != witness);
+    }
+
+    /// The oldest call that is worth running.
+    pub fn next(&mut self) -> Option<Ticket> {
+        loop {
+            let Reverse(ticket) = self.ready.pop()?;
+            let Some(queued) = self.calls.get(&ticket) else { continue };
+            match self.misses.get(&queued.call.about) {
+                Some(&Miss { line, is_common: true }) => self.park(ticket, Awaited::Line(line)),
+                _ => return Some(ticket),
+            }
+        }
+    }
+
+    /// Its batch has been undone.
+    pub fn put_back(&mut self, ticket: Ticket) {
+        if let Some(queued) = self.calls.get_mut(&ticket) {
+            queued.is_in_batch = false;
+            self.ready.push(Reverse(ticket));
+        }
+    }
+
+    pub fn park(&mut self, ticket: Ticket, awaited: Awaited) {
+        self.parked.entry(awaited).or_default().push(ticket);
+    }
+
+    /// Parks a call that has missed the line. Returns whether that now holds up all calls about its address.
+    pub fn park_on_miss(&mut self, ticket: Ticket, about: u64, line: LineNo) -> bool {
+        self.park(ticket, Awaited::Line(line));
+        let is_common = self.misses.get(&about).is_some_and(|last| last.line == line);
+        self.misses.insert(about, Miss { line, is_common });
+        is_common
+    }
+
+    pub fn wake(&mut self, awaited: Awaited) {
+        let Some(tickets) = self.parked.remove(&awaited) else { return };
+        if let Awaited::Line(line) = awaited {
+            self.misses.retain(|_, miss| miss.line != line);
+        }
+        self.ready.extend(tickets.into_iter().map(Reverse));
+    }
+}

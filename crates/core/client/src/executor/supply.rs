@@ -1,0 +1,346 @@
+//! Getting lines from the homes, and giving them back.
+//!
+//! The homes *hold* an executor's lines for it: another section that wants to write one has to wait until the home has
+//! recalled it, so batches rarely lose. Holds are advisory. What keeps the lines right is that a home reports every foreign
+//! write, and what keeps a commit right is validation, as for any try.
+
+use holdfast_wire::ids::{Age, HomeId};
+use holdfast_wire::message::Order;
+use holdfast_wire::space::{LINE_BYTES, Lines, PAGES_PER_RUN};
+use holdfast_wire::time::Time;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::crawl::{Crawler, Geometry, Wish};
+use super::sessions::Sessions;
+use super::store::{LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, as_lines, numbers};
+use super::workspace::Workspace;
+
+/// Lines that may be on their way without a call needing them.
+const MAX_PREFETCHING: usize = 1 << 14;
+/// Bound one round's work, so that calls and heartbeats are not held up.
+const MAX_CRAWL_STEPS: usize = 1 << 13;
+const MAX_EVICTION_STEPS: usize = 1 << 14;
+/// The tables of hints are emptied at this size.
+const MAX_REMEMBERED: usize = 1 << 16;
+/// How many lines go back with one that is recalled: those of a quiet structure, and those of one that has cooled.
+const MAX_QUIET_FOLLOWERS: usize = 32;
+const MAX_COOLED_FOLLOWERS: usize = 4096;
+const LINES_PER_RUN: u64 = LINES_PER_PAGE * PAGES_PER_RUN;
+
+pub struct Supply {
+    crawler: Crawler,
+    memory_bytes: usize,
+    /// How many lines are [`State::Prefetching`].
+    prefetching: usize,
+    /// The lines that are [`State::Wanted`] or [`State::Early`], the latter with the time from which they hold. Some may
+    /// have gone since.
+    wanted: Vec<LineNo>,
+    early: FxHashMap<LineNo, Time>,
+    /// The recalls that are not yet answered, each with whether calls still gather there.
+    recalls: Vec<(HomeId, LineNo, bool)>,
+    /// The lines that were given back after a recall. If no call had written one, with the time at which it still held.
+    recalled: FxHashMap<LineNo, Option<Time>>,
+    /// The runs in which a miss has held up all calls about some address.
+    troubled_runs: FxHashSet<u64>,
+    /// By home: the crawled lines that were lost with its session.
+    lost: FxHashMap<HomeId, Vec<Wish>>,
+    /// The lines that have become visible or have gone, for the calls that wait for them.
+    pub changed: Vec<LineNo>,
+}
+
+/// What the supply works on.
+pub struct Parts<'a> {
+    pub workspace: &'a mut Workspace,
+    pub sessions: &'a mut Sessions,
+    /// The lines that this run or a later one has touched belong to an undecided batch.
+    pub first_undecided: RunNo,
+}
+
+impl Supply {
+    pub fn new(geometry: Box<dyn Geometry>, memory_bytes: usize) -> Supply {
+        Supply {
+            crawler: Crawler::new(geometry),
+            memory_bytes,
+            prefetching: 0,
+            wanted: Vec::new(),
+            early: FxHashMap::default(),
+            recalls: Vec::new(),
+            recalled: FxHashMap::default(),
+            troubled_runs: FxHashSet::default(),
+            lost: FxHashMap::default(),
+            changed: Vec::new(),
+        }
+    }
+
+    /// Sets about making the line usable. Fails with its home if that has no session.
+    pub fn demand(&mut self, number: LineNo, age: Age, parts: &mut Parts) -> Result<(), HomeId> {
+        let home = parts.workspace.home_of(number);
+        let is_added_to = parts.workspace.has_undecided_add(number);
+        match parts.workspace.store.get_mut(number) {
+            // A call wants to write it, so it has to be held again.
+            Some(line) if line.state == State::Shared => {
+                line.state = State::Leaving;
+                self.recalls.push((line.home, number, true));
+            }
+            Some(_) => {}
+            None if !parts.workspace.is_connected[home as usize] => return Err(home),
+            None if is_added_to => {
+                parts.workspace.store.insert(number, home, State::Wanted);
+                self.wanted.push(number);
+            }
+            None => {
+                parts.workspace.store.insert(number, home, State::Fetching);
+                parts.sessions.fetch(home, as_lines(number), Some(age));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches the line unless it is at hand, or others are using it. Returns whether it has asked for it.
+    pub fn prefetch(&mut self, number: LineNo, parts: &mut Parts) -> bool {
+        let Parts { workspace, sessions, .. } = parts;
+        let home = workspace.home_of(number);
+        let is_possible = workspace.store.get(number).is_none()
+            && workspace.is_connected[home as usize]
+            && !workspace.has_undecided_add(number);
+        if is_possible {
+            workspace.store.insert(number, home, State::Prefetching);
+            sessions.fetch(home, as_lines(number), None);
+            self.prefetching += 1;
+        }
+        is_possible
+    }
+
+    /// For a call that has just arrived: fetches its busy line and what that leads to, and what its input points to.
+    pub fn anticipate(&mut self, about: LineNo, input: &[u8], parts: &mut Parts) {
+        self.crawler.start_at(about, &mut parts.workspace.store);
+        self.grant_wishes(parts);
+        // The caller may point to a busy line, whose neighbours belong to others.
+        let targets: Vec<LineNo> = self.crawler.targets(input).map(|lines| lines.start).collect();
+        targets.into_iter().for_each(|line| _ = self.prefetch(line, parts));
+    }
+
+    /// A miss on this line holds up all calls about some address, so no pointer has led to it in time. Its neighbours
+    /// probably belong to the same structure: fetches its page or, if that has not helped before, its run.
+    pub fn widen(&mut self, line: LineNo, parts: &mut Parts) {
+        if self.recalled.contains_key(&line) {
+            return;
+        }
+        if self.troubled_runs.len() >= MAX_REMEMBERED {
+            self.troubled_runs.clear();
+        }
+        let width =
+            if self.troubled_runs.insert(line / LINES_PER_RUN) { LINES_PER_PAGE } else { LINES_PER_RUN };
+        let first = line / width * width;
+        for neighbour in first..first + width {
+            if !self.recalled.contains_key(&neighbour) {
+                self.prefetch(neighbour, parts);
+            }
+        }
+    }
+
+    pub fn note_writes_of_run(&mut self, workspace: &Workspace) {
+        for undo in workspace.writes_of_run() {
+            let line = workspace.store.get(undo.line).expect("a run has just written it");
+            self.crawler.note_write(line, undo.before.map(|(bytes, _)| bytes));
+        }
+    }
+
+    pub fn take_in(
+        &mut self,
+        home: HomeId,
+        lines: Lines,
+        bytes: &[u8],
+        since: Time,
+        workspace: &mut Workspace,
+    ) {
+        for (number, bytes) in numbers(lines).zip(bytes.as_chunks::<LINE_BYTES>().0) {
+            let line =
+                workspace.store.get_mut(number).filter(|line| line.is_asked_for() && line.home == home);
+            let line = line.expect("a line stays asked for until its home answers");
+            self.prefetching -= usize::from(line.state == State::Prefetching);
+            line.bytes = *bytes;
+            line.state = State::Early;
+            line.is_read_mostly = self.recalled.get(&number).is_some_and(|&held_at| held_at >= Some(since));
+            self.early.insert(number, since);
+        }
+    }
+
+    /// Makes visible the lines that hold at the executor's time, and has that time go on to the others.
+    pub fn admit(&mut self, parts: &mut Parts) {
+        let mut latest = None;
+        self.early.retain(|&number, &mut since| {
+            let line = parts.workspace.store.get_mut(number).expect("a line that goes is struck from here");
+            if !parts.sessions.covers(line.home, since) {
+                latest = latest.max(Some(since));
+                return true;
+            }
+            line.state = State::Ready;
+            self.crawler.note_arrival(line);
+            self.changed.push(number);
+            false
+        });
+        if let Some(latest) = latest.filter(|_| parts.sessions.is_on_target()) {
+            parts.sessions.aim_at(latest);
+        }
+    }
+
+    /// Drops a line without telling its home.
+    pub fn forget(&mut self, number: LineNo, workspace: &mut Workspace) -> Option<Line> {
+        let line = workspace.store.remove(number)?;
+        match line.state {
+            State::Prefetching => self.prefetching -= 1,
+            State::Early => _ = self.early.remove(&number),
+            _ => {}
+        }
+        self.crawler.note_loss(number);
+        self.changed.push(number);
+        Some(line)
+    }
+
+    /// Drops a visible line that no undecided batch has touched. Others it leaves alone.
+    pub fn release(&mut self, number: LineNo, parts: &mut Parts) -> Option<Line> {
+        let line = parts.workspace.store.get(number)?;
+        if !line.is_visible() || line.touched_by >= parts.first_undecided {
+            return None;
+        }
+        parts.sessions.release(line.home, as_lines(number));
+        self.forget(number, parts.workspace)
+    }
+
+    /// The home's session has ended.
+    pub fn forget_home(&mut self, home: HomeId, workspace: &mut Workspace) {
+        let lines: Vec<LineNo> =
+            workspace.store.iter().filter(|it| it.home == home).map(|it| it.number).collect();
+        let lost = lines.into_iter().filter_map(|line| self.forget(line, workspace));
+        let wish = |line: Line| Wish {
+            line: line.number,
+            distance: line.distance,
+            is_in_large_object: line.is_in_large_object,
+        };
+        let wishes: Vec<Wish> = lost.filter(|line| line.distance != UNREACHED).map(wish).collect();
+        self.lost.entry(home).or_default().extend(wishes);
+        self.recalls.retain(|&(from, ..)| from != home);
+    }
+
+    /// The home has a session again. Nothing else would lead the crawler back to its lines.
+    pub fn recover_home(&mut self, home: HomeId) {
+        self.crawler.wishes.extend(self.lost.remove(&home).into_iter().flatten());
+    }
+
+    pub fn note_recall(&mut self, home: HomeId, lines: Lines, is_busy: bool) {
+        self.recalls.extend(numbers(lines).map(|line| (home, line, is_busy)));
+    }
+
+    /// Call after the ready calls have run, so that a line is of some use before it goes back.
+    pub fn answer_recalls(&mut self, parts: &mut Parts) {
+        for recall in std::mem::take(&mut self.recalls) {
+            if !self.answer_recall(recall, parts) {
+                self.recalls.push(recall);
+            }
+        }
+    }
+
+    fn answer_recall(&mut self, (home, number, is_busy): (HomeId, LineNo, bool), parts: &mut Parts) -> bool {
+        let line = parts.workspace.store.get_mut(number).filter(|line| line.home == home);
+        let Some(line) = line.filter(|line| line.state != State::Wanted) else {
+            // The home took it for held because of a batch that then lost.
+            parts.sessions.release(home, as_lines(number));
+            self.changed.push(number);
+            return true;
+        };
+        match line.state {
+            State::Prefetching | State::Fetching | State::Shared | State::Wanted => return true,
+            State::Early => return false,
+            State::Ready if line.is_read_mostly && line.written_by == 0 => {
+                line.state = State::Shared;
+                parts.sessions.order(home, Order::Share(as_lines(number)));
+                return true;
+            }
+            State::Ready | State::Leaving => line.state = State::Leaving,
+        }
+        let Some(line) = self.release(number, parts) else { return false };
+        if self.recalled.len() >= MAX_REMEMBERED {
+            self.recalled.clear();
+        }
+        self.recalled.insert(number, (line.written_by == 0).then(|| parts.sessions.time()));
+        self.release_followers(&line, line.distance == 0 && !is_busy, parts);
+        true
+    }
+
+    /// Whoever wants a line will want what it points to, and would have to recall that piece by piece.
+    fn release_followers(&mut self, first: &Line, has_cooled: bool, parts: &mut Parts) {
+        let mut room = if has_cooled { MAX_COOLED_FOLLOWERS } else { MAX_QUIET_FOLLOWERS };
+        let mut pending: Vec<LineNo> = self.crawler.targets(&first.bytes).flatten().collect();
+        let mut next = 0;
+        while let Some(&number) = pending.get(next)
+            && room > 0
+        {
+            next += 1;
+            let goes = |line: &Line| {
+                line.state == State::Ready
+                    && (line.distance == UNREACHED || (has_cooled && line.distance > 0))
+            };
+            if parts.workspace.store.get(number).is_some_and(goes)
+                && let Some(line) = self.release(number, parts)
+            {
+                room -= 1;
+                pending.extend(self.crawler.targets(&line.bytes).flatten());
+            }
+        }
+    }
+
+    /// Sends the fetches that have become possible, crawls, and keeps to the bound on memory. Returns whether there is more to do.
+    pub fn replenish(&mut self, age: Age, parts: &mut Parts) -> bool {
+        for number in std::mem::take(&mut self.wanted) {
+            let is_added_to = parts.workspace.has_undecided_add(number);
+            match parts.workspace.store.get_mut(number).filter(|line| line.state == State::Wanted) {
+                Some(_) if is_added_to => self.wanted.push(number),
+                Some(line) => {
+                    line.state = State::Fetching;
+                    parts.sessions.fetch(line.home, as_lines(number), Some(age));
+                }
+                None => {}
+            }
+        }
+        self.evict(parts);
+        self.grant_wishes(parts);
+        for _ in 0..MAX_CRAWL_STEPS {
+            // The rest is for the lines that calls need.
+            let has_room = parts.workspace.store.len_bytes() < self.memory_bytes / 4 * 3;
+            if self.prefetching >= MAX_PREFETCHING || !self.crawler.step(&mut parts.workspace.store, has_room)
+            {
+                return false;
+            }
+            self.grant_wishes(parts);
+        }
+        true
+    }
+
+    fn grant_wishes(&mut self, parts: &mut Parts) {
+        let mut wishes = std::mem::take(&mut self.crawler.wishes);
+        for wish in wishes.drain(..) {
+            let is_asked_for = self.prefetch(wish.line, parts);
+            match parts.workspace.store.get_mut(wish.line) {
+                Some(line) if is_asked_for => {
+                    line.distance = wish.distance;
+                    line.is_in_large_object = wish.is_in_large_object;
+                }
+                Some(_) => {}
+                None => self.crawler.note_loss(wish.line),
+            }
+        }
+        self.crawler.wishes = wishes;
+    }
+
+    fn evict(&mut self, parts: &mut Parts) {
+        for _ in 0..MAX_EVICTION_STEPS {
+            if parts.workspace.store.len_bytes() <= self.memory_bytes {
+                return;
+            }
+            if let Some(number) = parts.workspace.store.next_victim().map(|line| line.number) {
+                self.release(number, parts);
+            }
+        }
+    }
+}

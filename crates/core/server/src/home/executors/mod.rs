@@ -1,0 +1,388 @@
+//! A leader's sessions with executors, the processes that run calls on their own copies of busy lines.
+//!
+//! An executor's procedures must see one state, as any try must. So the leader *watches* each line that it has sent: a
+//! foreign write revokes the line when it is prepared, and the executor hears of that before any promise about a later time,
+//! since a session is an ordered stream.
+//!
+//! A batch of a thousand calls would nearly always lose to some other section. So the leader also *holds* the lines. A writing
+//! try that reads one waits while the line is recalled, and a prepare that writes one is refused. A hold ends when the
+//! executor gives the line back, falls silent, or is overdue. It decides who wins, never what is right.
+//!
+//! All of this lives in the leader's memory. Under its successor the executor starts a new session, with no lines.
+
+mod holdings;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use holdfast_wire::ceiling::Promised;
+use holdfast_wire::channel::Channel;
+use holdfast_wire::ids::{Age, Epoch, Peer, Term};
+use holdfast_wire::message::{
+    CLAIM_LAPSE, CallId, Event, FromExecutor, Order, ProcedureId, SessionId, ToExecutor,
+};
+use holdfast_wire::space::{LineMask, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, each_line};
+use holdfast_wire::time::{Now, Time};
+
+use self::holdings::Holdings;
+
+/// One executor for each build of a program is usual. More appear for a moment when one is chosen.
+const MAX_SESSIONS: usize = 256;
+/// A session that outgrows these is ended.
+const MAX_PAGES_PER_SESSION: usize = 1 << 20;
+const MAX_FETCHES_PER_SESSION: usize = 1 << 17;
+/// A round serves a session no more than this, so that its messages and the leader's pauses stay small.
+const MAX_BYTES_PER_ROUND: usize = 1 << 20;
+
+/// What the sessions need of their leader.
+pub trait Source {
+    /// The lines' present bytes, and the time since which they hold.
+    fn read(&mut self, lines: Lines) -> Result<(Bytes, Time), Unreadable>;
+    /// Whether a section that is older than `age`, or whose turn has come, is in line for the lines. Without an age, any is.
+    fn is_claimed(&self, lines: Lines, age: Option<Age>) -> bool;
+    /// Raises the clock to `at`, and returns how far the leader may promise, unless that falls short.
+    fn reach(&mut self, at: Time) -> Option<Promised>;
+    /// Whether calls gather at any of the lines.
+    fn is_busy(&self, lines: Lines) -> bool;
+}
+
+pub enum Unreadable {
+    /// A prepared write covers the lines, or their slot is in mid-move.
+    NotYet,
+    NotHere,
+}
+
+/// What the rest of the leader must learn.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// Holds on the page that somebody waited for have ended.
+    Freed(PageNo),
+    /// The session can be given calls that it could not before.
+    Offered,
+    Declined(SessionId, CallId),
+    /// None of its batches will be accepted any more.
+    Ended {
+        session: SessionId,
+        is_orderly: bool,
+    },
+}
+
+struct Session {
+    id: SessionId,
+    /// A copy of the executor's program has a connection of its own, and cannot use the session.
+    peer: Peer,
+    epoch: Epoch,
+    attempt: u64,
+    channel: Channel<Event, Order>,
+    procedures: Vec<ProcedureId>,
+    lines: Holdings,
+    fetches: VecDeque<(Lines, Option<Age>)>,
+    sync: Option<(u64, Time)>,
+    /// Recalls that are yet to be sent, and those that were sent, with when.
+    unsent_recalls: Vec<Lines>,
+    recalls: VecDeque<(Now, Lines)>,
+}
+
+pub struct Executors {
+    term: Term,
+    opened: u64,
+    sessions: BTreeMap<SessionId, Session>,
+    pub notices: Vec<Notice>,
+}
+
+fn is_valid(lines: Lines) -> bool {
+    lines.mask != 0 && lines.page < OFFSET_LIMIT / PAGE_BYTES as u64
+}
+
+impl Executors {
+    pub fn new(term: Term) -> Executors {
+        Executors { term, opened: 0, sessions: BTreeMap::new(), notices: Vec::new() }
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty()
+    }
+
+    pub fn is_session_of(&self, session: SessionId, peer: Peer) -> bool {
+        self.sessions.get(&session).is_some_and(|session| session.peer == peer)
+    }
+
+    /// Where calls of the procedure go. Every home chooses the oldest epoch, so that they all come to choose the same.
+    #[expect(dead_code, reason = "no call waits at a home yet")]
+    pub fn choose(&self, procedure: ProcedureId) -> Option<SessionId> {
+        let able = self.sessions.values().filter(|session| session.procedures.contains(&procedure));
+        able.min_by_key(|session| (session.epoch, std::cmp::Reverse(session.id))).map(|session| session.id)
+    }
+
+    /// Does nothing if the session has ended.
+    #[expect(dead_code, reason = "no call waits at a home yet")]
+    pub fn send(&mut self, session: SessionId, event: Event) {
+        if let Some(session) = self.sessions.get_mut(&session) {
+            session.channel.push(event);
+        }
+    }
+
+    /// Returns the answer, if it does not travel in a session.
+    pub fn receive(&mut self, from: Peer, message: FromExecutor, now: Now) -> Option<ToExecutor> {
+        match message {
+            FromExecutor::Open { epoch, attempt } => {
+                let session = self.open(from, epoch, attempt, now)?;
+                Some(ToExecutor::Opened { attempt, session })
+            }
+            FromExecutor::Orders(id, segment) => {
+                let Some(session) = self.sessions.get_mut(&id).filter(|session| session.peer == from) else {
+                    return Some(ToExecutor::Closed(id));
+                };
+                for order in session.channel.receive(now, segment) {
+                    session.obey(order, &mut self.notices);
+                }
+                None
+            }
+            FromExecutor::Close(id) => {
+                self.end_where(true, |session| (session.id, session.peer) == (id, from));
+                None
+            }
+        }
+    }
+
+    fn open(&mut self, peer: Peer, epoch: Epoch, attempt: u64, now: Now) -> Option<SessionId> {
+        if let Some(session) = self.sessions.values().find(|it| (it.peer, it.attempt) == (peer, attempt)) {
+            return Some(session.id);
+        }
+        // A coordinator serves one executor at a time, which has one session here. So it has given up the earlier ones.
+        self.end_where(false, |session| session.peer == peer && session.attempt < attempt);
+        if self.sessions.len() >= MAX_SESSIONS {
+            return None;
+        }
+        self.opened += 1;
+        let id = SessionId { term: self.term, number: self.opened };
+        let session = Session {
+            id,
+            peer,
+            epoch,
+            attempt,
+            channel: Channel::new(now),
+            procedures: Vec::new(),
+            lines: Holdings::default(),
+            fetches: VecDeque::new(),
+            sync: None,
+            unsent_recalls: Vec::new(),
+            recalls: VecDeque::new(),
+        };
+        self.sessions.insert(id, session);
+        Some(id)
+    }
+
+    fn end_where(&mut self, is_orderly: bool, ends: impl Fn(&Session) -> bool) {
+        self.sessions.retain(|&id, session| {
+            if !ends(session) {
+                return true;
+            }
+            let awaited = session.lines.pages().filter(|&page| session.lines.of(page).recalled != 0);
+            self.notices.extend(awaited.map(Notice::Freed));
+            self.notices.push(Notice::Ended { session: id, is_orderly });
+            false
+        });
+    }
+
+    pub fn note_disconnected(&mut self, peer: Peer) {
+        self.end_where(false, |session| session.peer == peer);
+    }
+
+    /// Whether some executor other than `asker` holds any of the lines. If so they are recalled.
+    #[inline]
+    pub fn recall(&mut self, lines: Lines, asker: Option<SessionId>) -> bool {
+        let mut is_held = false;
+        for session in self.sessions.values_mut().filter(|session| Some(session.id) != asker) {
+            if session.lines.of(lines.page).held & lines.mask != 0 {
+                is_held = true;
+                // Lines that it has not been sent yet are recalled once it has.
+                let mask = session.lines.recall(lines) & session.lines.of(lines.page).watched;
+                session.unsent_recalls.extend((mask != 0).then_some(Lines { mask, ..lines }));
+            }
+        }
+        is_held
+    }
+
+    /// A prepare that changes the lines has been accepted. If it is a batch, its executor has the new bytes of what it wrote.
+    #[inline]
+    pub fn note_write(&mut self, lines: Lines, is_add: bool, writer: Option<SessionId>) {
+        for session in self.sessions.values_mut() {
+            if Some(session.id) != writer {
+                session.revoke(lines, &mut self.notices);
+            } else if !is_add {
+                session.lines.hold_and_watch(lines);
+            }
+        }
+    }
+
+    /// A prepare that zeroes these pages has been accepted.
+    pub fn note_zero(&mut self, range: Range<PageNo>) {
+        for session in self.sessions.values_mut() {
+            for page in session.lines.pages_in(range.clone()) {
+                session.revoke(Lines { page, mask: LineMask::MAX }, &mut self.notices);
+            }
+        }
+    }
+
+    /// Another home may write these pages.
+    pub fn note_departure(&mut self, leaves: impl Fn(PageNo) -> bool) {
+        for session in self.sessions.values_mut() {
+            let pages: Vec<PageNo> = session.lines.pages().filter(|&page| leaves(page)).collect();
+            for page in pages {
+                session.revoke(Lines { page, mask: LineMask::MAX }, &mut self.notices);
+            }
+        }
+    }
+
+    /// Ends the sessions of executors that are silent or fenced, and the holds that were recalled long ago.
+    pub fn lapse(&mut self, now: Now, is_fenced: impl Fn(Epoch) -> bool) {
+        self.end_where(false, |session| {
+            session.channel.silence(now) > CLAIM_LAPSE
+                || is_fenced(session.epoch)
+                || session.lines.page_count() > MAX_PAGES_PER_SESSION
+                || session.fetches.len() > MAX_FETCHES_PER_SESSION
+        });
+        for session in self.sessions.values_mut() {
+            // Its batch is stuck at some other home, for which this home's sections must not wait.
+            while let Some(&(at, lines)) = session.recalls.front()
+                && now > at + CLAIM_LAPSE
+            {
+                session.recalls.pop_front();
+                let mask = lines.mask & session.lines.of(lines.page).recalled;
+                session.share(Lines { mask, ..lines }, &mut self.notices);
+            }
+        }
+    }
+
+    /// Answers the fetches and syncs that can be answered, and returns the round's events.
+    pub fn serve(&mut self, source: &mut impl Source, now: Now) -> Vec<(Peer, ToExecutor)> {
+        let mut messages = Vec::new();
+        let fetching = self.sessions.values().filter(|session| !session.fetches.is_empty());
+        for id in fetching.map(|session| session.id).collect::<Vec<_>>() {
+            self.serve_fetches(id, source);
+        }
+        for session in self.sessions.values_mut() {
+            for lines in session.unsent_recalls.drain(..) {
+                session.channel.push(Event::Recall { lines, is_busy: source.is_busy(lines) });
+                session.recalls.push_back((now, lines));
+            }
+            if let Some((round, at)) = session.sync
+                && let Some(until) = source.reach(at)
+            {
+                session.sync = None;
+                session.channel.push(Event::Synced { round, until });
+            }
+            session
+                .channel
+                .flush(now, |events| messages.push((session.peer, ToExecutor::Events(session.id, events))));
+        }
+        messages
+    }
+
+    /// Whether the last round left fetches that it could have served.
+    pub fn is_behind(&self) -> bool {
+        self.sessions
+            .values()
+            .any(|session| session.fetches.front().is_some_and(|(_, needed)| needed.is_none()))
+    }
+
+    fn serve_fetches(&mut self, id: SessionId, source: &mut impl Source) {
+        let mut room = MAX_BYTES_PER_ROUND;
+        for _ in 0..self.sessions[&id].fetches.len() {
+            let fetches = &mut self.session(id).fetches;
+            let Some((lines, needed)) = (room > 0).then(|| fetches.pop_front()).flatten() else { break };
+            room = room.saturating_sub(lines.len_bytes());
+            match needed {
+                Some(age) => self.serve_needed(id, lines, age, source),
+                None => self.serve_unless_in_use(id, lines, source),
+            }
+        }
+    }
+
+    fn session(&mut self, id: SessionId) -> &mut Session {
+        self.sessions.get_mut(&id).expect("it is being served")
+    }
+
+    /// The hold begins while the fetch waits for a lock, or a stream of younger sections could keep the line locked for ever.
+    fn serve_needed(&mut self, id: SessionId, lines: Lines, age: Age, source: &mut impl Source) {
+        let has_hold = self.sessions[&id].lines.of(lines.page).held & lines.mask == lines.mask;
+        if !has_hold && (self.recall(lines, Some(id)) || source.is_claimed(lines, Some(age))) {
+            return self.session(id).fetches.push_back((lines, Some(age)));
+        }
+        let session = self.sessions.get_mut(&id).expect("it is being served");
+        match source.read(lines) {
+            Ok(read) => session.deliver(lines, read),
+            Err(Unreadable::NotYet) => {
+                session.lines.hold(lines);
+                session.fetches.push_back((lines, Some(age)));
+            }
+            Err(Unreadable::NotHere) => {
+                session.release(lines, &mut self.notices);
+                session.channel.push(Event::Withheld(lines));
+            }
+        }
+    }
+
+    fn serve_unless_in_use(&mut self, id: SessionId, lines: Lines, source: &mut impl Source) {
+        let is_held = |it: &Session| it.id != id && it.lines.of(lines.page).held & lines.mask != 0;
+        let is_in_use = self.sessions.values().any(is_held) || source.is_claimed(lines, None);
+        match if is_in_use { Err(Unreadable::NotYet) } else { source.read(lines) } {
+            Ok(read) => self.session(id).deliver(lines, read),
+            Err(Unreadable::NotYet) if lines.mask.count_ones() > 1 => {
+                for line in each_line(lines.mask) {
+                    self.serve_unless_in_use(id, Lines { mask: 1 << line, ..lines }, source);
+                }
+            }
+            Err(_) => self.session(id).channel.push(Event::Withheld(lines)),
+        }
+    }
+}
+
+impl Session {
+    fn obey(&mut self, order: Order, notices: &mut Vec<Notice>) {
+        match order {
+            Order::Offer(procedures) => {
+                self.procedures = procedures;
+                notices.push(Notice::Offered);
+            }
+            Order::Fetch { lines, needed } if is_valid(lines) => self.fetches.push_back((lines, needed)),
+            Order::Fetch { lines, .. } => self.channel.push(Event::Withheld(lines)),
+            Order::Share(lines) => self.share(lines, notices),
+            Order::Release(lines) => _ = self.release(lines, notices),
+            Order::Sync { round, at } => self.sync = Some((round, at)),
+            Order::Decline(call) => notices.push(Notice::Declined(self.id, call)),
+        }
+    }
+
+    fn deliver(&mut self, lines: Lines, (bytes, since): (Bytes, Time)) {
+        self.lines.hold_and_watch(lines);
+        self.channel.push(Event::Lines { lines, bytes, since });
+        let mask = self.lines.of(lines.page).recalled & lines.mask;
+        self.unsent_recalls.extend((mask != 0).then_some(Lines { mask, ..lines }));
+    }
+
+    fn share(&mut self, lines: Lines, notices: &mut Vec<Notice>) {
+        if self.lines.share(lines).recalled != 0 {
+            notices.push(Notice::Freed(lines.page));
+        }
+    }
+
+    /// Returns the lines that were watched.
+    fn release(&mut self, lines: Lines, notices: &mut Vec<Notice>) -> LineMask {
+        let before = self.lines.remove(lines);
+        if before.recalled != 0 {
+            notices.push(Notice::Freed(lines.page));
+        }
+        before.watched
+    }
+
+    fn revoke(&mut self, lines: Lines, notices: &mut Vec<Notice>) {
+        let mask = self.release(lines, notices);
+        if mask != 0 {
+            self.channel.push(Event::Revoked(Lines { mask, ..lines }));
+        }
+    }
+}
