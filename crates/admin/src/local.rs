@@ -96,7 +96,8 @@ impl LocalNodes {
                 let _ = reply.send(command.spawn());
             }
         });
-        let (program, folder) = (program.into(), folder.into());
+        let program = program.into();
+        let folder = folder.into();
         LocalNodes { program, folder, extra_args: Vec::new(), children: BTreeMap::new(), starter }
     }
 

@@ -64,8 +64,10 @@ impl Operator {
         &mut self,
         mut wish: impl FnMut(&View, &Status) -> Result<Vec<Step>, String>,
     ) -> Result<View, OrderError> {
-        let (began, mut led_since) = (Instant::now(), None);
-        let (ticket, mut first_seen) = (holdfast_transport::unique_number(), None);
+        let began = Instant::now();
+        let mut led_since = None;
+        let ticket = holdfast_transport::unique_number();
+        let mut first_seen = None;
         loop {
             let (Survey { view, .. }, status) = self.look()?;
             if view.last_ticket == ticket {
@@ -110,7 +112,8 @@ impl Operator {
     /// How many groups are on the move, plus the steps that the root will take if every node stays up. It counts
     /// no further than a few hundred.
     pub fn steps_left(&self, survey: &Survey) -> usize {
-        let (planner, mut view) = (Planner::new(&self.layout), survey.view.clone());
+        let planner = Planner::new(&self.layout);
+        let mut view = survey.view.clone();
         let presence = |node| survey.status_of(node).map_or(Presence::Silent, |_| Presence::Steady);
         let presence: Vec<_> = (0..view.nodes.len() as NodeId).map(presence).collect();
         let mut steps = view.groups().filter(|(_, group)| group.is_moving()).count();

@@ -13,7 +13,8 @@ impl Status {
     /// One line: a word in capitals, a colon, and what it means.
     pub fn verdict(&self) -> String {
         let homes_in = |state| self.homes.iter().filter(|home| home.state == state).count();
-        let (lost, leaderless) = (homes_in(GroupState::Lost), homes_in(GroupState::Leaderless));
+        let lost = homes_in(GroupState::Lost);
+        let leaderless = homes_in(GroupState::Leaderless);
         let all = self.homes.len();
         let (count, unit, note) = if self.machines == 1 {
             (self.nodes_may_fail, "node", " All nodes share one machine.")
@@ -50,11 +51,13 @@ impl Status {
 
     fn write_summary(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let up = self.nodes.iter().filter(|node| node.state == NodeState::Up).count();
-        let (nodes, machines) = (self.nodes.len(), self.machines);
+        let nodes = self.nodes.len();
+        let machines = self.machines;
         writeln!(f, "  nodes    {up} of {nodes} up, on {machines} {}", plural(machines, "machine"))?;
         let healthy = self.homes.iter().filter(|home| home.state == GroupState::Healthy).count();
         writeln!(f, "  homes    {healthy} of {} healthy", self.homes.len())?;
-        let (caught_up, replicas) = (self.root.caught_up.len(), self.root.replicas.len());
+        let caught_up = self.root.caught_up.len();
+        let replicas = self.root.replicas.len();
         match self.root.leader {
             Some(node) => {
                 writeln!(f, "  root     led by node {node}, {caught_up} of {replicas} replicas caught up")?
@@ -64,7 +67,8 @@ impl Status {
             }
         }
         let percent = self.used_bytes as f64 * 100.0 / self.space_bytes as f64;
-        let (used, space) = (ByteSize(self.used_bytes), ByteSize(self.space_bytes));
+        let used = ByteSize(self.used_bytes);
+        let space = ByteSize(self.space_bytes);
         writeln!(f, "  space    {used} of {space} used ({percent:.0}%)")?;
         self.write_checks(f)
     }
@@ -77,7 +81,8 @@ impl Status {
         if scrubbed + compared == 0 {
             return Ok(());
         }
-        let (nodes, groups) = (self.nodes.len(), replicated().count());
+        let nodes = self.nodes.len();
+        let groups = replicated().count();
         writeln!(
             f,
             "  checks   {scrubbed} of {nodes} disks scrubbed, replicas compared in {compared} of {groups} groups"

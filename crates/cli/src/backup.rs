@@ -70,7 +70,9 @@ fn describe(Summary { data_bytes, later_passes, changed_bytes, blocks, roots, ch
 
 pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     let replaced = version_of(&args.out);
-    let (space, out, began) = (Space::attach(&args.cluster.path)?, args.out.display(), Instant::now());
+    let space = Space::attach(&args.cluster.path)?;
+    let out = args.out.display();
+    let began = Instant::now();
     ensure!(
         args.out.is_file() || !args.out.exists(),
         "{out} is not a plain file: give --out the name of one"
@@ -134,7 +136,8 @@ impl Write for Trickle<'_> {
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
-    let (from, began) = (args.from.display(), Instant::now());
+    let from = args.from.display();
+    let began = Instant::now();
     let cannot_restore = || format!("cannot restore {from}");
     let backup = Backup::check(&args.from, &meter("checked")).with_context(cannot_restore)?;
     let summary = backup.summary();

@@ -53,7 +53,8 @@ struct Remains {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let (layout, mut surveyor) = (&cluster.layout, Surveyor::new(&cluster)?);
+    let layout = &cluster.layout;
+    let mut surveyor = Surveyor::new(&cluster)?;
     surveyor.asks_all_for_views = true;
     if let Some(home) = args.homes.iter().find(|&&home| home >= layout.homes) {
         bail!("there is no home {home}: the cluster has {}, numbered from 0", layout.homes);
@@ -158,7 +159,8 @@ impl fmt::Display for Remains {
                 "{group}: no replica answers. Start one of nodes {absent:?}, even with an empty directory."
             );
         };
-        let (entry, pages) = (replica.last.index, replica.pages);
+        let entry = replica.last.index;
+        let pages = replica.pages;
         match (group, entry) {
             (GroupId::Root, _) => write!(
                 f,

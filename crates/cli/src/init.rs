@@ -79,7 +79,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     keep_existing(&out)?;
     file.save(&out)?;
-    let (out, nodes, space) = (out.display(), file.layout.nodes.len(), ByteSize(space));
+    let out = out.display();
+    let nodes = file.layout.nodes.len();
+    let space = ByteSize(space);
     crate::print(&format!(
         "Wrote {out}: {nodes} nodes, {homes} homes of {replicas} replicas, {space} of space.\n\
          It holds the cluster's secret. Copy it to each machine, and start node N there with\n  \
@@ -89,7 +91,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn warnings(layout: &Layout) -> anyhow::Result<Vec<String>> {
     let mut warnings = Vec::new();
-    let (machines, replicas) = (layout.machine_count(), layout.replicas as usize);
+    let machines = layout.machine_count();
+    let replicas = layout.replicas as usize;
     if machines < replicas {
         warnings.push(format!(
             "too few machines ({machines}) for {replicas} replicas. They go on different nodes, but some share \

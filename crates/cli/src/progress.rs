@@ -32,7 +32,8 @@ impl Watching {
             return crate::print("The cluster has the order. Run this again without --no-wait to watch.\n");
         }
         eprintln!("The cluster has the order, and carries on if this command is interrupted.");
-        let (began, mut printed) = (Instant::now(), None::<(String, Instant)>);
+        let began = Instant::now();
+        let mut printed = None::<(String, Instant)>;
         loop {
             let line = match operator.look() {
                 Ok((survey, status)) => match left(operator, &survey, &status)? {

@@ -75,7 +75,8 @@ pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
 }
 
 fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::Result<()> {
-    let (file, path) = (common.cluster.load()?, &common.cluster.path);
+    let file = common.cluster.load()?;
+    let path = &common.cluster.path;
     ensure!(
         joining.iter().all(|node| !node.domain.is_empty())
             || file.nodes().iter().any(|it| it.domain.is_empty()),
@@ -93,7 +94,8 @@ fn resize(common: &Common, joining: &[NodeInfo], leaving: &[NodeId]) -> anyhow::
         update_file(&common.cluster, &view)?;
     }
     for &node in &newcomers {
-        let (address, path) = (&view.nodes[node as usize].address, path.display());
+        let address = &view.nodes[node as usize].address;
+        let path = path.display();
         crate::print(&format!(
             "Node {node} is {address}. Copy {path} there, and run: holdfast node --cluster {path} --id {node} --dir DIR\n"
         ))?;

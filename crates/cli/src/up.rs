@@ -87,7 +87,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         nodes.start(node).with_context(|| format!("cannot start node {node}"))?;
     }
     let verdict = wait_healthy(&file, &mut nodes, &stop)?;
-    let (dir, path) = (args.dir.display(), local::cluster_file_in(&args.dir));
+    let dir = args.dir.display();
+    let path = local::cluster_file_in(&args.dir);
     let how = if args.detached { "" } else { "Ctrl-C or " };
     // The empty line tells the process that detached us that it may return.
     crate::print(&format!(
@@ -157,7 +158,8 @@ fn wait_healthy(file: &ClusterFile, nodes: &mut LocalNodes, stop: &AtomicBool) -
         let health = surveyor.wait_healthy(TICK);
         ensure!(!stop.load(Ordering::Relaxed), "stopped before the cluster was healthy");
         if let Some(&(node, exit)) = nodes.reap().first() {
-            let (log, tail) = (nodes.log(node), nodes.log_tail(node, LOG_LINES_SHOWN));
+            let log = nodes.log(node);
+            let tail = nodes.log_tail(node, LOG_LINES_SHOWN);
             bail!("node {node} did not start ({exit}). {} ends with:\n{tail}", log.display());
         }
         if health.is_ok() || Instant::now() >= deadline {

@@ -59,7 +59,8 @@ unsafe fn show(
     arg: *mut u8,
 ) -> Result<()> {
     collection.expect_sizes(sizes.0, sizes.1)?;
-    let (visit, count) = (visit.ok_or_else(|| null("visit"))?, contents.entries.len() / (sizes.0 + sizes.1));
+    let visit = visit.ok_or_else(|| null("visit"))?;
+    let count = contents.entries.len() / (sizes.0 + sizes.1);
     // SAFETY: the caller's promise.
     unsafe { visit(contents.entries.as_ptr(), count, arg) };
     Ok(())
@@ -102,7 +103,8 @@ export! {
         section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
         found: Out<bool>
     ) {
-        let (map, key) = (*given(map)?, item(key, key_len, "key")?);
+        let map = *given(map)?;
+        let key = item(key, key_len, "key")?;
         let found = cleared(found, "found", false)?;
         raw::map::get(section, &map, &key, zeroed(value, value_len, "value")?).await.map(|was| *found = was)
     }
@@ -111,7 +113,9 @@ export! {
         section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *const u8, value_len: usize,
         found: Out<bool>
     ) {
-        let (map, key, mut value) = (*given(map)?, item(key, key_len, "key")?, item(value, value_len, "value")?);
+        let map = *given(map)?;
+        let key = item(key, key_len, "key")?;
+        let mut value = item(value, value_len, "value")?;
         let found = cleared(found, "found", false)?;
         raw::map::swap(section, &map, &key, &mut value).await.map(|was| *found = was)
     }
@@ -123,8 +127,11 @@ export! {
         if value_len > 0 && value.addr().abs_diff(old.addr()) < value_len {
             return Err(Error::Invalid("`old` overlaps `value`, so a second try would store the old value".into()));
         }
-        let (map, key, mut value) = (*given(map)?, item(key, key_len, "key")?, item(value, value_len, "value")?);
-        let (found, old) = (cleared(found, "found", false)?, zeroed(old, value_len, "old")?);
+        let map = *given(map)?;
+        let key = item(key, key_len, "key")?;
+        let mut value = item(value, value_len, "value")?;
+        let found = cleared(found, "found", false)?;
+        let old = zeroed(old, value_len, "old")?;
         *found = raw::map::swap(section, &map, &key, &mut value).await?;
         if *found {
             old.copy_from_slice(&value);
@@ -136,7 +143,8 @@ export! {
         section, map: Option<&Handle>, key: *const u8, key_len: usize, value: *mut u8, value_len: usize,
         found: Out<bool>
     ) {
-        let (map, key) = (*given(map)?, item(key, key_len, "key")?);
+        let map = *given(map)?;
+        let key = item(key, key_len, "key")?;
         let found = cleared(found, "found", false)?;
         raw::map::remove(section, &map, &key, zeroed(value, value_len, "value")?).await.map(|was| *found = was)
     }
@@ -164,8 +172,10 @@ export! {
         section, queue: Option<&Handle>, wait_ms: u32, priority: Out<u64>, value: *mut u8, value_len: usize,
         found: Out<bool>
     ) {
-        let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
-        let (value, wait) = (zeroed(value, value_len, "value")?, Duration::from_millis(wait_ms.into()));
+        let found = cleared(found, "found", false)?;
+        let priority = cleared(priority, "priority", 0)?;
+        let value = zeroed(value, value_len, "value")?;
+        let wait = Duration::from_millis(wait_ms.into());
         let popped = raw::queue::pop_wait(section, given(queue)?, value, wait).await?;
         *found = popped.is_some();
         *priority = popped.unwrap_or(0);
@@ -176,7 +186,8 @@ export! {
         section, queue: Option<&Handle>, priority: Out<u64>, value: *mut u8, value_len: usize,
         found: Out<bool>
     ) {
-        let (found, priority) = (cleared(found, "found", false)?, cleared(priority, "priority", 0)?);
+        let found = cleared(found, "found", false)?;
+        let priority = cleared(priority, "priority", 0)?;
         let seen = raw::queue::peek(section, given(queue)?, zeroed(value, value_len, "value")?).await?;
         *found = seen.is_some();
         *priority = seen.unwrap_or(0);

@@ -101,7 +101,8 @@ impl Lane {
             refusals: Mutex::default(),
             counters: Apart::default(),
         });
-        let (its_lane, pacer) = (lane.clone(), Pacer::new(&cluster.layout));
+        let its_lane = lane.clone();
+        let pacer = Pacer::new(&cluster.layout);
         let thread = spawn_without_signals("holdfast-lane", move || {
             let _abort = AbortOnPanic;
             its_lane.run(endpoint, pacer, coordinator);
@@ -113,9 +114,11 @@ impl Lane {
     }
 
     fn run(&self, mut endpoint: Endpoint, mut pacer: Pacer, mut coordinator: Coordinator<Arc<Mailbox>>) {
-        let (mut submissions, mut view_version) = (Vec::new(), 0);
+        let mut submissions = Vec::new();
+        let mut view_version = 0;
         let mut has_been_crowded = false;
-        let (mut completions, mut wakers) = (Vec::new(), Vec::new());
+        let mut completions = Vec::new();
+        let mut wakers = Vec::new();
         loop {
             let closed = {
                 let mut inbox = lock(&self.inbox.0);

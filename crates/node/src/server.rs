@@ -156,7 +156,8 @@ impl Server {
         }
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
-        let (view, endpoint) = (self.node.view(), &mut self.endpoint);
+        let view = self.node.view();
+        let endpoint = &mut self.endpoint;
         endpoint.set_history(&self.node.note().history);
         endpoint.set_registered_at(self.node.registered_at());
         if self.addressed.replace(view.version) != Some(view.version) {
@@ -181,7 +182,9 @@ impl Server {
             std::thread::sleep(wait.min(SWAMPED_WAIT));
             return self.origin.elapsed();
         }
-        let (mut woke, mut now, mut count) = (None, Now::ZERO, 0);
+        let mut woke = None;
+        let mut now = Now::ZERO;
+        let mut count = 0;
         let mut later_history = None;
         self.endpoint.poll(wait, |event| {
             if count % EVENTS_PER_CLOCK_READING == 0 {

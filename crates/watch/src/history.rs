@@ -58,7 +58,8 @@ impl History {
     }
 
     pub fn add(&mut self, layout: &Layout, survey: &Survey, began: Instant) {
-        let (status, unix_ms) = (Status::new(layout, survey), unix_ms());
+        let status = Status::new(layout, survey);
+        let unix_ms = unix_ms();
         let seconds = (began - self.surveyed_at).as_secs_f64();
         let lately = self.take_activity(survey);
         self.activity.add(&lately);

@@ -41,7 +41,8 @@ pub enum Error {
 /// the process lives. Returns the address, whose port is new if 0 was asked for.
 pub fn watch(cluster: &ClusterFile, address: SocketAddr) -> Result<SocketAddr, Error> {
     let (listener, address) = listen(address)?;
-    let (mut surveyor, layout) = (Surveyor::new(cluster)?, cluster.layout.clone());
+    let mut surveyor = Surveyor::new(cluster)?;
+    let layout = cluster.layout.clone();
     let history = Arc::new(Mutex::new(History::new(&layout, &surveyor.survey())));
     let shown = history.clone();
     http::serve(listener, move |path| match path {
@@ -56,7 +57,8 @@ pub fn watch(cluster: &ClusterFile, address: SocketAddr) -> Result<SocketAddr, E
         loop {
             let due = history.lock().surveyed_at + SURVEY_INTERVAL;
             thread::sleep(due.saturating_duration_since(Instant::now()));
-            let (began, survey) = (Instant::now(), surveyor.survey());
+            let began = Instant::now();
+            let survey = surveyor.survey();
             history.lock().add(&layout, &survey, began);
         }
     });

@@ -18,7 +18,9 @@ use crate::http::Response;
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn of_cluster(history: &History) -> Response {
-    let (status, activity, mut all) = (&history.status, &history.activity, Snapshot::default());
+    let status = &history.status;
+    let activity = &history.activity;
+    let mut all = Snapshot::default();
     all.gauge("healthy", "1 if every group has a leader and all its replicas", u64::from(status.healthy));
     all.gauge(
         "machines_may_fail",
@@ -52,7 +54,8 @@ pub fn of_cluster(history: &History) -> Response {
 
 /// `status` is missing if the node did not answer in time.
 pub fn of_node(counters: &Counters, status: Option<&NodeStatus>) -> Response {
-    let (Counters { disk, network, .. }, mut all) = (counters, Snapshot::default());
+    let Counters { disk, network, .. } = counters;
+    let mut all = Snapshot::default();
     all.counter("rounds", "Rounds of the protocol's thread", counters.rounds);
     let busy = vec![(None, counters.busy.as_secs_f64())];
     all.add("busy_seconds", "Time that the protocol's thread did not wait", MetricType::Counter, busy);
@@ -143,7 +146,8 @@ impl Snapshot {
     }
 
     fn into_response(self) -> Response {
-        let (mut registry, mut body) = (Registry::with_prefix("holdfast"), String::new());
+        let mut registry = Registry::with_prefix("holdfast");
+        let mut body = String::new();
         registry.register_collector(Box::new(self));
         text::encode(&mut body, &registry).expect("a string takes any text");
         Response::new(CONTENT_TYPE, body)

@@ -144,7 +144,8 @@ impl Links {
     /// From those of these links that have just stalled, takes the envelopes that may not have arrived or have yet to leave.
     pub fn take_overdue(&mut self, nodes: &[NodeId]) -> Vec<Bytes> {
         let heard = nodes.iter().filter_map(|&node| self.links.get(&Peer::Node(node))?.heard_at);
-        let (listened_at, mut overdue) = (heard.max().unwrap_or_default(), Vec::new());
+        let listened_at = heard.max().unwrap_or_default();
+        let mut overdue = Vec::new();
         for &node in nodes {
             if let Some(link) = self.links.get_mut(&Peer::Node(node))
                 && let Some(sent) =

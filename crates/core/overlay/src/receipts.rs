@@ -121,7 +121,8 @@ mod tests {
 
     /// A link that has sent a message batch of this size each millisecond up to the 100th, with echoes up to the 70th.
     fn behind(bytes: usize) -> Receipts {
-        let (mut receipts, at) = (Receipts::default(), Now::from_millis);
+        let mut receipts = Receipts::default();
+        let at = Now::from_millis;
         for ms in 1..=100 {
             receipts.note_sent(&vec![0; bytes].into(), at(ms));
             receipts.note_echo(at(ms.saturating_sub(2).min(70)), at(ms));
@@ -131,7 +132,8 @@ mod tests {
 
     #[test]
     fn overdue_envelopes_come_back_once_and_their_echo_ends_the_stall() {
-        let (mut receipts, at) = (behind(100), Now::from_millis);
+        let mut receipts = behind(100);
+        let at = Now::from_millis;
         assert_eq!(receipts.take_overdue(at(80), HEARTBEAT), None);
         assert_eq!(receipts.take_overdue(at(100), HEARTBEAT).map(|envelopes| envelopes.len()), Some(30));
         assert_eq!(receipts.take_overdue(at(200), HEARTBEAT), None);

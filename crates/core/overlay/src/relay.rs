@@ -101,7 +101,8 @@ impl Relay {
         if self.asks.len() >= MAX_OPEN_ASKS {
             self.asks.pop_front();
         }
-        let (number, askers) = (random(), std::mem::take(&mut self.askers));
+        let number = random();
+        let askers = std::mem::take(&mut self.askers);
         self.asks.push_back(Ask { number, askers, tally: Tally::default(), granted: None });
         Some(RootRequest::AskStamp { ask: number, epoch: None, above: self.above })
     }
@@ -165,11 +166,13 @@ impl Relay {
         self.latest = pulse.latest.time();
         self.hand_out_stamps(view);
         for (peer, (address, version)) in std::mem::take(&mut self.listeners) {
-            let (latest, view) = (pulse.latest, self.recent.update_after(view, version));
+            let latest = pulse.latest;
+            let view = self.recent.update_after(view, version);
             let reply = match peer {
                 Peer::Compute(_) => RootReply::Beaten { latest, view },
                 Peer::Node(_) => {
-                    let (readers, settled) = (pulse.readers.clone(), pulse.settled.clone());
+                    let readers = pulse.readers.clone();
+                    let settled = pulse.settled.clone();
                     RootReply::Pulse(Pulse { view, readers, settled, ..*pulse })
                 }
             };

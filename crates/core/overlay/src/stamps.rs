@@ -56,7 +56,8 @@ mod tests {
             map_version: 1,
             fenced: false,
         };
-        let (mut tally, mandate) = (Tally::default(), Mandate { term: 5, ..Mandate::default() });
+        let mut tally = Tally::default();
+        let mandate = Mandate { term: 5, ..Mandate::default() };
         assert_eq!(tally.count(2, mandate, Some(grant(&[0, 2]))), None);
         assert_eq!(tally.count(2, mandate, Some(grant(&[2]))), Some((2, grant(&[2]))));
     }

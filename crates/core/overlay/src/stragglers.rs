@@ -69,7 +69,8 @@ mod tests {
 
     #[test]
     fn only_a_neighbour_far_behind_the_rest_is_spared_and_then_for_a_while() {
-        let (mut stragglers, at) = (Stragglers::default(), Now::from_secs);
+        let mut stragglers = Stragglers::default();
+        let at = Now::from_secs;
         stragglers.review(vec![(5000, 1), (4000, 2), (6000, 3)], at(0));
         stragglers.review(vec![(10, 1), (10, 2), (400, 3)], at(1));
         assert!(!(1..=3).any(|node| stragglers.contains(node)));

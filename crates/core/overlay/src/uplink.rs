@@ -133,7 +133,9 @@ impl Uplink {
 
     /// Goes on to another node if it is time to.
     pub fn review(&mut self, now: Now) {
-        let (first, worth, candidate) = (self.choices[0], self.worth(self.node, now), self.candidate.take());
+        let first = self.choices[0];
+        let worth = self.worth(self.node, now);
+        let candidate = self.candidate.take();
         if self.worth(first, now) < worth.max(Worth::Lossy) {
             self.first_failed_at = now;
         }

@@ -16,7 +16,8 @@ const FIRST_LIMIT_US: u64 = 64;
 
 /// The bucket's latencies are below this.
 fn limit_us(bucket: usize) -> u64 {
-    let (doublings, step) = (bucket as u64 / BUCKETS_PER_DOUBLING, bucket as u64 % BUCKETS_PER_DOUBLING);
+    let doublings = bucket as u64 / BUCKETS_PER_DOUBLING;
+    let step = bucket as u64 % BUCKETS_PER_DOUBLING;
     (FIRST_LIMIT_US + step * FIRST_LIMIT_US / BUCKETS_PER_DOUBLING) << doublings
 }
 
@@ -142,7 +143,8 @@ mod tests {
 
     #[test]
     fn quantiles_survive_adding_up_and_taking_apart() {
-        let (tally, mut total) = (Tally::default(), Activity::default());
+        let tally = Tally::default();
+        let mut total = Activity::default();
         tally.count_commit(Duration::from_secs(9));
         total.add(&tally.take());
         let earlier = total.clone();

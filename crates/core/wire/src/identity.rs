@@ -137,7 +137,8 @@ mod tests {
     #[test]
     fn two_branches_are_unrelated_though_each_goes_on_from_the_first() {
         let first = History::default().branch(7);
-        let (left, right) = (first.branch(1), first.branch(2));
+        let left = first.branch(1);
+        let right = first.branch(2);
         assert_eq!(History::default().kinship(&left), Kinship::Later);
         assert_eq!(first.kinship(&first), Kinship::Same);
         assert_eq!(first.kinship(&right), Kinship::Later);

@@ -55,7 +55,8 @@ impl Extent {
         let end = offset + len;
         let pages = if len == 0 { 0..0 } else { offset / PAGE..end.div_ceil(PAGE) };
         pages.map(move |page| {
-            let (from, to) = (offset.max(page * PAGE), end.min((page + 1) * PAGE));
+            let from = offset.max(page * PAGE);
+            let to = end.min((page + 1) * PAGE);
             Extent { page, start: (from % PAGE) as u16, len: (to - from) as u16 }
         })
     }
@@ -81,7 +82,8 @@ impl Extent {
     /// The lines that it touches.
     #[inline]
     pub fn lines(self) -> LineMask {
-        let (first, last) = (self.bytes().start / LINE_BYTES, (self.bytes().end - 1) / LINE_BYTES);
+        let first = self.bytes().start / LINE_BYTES;
+        let last = (self.bytes().end - 1) / LINE_BYTES;
         (u64::MAX << first) & (u64::MAX >> (63 - last))
     }
 }
@@ -104,7 +106,8 @@ impl Lines {
 
     /// Each stretch of neighbouring lines, lowest first.
     pub fn extents(self) -> impl Iterator<Item = Extent> {
-        let (firsts, lasts) = (self.mask & !(self.mask << 1), self.mask & !(self.mask >> 1));
+        let firsts = self.mask & !(self.mask << 1);
+        let lasts = self.mask & !(self.mask >> 1);
         each_line(firsts).zip(each_line(lasts)).map(move |(first, last)| Extent {
             page: self.page,
             start: (first * LINE_BYTES) as u16,

@@ -142,7 +142,8 @@ pub fn read(
     if u32::from_le_bytes(format) != FORMAT {
         return Err(BackupError::OtherFormat(u32::from_le_bytes(format)));
     }
-    let (mut contents, mut summary) = (Contents::default(), Summary::default());
+    let mut contents = Contents::default();
+    let mut summary = Summary::default();
     loop {
         let (mut head, mut stored) = ([0; HEAD_BYTES], [0; 8]);
         fill(&mut head)?;
@@ -158,7 +159,8 @@ pub fn read(
         let body = &record[HEAD_BYTES..];
         match kind {
             PAGES => {
-                let (pages, mut used) = (Pages { pass: summary.later_passes, record }, 0);
+                let pages = Pages { pass: summary.later_passes, record };
+                let mut used = 0;
                 for (lines, bytes) in pages.iter() {
                     require(
                         lines.page < MAX_SPACE_BYTES / PAGE_BYTES as u64,

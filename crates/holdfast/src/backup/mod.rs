@@ -88,7 +88,8 @@ pub struct Summary {
 
 /// Holds every commit that returned before the call. Progress starts again with each pass.
 pub fn take(space: &Space, out: impl Write + Send, progress: Progress<'_>) -> Result<Summary, BackupError> {
-    let (mut writer, mut transcript) = (Writer::begin(out)?, Transcript::default());
+    let mut writer = Writer::begin(out)?;
+    let mut transcript = Transcript::default();
     thread::scope(|scope| {
         let (fetched, unwritten) = sync_channel::<(u32, Vec<Changes>)>(MAX_ROUNDS_UNWRITTEN);
         let writing = scope.spawn(|| {
@@ -114,10 +115,13 @@ fn copy(
     progress: Progress<'_>,
     keep: impl Fn(u32, Vec<Changes>) -> bool,
 ) -> Result<(), BackupError> {
-    let (mut copier, mut section) = (Copier::new(ROUND_BYTES), space.begin_read_only_async());
-    let (mut fetched_at, mut has_failed) = (Instant::now(), false);
+    let mut copier = Copier::new(ROUND_BYTES);
+    let mut section = space.begin_read_only_async();
+    let mut fetched_at = Instant::now();
+    let mut has_failed = false;
     // Which pass had the fewest bytes.
-    let (mut pass_bytes, mut shortest) = (0, (usize::MAX, 0));
+    let mut pass_bytes = 0;
+    let mut shortest = (usize::MAX, 0);
     loop {
         match block_on(copier.advance(&mut section.attempt)).map_err(|failure| section.explain(failure)) {
             Ok(Copied::Some(changes)) => {

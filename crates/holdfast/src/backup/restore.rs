@@ -47,7 +47,9 @@ impl Backup {
     /// Reads the whole file and verifies it. It needs no cluster.
     pub fn check(path: &Path, progress: Progress<'_>) -> Result<Backup, BackupError> {
         let file = File::open(path)?;
-        let (file_bytes, mut done, mut data_end) = (file.metadata()?.len(), 0, 0);
+        let file_bytes = file.metadata()?.len();
+        let mut done = 0;
+        let mut data_end = 0;
         let (contents, summary) = file::read(BufReader::new(&file), |pages| {
             for (lines, bytes) in pages.iter() {
                 done += bytes.len() as u64;
@@ -185,7 +187,8 @@ impl Restore {
             return Ok(false);
         }
         let Summary { data_bytes, changed_bytes, .. } = self.backup.summary;
-        let (done, all) = (AtomicU64::new(0), data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE);
+        let done = AtomicU64::new(0);
+        let all = data_bytes + changed_bytes + self.books.0.len() as u64 * PAGE;
         let put = |stage: Stage, pages: Vec<(Lines, &[u8])>| {
             stage.run(space, |section| {
                 pages.iter().try_for_each(|&(lines, mut rest)| {
@@ -211,7 +214,8 @@ impl Restore {
                     }
                 });
             }
-            let (read, mut under_way) = (read, 0);
+            let read = read;
+            let mut under_way = 0;
             let await_writers = |count| results.iter().take(count).collect::<Result<(), BackupError>>();
             let whole = file::read(BufReader::new(&self.backup.file), |pages| {
                 // A later pass overwrites an earlier one, so it must not overtake it.

@@ -37,7 +37,8 @@ impl Handle {
     /// A handle that has no memory yet: see [`Handle::allocate`].
     pub(super) fn new(kind: Kind, count: u64, key_bytes: usize, value_bytes: usize) -> Result<Handle> {
         let narrow = |bytes| u32::try_from(bytes).map_err(|_| invalid("an element must be under 4 GiB"));
-        let (key_bytes, value_bytes) = (narrow(key_bytes)?, narrow(value_bytes)?);
+        let key_bytes = narrow(key_bytes)?;
+        let value_bytes = narrow(value_bytes)?;
         Ok(Handle { addr: 0, count, kind: kind as u32, key_bytes, value_bytes, version: LAYOUT_VERSION })
     }
 

@@ -76,7 +76,8 @@ pub async fn remove(section: &mut AsyncSection, map: &Handle, key: &[u8], value:
 /// Reads the whole map, one round trip for each level, and checks that every key is where it belongs.
 pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> {
     map.expect(Kind::Map)?;
-    let (bucket_bytes, mut contents) = (bucket_bytes(map), Contents::default());
+    let bucket_bytes = bucket_bytes(map);
+    let mut contents = Contents::default();
     let mut tables = vec![*map];
     for depth in 0..MAX_DEPTH {
         let range = |table: &Handle| (table.addr(), (table.count as usize).saturating_mul(bucket_bytes));

@@ -74,7 +74,8 @@ pub async fn choose(section: &mut AsyncSection, queue: &Handle) -> Result<Option
     {
         return Ok(Some(index));
     }
-    let (mut scanned, mut batch) = (0, SCAN_GROWTH);
+    let mut scanned = 0;
+    let mut batch = SCAN_GROWTH;
     while scanned < queue.count {
         let end = (scanned + batch).min(queue.count);
         let indexes = (scanned..end).map(|step| (pair[0] + step) % queue.count);

@@ -186,7 +186,8 @@ impl Shard {
             let Some(followed) = followed else {
                 return if path.is_empty() { Ok(None) } else { Err(damaged(block.addr, "is out of order")) };
             };
-            let (child, height) = (link_of(block.entry(followed)).1, block.height);
+            let child = link_of(block.entry(followed)).1;
+            let height = block.height;
             path.push((block, followed));
             let Some(below) = height.checked_sub(1) else { return Ok(Some((path, child))) };
             block = self.index(section, child, Some(below)).await?;

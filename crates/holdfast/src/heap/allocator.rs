@@ -64,10 +64,8 @@ impl Heap {
 
     /// Whether a gap that a peek found was still free when its turn came.
     fn note_gap(&self, was_free: bool) {
-        let (crowding, most) = (
-            self.crowding.load(Ordering::Relaxed),
-            self.books.bytes / SPREAD_PART / self.books.district_bytes(),
-        );
+        let crowding = self.crowding.load(Ordering::Relaxed);
+        let most = self.books.bytes / SPREAD_PART / self.books.district_bytes();
         let crowding = if was_free { crowding - crowding.div_ceil(16) } else { (crowding * 2 + 1).min(most) };
         self.crowding.store(crowding, Ordering::Relaxed);
     }
@@ -243,7 +241,8 @@ impl Allocator {
     }
 
     async fn alloc_in_gap(&mut self, memory: &mut impl Memory, len: u64) -> Result<Option<u64>> {
-        let (books, align) = (self.books(), alignment(len));
+        let books = self.books();
+        let align = alignment(len);
         let mut gap = survey::find_gap(books, memory, Sight::Peek, len, align, self.gaps_from).await?;
         if let (Some(lowest), 0) = (gap, self.gaps_from)
             && let Some(from) = self.heap.away_from_crowd(lowest, len)

@@ -72,7 +72,8 @@ impl Block {
         let mut ranges: Vec<Bytes> = self.parts.iter().map(|part| self.books.entries(part)).collect();
         ranges.extend(self.shares().map(|(node, _)| self.books.mark(node)).map(|mark| mark..mark + 1));
         for &(first, n) in &self.stretches {
-            let (counts, marks) = (self.books.count(first), self.books.mark(first));
+            let counts = self.books.count(first);
+            let marks = self.books.mark(first);
             ranges.extend([counts..counts + n * 8, marks..marks + n]);
         }
         ranges

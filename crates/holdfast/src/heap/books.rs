@@ -125,7 +125,8 @@ impl Books {
 
     /// A byte, always zero, on which those who want a large block near `offset` take turns. It has a line to itself.
     pub(super) fn turnstile(&self, offset: u64) -> Bytes {
-        let (district, line) = (offset / self.district_bytes(), LINE_BYTES as u64);
+        let district = offset / self.district_bytes();
+        let line = LINE_BYTES as u64;
         let nth = district / self.stripes % ((PAGE - FAMILY_BYTES) / line);
         let at = self.family(self.top(district % self.stripes)).end + nth * line;
         at..at + 1

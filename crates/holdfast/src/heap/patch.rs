@@ -84,7 +84,8 @@ impl Patch {
     /// Notes that a suggestion was taken.
     pub fn fill(&mut self, data: &Bytes) {
         self.first_block.get_or_insert_with(|| data.clone());
-        let (from, to) = (data.start - self.start, data.end - self.start);
+        let from = data.start - self.start;
+        let to = data.end - self.start;
         (from / GRANULE..to / GRANULE).for_each(|granule| self.set(granule, true));
         // A young block is the likeliest to be freed by someone else, so the next one goes in another cell,
         // if blocks of this length fill cells well.

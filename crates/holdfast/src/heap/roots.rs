@@ -42,7 +42,9 @@ fn place_offset(books: &Books, slot: u64, place: u64) -> Option<u64> {
 /// The offsets of the places where a name may be, in order.
 fn path(books: &Books, name: &[u8]) -> Vec<u64> {
     let hash = xxh3_128(name);
-    let (slot, mut digits, mut page) = ((hash >> 64) as u64 % books.slots, hash as u64, 0);
+    let slot = (hash >> 64) as u64 % books.slots;
+    let mut digits = hash as u64;
+    let mut page = 0;
     std::iter::from_fn(|| {
         let place = page * PLACES_PER_PAGE + digits % PLACES_PER_PAGE;
         digits /= PLACES_PER_PAGE;

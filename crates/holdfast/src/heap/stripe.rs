@@ -80,7 +80,8 @@ impl Stock {
     /// one that we may choose, and those empty ones.
     fn candidates(&mut self, books: &Books, parent: Node, family: &Family, len: u64) -> [Vec<Node>; 2] {
         self.holds.retain(|_, hold| hold.strong_count() > 0);
-        let (mut in_use, mut empty) = (Vec::new(), Vec::new());
+        let mut in_use = Vec::new();
+        let mut empty = Vec::new();
         let runs = (0..FAN_OUT).rev().map(|nth| parent.child(nth));
         for run in runs.filter(|run| !self.holds.contains_key(&run.index)) {
             match family.free_bytes(books, run) {

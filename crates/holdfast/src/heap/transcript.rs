@@ -43,7 +43,8 @@ impl Transcript {
     }
 
     pub fn of(contents: &Contents, layout: &Layout) -> Result<Transcript> {
-        let (books, mut transcript) = (Books::of(layout), Transcript::default());
+        let books = Books::of(layout);
+        let mut transcript = Transcript::default();
         for data in &contents.blocks {
             if data.end > books.bytes || !block_on(Block::new(books, data.clone()).take(&mut transcript))? {
                 return Err(Error::Invalid(format!(

@@ -208,7 +208,8 @@ impl AsyncSection {
     /// An empty range is good at any address.
     fn offset_of(&mut self, addr: Addr, len: usize) -> Result<u64> {
         self.inside(addr, len).or((len == 0).then_some(0)).ok_or_else(|| {
-            let (first, end) = (Addr::at_offset(0), Addr::at_offset(self.space_bytes));
+            let first = Addr::at_offset(0);
+            let end = Addr::at_offset(self.space_bytes);
             self.fail(Error::Invalid(format!(
                 "{len} bytes at {addr} lie outside the space, which is {first} to {end}; use an address from an \
                  allocation or a root"

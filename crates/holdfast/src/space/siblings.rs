@@ -72,7 +72,8 @@ impl Siblings {
         }
         // A thread that is ending has no use for its other sections' claims.
         let _ = RETRIES.try_with(|retries| {
-            let (mut retries, mut is_listed) = (retries.borrow_mut(), false);
+            let mut retries = retries.borrow_mut();
+            let mut is_listed = false;
             retries.retain(|retry| {
                 let Some(retry) = retry.upgrade() else { return false };
                 is_listed |= self.retry.as_ref().is_some_and(|own| Arc::ptr_eq(own, &retry));

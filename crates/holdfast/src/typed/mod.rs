@@ -184,7 +184,8 @@ const UNTYPED: u64 = 0;
 /// Runs that cover every byte that differs, and touch only lines in which one does.
 fn changes(addr: Addr, old: &[u8], new: &[u8]) -> Vec<std::ops::Range<usize>> {
     let mut runs: Vec<std::ops::Range<usize>> = Vec::new();
-    let (mut start, mut end) = (0, LINE_BYTES - addr.0 as usize % LINE_BYTES);
+    let mut start = 0;
+    let mut end = LINE_BYTES - addr.0 as usize % LINE_BYTES;
     while start < new.len() {
         let line = start..end.min(new.len());
         if old[line.clone()] != new[line.clone()] {

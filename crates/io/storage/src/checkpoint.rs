@@ -191,7 +191,8 @@ impl Checkpoints {
     }
 
     fn add(&mut self, file: FileId, kind: Kind, payload: &[u8]) -> Result<()> {
-        let (name, block_bytes) = (Name::Checkpoint(file), self.directory.block_bytes());
+        let name = Name::Checkpoint(file);
+        let block_bytes = self.directory.block_bytes();
         if !self.unsealed.contains_key(&file) {
             let new = Unsealed {
                 file: self.begin(file, payload.len() as u64)?,

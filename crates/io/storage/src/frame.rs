@@ -166,7 +166,8 @@ impl Reader {
     }
 
     pub fn header(&mut self, offset: u64) -> Option<Header> {
-        let (seed, name) = (self.directory.seed, self.name);
+        let seed = self.directory.seed;
+        let name = self.name;
         Header::decode(self.bytes(offset, HEADER_BYTES as u64)?, seed, name, offset)
     }
 
@@ -201,7 +202,8 @@ impl Reader {
 
     /// The cells of the log's frame at `offset`, if all are whole.
     pub fn cells(&mut self, mut offset: u64, header: Header) -> Option<Vec<(Kind, &[u8])>> {
-        let (seed, name) = (self.directory.seed, self.name);
+        let seed = self.directory.seed;
+        let name = self.name;
         let mut rest = &self.bytes(offset, header.frame_bytes())?[HEADER_BYTES..];
         offset += HEADER_BYTES as u64;
         let mut cells = Vec::new();
@@ -247,7 +249,8 @@ impl Reader {
         self.window.resize((end - start) as usize);
         self.window_offset = start;
 
-        let (offset, fresh) = (start + kept as u64, &mut self.window[kept..]);
+        let offset = start + kept as u64;
+        let fresh = &mut self.window[kept..];
         if let Ok(count) = self.file.read(offset, fresh) {
             return fresh[count..].fill(0);
         }

@@ -139,7 +139,8 @@ mod tests {
 
     #[test]
     fn a_slow_connection_skips_what_has_been_delivered() {
-        let (mut tail, mut offset) = (Tail::default(), 10);
+        let mut tail = Tail::default();
+        let mut offset = 10;
         tail.pass(10);
         [20, 40_000, 30, 40].into_iter().for_each(|len| tail.keep(&vec![0; len]));
         assert!(!tail.follows_on());

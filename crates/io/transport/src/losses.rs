@@ -105,7 +105,9 @@ mod tests {
 
     /// Whether the link is in haste after each second, in which 100 segments go each way and one side's meet `trouble`.
     fn haste_with(troubles: &[u32], trouble: impl Fn(&mut Segments, u32)) -> Vec<bool> {
-        let (mut haste, mut totals, start) = (Haste::default(), Segments::default(), Instant::now());
+        let mut haste = Haste::default();
+        let mut totals = Segments::default();
+        let start = Instant::now();
         let mut is_hasty = false;
         let seconds = (0..).zip(troubles).map(|(second, &count)| {
             totals.sent += 100;
@@ -121,7 +123,8 @@ mod tests {
 
     #[test]
     fn heavy_loss_either_way_brings_haste_for_a_while_and_delay_does_not() {
-        let (troubles, expected) = ([1, 5, 20, 0, 0, 0, 0], [false, false, true, true, true, false, false]);
+        let troubles = [1, 5, 20, 0, 0, 0, 0];
+        let expected = [false, false, true, true, true, false, false];
         assert_eq!(haste_with(&troubles, |it, count| it.out_of_order += count), expected);
         assert_eq!(haste_with(&troubles, |it, count| it.repeated += count)[1..], expected[..6]);
         let late = |it: &mut Segments, count| {

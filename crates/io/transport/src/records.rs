@@ -103,13 +103,15 @@ impl Records {
     /// Opens every whole record in `buffer`. Decrypting moves the text down over the headers and tags, so
     /// that it comes out in one piece at no extra cost.
     pub fn open(&mut self, buffer: &mut [u8]) -> Result<Opened, Error> {
-        let (mut plain_bytes, mut used_bytes) = (0, 0);
+        let mut plain_bytes = 0;
+        let mut used_bytes = 0;
         while let Some(&header) = buffer[used_bytes..].first_chunk::<HEADER_BYTES>() {
             let sealed_bytes = usize::from(u16::from_be_bytes([header[3], header[4]]));
             if sealed_bytes > MAX_SEALED_BYTES {
                 return Err(Error::PeerSentOversizedRecord);
             }
-            let (start, end) = (used_bytes + HEADER_BYTES, used_bytes + HEADER_BYTES + sealed_bytes);
+            let start = used_bytes + HEADER_BYTES;
+            let end = used_bytes + HEADER_BYTES + sealed_bytes;
             let Some(window) = buffer.get_mut(plain_bytes..end) else { break };
             let nonce = self.receiving.next_nonce();
             let opened =

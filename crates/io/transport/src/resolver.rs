@@ -66,8 +66,9 @@ impl Resolver {
             return Some(literal);
         }
         if self.lookups < MAX_LOOKUPS && entry.asked_at.is_none_or(|at| now >= at + REFRESH_AFTER) {
-            let (address, answers, waker) =
-                (entry.address.clone(), self.answers.0.clone(), self.waker.clone());
+            let address = entry.address.clone();
+            let answers = self.answers.0.clone();
+            let waker = self.waker.clone();
             let lookup = spawn_without_signals("holdfast-lookup", move || {
                 let _ = answers.send(Answer { node, found: look_up(&address), address });
                 waker.wake();

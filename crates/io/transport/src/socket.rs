@@ -64,7 +64,8 @@ fn open(address: SocketAddr) -> io::Result<Socket> {
 /// Tunes a socket for heavy loss, or for none. The kernel's delay for acknowledgements follows its wait before a repeat.
 pub fn set_haste(socket: &impl AsFd, is_hasty: bool) {
     let set = |value: &libc::c_int| {
-        let (fd, len) = (socket.as_fd().as_raw_fd(), size_of_val(value) as libc::socklen_t);
+        let fd = socket.as_fd().as_raw_fd();
+        let len = size_of_val(value) as libc::socklen_t;
         // SAFETY: the pointer and the length describe `value`, which outlives the call.
         unsafe {
             libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, ptr::from_ref(value).cast(), len) == 0

@@ -31,7 +31,8 @@ impl Grid {
         if layout.cells == 0 {
             return None;
         }
-        let (mut known, mut machines) = (BTreeMap::new(), Vec::new());
+        let mut known = BTreeMap::new();
+        let mut machines = Vec::new();
         let mut places = vec![0; layout.nodes.len()];
         for node in layout.ring() {
             let place = *known.entry(layout.nodes[node as usize].machine()).or_insert_with(|| {

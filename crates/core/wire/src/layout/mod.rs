@@ -117,7 +117,8 @@ impl Layout {
     /// sets as nodes, and each node replicates with a handful of peers, which keeps its batches full.
     pub fn place_homes(&self) -> Vec<Vec<NodeId>> {
         let ring = self.ring();
-        let (homes, nodes) = (self.homes as usize, ring.len());
+        let homes = self.homes as usize;
+        let nodes = ring.len();
         if let Some(placed) = Grid::of(self).and_then(|grid| self.place_by_machine(&grid)) {
             return placed;
         }
@@ -128,7 +129,8 @@ impl Layout {
     /// For cells whose machines have several nodes: the ring is one of machines, so that each leads as many homes as the
     /// next. A machine's nodes take its replicas in turn, leaders first. Its gateway is spared, having work enough.
     fn place_by_machine(&self, grid: &Grid) -> Option<Vec<Vec<NodeId>>> {
-        let (homes, machines) = (self.homes as usize, grid.machines());
+        let homes = self.homes as usize;
+        let machines = grid.machines();
         if machines.len() == self.nodes.len() || machines.len() < self.replicas as usize {
             return None;
         }

@@ -171,11 +171,13 @@ fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
 
 #[inline]
 fn take_op<'a>(rest: &mut &'a [u8]) -> Option<Op<'a>> {
-    let ([kind], page) = (take(rest)?, PageNo::from(u32::from_le_bytes(take(rest)?)));
+    let [kind] = take(rest)?;
+    let page = PageNo::from(u32::from_le_bytes(take(rest)?));
     Some(match kind {
         0 => Op::Read(Lines { page, mask: u64::from_le_bytes(take(rest)?) }),
         1 | 2 => {
-            let (start, len) = (u16::from_le_bytes(take(rest)?), u16::from_le_bytes(take(rest)?));
+            let start = u16::from_le_bytes(take(rest)?);
+            let len = u16::from_le_bytes(take(rest)?);
             Op::Write { page, start, read: kind == 2, bytes: rest.split_off(..usize::from(len))? }
         }
         3 => Op::Add { page, start: u16::from_le_bytes(take(rest)?), delta: i64::from_le_bytes(take(rest)?) },

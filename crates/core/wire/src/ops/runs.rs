@@ -46,7 +46,8 @@ impl<'a> Runs<'a> {
 
     /// The lines that they touch. None if they are malformed.
     pub(super) fn lines(self) -> Option<LineMask> {
-        let (mut reader, mut lines) = (self.reader(), 0);
+        let mut reader = self.reader();
+        let mut lines = 0;
         while !reader.rest.is_empty() {
             let (start, bytes) = reader.run()?;
             lines |= Extent { page: 0, start: start as u16, len: bytes.len() as u16 }.lines();
@@ -120,7 +121,9 @@ mod tests {
 
     #[test]
     fn malformed_runs_have_no_lines() {
-        let (no_length, cut_short, half_a_number) = (&[0, 7], &[1, 2, 7], &[1, 1, 7, 0x80]);
+        let no_length = &[0, 7];
+        let cut_short = &[1, 2, 7];
+        let half_a_number = &[1, 1, 7, 0x80];
         let past_the_page = &[0xff, 0x3f, 2, 7, 7];
         for packed in [&no_length[..], cut_short, half_a_number, past_the_page] {
             assert_eq!(Runs(packed).lines(), None);

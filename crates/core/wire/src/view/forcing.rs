@@ -397,7 +397,8 @@ mod tests {
 
     #[test]
     fn a_forced_root_takes_the_newer_view_with_what_only_the_older_has() {
-        let (mut older, mut newer) = (view(), view());
+        let mut older = view();
+        let mut newer = view();
         older.nodes.push(info(6));
         older.homes[0].changed_at = at(6);
         newer.version += 1;

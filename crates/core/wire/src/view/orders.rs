@@ -117,7 +117,8 @@ impl View {
         joining: &[NodeInfo],
         leaving: &[NodeId],
     ) -> Result<Vec<Step>, String> {
-        let (mut steps, mut then) = (Vec::new(), self.clone());
+        let mut steps = Vec::new();
+        let mut then = self.clone();
         let mut take = |then: &mut View, step: Step| {
             then.apply(&Change::Ordered(then.order(vec![step.clone()])));
             steps.push(step);
@@ -149,7 +150,8 @@ impl View {
         let machines = |view: &View| {
             view.staying().map(|node| view.nodes[node as usize].machine()).collect::<BTreeSet<_>>().len()
         };
-        let (replicas, nodes) = (replicas as usize, then.staying().count());
+        let replicas = replicas as usize;
+        let nodes = then.staying().count();
         if nodes < replicas || machines(&then) < replicas.min(machines(self)) {
             return Err(format!(
                 "each home has {replicas} replicas to keep apart, and this would leave {nodes} nodes on {} machines. \

@@ -102,7 +102,8 @@ impl Endpoint {
     fn begin_hedges(&mut self, peer: Peer) {
         let Peer::Node(node) = peer else { return };
         for &key in &self.routes[&peer].hedges {
-            let (hedge, link) = (&self.connections[key], &self.connections[self.link_of(peer)]);
+            let hedge = &self.connections[key];
+            let link = &self.connections[self.link_of(peer)];
             if hedge.stage == Stage::Hedge(peer, Hedge::AwaitingLink)
                 && hedge.link_heard != Some(link.heard())
             {
@@ -116,8 +117,8 @@ impl Endpoint {
 
     /// Refuses a hedge of an earlier link, whose places in the stream would mean other messages.
     pub(super) fn accept_hedge(&mut self, key: Key, peer: Peer, name: Mark) -> Result<(), Failure> {
-        let (is_named, has_room) =
-            (|link: Key| self.connections[link].name == name, self.has_room_for_hedge());
+        let is_named = |link: Key| self.connections[link].name == name;
+        let has_room = self.has_room_for_hedge();
         let route = self.routes.get_mut(&peer).filter(|route| has_room && route.link.is_some_and(is_named));
         let hedges = &mut route.ok_or(Failure::Redundant)?.hedges;
         hedges.push(key);

@@ -25,7 +25,8 @@ impl Endpoint {
             return false;
         }
         let Ok(mut endpoint) = Endpoint::dial_only(cluster) else { return false };
-        let (peer, began) = (Peer::Node(node), Instant::now());
+        let peer = Peer::Node(node);
+        let began = Instant::now();
         endpoint.send(peer, &Message::AskStatus { with_view: false });
         let mut is_absent = false;
         while !is_absent && !endpoint.is_linked(peer) {

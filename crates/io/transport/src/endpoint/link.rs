@@ -229,7 +229,8 @@ impl Endpoint {
             .filter(|(_, connection)| connection.in_flight || self.needs_tending(connection));
         for key in busy.map(|(key, _)| key).collect::<Vec<_>>() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            let (silence, stage) = (connection.check(now), connection.stage);
+            let silence = connection.check(now);
+            let stage = connection.stage;
             if let Stage::Link(peer, _) = stage {
                 self.tend_hedges(peer, now);
             }

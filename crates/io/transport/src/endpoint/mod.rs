@@ -300,7 +300,8 @@ impl Endpoint {
             }
             return false;
         };
-        let (link, scratch) = (&mut self.connections[key], &mut self.write_buffer);
+        let link = &mut self.connections[key];
+        let scratch = &mut self.write_buffer;
         let more = (0..MAX_BATCHES_PER_TURN)
             .all(|_| route.advance(link, &mut self.pool, scratch, &mut self.counters));
         route.unflushed = more;
@@ -454,8 +455,8 @@ impl Endpoint {
         body: &[u8],
         deliver: &mut impl FnMut(Event),
     ) -> Result<(), Failure> {
-        let (read, route) =
-            (&mut self.connections[key].offsets.read, self.routes.get_mut(&peer).expect("it has a link"));
+        let read = &mut self.connections[key].offsets.read;
+        let route = self.routes.get_mut(&peer).expect("it has a link");
         let offset = std::mem::replace(read, read.saturating_add(frames::size_of(body)));
         if offset == route.delivered {
             deliver(Event::Message(peer, frames::decode(body)?));
