@@ -1,10 +1,10 @@
 //! `holdfast chaos`: puts real processes under load and faults, and checks their record against each promise.
 //!
-//! - [`record`]: a compute node that runs the checker's load through the public library, and writes down what it saw
-//! - [`lab`]: a cluster with each process in a network namespace of its own, and the means to hurt it
-//! - [`scenario`]: the faults, one function each
-//! - [`mod@run`]: a whole run: set up, go through the faults, read everything, judge
-//! - [`verdict`]: hands the files to `holdfast-checker`
+//! - `record`: a compute node that runs the checker's load through the public library, and writes down what it saw
+//! - `lab`: a cluster with each process in a network namespace of its own, and the means to hurt it
+//! - `scenario`: the faults, one function each
+//! - `run`: a whole run: set up, go through the faults, read everything, judge
+//! - `verdict`: hands the files to `holdfast-checker`
 //!
 //! Recording and judging are also commands of their own, for clusters on real machines.
 

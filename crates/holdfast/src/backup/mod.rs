@@ -1,7 +1,7 @@
 //! A copy of the whole space as of one moment, and putting it into another cluster.
 //!
 //! [`take`] drives a [`Copier`] through as many read-only sections as it needs, while another thread writes the
-//! [file](mod@file). With luck the first lasts to the end. But the homes keep old versions for a reader only while they
+//! file. With luck the first lasts to the end. But the homes keep old versions for a reader only while they
 //! fit their memory budget, and a new leader has none; then further passes catch up on what has changed.
 
 mod file;

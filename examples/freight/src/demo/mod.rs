@@ -1,7 +1,7 @@
 //! The demo: the solver on a cluster of its own, while workers and a node are killed in mid-update.
 //!
-//! [`stage`] runs the processes and records what the workers report, [`SCRIPT`] says what happens to them, and
-//! [`picture`] draws the result.
+//! `stage` runs the processes and records what the workers report, `SCRIPT` says what happens to them, and
+//! `picture` draws the result.
 
 mod map;
 mod picture;

@@ -1,6 +1,6 @@
 //! The programs that run in the world.
 //!
-//! [`sections`] carries out the checker's workload, whose record is checked at the end. [`slabs`] covers what
+//! `sections` carries out the checker's workload, whose record is checked at the end. `slabs` covers what
 //! that workload leaves out (zeroing, whole pages, waiting for a change), and checks itself as it goes.
 
 mod bells;
@@ -44,9 +44,9 @@ pub struct Load {
     pub dawdlers: u32,
     /// Whether backups are made even without an operator.
     pub backups: bool,
-    /// How many threads of each compute node make [`scribbles`].
+    /// How many threads of each compute node make `scribbles`.
     pub scribblers: u16,
-    /// Whether each compute node rings [`bells`].
+    /// Whether each compute node rings `bells`.
     pub bells: bool,
     /// The size of each compute node's slab, or 0.
     pub slab_pages: u64,

@@ -49,13 +49,13 @@ pub struct Options {
     pub replaced: bool,
     /// Every run is a storm in which disks rot and refuse reads, all at once.
     pub rot: bool,
-    /// See [`wide`].
+    /// See `wide`.
     pub wide: bool,
-    /// See [`restores`].
+    /// See `restores`.
     pub restores: bool,
-    /// See [`copies`].
+    /// See `copies`.
     pub copies: bool,
-    /// See [`histories`].
+    /// See `histories`.
     pub histories: bool,
 }
 

@@ -5,7 +5,7 @@
 //! message passes through the real codec, and every byte of state through the real storage code.
 //!
 //! All chance comes from one seeded generator, so the same calls give the same run. Whoever holds the world
-//! alternates between letting it run and doing something to it; see [`faults`] and [`script`].
+//! alternates between letting it run and doing something to it; see `faults` and `script`.
 
 mod clock;
 mod compute;

@@ -4,8 +4,8 @@
 //! where the last one stopped, and a command can tell when nothing is left to do. In order of urgency:
 //!
 //! 1. Replicas leave the nodes that are gone or draining.
-//! 2. The root is kept at its size, and if it can be, on its first nodes ([`root`]).
-//! 3. Replicas, and then preferred leaders, are spread evenly ([`spread`]).
+//! 2. The root is kept at its size, and if it can be, on its first nodes (`root`).
+//! 3. Replicas, and then preferred leaders, are spread evenly (`spread`).
 //!
 //! A step only changes what is *wanted*. The group's leader adds the newcomer before it drops anyone.
 
