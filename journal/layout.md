@@ -44,3 +44,14 @@ of `consensus::Raft`, and those that write to its fields stand together, so an u
   Twelve seeds of the simulator, built without LTO, took 6.42 billion instructions before and 6.40 after.
 
 `testing/structure` keeps all this true.
+
+## The coordinator's parts
+`Coordinator` had 24 fields, and its methods lay in ten files, any of which could change anything. Now only `coordinator/mod.rs` knows of it. Each part keeps its state
+private, is handed the clock, the router and the live epoch, and returns what has happened. A commit is `Unsent`, then `Ready`, then `Ended`, and only `Waiting` can make a `Ready`.
+
+- **Two circles had to be cut.** A stalled try gives up its turn, and admission starts tries: so the count of turns went to the open tries, and admission kept only its queue.
+  A try wants a stamp when it opens, and a try that waits for one may stall: so the waiters left the stamper.
+- **One step back remains.** The end of a large commit makes room for the next, so `end_commit` looks at the waiting ones again.
+- **An assertion left out:** that no try is both a success and a loss. It rests on what peers say and on tags that may collide, and a peer must not be able to stop a program.
+- **Cost.** Twelve seeds of the simulator, without LTO, took 9.61 billion instructions before and 9.63 after. The functions named for the coordinator went from 69 to 80 million,
+  though some of that only moved with the inlining. Three small functions that run in every round were then marked `#[inline]`.

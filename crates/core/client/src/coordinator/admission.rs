@@ -38,6 +38,7 @@ impl<T> Admission<T> {
     }
 
     /// The next request in the queue, if there is room for its try.
+    #[inline]
     pub fn admit_next(
         &mut self,
         tries: &mut OpenTries,

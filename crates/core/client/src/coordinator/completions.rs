@@ -30,6 +30,7 @@ impl<T> Completions<T> {
         self.sleepers.insert((at, request), ticket);
     }
 
+    #[inline]
     pub fn wake_sleepers(&mut self, now: Now) {
         while let Some(sleeper) = self.sleepers.first_entry().filter(|sleeper| sleeper.key().0 <= now) {
             self.ready.push((sleeper.remove(), Completion(Ok(Done::Nothing))));

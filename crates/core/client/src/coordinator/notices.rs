@@ -107,6 +107,7 @@ impl<T> Notices<T> {
     }
 
     /// Sends the round's asks, each for the latest stamp that any try needs.
+    #[inline]
     pub fn send(&mut self, clock: &Clock, router: &mut Router, completions: &mut Completions<T>) {
         while let Some(key @ (home, request)) = self.unsent.pop() {
             let Some(at) = self.asks.get(&key).map(|ask| ask.at) else { continue };
