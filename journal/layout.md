@@ -55,3 +55,16 @@ private, is handed the clock, the router and the live epoch, and returns what ha
 - **An assertion left out:** that no try is both a success and a loss. It rests on what peers say and on tags that may collide, and a peer must not be able to stop a program.
 - **Cost.** Twelve seeds of the simulator, without LTO, took 9.61 billion instructions before and 9.63 after. The functions named for the coordinator went from 69 to 80 million,
   though some of that only moved with the inlining. Three small functions that run in every round were then marked `#[inline]`.
+
+## The leaders' parts
+A home's `Leader` had 35 fields, and a dozen files each added methods to it, so any line could change anything. A prepare went through six of those files, and
+through some twice. Now each part has its own state and knows nothing of the leader. Where a part used to call onward, it returns what it found: the settler
+returns a decision, the witness a try to settle, and the queues their prepares. `commits.rs` has the steps in the order in which they happen.
+
+Reads and moves need several parts at once. They get a struct of borrows (`Source`, `Neighbours`) that says which, and which they may change. Locking and unlocking
+take a closure, so a try's ops are still walked once. The root's leader became an issuer, members, marks and proposals; the node gave up its link to the root and its inquirers.
+
+We assert only what no peer's message can make false. "A commit's time is at least this home's proposal" is an invariant of the protocol, but another home passes
+on whatever time a coordinator gave it, so asserting it would let a confused program stop a node.
+
+`Host` stayed as it is: it is already made of parts, and nearly every function that takes it uses the clock, the view and the outbox.

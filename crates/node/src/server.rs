@@ -165,7 +165,7 @@ impl Server {
         }
         self.node.drain_messages().for_each(|(to, message)| endpoint.send(to, &message));
         endpoint.flush();
-        self.node.drain_chores().for_each(|(rank, chore)| self.helpers.assign(rank, chore));
+        self.node.drain_tasks().for_each(|(rank, task)| self.helpers.assign(rank, task));
 
         let took = self.origin.elapsed() - woke;
         self.node.note_round(took);

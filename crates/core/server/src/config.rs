@@ -10,9 +10,12 @@ use holdfast_wire::time::Now;
 /// Ended epochs grow older in logged steps, so that a failover delays their forgetting by one step at most.
 pub(crate) const AGE_STEP: Duration = Duration::from_secs(600);
 
+/// What a node is told at its start. [`Config::new`] has the values for production; tests shrink them to reach rare paths.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// This node's place in the cluster's list of nodes.
     pub id: NodeId,
+    /// The cluster as it was founded. It must be the same on every node.
     pub layout: Layout,
     /// The nodes that were added since, as far as the cluster file and the node's directory tell.
     pub added: Vec<NodeInfo>,
@@ -28,7 +31,9 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// Throttles, so that checkpoints, copies and moving slots do not crowd out commits.
     pub checkpoint_bytes_per_s: u64,
+    /// Likewise, for copying a replica to another node.
     pub copy_bytes_per_s: u64,
+    /// Likewise, for sending a slot to another home.
     pub move_bytes_per_s: u64,
     /// A leader with this many open tries makes fewer and fuller entries.
     pub busy_tries: usize,
@@ -46,6 +51,7 @@ pub struct Config {
 }
 
 impl Config {
+    /// The default settings, for a node that has no note yet.
     pub fn new(id: NodeId, layout: Layout, seed: u64) -> Config {
         // A copy shares its sender's network with that node's commits, and must leave them most of it.
         let copy_bytes_per_s = if layout.machine_count() > 1 { 70 << 20 } else { 150 << 20 };

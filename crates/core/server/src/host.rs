@@ -38,7 +38,7 @@ pub(crate) fn new_host(config: Config) -> Host {
 }
 
 /// How much of its log a follower applies at a time.
-pub(crate) fn chore_bytes(cx: &Host) -> usize {
+pub(crate) fn task_bytes(cx: &Host) -> usize {
     (cx.settings.chunk_bytes * 2).min(cx.budget.log_bytes / 4).max(1)
 }
 

@@ -10,6 +10,8 @@
 //! - `machine`: both of them, as what a group replicates
 //! - [`node`]: a node, which hosts the replicas
 
+#![deny(missing_docs)]
+
 mod config;
 mod home;
 mod host;

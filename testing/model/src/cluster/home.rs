@@ -43,7 +43,7 @@ pub struct Shipment {
     pub attempt: u8,
 }
 
-/// Whether the home holds the page's slot, as in `home/tenure.rs`.
+/// Whether the home holds the page's slot, as in `home/ownership.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Tenure {
     Never,

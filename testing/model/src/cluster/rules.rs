@@ -90,7 +90,7 @@ pub enum Rule {
     /// A notice extends the cache's pages only if it lists all that changed since the cache's own cursor.
     NoticeMustFollowOn,
 
-    // home/leader/moves.rs, home/tenure.rs and root/leader.rs
+    // home/leader/moves.rs, home/ownership.rs and root/leader.rs
     /// A deposed leader still believes that it holds a slot which has long left its home.
     OnlyTheSourceShips,
     /// A second defence beside [`Rule::OnlyTheSourceShips`]. Either is enough.

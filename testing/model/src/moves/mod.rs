@@ -1,4 +1,4 @@
-//! Moving a slot of one page along a route of homes, after `home/leader/moves.rs` and `home/tenure.rs`.
+//! Moving a slot of one page along a route of homes, after `home/leader/moves.rs` and `home/ownership.rs`.
 //!
 //! A leader, deposed or not, may act on any view that the root has ever had, so stale state meets a fresh view and fresh
 //! state a stale one. Every part that was ever made may arrive at any time, any number of times, or never, and so may its

@@ -402,7 +402,7 @@ impl World {
         let wake_at = clock.reaches(node.next_wake());
         let nodes = node.view().nodes.len();
         // Chores may be left undone.
-        node.drain_chores().filter(|(rank, _)| rank % 2 == 0).for_each(|(_, chore)| chore.run());
+        node.drain_tasks().filter(|(rank, _)| rank % 2 == 0).for_each(|(_, task)| task.run());
         for op in node.drain_disk().collect::<Vec<_>>() {
             self.submit(id, op);
         }

@@ -149,7 +149,9 @@ impl Claims {
 
     /// The waiters on this page that no older claim holds up, in one pass however long the line is.
     pub fn at_front(&self, page: PageNo) -> Vec<Waiter> {
-        let (mut shared, mut exclusive, mut front) = (0, 0, Vec::new());
+        let mut shared = 0;
+        let mut exclusive = 0;
+        let mut front = Vec::new();
         for section in self.queues.get(&page).map_or(&[][..], Vec::as_slice).chunk_by(|a, b| a.age == b.age) {
             for place in section {
                 let ahead = if place.claim == Claim::Exclusive { shared | exclusive } else { exclusive };
@@ -196,7 +198,8 @@ impl Claims {
 
     fn remove(&mut self, page: PageNo, leaves: impl Fn(&Place) -> bool, will_write: impl Fn(Lines) -> bool) {
         let Some(queue) = self.queues.get_mut(&page) else { return };
-        let (mut unused, before) = (0, queue.len());
+        let mut unused = 0;
+        let before = queue.len();
         queue.retain(|place| {
             let had_the_turn = place.is_turn() && place.waiter.is_none();
             if had_the_turn && leaves(place) && !will_write(Lines { page, mask: place.mask }) {

@@ -50,7 +50,8 @@ impl Due<'_> {
 }
 
 pub fn apply_entries<'a>(state: &mut State, entries: impl Iterator<Item = &'a Bytes>) {
-    let (mut undecided, mut due) = (FxHashMap::default(), Due::default());
+    let mut undecided = FxHashMap::default();
+    let mut due = Due::default();
     for command in entries.inspect(|entry| warm_entry(entry)).flat_map(|entry| Command::decode_all(entry)) {
         match command {
             Command::Prepare(yes) => {

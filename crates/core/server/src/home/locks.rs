@@ -47,7 +47,7 @@ pub fn accesses(ops: &Ops) -> impl Iterator<Item = Access> {
 
 /// The tries that hold the same lines in the same mode, so that hundreds of adders cost one entry.
 #[derive(Debug)]
-struct Hold {
+struct SharedLock {
     mode: Mode,
     mask: LineMask,
     /// One for each holder, ascending.
@@ -56,7 +56,7 @@ struct Hold {
 
 #[derive(Debug, Default)]
 pub struct Locks {
-    holds: FxHashMap<PageNo, SmallVec<[Hold; 1]>>,
+    holds: FxHashMap<PageNo, SmallVec<[SharedLock; 1]>>,
     zeroes: Vec<(Range<PageNo>, Time)>,
 }
 
@@ -107,7 +107,7 @@ impl Locks {
             Access::Zero(range) => return self.zeroes.push((range, proposal)),
             Access::Lines { lines, mode, .. } => (lines, mode),
         };
-        let sole = || Hold { mode, mask, proposals: SmallVec::from_buf_and_len([proposal; 2], 1) };
+        let sole = || SharedLock { mode, mask, proposals: SmallVec::from_buf_and_len([proposal; 2], 1) };
         let holds = match self.holds.entry(page) {
             Entry::Vacant(vacant) => {
                 vacant.insert(SmallVec::from_buf([sole()]));
@@ -165,7 +165,8 @@ mod tests {
 
     impl Lock {
         fn draw(rng: &mut SmallRng) -> Lock {
-            let (page, proposal) = (rng.random_range(0..8), Time(rng.random_range(0..100)));
+            let page = rng.random_range(0..8);
+            let proposal = Time(rng.random_range(0..100));
             match [Mode::Read, Mode::Write, Mode::Add].get(rng.random_range(0..4)) {
                 Some(&mode) => {
                     Lock { pages: page..page + 1, mask: rng.random_range(1..4), mode: Some(mode), proposal }
@@ -193,7 +194,8 @@ mod tests {
     #[test]
     fn the_table_answers_as_a_plain_list_would() {
         let mut rng = SmallRng::seed_from_u64(1);
-        let (mut locks, mut list) = (Locks::default(), Vec::<Lock>::new());
+        let mut locks = Locks::default();
+        let mut list = Vec::<Lock>::new();
         for _ in 0..10_000 {
             if rng.random_range(0..12) < list.len() {
                 let old = list.swap_remove(rng.random_range(0..list.len()));
@@ -204,7 +206,8 @@ mod tests {
                 list.push(new);
             }
             let asked = Lock::draw(&mut rng);
-            let (lines, mode) = (asked.lines(), asked.mode.unwrap_or(Mode::Write));
+            let lines = asked.lines();
+            let mode = asked.mode.unwrap_or(Mode::Write);
             let in_the_way = || list.iter().filter(|held| held.covers(lines));
             let shares = |held: &Lock| held.mode == Some(mode) && mode != Mode::Write;
             assert_eq!(locks.blocks(lines, mode), !in_the_way().all(shares));

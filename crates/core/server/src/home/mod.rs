@@ -3,20 +3,20 @@
 //! Every replica keeps the [`state`], which is all that the log builds: [`pages`], prepared tries and
 //! [`outcomes`]. The [`leader`] adds what can be rebuilt or done without after a failover: line
 //! [`versions`], [`locks`], [`claims`] and the [`feed`] for caches. So a [`follower`] does little more than copy
-//! bytes, and [`custody`] lets another thread do that.
+//! bytes, and [`shared_state`] lets another thread do that.
 
 mod claims;
-mod custody;
 mod executors;
 mod feed;
 mod follower;
 mod leader;
 mod locks;
 mod outcomes;
+mod ownership;
 mod pages;
 mod salvage;
+mod shared_state;
 mod state;
-mod tenure;
 mod versions;
 mod warming;
 
@@ -28,18 +28,18 @@ use holdfast_wire::message::{Grant, HomeReply, HomeRequest, Led, Mandate, Messag
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::Now;
 
-pub use self::custody::Chore;
-use self::custody::Custody;
 use self::leader::Leader;
+use self::ownership::Ownership;
+pub use self::shared_state::BackgroundTask;
+use self::shared_state::SharedState;
 use self::state::{Command, State};
-use self::tenure::Tenure;
 use self::versions::History;
-use crate::host::{Host, chore_bytes};
+use crate::host::{Host, task_bytes};
 use crate::stamps::StampAsk;
 
 pub(crate) struct Home {
     id: HomeId,
-    pub state: Custody,
+    pub state: SharedState,
     role: Role,
 }
 
@@ -52,13 +52,13 @@ enum Role {
 
 impl Home {
     pub fn new(id: HomeId, homes: u32) -> Home {
-        Home { id, state: Custody::new(State::new(id, homes)), role: Role::Follower }
+        Home { id, state: SharedState::new(State::new(id, homes)), role: Role::Follower }
     }
 
     pub fn apply(&mut self, data: &Bytes, cx: &mut Host) {
         match &mut self.role {
             Role::Leader(leader) => leader.apply_entry(data, self.state.get(), cx),
-            _ => self.state.apply_later(data.clone(), chore_bytes(cx)),
+            _ => self.state.apply_later(data.clone(), task_bytes(cx)),
         }
     }
 
@@ -90,12 +90,12 @@ impl Home {
     /// Whether it leads, and a slot is on its way to or from it.
     pub fn is_in_mid_move(&mut self, cx: &Host) -> bool {
         self.is_serving()
-            && self.state.get().books.tenures.changed().any(|(slot, tenure)| match tenure {
-                Tenure::Arriving { .. } => true,
-                Tenure::Given { by_move, .. } => {
+            && self.state.get().books.ownership_table.changed().any(|(slot, ownership)| match ownership {
+                Ownership::Arriving { .. } => true,
+                Ownership::Given { by_move, .. } => {
                     cx.view.moves.get(&slot).is_some_and(|to| to.number == by_move)
                 }
-                Tenure::Never | Tenure::Held { .. } => false,
+                Ownership::Never | Ownership::Held { .. } => false,
             })
     }
 

@@ -297,7 +297,10 @@ mod tests {
 
     #[test]
     fn tries_in_doubt_are_kept_and_hold_back_no_others() {
-        let (committed, closed, unseen, count) = (5, 6, 7, 100_000);
+        let committed = 5;
+        let closed = 6;
+        let unseen = 7;
+        let count = 100_000;
         let mut ledgers = Ledgers::default();
         (0..=count)
             .filter(|&serial| serial != closed && serial != unseen)
@@ -360,7 +363,8 @@ mod tests {
         let mut commits = Commits::default();
         let homes =
             |homes: [HomeId; 2]| Participants::from_iter(homes.map(|home| Participant { home, term: 1 }));
-        let (with, without) = (TryKey { epoch: 1, order: 1, tag: 0 }, TryKey { epoch: 1, order: 2, tag: 0 });
+        let with = TryKey { epoch: 1, order: 1, tag: 0 };
+        let without = TryKey { epoch: 1, order: 2, tag: 0 };
         commits.record(with, Time(50), homes([0, 2]));
         commits.record(without, Time(50), homes([0, 1]));
         commits.forget(&Settled { below: Time(99), stragglers: vec![(2, Time(50))] }, 3);
@@ -403,7 +407,8 @@ mod tests {
     #[test]
     fn ledgers_shrink_only_after_their_day_and_stay_forgotten() {
         let mut ledgers = Ledgers::default();
-        let (with_gap, long_lived) = (1, 2);
+        let with_gap = 1;
+        let long_lived = 2;
         let next_epoch = 20_000;
         (long_lived..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
         ledgers.acknowledge(&Acks { epoch: with_gap, ended: (1..2).collect(), expired: (1..2).collect() });
@@ -414,7 +419,8 @@ mod tests {
         assert!((long_lived..next_epoch).all(|epoch| ledgers.outcome(epoch, 1).is_none()));
 
         let mut ledgers = Ledgers::default();
-        let (live, ended) = (1, 2..next_epoch);
+        let live = 1;
+        let ended = 2..next_epoch;
         ended.clone().for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
         (0..=STEPS_TO_FORGET).for_each(|_| ledgers.age(&[live], next_epoch));
         assert_eq!(ledgers.outcome(live, 0), None);
@@ -428,7 +434,8 @@ mod tests {
     #[test]
     fn a_try_that_never_arrived_is_denied_however_many_epochs_have_ended_since() {
         let mut ledgers = Ledgers::default();
-        let (never_seen, next_epoch) = (1, 20_000);
+        let never_seen = 1;
+        let next_epoch = 20_000;
         (2..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
         pass_a_day(&mut ledgers, next_epoch);
         for (epoch, serial) in [(never_seen, 0), (2, 1)] {

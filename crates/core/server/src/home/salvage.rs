@@ -82,8 +82,8 @@ impl State {
     fn digest_of_books(&self) -> u64 {
         let tries =
             self.prepared.values().map(|prepared| hash_of(&(prepared.yes.key, prepared.yes.proposal)));
-        let tenures = self.books.tenures.changed().map(|tenure| hash_of(&tenure));
-        tries.chain(tenures).fold(hash_of(&self.books.ceiling), u64::wrapping_add)
+        let ownership_table = self.books.ownership_table.changed().map(|ownership| hash_of(&ownership));
+        tries.chain(ownership_table).fold(hash_of(&self.books.ceiling), u64::wrapping_add)
     }
 }
 

@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::outcomes::{Commits, Ledgers};
+use super::ownership::{Ownership, OwnershipTable};
 use super::pages::Pages;
-use super::tenure::{Tenure, Tenures};
 use super::versions::Versions;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub enum Command<O = Ops> {
     },
     /// Ignored unless it is the next part.
     Load(SlotPart),
-    Tenure(SlotId, Tenure),
+    Ownership(SlotId, Ownership),
     /// Drops the pages of the slot that was given in this move.
     Purge {
         slot: SlotId,
@@ -110,7 +110,7 @@ pub struct Books {
     pub ceiling: Ceiling,
     pub ledgers: Ledgers,
     pub commits: Commits,
-    pub tenures: Tenures,
+    pub ownership_table: OwnershipTable,
 }
 
 impl Books {
@@ -142,8 +142,12 @@ pub struct State {
 impl State {
     pub fn new(home: HomeId, homes: u32) -> State {
         let (ledgers, commits) = Default::default();
-        let books =
-            Books { ceiling: Ceiling::default(), ledgers, commits, tenures: Tenures::new(home, homes) };
+        let books = Books {
+            ceiling: Ceiling::default(),
+            ledgers,
+            commits,
+            ownership_table: OwnershipTable::new(home, homes),
+        };
         State {
             pages: Pages::default(),
             prepared: FxHashMap::default(),
@@ -171,19 +175,22 @@ impl State {
                 self.pages.sweep(sweep_below);
             }
             Command::Load(SlotPart { slot, shipment, part, bytes }) => {
-                if self.books.tenures.admit(slot, shipment, part) {
+                if self.books.ownership_table.admit(slot, shipment, part) {
                     if part == 0 {
                         self.clear(slot);
                     }
                     self.load(&bytes).expect("another home's stream is well formed");
                 }
             }
-            Command::Tenure(slot, tenure) => self.books.tenures.set(slot, tenure),
+            Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
             Command::Purge { slot, by_move: number } => {
-                if let Tenure::Given { by_move, from, since, kept: true } = self.books.tenures.of_slot(slot)
+                if let Ownership::Given { by_move, from, since, kept: true } =
+                    self.books.ownership_table.of_slot(slot)
                     && by_move == number
                 {
-                    self.books.tenures.set(slot, Tenure::Given { by_move, from, since, kept: false });
+                    self.books
+                        .ownership_table
+                        .set(slot, Ownership::Given { by_move, from, since, kept: false });
                     self.clear(slot);
                 }
             }
@@ -204,12 +211,12 @@ impl State {
     }
 
     pub fn enact(&mut self, ops: Ops<&[u8]>, time: Time) {
-        enact(&mut self.pages, &self.books.tenures, ops, time, None);
+        enact(&mut self.pages, &self.books.ownership_table, ops, time, None);
     }
 
     fn clear(&mut self, slot: SlotId) {
         for page in self.pages.held_in(0..PageNo::MAX) {
-            if self.books.tenures.slot_of(page) == slot {
+            if self.books.ownership_table.slot_of(page) == slot {
                 self.pages.write(page, 0, &[], Time::ZERO);
             }
         }
@@ -220,7 +227,13 @@ impl State {
         let Some(prepared) = self.prepared.get_mut(&key) else { return false };
         if let (None, Decision::Commit(time)) = (prepared.enacted.replace(decision), decision) {
             crate::planted::note_commit(key, time);
-            enact(&mut self.pages, &self.books.tenures, prepared.yes.ops.borrowed(), time, Some(versions));
+            enact(
+                &mut self.pages,
+                &self.books.ownership_table,
+                prepared.yes.ops.borrowed(),
+                time,
+                Some(versions),
+            );
         }
         true
     }
@@ -272,7 +285,7 @@ impl State {
 
 fn enact(
     pages: &mut Pages,
-    tenures: &Tenures,
+    ownership_table: &OwnershipTable,
     ops: Ops<&[u8]>,
     time: Time,
     mut versions: Option<&mut Versions>,
@@ -297,13 +310,14 @@ fn enact(
                 }
             }
             Op::Add { page, start, delta } => {
-                let (extent, mut sum) = (Extent { page, start, len: 8 }, [0; 8]);
+                let extent = Extent { page, start, len: 8 };
+                let mut sum = [0; 8];
                 sum.copy_from_slice(pages.read(extent));
                 add_to(&mut sum, delta);
                 write(pages, extent, &sum, Some(delta));
             }
             Op::Zero { first, count } => {
-                for page in pages_to_zero(first..first + count, pages, tenures) {
+                for page in pages_to_zero(first..first + count, pages, ownership_table) {
                     write(pages, Extent::whole(page), &[], None);
                 }
             }
@@ -313,12 +327,15 @@ fn enact(
 
 /// Those that hold bytes, and one of each slot that has none in the range. That one only shows that the slot was written:
 /// after `force`, a home that was lost may come back with pages there, and must not get the slot.
-fn pages_to_zero(range: Range<PageNo>, pages: &Pages, tenures: &Tenures) -> Vec<PageNo> {
+fn pages_to_zero(range: Range<PageNo>, pages: &Pages, ownership_table: &OwnershipTable) -> Vec<PageNo> {
     let mut zeroed = pages.held_in(range.clone());
-    let written: FxHashSet<SlotId> = zeroed.iter().map(|&page| tenures.slot_of(page)).collect();
-    zeroed
-        .extend(tenures.first_of_each_slot(range).filter(|&page| !written.contains(&tenures.slot_of(page))));
-    zeroed.retain(|&page| tenures.holds(page));
+    let written: FxHashSet<SlotId> = zeroed.iter().map(|&page| ownership_table.slot_of(page)).collect();
+    zeroed.extend(
+        ownership_table
+            .first_of_each_slot(range)
+            .filter(|&page| !written.contains(&ownership_table.slot_of(page))),
+    );
+    zeroed.retain(|&page| ownership_table.holds(page));
     zeroed
 }
 
@@ -375,8 +392,8 @@ mod tests {
         [0, PAGES_PER_RUN].into_iter().for_each(|page| state.pages.write(page, 0, &[1], Time(1)));
         state
             .books
-            .tenures
-            .set(0, Tenure::Given { by_move: 5, from: Time::ZERO, since: Time(2), kept: true });
+            .ownership_table
+            .set(0, Ownership::Given { by_move: 5, from: Time::ZERO, since: Time(2), kept: true });
         state
     }
 
@@ -404,11 +421,11 @@ mod tests {
         let mut ops = OpsBuilder::default();
         ops.push(Op::Zero { first: 1, count: 1 << 30 });
         state.enact(ops.finish().borrowed(), Time(3));
-        let tenures = &state.books.tenures;
+        let ownership_table = &state.books.ownership_table;
         let zeroed = state.pages.known().filter(|&(_, time)| time == Time(3));
-        let mut slots: Vec<SlotId> = zeroed.map(|(page, _)| tenures.slot_of(page)).collect();
+        let mut slots: Vec<SlotId> = zeroed.map(|(page, _)| ownership_table.slot_of(page)).collect();
         slots.sort_unstable();
-        assert_eq!(slots, Vec::from_iter(1..tenures.slot_count() as SlotId));
+        assert_eq!(slots, Vec::from_iter(1..ownership_table.slot_count() as SlotId));
     }
 
     #[test]

@@ -80,8 +80,10 @@ impl Undo {
 
     /// Undoes this in `bytes`, which holds `extent` of the same page. An add must lie wholly inside.
     fn undo(&self, extent: Extent, bytes: &mut [u8], overwritten: &Overwritten) {
-        let (ours, theirs) = (self.extent.bytes(), extent.bytes());
-        let (from, to) = (ours.start.max(theirs.start), ours.end.min(theirs.end));
+        let ours = self.extent.bytes();
+        let theirs = extent.bytes();
+        let from = ours.start.max(theirs.start);
+        let to = ours.end.min(theirs.end);
         if from < to {
             let target = &mut bytes[from - theirs.start..to - theirs.start];
             match &self.change {
@@ -200,7 +202,8 @@ impl Versions {
 
     #[inline]
     fn record(&mut self, page: &mut Page, extent: Extent, added: Option<i64>, time: Time) {
-        let (previous_time, history) = (page.written_at, &mut page.history);
+        let previous_time = page.written_at;
+        let history = &mut page.history;
         if extent.lines() == u64::MAX {
             history.lines = None;
         } else {
@@ -218,7 +221,8 @@ impl Versions {
             && let Some(images) = self.images.get_mut(&extent.page)
         {
             // An add that was in doubt for long can fall before a reader that is already pinned.
-            let (line, at) = (extent.bytes().start / LINE_BYTES, extent.bytes().start % LINE_BYTES);
+            let line = extent.bytes().start / LINE_BYTES;
+            let at = extent.bytes().start % LINE_BYTES;
             let later =
                 images.iter_mut().filter(|image| usize::from(image.line) == line && image.until >= time);
             later.for_each(|image| add_to(&mut image.bytes[at..], delta));
@@ -231,7 +235,8 @@ impl Versions {
         if stamp < self.complete_from.max(self.horizon) && self.pinned.binary_search(&stamp).is_err() {
             return false;
         }
-        let (first, count) = (extent.lines().trailing_zeros() as usize, extent.lines().count_ones() as usize);
+        let first = extent.lines().trailing_zeros() as usize;
+        let count = extent.lines().count_ones() as usize;
         let lines = Extent { len: (count * LINE_BYTES) as u16, ..line_extent(extent.page, first) };
         let mut bytes = self.rewind(lines, stamp, pages);
         // Newest first, so that each line ends up with the earliest image that covers the stamp.
@@ -354,8 +359,10 @@ mod tests {
         let whole = Extent { page: 1, start: 0, len: 128 };
         for seed in 0..200 {
             let mut rng = SmallRng::seed_from_u64(seed);
-            let (mut pages, mut versions) = (Pages::default(), Versions::new(Time::ZERO, usize::MAX));
-            let (mut changes, mut open) = (Vec::<(Time, Extent, Option<i64>)>::new(), Vec::new());
+            let mut pages = Pages::default();
+            let mut versions = Versions::new(Time::ZERO, usize::MAX);
+            let mut changes = Vec::<(Time, Extent, Option<i64>)>::new();
+            let mut open = Vec::new();
             for step in 0..60 {
                 let mut times: Vec<Time> = (1..=3).map(|nth| Time(step * 10 + nth * 2)).collect();
                 open.extend(rng.random_bool(0.4).then(|| Time(step * 10 + rng.random_range(0..4) * 2 + 1)));
@@ -378,7 +385,8 @@ mod tests {
                 }
                 changes.sort_by_key(|change| change.0);
                 for &stamp in &open {
-                    let (mut expected, mut got) = (vec![0; 128], Vec::new());
+                    let mut expected = vec![0; 128];
+                    let mut got = Vec::new();
                     for &(time, extent, added) in changes.iter().filter(|change| change.0 <= stamp) {
                         change(&mut expected[extent.bytes()], time, added);
                     }

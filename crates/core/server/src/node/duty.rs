@@ -28,7 +28,7 @@ impl Node {
     }
 
     pub(super) fn report_restart(&mut self) {
-        if let (Some(true), Some(leader)) = (self.has_restarted(), self.root_leader) {
+        if let (Some(true), Some(leader)) = (self.has_restarted(), self.root.leader()) {
             let order = self.cx.view.order(vec![Step::Assign(self.cx.me(), Duty::Serving)]);
             self.cx.outbox.send(Peer::Node(leader), Message::ToRoot(RootRequest::Order(order)));
         }

@@ -136,14 +136,16 @@ impl HealthMonitor {
     pub fn note_links(&mut self, samples: impl Iterator<Item = LinkSample>, now: Now) {
         let older = |bits: u32| (bits << 1) & ((1 << SAMPLES) - 1);
         for link in self.links.values_mut() {
-            (link.busy, link.bad) = (older(link.busy), older(link.bad));
+            link.busy = older(link.busy);
+            link.bad = older(link.bad);
             link.sent.rotate_right(1);
             link.sent[0] = 0;
             link.hearsay.take_if(|(_, at)| now > *at + HEARSAY_LIFE);
         }
         for LinkSample { node, sent, sent_again } in samples.filter(|it| it.sent > 0 || it.sent_again > 0) {
             let link = self.links.entry(node).or_default();
-            (link.busy, link.sent[0]) = (link.busy | 1, sent);
+            link.busy |= 1;
+            link.sent[0] = sent;
             link.bad |= u32::from(sent_again.saturating_mul(BAD_ONE_IN) >= sent);
         }
         self.links.retain(|_, link| link.busy != 0);
@@ -182,7 +184,8 @@ impl HealthMonitor {
         let failover = cx.failover();
         let flush_wait = self.unflushed.front().map_or(Duration::ZERO, |first| cx.clock.now - first.1);
         if flush_wait > failover {
-            (self.disk_slow_until, self.strained_until) = (cx.clock.now + BREATHER, cx.clock.now + PENALTY);
+            self.disk_slow_until = cx.clock.now + BREATHER;
+            self.strained_until = cx.clock.now + PENALTY;
         }
         let misses_root = root_silence >= failover * 3 / 2;
         if misses_root || cx.budget.receiving.is_some() {
@@ -201,11 +204,11 @@ impl HealthMonitor {
         let is_backed_up =
             flush_wait > failover && self.unflushed_bytes > cx.shared.config.max_unflushed_bytes / 4;
         // On links that work, the pulses are only queued behind a bulk of data.
-        let root_patience = (failover + cx.health.slack) * if is_linked { 8 } else { 2 };
+        let root_timeout = (failover + cx.health.slack) * if is_linked { 8 } else { 2 };
         let ailments = [
             (is_resting, Ailment::Resting),
             (cx.health.disk_low, Ailment::FullDisk),
-            (root_silence >= root_patience, Ailment::NoRoot),
+            (root_silence >= root_timeout, Ailment::NoRoot),
             (is_within(self.lossy_at, AILING_FOR, cx.clock.now), Ailment::LostPackets),
             (is_backed_up || flush_wait > failover * 4, Ailment::StuckDisk),
         ];

@@ -22,14 +22,17 @@ impl Node {
         self.noted_version = self.cx.view.version;
     }
 
+    /// What tells this run of the node from its earlier and later ones.
     pub fn process(&self) -> ProcessId {
         self.cx.identity.process
     }
 
+    /// The version of the view in which the root registered this process. None until it has, in the present history.
     pub fn registered_at(&self) -> Option<u64> {
         self.cx.identity.registered_at
     }
 
+    /// Why the driver must stop this node, if it must. From then on it sends and writes nothing.
     pub fn ending(&self) -> Option<Ending> {
         self.cx.identity.ending
     }
@@ -63,7 +66,8 @@ impl Node {
 
     /// A forced root that had forgotten this node may have given its number to another machine, which it must not replace.
     pub(super) fn process_to_register(&self) -> Option<ProcessId> {
-        let (config, view) = (&self.cx.shared.config, &self.cx.view);
+        let config = &self.cx.shared.config;
+        let view = &self.cx.view;
         let place = (config.id as usize).checked_sub(config.layout.nodes.len());
         let own = place.and_then(|place| config.added.get(place));
         let is_anothers =
@@ -74,7 +78,9 @@ impl Node {
     }
 
     pub(super) fn forgotten_nodes(&self) -> Vec<NodeInfo> {
-        let (config, view, note) = (&self.cx.shared.config, &self.cx.view, &self.cx.identity.note);
+        let config = &self.cx.shared.config;
+        let view = &self.cx.view;
+        let note = &self.cx.identity.note;
         let known = std::cmp::max_by_key(&config.added, &note.added, |added| added.len());
         let is_forgotten = config.layout.nodes.len() + known.len() > view.nodes.len();
         if is_forgotten && view.history.generation() > 0 { known.clone() } else { Vec::new() }

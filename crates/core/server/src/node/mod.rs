@@ -8,8 +8,10 @@ mod duty;
 mod health;
 mod hosting;
 mod identity;
+mod inquirers;
 mod post;
 mod restore;
+mod root_link;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -23,7 +25,7 @@ use holdfast_wire::disk::{DiskEvent, DiskOp};
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer};
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::message::{
-    BEAT_INTERVAL, HomeRequest, Led, Mandate, Message, Pulse, Report, RootReply, RootRequest, Way,
+    HomeRequest, Led, Mandate, Message, Pulse, Report, RootReply, RootRequest, Way,
 };
 use holdfast_wire::status::NodeStatus;
 use holdfast_wire::time::Now;
@@ -32,21 +34,20 @@ use holdfast_wire::view::{View, ViewUpdate};
 
 use self::health::HealthMonitor;
 use self::hosting::takes_part_in;
+use self::inquirers::Inquirers;
 use self::post::Post;
 pub use self::restore::Restore;
+use self::root_link::RootLink;
 use self::upkeep::Upkeep;
 pub use crate::config::Config;
-pub use crate::home::Chore;
-use crate::host::{Host, chore_bytes};
+pub use crate::home::BackgroundTask;
+use crate::host::{Host, task_bytes};
 pub use crate::machine::CONTRADICTION;
 use crate::machine::{Machine, Replica};
 
 const TICK: Duration = Duration::from_millis(25);
-/// How often the root is asked while somebody waits for a newer view.
-const HURRIED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
-/// How many compute nodes a new leader announces itself to.
-const MAX_INQUIRERS: usize = 4096;
 
+/// The replicas that one process hosts, and the parts that look after them. [`Restore`] makes one.
 pub struct Node {
     cx: Host,
     replicas: BTreeMap<GroupId, Replica>,
@@ -57,18 +58,13 @@ pub struct Node {
     noted_version: u64,
     /// For each home, the generation of the last order to force it on that this node has turned down or carried out.
     void_forces: BTreeMap<HomeId, u64>,
-    root_leader: Option<NodeId>,
-    /// Where somebody else last said that the root's leader is.
-    root_hint: Option<NodeId>,
-    root_heard_at: Now,
-    /// When anything at all last came from the node that leads the root.
-    root_node_heard_at: Now,
-    reported_at: Option<Now>,
+    root: RootLink,
+    /// When the root's leader next calls the nodes that it does not hear.
     call_at: Now,
     health: HealthMonitor,
     upkeep: Upkeep,
-    /// Who looked for a group's leader here lately.
-    inquirers: BTreeMap<(GroupId, Peer), Now>,
+    inquirers: Inquirers,
+    /// None in a cluster without cells.
     post: Option<Post>,
 }
 
@@ -83,15 +79,11 @@ impl Node {
             hosted_for: None,
             noted_version: 0,
             void_forces: BTreeMap::new(),
-            root_leader: None,
-            root_hint: None,
-            root_heard_at: Now::ZERO,
-            root_node_heard_at: Now::ZERO,
-            reported_at: None,
+            root: RootLink::default(),
             call_at: Now::ZERO,
             health: HealthMonitor::default(),
             upkeep: Upkeep::default(),
-            inquirers: BTreeMap::new(),
+            inquirers: Inquirers::default(),
         }
     }
 
@@ -101,12 +93,11 @@ impl Node {
         }
     }
 
+    /// Takes a message from a peer that the driver has authenticated. `now` is by the driver's monotonic clock.
     #[inline]
     pub fn handle_message(&mut self, now: Now, from: Peer, message: Message) {
         self.set_clock(now);
-        if self.root_leader.map(Peer::Node) == Some(from) {
-            self.root_node_heard_at = self.cx.clock.now;
-        }
+        self.root.note_message(from, self.cx.clock.now);
         self.dispatch(from, message);
     }
 
@@ -119,7 +110,7 @@ impl Node {
             (Peer::Node(node), Message::Replica(message)) => {
                 // Every node that this one knows of may have been removed, and then a stranger is its only way in.
                 if node as usize >= self.cx.view.nodes.len() {
-                    self.root_hint = Some(node);
+                    self.root.note_hint(Some(node));
                 }
                 self.handle_replica_message(node, *message);
             }
@@ -130,15 +121,15 @@ impl Node {
                 None => self.note_inquirer(group, from),
             },
             (Peer::Node(node), Message::Leads(GroupId::Root, ..)) => {
-                (self.root_leader, self.root_hint, self.reported_at) = (Some(node), Some(node), None);
+                self.root.note_leader(node);
             }
             (Peer::Node(_), Message::Leads(GroupId::Home(other), ..)) => {
                 let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
                 homes.for_each(|home| home.handle_new_leader(other, &mut self.cx));
             }
-            (Peer::Node(node), Message::NotLeader(GroupId::Root, hint)) => {
-                self.root_leader.take_if(|leader| *leader == node);
-                self.root_hint = hint.or(self.root_hint);
+            (Peer::Node(_), Message::NotLeader(GroupId::Root, hint)) => {
+                self.root.rule_out(from);
+                self.root.note_hint(hint);
             }
             (_, Message::MessageBatch(message_batch)) => self.handle_message_batch(from, &message_batch),
             (Peer::Node(node), Message::Losing(samples)) => {
@@ -190,7 +181,8 @@ impl Node {
                     && replica.machine.as_root().is_some_and(|root| root.is_wild(above)) => {}
             RootRequest::AskStamp { ask, epoch, above } => {
                 let Some(admitted_at) = replica.admitted_at() else { return };
-                let (mandate, seat) = (Mandate { term: replica.term(), admitted_at }, replica.seat(&self.cx));
+                let mandate = Mandate { term: replica.term(), admitted_at };
+                let seat = replica.seat(&self.cx);
                 let grant = replica.machine.as_root().and_then(|root| root.grant(epoch, above, &seat));
                 self.cx.outbox.send(from, Message::FromRoot(RootReply::Stamp { ask, mandate, grant }));
             }
@@ -212,8 +204,8 @@ impl Node {
     }
 
     fn note_inquirer(&mut self, group: GroupId, peer: Peer) {
-        if self.inquirers.len() < MAX_INQUIRERS && self.replicas.contains_key(&group) {
-            self.inquirers.insert((group, peer), self.cx.clock.now);
+        if self.replicas.contains_key(&group) {
+            self.inquirers.add(group, peer, self.cx.clock.now);
         }
     }
 
@@ -244,7 +236,7 @@ impl Node {
 
     fn handle_pulse(&mut self, from: NodeId, pulse: &Pulse) {
         self.health.note_pulse(&mut self.cx);
-        (self.root_leader, self.root_heard_at) = (Some(from), self.cx.clock.now);
+        self.root.note_pulse(from, self.cx.clock.now);
         self.update_view(&pulse.view);
         self.cx.shared.lease.renew(pulse.lease, pulse.view_version, &self.cx.view, &self.cx.clock);
         self.cx.identity.note.milestone =
@@ -272,7 +264,7 @@ impl Node {
                 (Peer::Compute(_), Machine::Root(_)) => {}
             }
         }
-        self.root_leader.take_if(|leader| Peer::Node(*leader) == peer);
+        self.root.rule_out(peer);
     }
 
     /// To be called once every [`LinkSample::INTERVAL`], if the driver can tell.
@@ -284,6 +276,7 @@ impl Node {
         }
     }
 
+    /// Takes what the disk has to say, such as that a batch is flushed.
     pub fn handle_disk(&mut self, now: Now, event: DiskEvent) {
         self.set_clock(now);
         self.upkeep.handle_disk(&event, self.cx.clock.now);
@@ -317,7 +310,7 @@ impl Node {
                 }
             }
             self.follow_own_root();
-            self.announce_leaders();
+            self.inquirers.announce_leaders(&self.replicas, &mut self.cx);
             self.report();
             self.advance_relay();
             let loopback = self.cx.outbox.take_loopback();
@@ -345,12 +338,12 @@ impl Node {
         let cx = &mut self.cx;
         let is_linked = match &self.post {
             Some(post) => post.router.reaches_most(),
-            None => cx.clock.now < self.root_node_heard_at + cx.failover(),
+            None => self.root.hears_its_node(cx),
         };
         // The link may work one way only, and a slot in mid-move serves nobody until the root is heard.
         let mut homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
         let is_linked = is_linked && !homes.any(|home| home.is_in_mid_move(cx));
-        self.health.judge(is_resting, is_linked, cx.clock.now - self.root_heard_at, cx);
+        self.health.judge(is_resting, is_linked, cx.clock.now - self.root.heard_at(), cx);
 
         let led = self
             .replicas
@@ -359,37 +352,17 @@ impl Node {
         cx.shared.version_budget_bytes = cx.shared.config.memory_budget_bytes / 2 / led.count().max(1);
         cx.budget.replica_count = self.replicas.len().max(1);
         cx.budget.log_bytes = cx.shared.config.memory_budget_bytes / 4 / cx.budget.replica_count;
-        self.inquirers.retain(|_, asked_at| cx.clock.now < *asked_at + Duration::from_secs(1));
-    }
-
-    fn announce_leaders(&mut self) {
-        self.inquirers.retain(|&(group, peer), _| {
-            let serving = self.replicas.get(&group).and_then(Replica::serving);
-            serving
-                .inspect(|&term| {
-                    self.cx.outbox.send(peer, Message::Leads(group, term, self.cx.clock.reading))
-                })
-                .is_none()
-        });
-    }
-
-    fn report_at(&self) -> Now {
-        let interval = if self.cx.awaiting_view && self.root_leader.is_some() {
-            HURRIED_REPORT_INTERVAL
-        } else {
-            BEAT_INTERVAL
-        };
-        self.reported_at.map_or(Now::ZERO, |at| at + interval)
+        self.inquirers.expire(cx.clock.now);
     }
 
     fn report(&mut self) {
-        if self.cx.clock.now < self.report_at() {
+        if !self.root.take_turn(&self.cx) {
             return;
         }
-        self.reported_at = Some(self.cx.clock.now);
         self.report_restart();
         let led = self.replicas.iter_mut().filter_map(|(&group, replica)| {
-            let (term, members) = (replica.leading()?, replica.members().all().collect());
+            let term = replica.leading()?;
+            let members = replica.members().all().collect();
             let mut led = Led {
                 group,
                 term,
@@ -409,9 +382,11 @@ impl Node {
             Some(led)
         });
         let led = led.collect();
-        let (unregistered, added) = (self.process_to_register(), self.forgotten_nodes());
+        let unregistered = self.process_to_register();
+        let added = self.forgotten_nodes();
         let lost = self.lost_homes();
-        let (view_version, noted_version) = (self.cx.view.version, self.noted_version);
+        let view_version = self.cx.view.version;
+        let noted_version = self.noted_version;
         let report = Report { view_version, noted_version, unregistered, added, led, lost };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
@@ -420,30 +395,14 @@ impl Node {
     }
 
     fn tell_root(&mut self, request: RootRequest) {
-        let report = Message::ToRoot(request);
-        match self.root_leader.filter(|_| self.cx.clock.now < self.root_heard_at + BEAT_INTERVAL * 2) {
-            Some(leader) => self.cx.outbox.send(Peer::Node(leader), report),
-            None => self.search_for_root(&report),
-        }
-    }
-
-    /// The view may be as old as the cluster, and the root may since have moved to any node.
-    fn search_for_root(&mut self, report: &Message) {
-        let mut nodes = self.cx.hosts(GroupId::Root);
-        let is_lost = self.cx.clock.now > self.root_heard_at + self.cx.failover();
-        let anyone = is_lost.then(|| self.cx.random()).and_then(|number| self.cx.view.any_node(number));
-        let local_hint = self.replicas.get(&GroupId::Root).and_then(Replica::leader_hint);
-        nodes.extend([self.root_hint.take(), local_hint, anyone].into_iter().flatten());
-        nodes.sort_unstable();
-        nodes.dedup();
-        nodes.into_iter().for_each(|node| self.cx.outbox.send(Peer::Node(node), report.clone()));
+        self.root.send(request, self.replicas.get(&GroupId::Root), &mut self.cx);
     }
 
     /// When to run the next round if nothing arrives, by the driver's clock.
     pub fn next_wake(&self) -> Now {
         let replicas = self.replicas.iter().filter(|(group, _)| takes_part_in(**group, &self.cx));
         let replicas = replicas.filter_map(|(_, replica)| replica.next_wake(&self.cx));
-        let hurried = self.cx.awaiting_view.then(|| self.report_at());
+        let hurried = self.cx.awaiting_view.then(|| self.root.report_at(&self.cx));
         let post = self.post.as_ref().and_then(|post| post.relay.gathers_until());
         self.cx.clock.driver_time_of(replicas.chain(hurried).chain(post).fold(self.tick_at, Now::min))
     }
@@ -453,22 +412,25 @@ impl Node {
         self.cx.outbox.messages.drain(..)
     }
 
+    /// The round's work for the disk, to be done in this order. Call only after [`Node::advance`].
     pub fn drain_disk(&mut self) -> impl Iterator<Item = DiskOp> + '_ {
         self.cx.disk.drain()
     }
 
     /// Work that nothing waits for, for any thread, each with its replica's place among this node's followers.
-    pub fn drain_chores(&mut self) -> impl Iterator<Item = (usize, Chore)> + '_ {
-        let chore_bytes = chore_bytes(&self.cx);
+    pub fn drain_tasks(&mut self) -> impl Iterator<Item = (usize, BackgroundTask)> + '_ {
+        let task_bytes = task_bytes(&self.cx);
         let homes = self.replicas.values_mut().filter_map(|replica| replica.machine.as_home());
         let followers = homes.filter(|home| !home.is_serving()).enumerate();
-        followers.filter_map(move |(rank, home)| Some((rank, home.state.offer(chore_bytes)?)))
+        followers.filter_map(move |(rank, home)| Some((rank, home.state.offer(task_bytes)?)))
     }
 
+    /// The newest view that this node has heard of. The root may have a newer one.
     pub fn view(&self) -> &View {
         &self.cx.view
     }
 
+    /// What the operator is shown. The view is large, so it is included only on request.
     pub fn status(&self, with_view: bool) -> NodeStatus {
         let mut status = NodeStatus {
             node: self.cx.me(),

@@ -28,7 +28,8 @@ impl Post {
     }
 
     pub fn report(&mut self, report: Report, cx: &Host) {
-        let (me, request) = (Address::of(cx.me()), RootRequest::Report(report));
+        let me = Address::of(cx.me());
+        let request = RootRequest::Report(report);
         let message = Message::ToRoot(request.clone());
         if !self.router.forward(Label::new(me, None), Body::Message(&message), cx.clock.now) {
             self.relay.gather(me, request);
@@ -91,13 +92,13 @@ impl Node {
         router.collect(&mut cx.outbox.messages, cx.clock.now);
         // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
         // One that is not must show that it hears the root from elsewhere: a leader that is cut off still hears itself.
-        let patience = match router.reaches_most() {
+        let timeout = match router.reaches_most() {
             true => cx.failover() * 2,
-            false if self.root_leader == Some(cx.me()) => Now::ZERO,
+            false if self.root.leader() == Some(cx.me()) => Now::ZERO,
             false => cx.shared.config.layout.timing.link_silence(),
         };
         let offer = Offer {
-            gateway: cx.clock.now < self.root_heard_at + patience,
+            gateway: cx.clock.now < self.root.heard_at() + timeout,
             relay: relay.is_answered(&cx.shared.config.layout.timing, cx.clock.now) && !cx.health.lossy,
             lossy: cx.health.lossy || router.is_poorly_linked(cx.clock.now),
             lag_us: lag.as_micros(),

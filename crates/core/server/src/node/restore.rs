@@ -26,6 +26,7 @@ pub struct Restore {
 }
 
 impl Restore {
+    /// Starts with no replicas. The driver then replays the disk into it.
     pub fn new(config: Config) -> Restore {
         Restore {
             cx: new_host(config),
@@ -36,6 +37,7 @@ impl Restore {
         }
     }
 
+    /// Starts a replica for each group that was found. One whose copy is unusable is repaired from its peers.
     pub fn finish(mut self, now: Now) -> Node {
         self.groups.values().for_each(|stored| recall_history(stored, &mut self.cx));
         for group in self.spoilt {

@@ -29,12 +29,15 @@ const GROUPS_PER_MOVE: usize = 16;
 pub enum Presence {
     /// Silent for long enough to be replaced.
     Gone,
+    /// Not heard lately, but it may yet come back.
     Silent,
+    /// Heard lately.
     Up,
     /// Up for long enough to be given work that could stay where it is, and it has noted the operator's last order.
     Steady,
 }
 
+/// Chooses the next move of a replica or a leader. It keeps no history, so a new root leader carries on where the last stopped.
 #[derive(Debug)]
 pub struct Planner {
     founders: Vec<NodeId>,
@@ -44,8 +47,10 @@ pub struct Planner {
 }
 
 impl Planner {
+    /// Works out where the groups were placed when the cluster was founded.
     pub fn new(layout: &Layout) -> Planner {
-        let (founders, first_homes) = (layout.place_root(), layout.place_homes());
+        let founders = layout.place_root();
+        let first_homes = layout.place_homes();
         Planner { founders, first_homes, first_nodes: layout.nodes.len(), replicas: layout.replicas }
     }
 
@@ -109,14 +114,16 @@ impl<'a> Plan<'a> {
         presence: &'a [Presence],
         is_whole: &'a dyn Fn(GroupId) -> bool,
     ) -> Plan<'a> {
-        let (mut homes_on, mut sets) = (vec![Vec::new(); view.nodes.len()], BTreeMap::new());
+        let mut homes_on = vec![Vec::new(); view.nodes.len()];
+        let mut sets = BTreeMap::new();
         for (home, group) in view.homes.iter().enumerate() {
             group.wanted.iter().for_each(|&node| homes_on[node as usize].push(home));
             *sets.entry(sorted(group.wanted.iter().copied())).or_default() += 1;
         }
         let machines: BTreeSet<_> = view.staying().map(|node| view.nodes[node as usize].machine()).collect();
         let machines = machines.len();
-        let (founders, replicas) = (&planner.founders[..], planner.replicas);
+        let founders = &planner.founders[..];
+        let replicas = planner.replicas;
         let mut plan = Plan {
             view,
             founders,

@@ -37,7 +37,8 @@ impl Plan<'_> {
         let mut replicas = self.view.root.wanted.clone();
         while replicas.len() > size {
             let least_useful = replicas.iter().copied().max_by_key(|&node| {
-                let (leaves, is_down) = (!self.view.duty(node).stays(), self.presence(node) < Presence::Up);
+                let leaves = !self.view.duty(node).stays();
+                let is_down = self.presence(node) < Presence::Up;
                 (leaves, is_down, self.shared(node, &replicas), !self.founders.contains(&node), node)
             });
             replicas = without(&replicas, least_useful?);

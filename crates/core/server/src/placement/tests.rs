@@ -106,7 +106,8 @@ fn growing_copies_only_what_the_newcomers_get_and_makes_few_sets() {
     for (before, after) in [(3, 4), (3, 6), (8, 12), (64, 65), (64, 96)] {
         let mut cluster = Cluster::new(&names("m", 0..before), 2 * after as u32);
         cluster.add(&names("m", before..after));
-        let (began, copies) = (Instant::now(), cluster.settle());
+        let began = Instant::now();
+        let copies = cluster.settle();
         println!("{before} to {after}: {copies} copies, {} sets, {:?}", cluster.sets(), began.elapsed());
         assert!(copies <= 6 * (after - before) + after / 8, "{copies} copies");
         assert!(cluster.gap(3) <= 1 && cluster.gap(1) <= 1 && cluster.sets() <= after * 3 / 2 + 1);

@@ -107,7 +107,8 @@ impl Balancer {
 
     /// The hottest that is worth the copying, and not so hot that the trouble would only move with it.
     fn slot_to_move(&self, view: &View, loads: &[f64], from: HomeId, to: HomeId) -> Option<SlotId> {
-        let (load, rate) = (loads[from as usize], |slot: SlotId| self.rates[slot as usize]);
+        let load = loads[from as usize];
+        let rate = |slot: SlotId| self.rates[slot as usize];
         let helpful = load / 100.0..(load - loads[to as usize]) * 0.75;
         let slots = (0..view.slots.len() as SlotId).filter(|&slot| view.slots[slot as usize] == from);
         let slots = slots.filter(|slot| helpful.contains(&rate(*slot)) && !self.moved_at.contains_key(slot));
@@ -135,7 +136,8 @@ mod tests {
             cells: Default::default(),
         });
         (0..).zip(&mut view.homes).for_each(|(home, group)| group.leader = Some((home % 4, 1)));
-        let (mut balancer, mut moves) = (Balancer::default(), Vec::new());
+        let mut balancer = Balancer::default();
+        let mut moves = Vec::new();
         for tick in 0..600 {
             (0..view.slots.len() as SlotId).for_each(|slot| balancer.count(slot, ops_per_tick(slot)));
             if let Some(change @ Change::MoveBegan { slot, to }) =

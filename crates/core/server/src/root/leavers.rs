@@ -43,7 +43,8 @@ mod tests {
 
     #[test]
     fn a_stream_of_leavers_ends_in_one_batch_a_second_and_none_waits_longer() {
-        let (mut leavers, mut batches) = (Leavers::default(), 0);
+        let mut leavers = Leavers::default();
+        let mut batches = 0;
         for epoch in 0..6_000 {
             leavers.add(epoch);
             let batch = leavers.take_batch(Now::from_millis(10 * epoch));

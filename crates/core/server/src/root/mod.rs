@@ -4,12 +4,16 @@
 //! the homes have settled is known only to the [`leader`], and is soon told again to the next one.
 
 mod balance;
+mod issuer;
 mod leader;
 mod leases;
 mod leavers;
+mod marks;
+mod members;
+mod proposals;
 mod silences;
-mod steward;
 mod strays;
+mod supervisor;
 
 use self::strays::Forcings;
 use bytes::Bytes;
@@ -141,7 +145,7 @@ impl Root {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::is_serving)
+        self.leader.as_ref().is_some_and(|leader| leader.issuer.is_serving())
     }
 
     /// As this replica's log has built it.
@@ -168,12 +172,12 @@ impl Root {
 
     /// Whether this replica leads, and the nodes have noted enough for it to take `second` as its second voter.
     pub fn may_promote(&self, second: NodeId) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.steward.is_noted_before(second, &self.state.view))
+        self.leader.as_ref().is_some_and(|leader| leader.supervisor.is_noted_before(second, &self.state.view))
     }
 
     /// Whether this replica leads, and does not hear from the node.
     pub fn misses(&self, node: NodeId, cx: &Host) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.steward.is_silent(node, cx))
+        self.leader.as_ref().is_some_and(|leader| leader.supervisor.is_silent(node, cx))
     }
 
     pub fn is_wild(&self, time: Time) -> bool {
@@ -181,7 +185,7 @@ impl Root {
     }
 
     pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat) -> Option<Grant> {
-        self.leader.as_mut()?.grant(epoch, above, seat, &self.state)
+        self.leader.as_mut()?.issuer.grant(epoch, above, seat, &self.state)
     }
 
     pub fn handle_request(&mut self, from: Peer, request: RootRequest, cx: &mut Host) {
@@ -196,7 +200,8 @@ impl Root {
 
     pub fn describe(&self, status: &mut NodeStatus) {
         if let Some(leader) = &self.leader {
-            (status.open_sections, status.activity) = (leader.open_sections(), leader.activity.clone());
+            status.open_sections = leader.members.open_sections();
+            status.activity = leader.activity.clone();
         }
     }
 

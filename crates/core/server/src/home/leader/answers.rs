@@ -17,8 +17,8 @@ use super::interests::Interests;
 use super::moves::Moves;
 use crate::home::claims::Waiter;
 use crate::home::locks::{Locks, Mode};
+use crate::home::ownership::Ownership;
 use crate::home::state::State;
-use crate::home::tenure::Tenure;
 use crate::home::versions::Versions;
 use crate::host::Host;
 
@@ -59,17 +59,17 @@ pub(super) fn answers_for(
     state: &State,
     cx: &Host,
 ) -> Result<Span, Blocked> {
-    let slot = state.books.tenures.slot_of(page);
-    match moves.tenure(slot, state) {
+    let slot = state.books.ownership_table.slot_of(page);
+    match moves.ownership(slot, state) {
         _ if moves.awaits_map() => Err(Blocked::Wait(PageList::new())),
-        Tenure::Held { since, .. } if !(for_latest && moves.is_frozen(slot)) => {
+        Ownership::Held { since, .. } if !(for_latest && moves.is_frozen(slot)) => {
             Ok(Span { from: since, until: Time::MAX })
         }
-        Tenure::Given { from, since, kept: true, .. } if !for_latest => {
+        Ownership::Given { from, since, kept: true, .. } if !for_latest => {
             Ok(Span { from, until: since.previous() })
         }
         // In mid-move nobody else could answer either, so the asker would only spin.
-        Tenure::Arriving { .. } | Tenure::Held { .. } => Err(Blocked::Wait(PageList::new())),
+        Ownership::Arriving { .. } | Ownership::Held { .. } => Err(Blocked::Wait(PageList::new())),
         _ if cx.view.slots[slot as usize] == home => Err(Blocked::Wait(PageList::new())),
         _ => Err(Blocked::Refused(Refusal::WrongHome)),
     }

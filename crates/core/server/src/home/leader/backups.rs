@@ -34,13 +34,14 @@ impl Source<'_> {
     ) -> Result<HomeReply, Blocked> {
         let at = self.reach(stamp, state, cx)?.at_most(stamp);
         let pages = &state.pages;
-        let tenures = &state.books.tenures;
+        let ownership_table = &state.books.ownership_table;
         if pages.absent_since() > stamp {
             return Err(Blocked::Refused(Refusal::Stale));
         }
         let held_from = |slot| self.held_from(u64::from(slot) * PAGES_PER_RUN, stamp, state, cx).ok();
-        let held: Vec<(SlotId, Time)> =
-            (0..tenures.slot_count() as SlotId).filter_map(|slot| Some((slot, held_from(slot)?))).collect();
+        let held: Vec<(SlotId, Time)> = (0..ownership_table.slot_count() as SlotId)
+            .filter_map(|slot| Some((slot, held_from(slot)?)))
+            .collect();
         let slots: Vec<SlotId> = held.iter().map(|&(slot, _)| slot).collect();
         let vague = held.iter().filter(|(_, from)| since <= pages.absent_since().max(*from));
         let vague = vague.map(|&(slot, _)| slot).collect();
@@ -51,7 +52,7 @@ impl Source<'_> {
         for page in written.chain(self.locks.pages()).chain(to_be_zeroed) {
             *runs.entry(page / PAGES_PER_RUN).or_default() |= 1 << (page % PAGES_PER_RUN);
         }
-        runs.retain(|run, _| slots.binary_search(&tenures.slot_of(run * PAGES_PER_RUN)).is_ok());
+        runs.retain(|run, _| slots.binary_search(&ownership_table.slot_of(run * PAGES_PER_RUN)).is_ok());
         Ok(HomeReply::Listing { request, at, slots, vague, runs: runs.into_iter().collect() })
     }
 

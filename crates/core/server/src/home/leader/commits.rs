@@ -19,8 +19,8 @@ use super::latecomers::is_young;
 use super::second_look::is_locked_out;
 use super::{Leader, reply};
 use crate::home::locks::{Access, Mode, accesses};
+use crate::home::ownership::Ownership;
 use crate::home::state::{Command, Report, State, Yes};
-use crate::home::tenure::Tenure;
 use crate::host::Host;
 
 // 1. Arrival
@@ -166,8 +166,8 @@ impl Leader {
         state: &State,
         cx: &Host,
     ) -> Result<(), Refusal> {
-        let slot = state.books.tenures.slot_of(lines.page);
-        let Tenure::Held { since, .. } = state.books.tenures.of_slot(slot) else {
+        let slot = state.books.ownership_table.slot_of(lines.page);
+        let Ownership::Held { since, .. } = state.books.ownership_table.of_slot(slot) else {
             return Err(Refusal::WrongHome);
         };
         // A page that was emptied before the slot came may have left no trace here.
@@ -188,7 +188,7 @@ impl Leader {
     }
 }
 
-// 3. Lock and log, and 4. Vote
+// 3. Lock and log
 impl Leader {
     fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Host) {
         let Prepare { key, participants, witness, direct, settle_delay, ops, batch, .. } = prepare;
@@ -213,13 +213,16 @@ impl Leader {
         self.tries.open(&yes, from, settle_at, |access| {
             self.interests.note_lock(access, proposal, session);
             if let Access::Lines { lines, .. } = access {
-                self.statistics.count_access(state.books.tenures.slot_of(lines.page));
+                self.statistics.count_access(state.books.ownership_table.slot_of(lines.page));
             }
         });
         self.witness.note_yes(&yes);
         self.log.push(Command::Prepare(yes));
     }
+}
 
+// 4. Vote
+impl Leader {
     /// The yes is durable at a majority.
     pub(super) fn apply_yes(&mut self, yes: Yes, state: &mut State, cx: &mut Host) {
         let key = yes.key;

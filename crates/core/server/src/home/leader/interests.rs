@@ -84,7 +84,7 @@ impl Interests {
 
     /// Another home may write the slot from `since` on.
     pub fn note_departure(&mut self, slot: SlotId, since: Time, state: &State) {
-        let leaves = |page| state.books.tenures.slot_of(page) == slot;
+        let leaves = |page| state.books.ownership_table.slot_of(page) == slot;
         self.feed.note_departure(leaves, since);
         self.executors.note_departure(leaves);
     }

@@ -277,9 +277,9 @@ impl Leader {
                 state.apply(command);
                 self.reads.stir_all();
             }
-            Command::Tenure(slot, tenure) => {
+            Command::Ownership(slot, ownership) => {
                 state.apply(command);
-                self.moves.applied_tenure(slot, tenure);
+                self.moves.applied_ownership(slot, ownership);
                 self.reads.stir_all();
             }
             Command::Load(SlotPart { slot, .. }) => {

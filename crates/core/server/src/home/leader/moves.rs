@@ -28,8 +28,8 @@ use super::clock::Clock;
 use super::interests::Interests;
 use super::unapplied::Unapplied;
 use crate::home::locks::Locks;
+use crate::home::ownership::Ownership;
 use crate::home::state::{Command, State};
-use crate::home::tenure::Tenure;
 use crate::host::Host;
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
@@ -89,8 +89,8 @@ pub(super) struct Moves {
     /// How many this leader has begun, so that each has a name of its own.
     shipments: u64,
     /// The departure's end, while that is logged and not yet applied.
-    giving: Option<(SlotId, Tenure)>,
-    /// The other changes of tenure that are logged and not yet applied, each with its move.
+    giving: Option<(SlotId, Ownership)>,
+    /// The other changes of ownership that are logged and not yet applied, each with its move.
     taken: BTreeSet<(SlotId, u64)>,
     /// It serves no slot until it is sure which are its own.
     awaits_map: bool,
@@ -134,16 +134,17 @@ impl Moves {
     /// A zero names a range, not pages, so a coordinator with another map may count on this home for a slot that it does
     /// not hold. That can only be one that has left or is arriving, so other ranges need not wait for the maps to agree.
     pub fn may_zero(&self, pages: &Range<PageNo>, map_version: u64, state: &State, cx: &Host) -> bool {
-        let tenures = &state.books.tenures;
-        let is_in_doubt =
-            |(slot, tenure)| !matches!(tenure, Tenure::Held { .. }) && tenures.has_page_in(slot, pages);
-        let is_settled = |(slot, tenure): (SlotId, Tenure)| {
-            matches!(tenure, Tenure::Held { .. }) == (cx.view.slots[slot as usize] == self.home)
+        let ownership_table = &state.books.ownership_table;
+        let is_in_doubt = |(slot, ownership)| {
+            !matches!(ownership, Ownership::Held { .. }) && ownership_table.has_page_in(slot, pages)
         };
-        (map_version == cx.view.map_version || !tenures.changed().any(is_in_doubt))
+        let is_settled = |(slot, ownership): (SlotId, Ownership)| {
+            matches!(ownership, Ownership::Held { .. }) == (cx.view.slots[slot as usize] == self.home)
+        };
+        (map_version == cx.view.map_version || !ownership_table.changed().any(is_in_doubt))
             && !self.awaits_map
             && self.departure.as_ref().is_none_or(|it| !self.is_frozen(it.slot))
-            && tenures.changed().all(is_settled)
+            && ownership_table.changed().all(is_settled)
     }
 
     /// Returns true if reads that wait for a slot should be tried again.
@@ -170,7 +171,10 @@ impl Moves {
         cx.awaiting_view |= !cx.view.moves.is_empty()
             && cx.view.moves.iter().any(|(&slot, to)| {
                 to.home == self.home
-                    || matches!(state.books.tenures.of_slot(slot), Tenure::Given { kept: true, .. })
+                    || matches!(
+                        state.books.ownership_table.of_slot(slot),
+                        Ownership::Given { kept: true, .. }
+                    )
             });
         if let Some(mut departure) = self.departure.take()
             && (departure.phase == Phase::Giving || self.ship(&mut departure, leader, state, cx))
@@ -182,7 +186,9 @@ impl Moves {
 
     /// A deposed leader may have a fresh view, and yet a state in which it holds a slot that its home gave away long ago.
     fn is_source(&self, slot: SlotId, to: &Move, state: &State, cx: &Host) -> bool {
-        let Tenure::Held { by_move: came, .. } = state.books.tenures.of_slot(slot) else { return false };
+        let Ownership::Held { by_move: came, .. } = state.books.ownership_table.of_slot(slot) else {
+            return false;
+        };
         if planted(Bug::AnyHomeShips) {
             return to.home != self.home && came < to.number;
         }
@@ -200,8 +206,8 @@ impl Moves {
         };
         tracing::info!(slot, from = self.home, to = to.home, "moving a slot");
         self.shipments += 1;
-        let tenures = &state.books.tenures;
-        state.pages.open_stream(SLOT_STREAM, Some((slot, tenures.slot_count())));
+        let ownership_table = &state.books.ownership_table;
+        state.pages.open_stream(SLOT_STREAM, Some((slot, ownership_table.slot_count())));
         self.departure = Some(Departure {
             slot,
             to: to.home,
@@ -310,22 +316,22 @@ impl Moves {
         let since =
             Time::of_stamp(leader.clock.time().stamp_count() + cx.shared.config.ceiling_step / 16 + 1);
         leader.interests.note_departure(it.slot, since, state);
-        let Tenure::Held { since: from, .. } = state.books.tenures.of_slot(it.slot) else {
+        let Ownership::Held { since: from, .. } = state.books.ownership_table.of_slot(it.slot) else {
             unreachable!("only this leader gives the slot away")
         };
-        let tenure = Tenure::Given { by_move: it.shipment.by_move, from, since, kept: true };
-        leader.log.push(Command::Tenure(it.slot, tenure));
-        self.giving = Some((it.slot, tenure));
+        let ownership = Ownership::Given { by_move: it.shipment.by_move, from, since, kept: true };
+        leader.log.push(Command::Ownership(it.slot, ownership));
+        self.giving = Some((it.slot, ownership));
         state.pages.close_stream(SLOT_STREAM);
         it.phase = Phase::Giving;
         self.next_freeze_at = cx.clock.now + BETWEEN_MOVES;
     }
 
-    /// The slot's tenure as of the end of the log, where that is less than what is applied.
-    pub fn tenure(&self, slot: SlotId, state: &State) -> Tenure {
+    /// The slot's ownership as of the end of the log, where that is less than what is applied.
+    pub fn ownership(&self, slot: SlotId, state: &State) -> Ownership {
         self.giving
             .filter(|(given, _)| *given == slot)
-            .map_or_else(|| state.books.tenures.of_slot(slot), |it| it.1)
+            .map_or_else(|| state.books.ownership_table.of_slot(slot), |it| it.1)
     }
 
     pub fn handle_loaded(&mut self, from: Peer, shipment: Shipment, parts: u64, cx: &Host) {
@@ -353,7 +359,7 @@ impl Moves {
 
     /// Tells the old home how much has arrived.
     pub fn acknowledge_load(&self, slot: SlotId, state: &State, cx: &mut Host) {
-        if let Tenure::Arriving { shipment, parts } = state.books.tenures.of_slot(slot) {
+        if let Ownership::Arriving { shipment, parts } = state.books.ownership_table.of_slot(slot) {
             let from = shipment.from;
             cx.send_to_hosts(
                 GroupId::Home(from),
@@ -363,18 +369,19 @@ impl Moves {
     }
 
     fn take_arrivals(&mut self, leader: &mut Neighbours, state: &State, cx: &Host) {
-        for (slot, tenure) in state.books.tenures.changed() {
+        for (slot, ownership) in state.books.ownership_table.changed() {
             // A zero that was prepared before the slot came must not be enacted on it.
-            if let (Tenure::Arriving { shipment, .. }, Some(moved)) = (tenure, cx.view.moved.get(&slot))
+            if let (Ownership::Arriving { shipment, .. }, Some(moved)) = (ownership, cx.view.moved.get(&slot))
                 && moved.number == shipment.by_move
                 && (moved.from == shipment.from || planted(Bug::AnyHomeShips))
                 && !leader.locks.has_zeroes()
                 && self.taken.insert((slot, moved.number))
             {
                 leader.clock.raise(moved.since);
-                leader
-                    .log
-                    .push(Command::Tenure(slot, Tenure::Held { by_move: moved.number, since: moved.since }));
+                leader.log.push(Command::Ownership(
+                    slot,
+                    Ownership::Held { by_move: moved.number, since: moved.since },
+                ));
             }
         }
     }
@@ -384,16 +391,17 @@ impl Moves {
     /// for one whose move was called off.
     fn catch_up_with_map(&mut self, leader: &mut Neighbours, state: &State, cx: &Host) {
         for (&slot, moved) in &cx.view.moved {
-            let known = match state.books.tenures.of_slot(slot) {
-                Tenure::Never => 0,
-                Tenure::Arriving { shipment, .. } => shipment.by_move,
-                Tenure::Held { by_move, .. } | Tenure::Given { by_move, .. } => by_move,
+            let known = match state.books.ownership_table.of_slot(slot) {
+                Ownership::Never => 0,
+                Ownership::Arriving { shipment, .. } => shipment.by_move,
+                Ownership::Held { by_move, .. } | Ownership::Given { by_move, .. } => by_move,
             };
-            let (by_move, since) = (moved.number, moved.since);
-            let tenure = if cx.view.slots[slot as usize] == self.home {
-                Tenure::Held { by_move, since }
+            let by_move = moved.number;
+            let since = moved.since;
+            let ownership = if cx.view.slots[slot as usize] == self.home {
+                Ownership::Held { by_move, since }
             } else {
-                Tenure::Given { by_move, from: since, since, kept: true }
+                Ownership::Given { by_move, from: since, since, kept: true }
             };
             if known < by_move
                 && self.departure.as_ref().is_none_or(|it| it.slot != slot)
@@ -401,27 +409,27 @@ impl Moves {
             {
                 leader.clock.raise(since);
                 leader.interests.note_departure(slot, since, state);
-                leader.log.push(Command::Tenure(slot, tenure));
+                leader.log.push(Command::Ownership(slot, ownership));
             }
         }
     }
 
     fn answer_contest(&self, locks: &Locks, state: &State, cx: &Host) -> Option<(u64, Time)> {
         let (slot, version) = cx.view.contest_at(self.home)?;
-        let tenures = &state.books.tenures;
+        let ownership_table = &state.books.ownership_table;
         if !self.awaits_map || is_locked(slot, locks, state) {
             return None;
         }
-        if !matches!(tenures.of_slot(slot), Tenure::Held { .. }) {
+        if !matches!(ownership_table.of_slot(slot), Ownership::Held { .. }) {
             return Some((version, Time::ZERO));
         }
-        let written = state.pages.known().filter(|&(page, _)| tenures.slot_of(page) == slot);
+        let written = state.pages.known().filter(|&(page, _)| ownership_table.slot_of(page) == slot);
         Some((version, written.map(|(_, time)| time).fold(state.pages.absent_since(), Time::max)))
     }
 
-    pub fn applied_tenure(&mut self, slot: SlotId, tenure: Tenure) {
+    pub fn applied_ownership(&mut self, slot: SlotId, ownership: Ownership) {
         self.taken.retain(|&(taken, _)| taken != slot);
-        if self.giving.take_if(|giving| *giving == (slot, tenure)).is_some() {
+        if self.giving.take_if(|giving| *giving == (slot, ownership)).is_some() {
             self.departure = None;
         }
     }
@@ -429,8 +437,8 @@ impl Moves {
     /// Drops the pages of given slots that no reader can need any more.
     pub fn purge_given(&self, readers: &Readers, log: &mut Unapplied, state: &State, cx: &Host) {
         let oldest = readers.older.first().map_or(readers.horizon, |&oldest| oldest);
-        for (slot, tenure) in state.books.tenures.changed() {
-            if let Tenure::Given { by_move, since, kept: true, .. } = tenure
+        for (slot, ownership) in state.books.ownership_table.changed() {
+            if let Ownership::Given { by_move, since, kept: true, .. } = ownership
                 && oldest >= since
                 && cx.view.slots[slot as usize] != self.home
                 && cx.view.moved.get(&slot).is_some_and(|moved| moved.number >= by_move)
@@ -444,7 +452,7 @@ impl Moves {
         led.strays = strays(state, cx);
         led.contested = self.answer_contest(locks, state, cx);
         for (&slot, to) in &cx.view.moves {
-            if let Tenure::Given { by_move, since, .. } = state.books.tenures.of_slot(slot)
+            if let Ownership::Given { by_move, since, .. } = state.books.ownership_table.of_slot(slot)
                 && by_move == to.number
             {
                 led.given.push((slot, by_move, since));
@@ -464,21 +472,21 @@ fn anything_was_forced(cx: &Host) -> bool {
 }
 
 fn is_locked(slot: SlotId, locks: &Locks, state: &State) -> bool {
-    locks.has_zeroes() || locks.pages().any(|page| state.books.tenures.slot_of(page) == slot)
+    locks.has_zeroes() || locks.pages().any(|page| state.books.ownership_table.slot_of(page) == slot)
 }
 
 fn strays(state: &State, cx: &Host) -> Vec<Stray> {
-    let strays = state.books.tenures.changed().filter_map(|(slot, tenure)| match tenure {
-        Tenure::Held { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Held }),
+    let strays = state.books.ownership_table.changed().filter_map(|(slot, ownership)| match ownership {
+        Ownership::Held { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Held }),
         // One that only caught up with the map held the slot at no time, and has kept nothing of worth.
-        Tenure::Given { by_move, from, since, kept: true } if from < since => {
+        Ownership::Given { by_move, from, since, kept: true } if from < since => {
             Some(Stray { slot, by_move, claim: StrayClaim::Kept })
         }
-        Tenure::Given { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Purged }),
-        Tenure::Arriving { shipment, .. } => {
+        Ownership::Given { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Purged }),
+        Ownership::Arriving { shipment, .. } => {
             Some(Stray { slot, by_move: shipment.by_move, claim: StrayClaim::Arriving })
         }
-        Tenure::Never => None,
+        Ownership::Never => None,
     });
     strays.filter(|stray| cx.view.lacks_move(stray)).collect()
 }

@@ -12,7 +12,7 @@ use holdfast_wire::view::{Move, Moved};
 
 use super::*;
 use crate::config::Config;
-use crate::home::tenure::Tenure;
+use crate::home::ownership::Ownership;
 use crate::host::new_host;
 
 const FORCED_TERM: Term = 1 << 32;
@@ -119,8 +119,8 @@ fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
         bench
             .state
             .books
-            .tenures
-            .set(0, Tenure::Given { by_move: 5, from: Time::ZERO, since: START, kept: true });
+            .ownership_table
+            .set(0, Ownership::Given { by_move: 5, from: Time::ZERO, since: START, kept: true });
         bench.map_to(1, 0, known_move, START);
         bench.leader.moves.purge_given(&NO_READERS, &mut bench.leader.log, &bench.state, &bench.cx);
         bench.round();

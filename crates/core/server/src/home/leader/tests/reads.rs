@@ -10,7 +10,7 @@ use holdfast_wire::time::{Span, Time};
 use super::{Bench, START};
 use crate::home::leader::reads::MAX_WAITING_REQUESTS;
 use crate::home::locks::{Access, Mode};
-use crate::home::tenure::Tenure;
+use crate::home::ownership::Ownership;
 
 const READER: Peer = Peer::Compute(1);
 /// The first pages of slots 0 and 2.
@@ -84,8 +84,8 @@ impl Bench {
     fn give_slot_0(&mut self) {
         self.state
             .books
-            .tenures
-            .set(0, Tenure::Given { by_move: 5, from: Time::ZERO, since: CUT, kept: true });
+            .ownership_table
+            .set(0, Ownership::Given { by_move: 5, from: Time::ZERO, since: CUT, kept: true });
         self.cx.view.slots[0] = 1;
     }
 
@@ -141,7 +141,7 @@ fn a_read_of_several_slots_holds_only_while_the_home_had_them_all() {
         assert_eq!(span_of(bench.ask(read(When::Snapshot(START), &pages))).1, CUT.previous());
         assert_eq!(bench.ask(read(When::Snapshot(CUT), &pages)), refused(Refusal::WrongHome));
 
-        bench.state.books.tenures.set(0, Tenure::Held { by_move: 6, since: CUT });
+        bench.state.books.ownership_table.set(0, Ownership::Held { by_move: 6, since: CUT });
         assert_eq!(span_of(bench.ask(read(When::Snapshot(CUT), &pages))).0, CUT);
         assert_eq!(bench.ask(read(When::Snapshot(CUT.previous()), &pages)), refused(Refusal::WrongHome));
     }
@@ -150,7 +150,7 @@ fn a_read_of_several_slots_holds_only_while_the_home_had_them_all() {
 #[test]
 fn a_try_that_began_before_a_slot_came_reads_it_as_of_then() {
     let mut bench = Bench::serving();
-    bench.state.books.tenures.set(0, Tenure::Held { by_move: 6, since: CUT });
+    bench.state.books.ownership_table.set(0, Ownership::Held { by_move: 6, since: CUT });
     assert_eq!(span_of(bench.ask(read(latest(Claim::IfContended), &[P]))), (CUT, CUT));
 }
 
@@ -158,7 +158,7 @@ fn a_try_that_began_before_a_slot_came_reads_it_as_of_then() {
 #[test]
 fn nothing_is_confirmed_that_was_read_before_its_slot_came() {
     let mut bench = Bench::serving();
-    bench.state.books.tenures.set(0, Tenure::Held { by_move: 6, since: CUT });
+    bench.state.books.ownership_table.set(0, Ownership::Held { by_move: 6, since: CUT });
     assert_eq!(bench.ask(confirm(CUT.previous(), LATER)), refused(Refusal::Stale));
     assert!(matches!(bench.ask(confirm(CUT, LATER)), Some(HomeReply::Confirmed { .. })));
 }
@@ -279,7 +279,7 @@ fn only_a_repeated_read_that_waits_behind_a_section_is_called_queued() {
 
     // The map says that the slot is here, and it has not arrived.
     let mut bench = Bench::serving();
-    bench.state.books.tenures.set(0, Tenure::Never);
+    bench.state.books.ownership_table.set(0, Ownership::Never);
     assert_eq!([bench.ask(request()), bench.ask(request())], [None, None]);
 }
 

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Tenure {
+pub enum Ownership {
     Never,
     /// This many parts of the shipment are in the pages.
     Arriving {
@@ -35,16 +35,16 @@ pub enum Tenure {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Tenures {
+pub struct OwnershipTable {
     home: HomeId,
     homes: u32,
     /// Only the slots that have been moved to or from this home.
-    changed: FxHashMap<SlotId, Tenure>,
+    changed: FxHashMap<SlotId, Ownership>,
 }
 
-impl Tenures {
-    pub fn new(home: HomeId, homes: u32) -> Tenures {
-        Tenures { home, homes, changed: FxHashMap::default() }
+impl OwnershipTable {
+    pub fn new(home: HomeId, homes: u32) -> OwnershipTable {
+        OwnershipTable { home, homes, changed: FxHashMap::default() }
     }
 
     pub fn slot_count(&self) -> usize {
@@ -56,7 +56,8 @@ impl Tenures {
     }
 
     pub fn has_page_in(&self, slot: SlotId, pages: &Range<PageNo>) -> bool {
-        let (first_run, slots) = (pages.start / PAGES_PER_RUN, self.slot_count() as u64);
+        let first_run = pages.start / PAGES_PER_RUN;
+        let slots = self.slot_count() as u64;
         let runs_ahead = (u64::from(slot) + slots - first_run % slots) % slots;
         first_run + runs_ahead < pages.end.div_ceil(PAGES_PER_RUN)
     }
@@ -67,37 +68,37 @@ impl Tenures {
         runs.map(move |run| pages.start.max(run * PAGES_PER_RUN)).take_while(move |&page| page < pages.end)
     }
 
-    pub fn of_slot(&self, slot: SlotId) -> Tenure {
+    pub fn of_slot(&self, slot: SlotId) -> Ownership {
         match self.changed.get(&slot) {
-            Some(&tenure) => tenure,
-            None if slot % self.homes == self.home => Tenure::Held { by_move: 0, since: Time::ZERO },
-            None => Tenure::Never,
+            Some(&ownership) => ownership,
+            None if slot % self.homes == self.home => Ownership::Held { by_move: 0, since: Time::ZERO },
+            None => Ownership::Never,
         }
     }
 
     pub fn holds(&self, page: PageNo) -> bool {
-        matches!(self.of_slot(self.slot_of(page)), Tenure::Held { .. })
+        matches!(self.of_slot(self.slot_of(page)), Ownership::Held { .. })
     }
 
-    pub fn changed(&self) -> impl Iterator<Item = (SlotId, Tenure)> + '_ {
-        self.changed.iter().map(|(&slot, &tenure)| (slot, tenure))
+    pub fn changed(&self) -> impl Iterator<Item = (SlotId, Ownership)> + '_ {
+        self.changed.iter().map(|(&slot, &ownership)| (slot, ownership))
     }
 
-    pub fn set(&mut self, slot: SlotId, tenure: Tenure) {
-        self.changed.insert(slot, tenure);
+    pub fn set(&mut self, slot: SlotId, ownership: Ownership) {
+        self.changed.insert(slot, ownership);
     }
 
     /// Counts the part in, if it is the next of the present shipment or the first of a later one.
     pub fn admit(&mut self, slot: SlotId, shipment: Shipment, part: u64) -> bool {
         let admitted = match self.of_slot(slot) {
-            Tenure::Never => part == 0,
-            Tenure::Arriving { shipment: present, parts } if present == shipment => part == parts,
-            Tenure::Arriving { shipment: present, .. } => part == 0 && shipment.supersedes(&present),
-            Tenure::Given { by_move, .. } => part == 0 && shipment.by_move > by_move,
-            Tenure::Held { .. } => false,
+            Ownership::Never => part == 0,
+            Ownership::Arriving { shipment: present, parts } if present == shipment => part == parts,
+            Ownership::Arriving { shipment: present, .. } => part == 0 && shipment.supersedes(&present),
+            Ownership::Given { by_move, .. } => part == 0 && shipment.by_move > by_move,
+            Ownership::Held { .. } => false,
         };
         if admitted {
-            self.set(slot, Tenure::Arriving { shipment, parts: part + 1 });
+            self.set(slot, Ownership::Arriving { shipment, parts: part + 1 });
         }
         admitted
     }
@@ -109,14 +110,14 @@ mod tests {
 
     #[test]
     fn a_range_has_the_slots_of_its_pages() {
-        let tenures = Tenures::new(0, 1);
-        let round = tenures.slot_count() as u64 * PAGES_PER_RUN;
+        let ownership_table = OwnershipTable::new(0, 1);
+        let round = ownership_table.slot_count() as u64 * PAGES_PER_RUN;
         for pages in [0..1, 15..17, 16..32, round - 1..round + 1, 3 * round + 20..4 * round, 5..2 * round] {
-            for slot in 0..tenures.slot_count() as SlotId {
-                let expected = pages.clone().any(|page| tenures.slot_of(page) == slot);
-                assert_eq!(tenures.has_page_in(slot, &pages), expected, "slot {slot} in {pages:?}");
-                let is_in_slot = |&page: &PageNo| tenures.slot_of(page) == slot;
-                let firsts = tenures.first_of_each_slot(pages.clone()).filter(is_in_slot);
+            for slot in 0..ownership_table.slot_count() as SlotId {
+                let expected = pages.clone().any(|page| ownership_table.slot_of(page) == slot);
+                assert_eq!(ownership_table.has_page_in(slot, &pages), expected, "slot {slot} in {pages:?}");
+                let is_in_slot = |&page: &PageNo| ownership_table.slot_of(page) == slot;
+                let firsts = ownership_table.first_of_each_slot(pages.clone()).filter(is_in_slot);
                 assert!(firsts.eq(pages.clone().find(is_in_slot)), "slot {slot} in {pages:?}");
             }
         }
@@ -125,19 +126,19 @@ mod tests {
     #[test]
     fn only_the_next_part_or_the_start_of_a_later_shipment_is_admitted() {
         let shipment = |by_move, attempt| Shipment { by_move, from: 1, term: 1, attempt };
-        let arriving = Tenure::Arriving { shipment: shipment(5, 2), parts: 3 };
-        let given = Tenure::Given { by_move: 5, from: Time::ZERO, since: Time(1), kept: true };
-        let held = Tenure::Held { by_move: 5, since: Time(1) };
+        let arriving = Ownership::Arriving { shipment: shipment(5, 2), parts: 3 };
+        let given = Ownership::Given { by_move: 5, from: Time::ZERO, since: Time(1), kept: true };
+        let held = Ownership::Held { by_move: 5, since: Time(1) };
         let offers = [(5, 1, 0), (5, 2, 0), (5, 2, 3), (5, 2, 4), (5, 3, 0), (5, 3, 3), (6, 1, 0), (6, 1, 1)];
-        let admitted = |tenure| {
+        let admitted = |ownership| {
             let is_admitted = |&(by_move, attempt, part): &(u64, u64, u64)| {
-                let mut tenures = Tenures::new(0, 2);
-                tenures.set(1, tenure);
-                tenures.admit(1, shipment(by_move, attempt), part)
+                let mut ownership_table = OwnershipTable::new(0, 2);
+                ownership_table.set(1, ownership);
+                ownership_table.admit(1, shipment(by_move, attempt), part)
             };
             offers.into_iter().filter(is_admitted).collect::<Vec<_>>()
         };
-        assert_eq!(admitted(Tenure::Never), [(5, 1, 0), (5, 2, 0), (5, 3, 0), (6, 1, 0)]);
+        assert_eq!(admitted(Ownership::Never), [(5, 1, 0), (5, 2, 0), (5, 3, 0), (6, 1, 0)]);
         assert_eq!(admitted(arriving), [(5, 2, 3), (5, 3, 0), (6, 1, 0)]);
         assert_eq!(admitted(given), [(6, 1, 0)]);
         assert_eq!(admitted(held), []);

@@ -30,7 +30,7 @@ struct Health {
 }
 
 #[derive(Debug)]
-pub(super) struct Steward {
+pub(super) struct Supervisor {
     planner: Planner,
     grid: Option<Grid>,
     elected_at: Now,
@@ -46,9 +46,9 @@ pub(super) struct Steward {
     root_changed: (Position, u64),
 }
 
-impl Steward {
-    pub fn new(cx: &Host) -> Steward {
-        Steward {
+impl Supervisor {
+    pub fn new(cx: &Host) -> Supervisor {
+        Supervisor {
             planner: Planner::new(&cx.shared.config.layout),
             grid: Grid::of(&cx.shared.config.layout),
             elected_at: cx.clock.now,
@@ -183,7 +183,8 @@ impl Steward {
         let done = view.staying().filter(|&node| view.duty(node) == Duty::Serving).count();
         let most = done.min(view.staying().count() / NODES_PER_RESTARTING_NODE).max(1);
         let cell = |node| self.grid.as_ref().and_then(|grid| Some(grid.cell_of(grid.place_of(node)?)));
-        let (mut wave, mut needed) = (Vec::new(), BTreeSet::new());
+        let mut wave = Vec::new();
+        let mut needed = BTreeSet::new();
         for node in nodes {
             if wave.len() < most && !needed.contains(&node) && wave.iter().all(|&it| cell(it) == cell(node)) {
                 wave.push(node);

@@ -1,0 +1,320 @@
+//! Who has a home's state: the node's own thread, or a backlog from which any thread may work on it.
+//!
+//! Nothing waits for a follower to apply its entries, and that is much of a node's work. So a follower only stacks
+//! them in the backlog, and the driver is offered a [`BackgroundTask`] once there are enough. Whoever needs the state applies what
+//! is left first. The protocol therefore sees the same state whenever tasks are run, and if they never are.
+//!
+//! A checkpoint's chunks are made by those tasks too, all but the last: only that one must match a place in the log.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use holdfast_replication::{StreamId, Streamed};
+
+use super::follower::apply_entries;
+use super::state::State;
+
+/// With this many tasks' worth in the backlog, the node's own thread applies it.
+const MAX_TASKS_BEHIND: usize = 8;
+/// With this many of a stream's chunks asked for, a task is offered. With the most, the node's own thread makes them.
+const CHUNKS_PER_TASK: usize = 4;
+const MAX_CHUNKS_BEHIND: usize = 16;
+
+pub struct SharedState {
+    /// None while the state is with the backlog.
+    own: Option<Box<State>>,
+    backlog: Arc<Backlog>,
+    /// Stacked since the last task was offered.
+    unoffered_bytes: usize,
+    unoffered_chunks: usize,
+}
+
+#[derive(Default)]
+struct Backlog {
+    state: Mutex<Option<Box<State>>>,
+    /// Taken only while `state` is locked, which keeps them in order. Empty unless the state is here.
+    entries: Mutex<VecDeque<Bytes>>,
+    entry_bytes: AtomicUsize,
+    pages: AtomicU64,
+    is_contradicted: AtomicBool,
+    requests: Mutex<BTreeMap<StreamId, ChunkRequest>>,
+}
+
+/// The chunks of a stream that tasks are to make, and have made.
+#[derive(Default)]
+struct ChunkRequest {
+    chunk_bytes: usize,
+    wanted: usize,
+    /// Added to only while the state is locked, which keeps them in order.
+    made: Vec<Bytes>,
+    /// The walk has ended, or the stream has overrun.
+    is_over: bool,
+}
+
+/// Work that may be done on any thread, at any time.
+pub struct BackgroundTask(Arc<Backlog>);
+
+impl BackgroundTask {
+    /// Applies the entries that have gathered, and makes the chunks that were asked for. It may block on another task.
+    pub fn run(self) {
+        let mut guard = self.0.catch_up();
+        let Some(state) = guard.as_mut() else { return };
+        while let Some((stream, chunk_bytes)) = self.0.next_request() {
+            let (chunks, is_over) = state.pages.stream(stream, chunk_bytes).unwrap_or((Vec::new(), true));
+            let mut requests = lock(&self.0.requests);
+            let request = requests.get_mut(&stream).expect("an request ends only while the state is away");
+            request.made.extend(chunks);
+            request.wanted -= 1;
+            request.is_over = is_over;
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread failed in applying an entry")
+}
+
+impl Backlog {
+    fn next_request(&self) -> Option<(StreamId, usize)> {
+        let requests = lock(&self.requests);
+        let (&stream, request) =
+            requests.iter().find(|(_, request)| request.wanted > 0 && !request.is_over)?;
+        Some((stream, request.chunk_bytes))
+    }
+
+    fn catch_up(&self) -> MutexGuard<'_, Option<Box<State>>> {
+        let mut guard = lock(&self.state);
+        if let Some(state) = guard.as_mut() {
+            let entries = std::mem::take(&mut *lock(&self.entries));
+            apply_entries(state, entries.iter());
+            self.entry_bytes.fetch_sub(entries.iter().map(Bytes::len).sum(), Relaxed);
+            self.pages.store(state.pages.count(), Relaxed);
+            self.is_contradicted.store(state.is_contradicted, Relaxed);
+        }
+        guard
+    }
+}
+
+impl SharedState {
+    pub fn new(state: State) -> SharedState {
+        SharedState {
+            own: Some(Box::new(state)),
+            backlog: Arc::default(),
+            unoffered_bytes: 0,
+            unoffered_chunks: 0,
+        }
+    }
+
+    /// The state, with every entry applied.
+    #[inline]
+    pub fn get(&mut self) -> &mut State {
+        self.own.get_or_insert_with(|| {
+            self.unoffered_bytes = 0;
+            self.backlog.catch_up().take().expect("the state is with the backlog")
+        })
+    }
+
+    /// Like [`SharedState::get`], but leaves the state where it is.
+    pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        match &self.own {
+            Some(state) => look(state),
+            None => look(self.backlog.catch_up().as_ref().expect("the state is with the backlog")),
+        }
+    }
+
+    /// How many pages hold bytes, perhaps before the last few entries.
+    pub fn pages(&self) -> u64 {
+        self.own.as_ref().map_or_else(|| self.backlog.pages.load(Relaxed), |state| state.pages.count())
+    }
+
+    /// See [`State::is_contradicted`]. Like [`SharedState::pages`], it may lag.
+    pub fn is_contradicted(&self) -> bool {
+        self.own.as_ref().map_or_else(|| self.backlog.is_contradicted.load(Relaxed), |it| it.is_contradicted)
+    }
+
+    pub fn apply_later(&mut self, entry: Bytes, task_bytes: usize) {
+        if let Some(state) = self.own.take() {
+            self.backlog.pages.store(state.pages.count(), Relaxed);
+            *lock(&self.backlog.state) = Some(state);
+        }
+        self.unoffered_bytes += entry.len();
+        let behind_bytes = self.backlog.entry_bytes.fetch_add(entry.len(), Relaxed);
+        lock(&self.backlog.entries).push_back(entry);
+        if behind_bytes > MAX_TASKS_BEHIND * task_bytes {
+            self.get();
+        }
+    }
+
+    /// Asks for a stream's next chunk, and returns those that are ready.
+    pub fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed {
+        if self.own.is_none() {
+            let mut requests = lock(&self.backlog.requests);
+            let request = requests
+                .entry(stream)
+                .or_insert_with(|| ChunkRequest { chunk_bytes, ..ChunkRequest::default() });
+            if !request.is_over && request.wanted < MAX_CHUNKS_BEHIND {
+                request.wanted += 1;
+                self.unoffered_chunks += 1;
+                return Streamed::More(std::mem::take(&mut request.made));
+            }
+        }
+        let streamed = self.get().stream(stream, chunk_bytes);
+        let mut requests = lock(&self.backlog.requests);
+        let made =
+            requests.get_mut(&stream).map(|request| std::mem::take(&mut request.made)).unwrap_or_default();
+        if !matches!(streamed, Streamed::More(_)) {
+            requests.remove(&stream);
+        }
+        match streamed {
+            Streamed::More(chunks) => Streamed::More([made, chunks].concat()),
+            Streamed::Last(chunks) => Streamed::Last([made, chunks].concat()),
+            Streamed::Overrun => Streamed::Overrun,
+        }
+    }
+
+    pub fn close_stream(&mut self, stream: StreamId) {
+        self.get().pages.close_stream(stream);
+        lock(&self.backlog.requests).remove(&stream);
+    }
+
+    pub fn offer(&mut self, task_bytes: usize) -> Option<BackgroundTask> {
+        (self.unoffered_bytes >= task_bytes || self.unoffered_chunks >= CHUNKS_PER_TASK).then(|| {
+            self.unoffered_bytes = 0;
+            self.unoffered_chunks = 0;
+            BackgroundTask(self.backlog.clone())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::ids::TryKey;
+    use holdfast_wire::message::{Decision, Participants, encode};
+    use holdfast_wire::ops::{Op, OpsBuilder};
+    use holdfast_wire::time::Time;
+
+    use super::*;
+    use crate::home::state::{Command, Yes};
+
+    #[test]
+    fn the_state_is_current_whenever_tasks_run() {
+        let mut shared_state = SharedState::new(State::new(0, 1));
+        let (tasks, offered) = std::sync::mpsc::channel::<BackgroundTask>();
+        let helper = std::thread::spawn(move || offered.into_iter().for_each(BackgroundTask::run));
+        for number in 1..50_000 {
+            let mut entry = Vec::new();
+            encode(&<Command>::Ceiling(Time(number)), &mut entry);
+            shared_state.apply_later(entry.into(), 16);
+            shared_state.offer(16).into_iter().for_each(|task| tasks.send(task).unwrap());
+            match number % 101 {
+                0 => assert_eq!(shared_state.get().books.ceiling.time(), Time(number)),
+                50 => assert_eq!(shared_state.inspect(|state| state.books.ceiling.time()), Time(number)),
+                _ => {}
+            }
+        }
+        drop(tasks);
+        helper.join().unwrap();
+    }
+
+    /// An entry that decides the try before, and prepares one that writes somewhere and adds to a counter.
+    fn entry(order: u64) -> Bytes {
+        let mut entry = Vec::new();
+        let mut ops = OpsBuilder::default();
+        ops.push(Op::Write { page: 1 + order * 7 % 300, start: 0, read: false, bytes: &order.to_le_bytes() });
+        ops.push(Op::Add { page: 0, start: 0, delta: 1 });
+        let key = TryKey { epoch: 1, order, tag: 0 };
+        let ops = ops.finish();
+        let participants = Participants::from_iter([]);
+        let yes = Yes { key, proposal: Time(order), participants, witness: None, report: None, ops };
+        encode(
+            &<Command>::Decide(TryKey { order: order - 1, ..key }, Decision::Commit(Time(order))),
+            &mut entry,
+        );
+        encode(&Command::Prepare(yes), &mut entry);
+        entry.into()
+    }
+
+    #[test]
+    fn a_stream_made_by_tasks_ends_with_the_present_state() {
+        let mut shared_state = SharedState::new(State::new(0, 1));
+        let mut plain = State::new(0, 1);
+        let (tasks, offered) = std::sync::mpsc::channel::<BackgroundTask>();
+        let helper = std::thread::spawn(move || offered.into_iter().for_each(BackgroundTask::run));
+        let mut entries = (1..).map(entry);
+        for stream in 0..30 {
+            let mut copy = State::new(0, 1);
+            shared_state.get().pages.open_stream(stream, None);
+            for entry in entries.by_ref() {
+                Command::decode_all(&entry).for_each(|command| plain.apply(command));
+                shared_state.apply_later(entry, 500);
+                shared_state.offer(500).into_iter().for_each(|task| tasks.send(task).unwrap());
+                let (chunks, is_last) = match shared_state.stream(stream, 1) {
+                    Streamed::More(chunks) => (chunks, false),
+                    Streamed::Last(chunks) => (chunks, true),
+                    Streamed::Overrun => panic!("it overran"),
+                };
+                chunks.iter().for_each(|chunk| copy.load(chunk).unwrap());
+                if is_last {
+                    break;
+                }
+            }
+            assert_eq!(copy.pages.digest(), plain.pages.digest());
+            assert!(copy.prepared.keys().eq(plain.prepared.keys()));
+        }
+        drop(tasks);
+        helper.join().unwrap();
+    }
+
+    fn is_last(streamed: Streamed) -> bool {
+        matches!(streamed, Streamed::Last(_))
+    }
+
+    #[test]
+    fn nothing_piles_up_or_waits_for_ever_if_no_task_is_run() {
+        let mut shared_state = SharedState::new(State::new(0, 1));
+        for order in 1..1000 {
+            shared_state.apply_later(entry(order), 100);
+            let stacked: usize = lock(&shared_state.backlog.entries).iter().map(Bytes::len).sum();
+            assert!(stacked <= (MAX_TASKS_BEHIND + 1) * 100);
+        }
+        shared_state.get().pages.open_stream(1, None);
+        let has_ended = (1000..1100).any(|order| {
+            shared_state.apply_later(entry(order), usize::MAX / MAX_TASKS_BEHIND);
+            is_last(shared_state.stream(1, 1 << 30))
+        });
+        assert!(has_ended);
+        assert!(lock(&shared_state.backlog.requests).is_empty());
+    }
+
+    #[test]
+    fn a_task_does_what_was_asked_and_tells_what_it_found() {
+        let mut shared_state = SharedState::new(State::new(0, 1));
+        let run_task = |shared_state: &mut SharedState| shared_state.offer(1).expect("there is work").run();
+        (1..10).for_each(|order| shared_state.apply_later(entry(order), 1 << 20));
+        run_task(&mut shared_state);
+        assert!(shared_state.offer(1).is_none());
+        assert_eq!((shared_state.pages(), shared_state.backlog.entry_bytes.load(Relaxed)), (9, 0));
+
+        // The asker sets the pace of a stream.
+        shared_state.get().pages.open_stream(1, None);
+        shared_state.apply_later(Bytes::new(), 1 << 20);
+        (0..CHUNKS_PER_TASK).for_each(|_| assert!(!is_last(shared_state.stream(1, 1))));
+        run_task(&mut shared_state);
+        assert!(
+            matches!(shared_state.stream(1, 1), Streamed::More(chunks) if chunks.len() == CHUNKS_PER_TASK)
+        );
+        shared_state.close_stream(1);
+        assert!(lock(&shared_state.backlog.requests).is_empty());
+        assert!(shared_state.get().pages.stream(1, 1).is_none());
+
+        // The next entry commits this try.
+        let prepared = shared_state.get().prepared.values_mut().next().unwrap();
+        prepared.enacted = Some(Decision::Abort);
+        shared_state.apply_later(entry(10), 1 << 20);
+        run_task(&mut shared_state);
+        assert!(shared_state.is_contradicted());
+    }
+}

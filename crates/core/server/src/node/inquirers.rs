@@ -1,0 +1,45 @@
+//! Who has looked for a group's leader here lately.
+//!
+//! During an election they are turned away, and would have to poll. So a node that wins tells them at once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_wire::ids::{GroupId, Peer};
+use holdfast_wire::message::Message;
+use holdfast_wire::time::Now;
+
+use crate::host::Host;
+use crate::machine::Replica;
+
+/// How many compute nodes a new leader announces itself to.
+const MAX_INQUIRERS: usize = 4096;
+/// By then the inquirer has asked again, if it still cares.
+const KEEP_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Inquirers {
+    /// At most [`MAX_INQUIRERS`].
+    asked_at: BTreeMap<(GroupId, Peer), Now>,
+}
+
+impl Inquirers {
+    pub fn add(&mut self, group: GroupId, peer: Peer, now: Now) {
+        if self.asked_at.len() < MAX_INQUIRERS {
+            self.asked_at.insert((group, peer), now);
+        }
+    }
+
+    pub fn expire(&mut self, now: Now) {
+        self.asked_at.retain(|_, asked_at| now < *asked_at + KEEP_FOR);
+    }
+
+    pub fn announce_leaders(&mut self, replicas: &BTreeMap<GroupId, Replica>, cx: &mut Host) {
+        self.asked_at.retain(|&(group, peer), _| {
+            let serving = replicas.get(&group).and_then(Replica::serving);
+            serving
+                .inspect(|&term| cx.outbox.send(peer, Message::Leads(group, term, cx.clock.reading)))
+                .is_none()
+        });
+    }
+}

@@ -1,0 +1,107 @@
+//! A node's link to the root: where its leader is, when it was last heard, and when to report to it next.
+//!
+//! All of this is hearsay, and may be wrong at the price of a lost report. A node that gets no answer asks ever more widely.
+
+use std::time::Duration;
+
+use holdfast_wire::ids::{GroupId, NodeId, Peer};
+use holdfast_wire::message::{BEAT_INTERVAL, Message, RootRequest};
+use holdfast_wire::time::Now;
+
+use crate::host::Host;
+use crate::machine::Replica;
+
+/// How often the root is asked while somebody waits for a newer view.
+const HURRIED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct RootLink {
+    leader: Option<NodeId>,
+    /// Where somebody else last said that the leader is. Tried once.
+    hint: Option<NodeId>,
+    /// When the last pulse came.
+    heard_at: Now,
+    /// When anything at all last came from the node that leads the root.
+    node_heard_at: Now,
+    /// None if a report is due at once.
+    reported_at: Option<Now>,
+}
+
+impl RootLink {
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader
+    }
+
+    pub fn heard_at(&self) -> Now {
+        self.heard_at
+    }
+
+    /// Whether the leader's node gets through, though it may no longer lead.
+    pub fn hears_its_node(&self, cx: &Host) -> bool {
+        cx.clock.now < self.node_heard_at + cx.failover()
+    }
+
+    #[inline]
+    pub fn note_message(&mut self, from: Peer, now: Now) {
+        if self.leader.map(Peer::Node) == Some(from) {
+            self.node_heard_at = now;
+        }
+    }
+
+    pub fn note_pulse(&mut self, from: NodeId, now: Now) {
+        self.leader = Some(from);
+        self.heard_at = now;
+    }
+
+    /// The node says that it leads. It may know nothing of this one yet.
+    pub fn note_leader(&mut self, node: NodeId) {
+        self.leader = Some(node);
+        self.hint = Some(node);
+        self.reported_at = None;
+    }
+
+    pub fn note_hint(&mut self, hint: Option<NodeId>) {
+        self.hint = hint.or(self.hint);
+    }
+
+    /// The peer does not lead, or seems dead.
+    pub fn rule_out(&mut self, peer: Peer) {
+        self.leader.take_if(|leader| Peer::Node(*leader) == peer);
+    }
+
+    pub fn report_at(&self, cx: &Host) -> Now {
+        let interval =
+            if cx.awaiting_view && self.leader.is_some() { HURRIED_REPORT_INTERVAL } else { BEAT_INTERVAL };
+        self.reported_at.map_or(Now::ZERO, |at| at + interval)
+    }
+
+    /// Whether a report is due. If so, it counts as sent.
+    pub fn take_turn(&mut self, cx: &Host) -> bool {
+        let is_due = cx.clock.now >= self.report_at(cx);
+        if is_due {
+            self.reported_at = Some(cx.clock.now);
+        }
+        is_due
+    }
+
+    /// `own` is this node's replica of the root.
+    pub fn send(&mut self, request: RootRequest, own: Option<&Replica>, cx: &mut Host) {
+        let report = Message::ToRoot(request);
+        match self.leader.filter(|_| cx.clock.now < self.heard_at + BEAT_INTERVAL * 2) {
+            Some(leader) => cx.outbox.send(Peer::Node(leader), report),
+            None => self.search_for_root(&report, own, cx),
+        }
+    }
+
+    /// The view may be as old as the cluster, and the root may since have moved to any node.
+    fn search_for_root(&mut self, report: &Message, own: Option<&Replica>, cx: &mut Host) {
+        let mut nodes = cx.hosts(GroupId::Root);
+        let is_lost = cx.clock.now > self.heard_at + cx.failover();
+        let anyone = is_lost.then(|| cx.random()).and_then(|number| cx.view.any_node(number));
+        let local_hint = own.and_then(Replica::leader_hint);
+        nodes.extend([self.hint.take(), local_hint, anyone].into_iter().flatten());
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes.into_iter().for_each(|node| cx.outbox.send(Peer::Node(node), report.clone()));
+    }
+}

@@ -1,0 +1,161 @@
+//! The compute nodes, as the root's leader knows them: who is joining, who is alive, and which snapshots they have open.
+//!
+//! A failure detector decides when to fence a compute node, and may be wrong: that costs the node its epoch, and no right answer. None of
+//! this is replicated but the silences. The next beats tell it to a successor, which meanwhile assumes readers of any age.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::copies::{Voice, process_of};
+use holdfast_wire::ids::{Epoch, Peer};
+use holdfast_wire::message::{Beat, Message, Readers};
+use holdfast_wire::time::{Now, Time};
+use holdfast_wire::view::restores::Purpose;
+use holdfast_wire::view::{Change, ComputeView};
+
+use super::issuer::Issuer;
+use super::leavers::Leavers;
+use super::proposals::Proposals;
+use super::silences::Silences;
+use super::{Command, State};
+use crate::host::Host;
+
+/// Each batch of fences uses up a lease's worth of stamps. At this pace they last for 17 years, however many programs die.
+const BETWEEN_FENCES: Duration = Duration::from_millis(250);
+const MAX_NAME_BYTES: usize = 128;
+
+#[derive(Debug, Default)]
+struct Member {
+    readers: Readers,
+    open_sections: u32,
+    /// Of its last beat.
+    voice: Option<Voice>,
+}
+
+#[derive(Debug)]
+pub(super) struct Members {
+    /// After each tick, exactly the live epochs.
+    members: BTreeMap<Epoch, Member>,
+    silences: Silences,
+    leavers: Leavers,
+    next_fences_at: Now,
+    /// The view version of each compute node that waits for an epoch.
+    joining: BTreeMap<u64, u64>,
+    /// The sum of the members' readers, as of the last tick.
+    readers: Readers,
+}
+
+impl Members {
+    pub fn new(state: &State, cx: &Host) -> Members {
+        Members {
+            members: BTreeMap::new(),
+            silences: Silences::new(&state.silences, cx.shared.config.layout.timing.fence(), cx.clock.now),
+            leavers: Leavers::default(),
+            next_fences_at: cx.clock.now,
+            joining: BTreeMap::new(),
+            readers: Readers::default(),
+        }
+    }
+
+    /// Asks the log for an epoch, once. The answer goes out in [`Self::note_joined`].
+    pub fn admit(&mut self, peer: u64, name: &str, purpose: Purpose, view_version: u64, log: &mut Proposals) {
+        if self.joining.insert(peer, view_version).is_none() {
+            let name = name.chars().take(MAX_NAME_BYTES).collect();
+            log.propose(Change::Joined(ComputeView { peer, name }, purpose));
+        }
+    }
+
+    pub fn note_joined(&mut self, peer: u64, state: &State, cx: &mut Host) {
+        if let Some(version) = self.joining.remove(&peer)
+            && let Some(joined) = state.joined(peer, version)
+        {
+            cx.outbox.send(Peer::Compute(peer), Message::FromRoot(joined));
+        }
+    }
+
+    /// Only an epoch's own process may end it.
+    pub fn handle_leave(&mut self, peer: u64, epoch: Epoch, state: &State) {
+        if state.view.computes.get(&epoch).is_some_and(|compute| process_of(compute.peer) == process_of(peer))
+        {
+            self.leavers.add(epoch);
+        }
+    }
+
+    pub fn handle_beat(
+        &mut self,
+        beat: Beat,
+        issuer: &mut Issuer,
+        log: &mut Proposals,
+        state: &State,
+        cx: &Host,
+    ) {
+        if state.view.computes.contains_key(&beat.epoch)
+            && !beat.readers.horizon.is_wild_beside(issuer.latest())
+        {
+            issuer.hear(beat.epoch, beat.readers.horizon);
+            self.silences.hear(beat.epoch, beat.sent_at_ms, cx.clock.now);
+            let member = self.members.entry(beat.epoch).or_default();
+            member.open_sections = beat.open_sections;
+            if beat.readers.horizon >= member.readers.horizon {
+                member.readers = beat.readers;
+            }
+            let is_copied = member.voice.is_some_and(|known| known.contradicts(&beat.voice));
+            if member.voice.is_none_or(|known| known.until < beat.voice.until) {
+                member.voice = Some(beat.voice);
+            }
+            if is_copied && !planted(Bug::CopiesShareEpoch) {
+                tracing::warn!(epoch = beat.epoch, "fencing an epoch that copies of one program share");
+                log.propose(Change::Fenced(beat.epoch));
+            }
+        }
+    }
+
+    pub fn fence_leavers(&mut self, log: &mut Proposals, cx: &Host) {
+        for epoch in self.leavers.take_batch(cx.clock.now) {
+            log.propose(Change::Fenced(epoch));
+        }
+    }
+
+    pub fn fence_the_silent(&mut self, issuer: &mut Issuer, log: &mut Proposals, state: &State, cx: &Host) {
+        self.members.retain(|epoch, _| state.view.computes.contains_key(epoch));
+        let may_fence = cx.clock.now >= self.next_fences_at;
+        for (&epoch, compute) in &state.view.computes {
+            // One that has not yet been heard may have readers of any age.
+            self.members.entry(epoch).or_default();
+            if !self.silences.is_due(epoch, cx.clock.now) {
+                continue;
+            }
+            if log.is_pending(&Change::Fenced(epoch)) {
+                issuer.doubt(epoch);
+            } else if may_fence {
+                tracing::warn!(epoch, name = compute.name, "fencing a silent compute node");
+                self.next_fences_at = cx.clock.now + BETWEEN_FENCES;
+                log.propose(Change::Fenced(epoch));
+            }
+        }
+        if let Some(silences) =
+            self.silences.news(|epoch| state.view.computes.contains_key(&epoch), cx.clock.now)
+        {
+            log.push(&Command::Silences(silences));
+        }
+    }
+
+    pub fn sum_up_readers(&mut self, latest: Time) {
+        let all = || self.members.values().map(|member| &member.readers);
+        let horizon = all().map(|readers| readers.horizon).min().unwrap_or(latest);
+        let mut older: Vec<Time> =
+            all().flat_map(|readers| &readers.older).copied().filter(|&s| s < horizon).collect();
+        older.sort_unstable();
+        older.dedup();
+        self.readers = Readers { horizon, older };
+    }
+
+    pub fn readers(&self) -> &Readers {
+        &self.readers
+    }
+
+    pub fn open_sections(&self) -> Vec<(Epoch, u32)> {
+        self.members.iter().map(|(&epoch, member)| (epoch, member.open_sections)).collect()
+    }
+}
