@@ -1,4 +1,4 @@
-//! Stamps and the root's ceiling, after `stamps.rs` and `root/leader.rs`.
+//! Stamps and the root's ceiling, after `stamps.rs` and `root/issuer.rs`.
 //!
 //! The other models take the root for a counter that never goes back. This one shows that it is, to whoever counts the
 //! answers, although it has three replicas and leaders that are deposed without knowing it. Each leader's count gets out

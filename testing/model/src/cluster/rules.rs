@@ -15,7 +15,7 @@ pub enum Rule {
     /// A proposal may lie above the ceiling, so the ceiling alone is no place to start.
     NewLeaderTakesAStamp,
 
-    // home/leader/reads.rs and home/versions.rs
+    // home/leader/answers.rs and home/versions.rs
     /// A leader promises only times that its clock has reached, so that its proposals come after them.
     PromisesStopAtTheClock,
     /// The write may commit at its proposal, so the old bytes are vouched for only before that.
@@ -49,7 +49,7 @@ pub enum Rule {
     /// A try that writes nothing has no prepare to validate it, so its reads must reach its stamp.
     UnwritingTryConfirmsUpToItsStamp,
 
-    // lease.rs, root/leader.rs and home/leader/commits.rs
+    // lease.rs, root/issuer.rs and home/leader/commits.rs
     /// Without a stamp, a fenced program can begin nothing new.
     FencedEpochGetsNoStamp,
     /// A leader that knows of the fence accepts no more of the epoch's prepares.
