@@ -118,6 +118,22 @@ bugs! {
     CopiesShareOutcomes,
     /// A witness answers "not committed" when a try aborts, without closing its id.
     AbortLeavesIdOpen,
+    /// A witness accepts a batch with a call that does not wait there, or was handed to another executor.
+    BatchReturnsAnyCall,
+    /// A call is closed while a batch that has it is prepared.
+    PreparedCallClosed,
+    /// A new leader does not know which calls are in the batches that it inherits.
+    PreparedCallsLostOnFailover,
+    /// A call can be sent again once its record has been dropped.
+    CallForgottenWithItsRecord,
+    /// A home accepts a batch although it knows that one of the callers is fenced.
+    CallerFenceIgnored,
+    /// A home that cannot know whether a batch's callers are fenced accepts it.
+    CallerLeaseIgnored,
+    /// A witness keeps the calls of a caller that has fallen silent.
+    CallsNeverLapse,
+    /// A copy of a program is given the result of the other copy's call.
+    CopiesShareResults,
 }
 
 /// Whether the bug is on, which in this build it never is. The compiler removes the code that it guards.

@@ -13,6 +13,7 @@ mod attached_history;
 mod attempt;
 mod buffers;
 mod cache;
+mod calls;
 mod coordinator;
 pub mod executor;
 mod port;
@@ -20,6 +21,7 @@ mod shared;
 
 pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
 pub use cache::Cache;
+pub use calls::{BusyAddresses, Sent, send_call};
 pub use coordinator::{Config, Coordinator, Direct};
 pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome};
 pub use shared::Shared;

@@ -3,9 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use holdfast_wire::ids::{Age, Epoch, GroupId, HomeId, TryId};
 use holdfast_wire::message::{
-    BatchPart, FromExecutor, HomeReply, HomeRequest, Period, Read, Refusal, RequestId, ToExecutor,
+    BatchPart, CallId, CallOutcome, FromExecutor, HomeReply, HomeRequest, Period, ProcedureId, Read, Refusal,
+    RequestId, ToExecutor,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::prefetch::warm;
@@ -44,7 +46,7 @@ pub trait Port {
     fn keep_scratch(&mut self, _scratch: Scratch) {}
 }
 
-/// Why a try is over. After any of these but `Unknown`, none of its writes ever appears.
+/// Why a try is over. After any of these but `Unknown` and `Forgotten`, none of its writes ever appears.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// With the offset of the line that it lost on, if there was one.
@@ -63,6 +65,13 @@ pub enum Failure {
     NoSpace,
     /// The cluster has given up commits since this program attached. It gets no further epoch.
     OtherHistory,
+    /// The try is [marked as a call's](crate::Try::mark_as_call), and has met the busy line at this offset.
+    Busy(u64),
+    /// The try is an executor's batch, and has a call of this epoch, which is fenced.
+    CallerFenced(Epoch),
+    /// A call can no longer commit, and its witness cannot say whether it has: the operator has forced that home on, or a
+    /// [copy](holdfast_wire::copies) of this program has collected the outcome. It must not be run again.
+    Forgotten,
 }
 
 impl From<Refusal> for Failure {
@@ -71,6 +80,8 @@ impl From<Refusal> for Failure {
             Refusal::Conflict(offset) => Failure::Conflict(Some(offset)),
             Refusal::Stale | Refusal::WrongHome => Failure::Conflict(None),
             Refusal::Fenced(_) => Failure::Fenced,
+            Refusal::Busy(offset) => Failure::Busy(offset),
+            Refusal::CallerFenced(epoch) => Failure::CallerFenced(epoch),
             Refusal::NoSpace => Failure::NoSpace,
             Refusal::Malformed => Failure::Invalid("a home found the request malformed"),
         }
@@ -140,6 +151,29 @@ pub(super) enum Task {
     Commit(Caller, Commit),
     /// Waits, until the deadline at most, for messages to the executor with this number.
     Listen(u64),
+    /// Sends a call. At the deadline it is withdrawn, and the request goes on until the witness has answered.
+    Call(Box<NewCall>),
+    /// Goes on waiting for a call, after [`CallNews::Volunteer`]. The first deadline stays.
+    AwaitCall(CallId),
+}
+
+/// A [`Call`](holdfast_wire::message::Call) that has no id yet.
+#[derive(Debug)]
+pub(super) struct NewCall {
+    pub witness: HomeId,
+    pub procedure: ProcedureId,
+    pub about: u64,
+    pub input: Bytes,
+    pub reads: Vec<Lines>,
+}
+
+#[derive(Debug)]
+pub(super) enum CallNews {
+    Ended(CallOutcome),
+    /// It has had no effect and never will, and its time is up.
+    TimedOut,
+    /// It goes on waiting, for an executor that this process should start.
+    Volunteer(CallId),
 }
 
 pub(super) const MAX_QUESTIONS: usize = 1 << 12;
@@ -259,6 +293,7 @@ pub(super) enum Done {
     Committed(Vec<u8>),
     /// For an executor.
     Events(Vec<(HomeId, ToExecutor)>),
+    Call(CallNews),
 }
 
 /// Something that a try tells its coordinator without waiting.

@@ -75,6 +75,22 @@ pub struct Age {
     pub tie_break: u64,
 }
 
+impl Age {
+    /// No process counts its sections as far as this bit of the tie-break.
+    const OF_CALL: u64 = 1 << 63;
+
+    /// Marks the section as a call that runs in its caller's process. Its reads and its prepares all carry its age.
+    pub fn of_call(self) -> Age {
+        Age { tie_break: self.tie_break | Age::OF_CALL, ..self }
+    }
+
+    /// Whether the section is such a call, which a home sends away from a busy line.
+    #[inline]
+    pub fn is_of_call(self) -> bool {
+        self.tie_break & Age::OF_CALL != 0
+    }
+}
+
 /// A place in a group's log. The order is Raft's: a greater position is more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {

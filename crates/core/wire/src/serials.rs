@@ -24,6 +24,13 @@ impl Serials {
         serial < self.below && self.except.binary_search(&serial).is_err()
     }
 
+    /// Whether `other` is a subset.
+    pub fn contains_all(&self, other: &Serials) -> bool {
+        let gaps_beyond = other.except.len() - other.except.partition_point(|&serial| serial < self.below);
+        other.below.saturating_sub(self.below) == gaps_beyond as u64
+            && !self.except.iter().any(|&serial| other.contains(serial))
+    }
+
     /// No serial from this one on is in the set.
     #[inline]
     pub fn bound(&self) -> u64 {
@@ -87,6 +94,7 @@ mod tests {
             union.extend_to(b % 7);
             union.insert_all(&set(b));
             assert!(union.is_valid());
+            assert_eq!(set(b).contains_all(&union), a & !b == 0);
             assert!((0..8).all(|serial| union.contains(serial) == ((a | b) >> serial & 1 == 1)));
         }
     }

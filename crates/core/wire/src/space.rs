@@ -98,6 +98,15 @@ pub struct Lines {
 }
 
 impl Lines {
+    /// The line that holds the byte at `offset`.
+    #[inline]
+    pub fn at(offset: u64) -> Lines {
+        Lines {
+            page: offset / PAGE_BYTES as u64,
+            mask: 1 << (offset % PAGE_BYTES as u64 / LINE_BYTES as u64),
+        }
+    }
+
     /// The size of the lines together, without the gaps between them.
     #[inline]
     pub fn len_bytes(self) -> usize {

@@ -234,7 +234,10 @@ impl Space {
             Failure::Conflict(offset) => {
                 Error::Conflict(offset.filter(|&offset| offset < self.len_bytes()).map(Addr::at_offset))
             }
-            Failure::Fenced => Error::Fenced,
+            // Calls and executors act on these themselves. To anybody else they say that another try may do.
+            Failure::Busy(offset) => Error::Conflict(Some(Addr::at_offset(offset))),
+            Failure::CallerFenced(_) => Error::Conflict(None),
+            Failure::Fenced | Failure::Forgotten => Error::Fenced,
             Failure::Unavailable(group) if self.is_left_behind() => Error::Unavailable(format!(
                 "{group} did not answer within the timeout. Some node has another history than this program attached to: if \
                  the cluster was forced on or founded anew, attach again"

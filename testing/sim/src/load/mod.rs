@@ -158,12 +158,12 @@ fn is_closing(program: &Program) -> bool {
 
 fn note_failure(program: &Program, failure: Failure) {
     program.note(match failure {
-        Failure::Conflict(_) => Seen::Conflict,
+        Failure::Conflict(_) | Failure::Busy(_) | Failure::CallerFenced(_) => Seen::Conflict,
         Failure::Fenced => Seen::Fenced,
         Failure::Unavailable(_) | Failure::Overloaded | Failure::NoSpace | Failure::OtherHistory => {
             Seen::Unavailable
         }
-        Failure::Unknown => Seen::Unknown,
+        Failure::Unknown | Failure::Forgotten => Seen::Unknown,
         Failure::Invalid(why) => panic!("the load does nothing invalid, yet: {why}"),
     });
 }

@@ -76,6 +76,11 @@ pub struct Program {
 }
 
 impl Program {
+    /// What it has in common with its coordinator, for calls and executors.
+    pub fn shared(&self) -> Arc<Shared> {
+        self.shared.clone()
+    }
+
     /// Begins a section's first try, on the real client code.
     pub fn begin(&self, mode: Mode) -> Try<Program> {
         Try::begin(self.clone(), self.shared.clone(), mode)

@@ -198,6 +198,7 @@ impl Wiretap {
             | HomeReply::Queued(_)
             | HomeReply::Challenge(_)
             | HomeReply::Executor(_)
+            | HomeReply::Caller(_)
             | HomeReply::Failed(..) => {}
         }
         Ok(())

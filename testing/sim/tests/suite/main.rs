@@ -1,6 +1,7 @@
 //! The simulator's tests, in one program so that the planted bugs can be run past all the others.
 
 mod backups;
+mod calls;
 mod confused;
 mod copies;
 mod deposed;

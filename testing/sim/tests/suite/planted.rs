@@ -4,6 +4,7 @@
 use holdfast_planted::{Bug, plant};
 use holdfast_sim::seed::{Options, run};
 
+use crate::calls;
 use crate::deposed::*;
 use crate::fences::*;
 use crate::identity::*;
@@ -18,6 +19,14 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::CopiesShareEpoch => crate::copies::copies_of_a_live_program_soon_have_epochs_of_their_own,
         Bug::CopiesShareOutcomes => crate::copies::a_copy_in_doubt_does_not_take_the_others_commit,
         Bug::AbortLeavesIdOpen => crate::copies::an_id_that_was_said_to_have_aborted_is_closed_to_a_copy,
+        Bug::BatchReturnsAnyCall => calls::traps::a_batch_that_comes_after_its_call_was_withdrawn_is_refused,
+        Bug::PreparedCallClosed => calls::traps::a_call_in_a_prepared_batch_outlasts_its_timeout,
+        Bug::PreparedCallsLostOnFailover => calls::traps::a_new_witness_knows_the_calls_of_a_prepared_batch,
+        Bug::CallForgottenWithItsRecord => calls::traps::a_repeat_is_refused_after_the_record_is_gone,
+        Bug::CallerFenceIgnored => calls::traps::a_callers_fence_stops_a_batch_at_every_participant,
+        Bug::CallerLeaseIgnored => calls::traps::so_it_does_at_one_that_cannot_hear_the_root,
+        Bug::CallsNeverLapse => calls::traps::a_dead_callers_call_lapses_though_no_fence_can_be_logged,
+        Bug::CopiesShareResults => calls::traps::a_copy_does_not_get_the_result_of_the_others_call,
         Bug::RestoreRejoins => crate::restores::a_fenced_restore_gets_no_second_epoch,
         Bug::AnyRestoreOpens => crate::restores::only_the_open_restore_can_open_the_cluster,
         Bug::CoordinatorAbortsOnTimeout => trap_01_a_coordinator_never_aborts_on_a_timeout,

@@ -5,6 +5,7 @@ use std::ops::Range;
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{Claim, MAX_TRY_BYTES};
 use holdfast_wire::ops::{Op, OpsBuilder};
+use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{Extent, Lines, PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use holdfast_wire::time::Time;
 use smallvec::SmallVec;
@@ -12,7 +13,7 @@ use smallvec::SmallVec;
 use super::reading::{MAX_FETCH_BYTES, covering};
 use super::{Mode, State, TOO_LARGE, Try};
 use crate::buffers::write_buffer::{Page, runs};
-use crate::port::{Commit, Done, Failure, News, Note, Port, Shares, Task};
+use crate::port::{self, Commit, Done, Failure, News, Note, Port, Shares, Task};
 
 /// What a try did at one home, in the order of packing.
 enum Part<'a> {
@@ -35,11 +36,36 @@ impl<P: Port> Try<P> {
             self.commit_writes().await
         };
         result.map_err(|failure| self.fail(failure))?;
+        self.note_committed();
+        Ok(())
+    }
+
+    /// Like [`Try::commit`], but never fails with [`Failure::Unknown`]: it asks the witness until that answers, whatever the timeout.
+    pub async fn commit_and_settle(&mut self) -> Result<(), Failure> {
+        let result = self.commit().await;
+        let (Err(Failure::Unknown), Some(id)) = (result, self.this.id) else { return result };
+        let failure = loop {
+            match port::outcome(&mut self.port, id).await {
+                Ok(Outcome::Committed) => {
+                    self.note_committed();
+                    return Ok(());
+                }
+                Ok(Outcome::Aborted) => break Failure::Conflict(None),
+                Ok(Outcome::Forgotten) => break Failure::Forgotten,
+                Err(Failure::Unavailable(_)) if !self.shared.cache.history.is_over() => {}
+                // The history has ended, or the coordinator has.
+                Err(_) => break Failure::Forgotten,
+            }
+        };
+        self.this.state = State::Failed(failure);
+        Err(failure)
+    }
+
+    fn note_committed(&mut self) {
         self.shared.tally.count_commit(self.port.now().saturating_sub(self.began));
         self.this.state = State::Committed;
         self.this.pinned.clear();
         self.end();
-        Ok(())
     }
 
     /// For a try that is open or invalid, and is to be dropped: succeeds if what it read is current, so that a decision

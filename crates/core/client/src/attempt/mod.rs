@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_wire::ids::{Age, GroupId, HomeId, TryId};
-use holdfast_wire::message::{HomeReply, Refusal};
+use holdfast_wire::message::{HomeReply, MAX_CALL_HINTS, Refusal};
 use holdfast_wire::prefetch::warm;
 use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Now, Time};
@@ -214,6 +214,17 @@ impl<P: Port> Try<P> {
         self.this.caller.age.born = self.age().born.min(born.previous());
     }
 
+    /// Makes a try that has just begun, and its retries, those of a call. They fail with [`Failure::Busy`] at a line where
+    /// calls gather, and count toward making a line so.
+    pub fn mark_as_call(&mut self) {
+        self.this.caller.age = self.age().of_call();
+    }
+
+    /// Some of what the try has read, as a hint for an executor.
+    pub fn lines_read(&self) -> Vec<Lines> {
+        self.this.reads.read().take(MAX_CALL_HINTS).collect()
+    }
+
     /// Whether the try is still open.
     #[inline]
     pub fn check(&self) -> Result<(), Failure> {
@@ -374,10 +385,14 @@ impl<P: Port> Try<P> {
             port::call(&mut self.port, until, Task::Sleep).await?;
         }
         let joined = if self.shared.epoch().is_none() { port::joined(&mut self.port).await } else { Ok(()) };
+        let is_call = age.is_of_call();
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
         self.this = Progress::new(&self.shared, mode, age, self.this.take_scratch());
         self.this.caller.was_beaten = was_beaten;
+        if is_call {
+            self.mark_as_call();
+        }
         joined.map_err(|failure| self.fail(failure))
     }
 

@@ -16,7 +16,8 @@
 //! | [`completions`] | hands the result back |
 //!
 //! Reads go through [`questions`], and the cache is kept coherent by [`notices`]. An executor hears from the homes
-//! through the [`listener`]. Below them all are [`membership`], which holds the
+//! through the [`listener`], and [`sent_calls`] follows the calls that this process has sent away.
+//! Below them all are [`membership`], which holds the
 //! epoch, the [`router`] with its [`outbox`], and the [`clock`].
 
 mod admission;
@@ -33,6 +34,7 @@ mod outbox;
 mod outcomes;
 mod questions;
 mod router;
+mod sent_calls;
 mod stamp_waiters;
 mod stamper;
 #[cfg(test)]
@@ -65,6 +67,7 @@ use self::outbox::Outbox;
 use self::outcomes::{Outcomes, Progress};
 use self::questions::{Round, Rounds};
 use self::router::Router;
+use self::sent_calls::{SentCalls, Surroundings};
 use self::stamp_waiters::StampWaiter;
 use self::stamper::{Answer, Stamper};
 use crate::port::{Caller, Completion, Failure, News, Note, Request, Role, Task, TryNo};
@@ -84,6 +87,7 @@ pub struct Coordinator<T> {
     rounds: Rounds<T>,
     notices: Notices<T>,
     listener: Listener<T>,
+    calls: SentCalls<T>,
     waiting: Waiting<T>,
     voting: Voting<T>,
     outcomes: Outcomes,
@@ -110,6 +114,7 @@ impl<T> Coordinator<T> {
             rounds: Rounds::new(),
             notices: Notices::new(cache),
             listener: Listener::new(),
+            calls: SentCalls::new(),
             waiting: Waiting::new(),
             voting: Voting::new(config.direct, config.layout.timing.settle(), shared.clone()),
             outcomes: Outcomes::new(shared.clone()),
@@ -251,6 +256,7 @@ impl<T> Coordinator<T> {
             && self.stamp_waiters.is_empty()
             && self.admission.is_idle()
             && self.rounds.is_idle()
+            && self.calls.is_idle()
             && self.waiting.is_idle()
             && self.voting.is_idle()
             && self.notices.is_idle();
@@ -279,6 +285,7 @@ impl<T> Coordinator<T> {
             self.fence();
         }
         self.outcomes.flush(None, &self.clock, &mut self.router);
+        self.calls.leave(&self.clock, &mut self.router);
     }
 }
 
@@ -321,6 +328,11 @@ impl<T> Coordinator<T> {
                 let extension = Extension { ticket, deadline, at, homes, wide };
                 self.notices.extend(extension, &mut self.router, &mut self.completions);
             }
+            Task::Call(call) => {
+                let (calls, mut around) = self.calling();
+                calls.send(ticket, deadline, *call, &mut around);
+            }
+            Task::AwaitCall(id) => self.calls.resume(ticket, id, &mut self.completions),
             Task::Listen(number) => {
                 self.listener.listen(number, ticket, deadline, self.clock.now(), &mut self.completions)
             }
@@ -329,6 +341,17 @@ impl<T> Coordinator<T> {
                 self.send_when_ready(Unsent { ticket, caller, commit, since: self.clock.now(), deadline });
             }
         }
+    }
+
+    fn calling(&mut self) -> (&mut SentCalls<T>, Surroundings<'_, T>) {
+        let around = Surroundings {
+            live: self.membership.epoch(),
+            voice: self.membership.voice(),
+            clock: &self.clock,
+            router: &mut self.router,
+            completions: &mut self.completions,
+        };
+        (&mut self.calls, around)
     }
 
     fn await_stamp(&mut self, ticket: T, deadline: Now, caller: Caller, fresh: bool) {
@@ -478,6 +501,10 @@ impl<T> Coordinator<T> {
             }
             HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
             HomeReply::Executor(message) => self.listener.receive(home, message, self.clock.now()),
+            HomeReply::Caller(message) => {
+                let (calls, mut around) = self.calling();
+                calls.receive(home, message, &mut around);
+            }
             HomeReply::Queued(request) => self.rounds.handle_queued(request, &self.clock),
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }
@@ -610,6 +637,9 @@ impl<T> Coordinator<T> {
             }
         }
         self.notices.sweep(&self.clock, &mut self.router, &mut self.completions);
+        let is_history_over = self.shared.cache.history.is_over();
+        let (calls, mut around) = self.calling();
+        calls.sweep(is_history_over, &mut around);
         self.tries.renew_claims(&self.clock, &mut self.router);
     }
 

@@ -297,8 +297,14 @@ impl Executor {
         let is_lasting = matches!(failure, Failure::NoSpace | Failure::Invalid(_));
         for ticket in tickets {
             let Some(queued) = self.queue.get_mut(ticket) else { continue };
-            queued.losses += 1;
-            if is_lasting || queued.losses > MAX_LOSSES {
+            let is_to_blame = match failure {
+                Failure::CallerFenced(epoch) => queued.call.id.id.epoch == epoch,
+                _ => {
+                    queued.losses += 1;
+                    is_lasting || queued.losses > MAX_LOSSES
+                }
+            };
+            if is_to_blame {
                 self.decline(ticket);
             }
         }

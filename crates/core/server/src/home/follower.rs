@@ -107,6 +107,7 @@ mod tests {
                 participants: Participants::from_iter([]),
                 witness: None,
                 report: None,
+                returns: Vec::new(),
                 ops: ops.finish(),
             };
             encode(&Command::Prepare(yes), &mut entry);

@@ -5,6 +5,9 @@
 //! [`versions`], [`locks`], [`claims`] and the [`feed`] for caches. So a [`follower`] does little more than copy
 //! bytes, and [`shared_state`] lets another thread do that.
 
+mod busy;
+mod call_ledger;
+mod calls;
 mod claims;
 mod executors;
 mod feed;

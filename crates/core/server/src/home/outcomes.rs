@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// A day, and an hour of slack.
-const STEPS_TO_FORGET: u32 = 150;
+pub const STEPS_TO_FORGET: u32 = 150;
 /// An acknowledgement that comes later than that is acted on after so many more steps.
 const STEPS_OF_GRACE: u32 = 2;
 const BLOCK_BITS: u64 = 512;

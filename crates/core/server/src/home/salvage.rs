@@ -83,7 +83,8 @@ impl State {
         let tries =
             self.prepared.values().map(|prepared| hash_of(&(prepared.yes.key, prepared.yes.proposal)));
         let ownership_table = self.books.ownership_table.changed().map(|ownership| hash_of(&ownership));
-        tries.chain(ownership_table).fold(hash_of(&self.books.ceiling), u64::wrapping_add)
+        let calls = self.books.calls.summary().map(|account| hash_of(&account));
+        tries.chain(ownership_table).chain(calls).fold(hash_of(&self.books.ceiling), u64::wrapping_add)
     }
 }
 
@@ -116,7 +117,15 @@ mod tests {
             state.enact(ops.borrowed(), Time(5));
         }
         let participants = Participants::from_iter([]);
-        state.keep(Yes { key: KEY, proposal: Time(5), participants, witness: None, report: None, ops });
+        state.keep(Yes {
+            key: KEY,
+            proposal: Time(5),
+            participants,
+            witness: None,
+            report: None,
+            returns: Vec::new(),
+            ops,
+        });
         state.prepared.get_mut(&KEY).unwrap().enacted = is_enacted.then_some(DECISION);
         state
     }

@@ -228,7 +228,15 @@ mod tests {
         let key = TryKey { epoch: 1, order, tag: 0 };
         let ops = ops.finish();
         let participants = Participants::from_iter([]);
-        let yes = Yes { key, proposal: Time(order), participants, witness: None, report: None, ops };
+        let yes = Yes {
+            key,
+            proposal: Time(order),
+            participants,
+            witness: None,
+            report: None,
+            returns: Vec::new(),
+            ops,
+        };
         encode(
             &<Command>::Decide(TryKey { order: order - 1, ..key }, Decision::Commit(Time(order))),
             &mut entry,

@@ -9,15 +9,17 @@ use holdfast_wire::ceiling::Ceiling;
 use holdfast_wire::chunk::{Piece, vital_chunk};
 use holdfast_wire::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
 use holdfast_wire::message::{
-    Acks, Decision, Malformed, Participants, Settled, SlotPart, Witness, decode, encode,
+    Acks, Decision, Malformed, Participants, Return, Settled, SlotPart, Witness, decode, encode,
 };
 use holdfast_wire::ops::{Op, Ops};
+use holdfast_wire::serials::Serials;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::call_ledger::{CallLedger, Closure};
 use super::outcomes::{Commits, Ledgers};
 use super::ownership::{Ownership, OwnershipTable};
 use super::pages::Pages;
@@ -54,6 +56,17 @@ pub enum Command<O = Ops> {
         by_move: u64,
     },
     Acknowledge(Box<Acks>),
+    /// The call with this id, which is in no prepared batch, never may be.
+    CloseCall {
+        epoch: Epoch,
+        serial: u64,
+        closure: Closure,
+    },
+    /// The caller has the outcomes of these calls.
+    AcknowledgeCalls {
+        epoch: Epoch,
+        ended: Serials,
+    },
 }
 
 /// A logged yes.
@@ -64,6 +77,8 @@ pub struct Yes<O = Ops> {
     pub participants: Participants,
     pub witness: Option<Witness>,
     pub report: Option<Box<Report>>,
+    /// For a batch, the results of the calls that this home is the witness of.
+    pub returns: Vec<Return>,
     pub ops: O,
 }
 
@@ -109,6 +124,7 @@ pub struct Prepared {
 pub struct Books {
     pub ceiling: Ceiling,
     pub ledgers: Ledgers,
+    pub calls: CallLedger,
     pub commits: Commits,
     pub ownership_table: OwnershipTable,
 }
@@ -122,6 +138,7 @@ impl Books {
             self.ledgers.commit(yes.key.epoch, witness.serial);
             self.ledgers.keep_tag(yes.key, witness.serial);
         }
+        yes.returns.into_iter().for_each(|returned| self.calls.commit(returned));
         self.commits.record(yes.key, time, yes.participants);
         Some((yes.ops, time))
     }
@@ -141,10 +158,11 @@ pub struct State {
 
 impl State {
     pub fn new(home: HomeId, homes: u32) -> State {
-        let (ledgers, commits) = Default::default();
+        let (ledgers, calls, commits) = Default::default();
         let books = Books {
             ceiling: Ceiling::default(),
             ledgers,
+            calls,
             commits,
             ownership_table: OwnershipTable::new(home, homes),
         };
@@ -168,10 +186,13 @@ impl State {
             }
             Command::Close { epoch, serial } => self.books.ledgers.close(epoch, serial),
             Command::Acknowledge(acks) => self.books.ledgers.acknowledge(&acks),
+            Command::CloseCall { epoch, serial, closure } => self.books.calls.close(epoch, serial, closure),
+            Command::AcknowledgeCalls { epoch, ended } => self.books.calls.acknowledge(epoch, &ended),
             Command::Ceiling(ceiling) => self.books.ceiling.raise(ceiling),
             Command::Forget { settled, homes } => self.books.commits.forget(&settled, homes),
             Command::Age { live, next_epoch, sweep_below } => {
                 self.books.ledgers.age(&live, next_epoch);
+                self.books.calls.age(&live, next_epoch);
                 self.pages.sweep(sweep_below);
             }
             Command::Load(SlotPart { slot, shipment, part, bytes }) => {
@@ -198,8 +219,8 @@ impl State {
     }
 
     pub fn keep<O: Into<Ops>>(&mut self, yes: Yes<O>) {
-        let Yes { key, proposal, participants, witness, report, ops } = yes;
-        let yes = Yes { key, proposal, participants, witness, report, ops: ops.into() };
+        let Yes { key, proposal, participants, witness, report, returns, ops } = yes;
+        let yes = Yes { key, proposal, participants, witness, report, returns, ops: ops.into() };
         self.prepared.insert(key, Prepared { yes, enacted: None });
     }
 

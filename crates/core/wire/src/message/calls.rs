@@ -1,19 +1,30 @@
 //! The messages of a call: from its caller to its witness, from there to an executor, and back inside a batch.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ceiling::Promised;
 use crate::channel::Segment;
 use crate::ids::{Age, Epoch, Term, TryId};
-use crate::space::Lines;
-use crate::time::Time;
+use crate::serials::Serials;
+use crate::space::{Lines, OFFSET_LIMIT};
+use crate::time::{Reading, Time};
+
+/// The most that a call's input or result may hold.
+pub const MAX_CALL_BYTES: usize = 64 << 10;
+/// The most entries in [`Call::reads`].
+pub const MAX_CALL_HINTS: usize = 64;
+/// How often a process sends a [`Poll`] to each witness of its calls.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A hash of a procedure's name, the length of its output and the build of its program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProcedureId(pub u128);
 
-/// Names one sending of a call. It is numbered like a try of its caller's, and has an outcome like one.
+/// Names one sending of a call. It is numbered like a try of its caller's, but calls have serials of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CallId {
     /// Its witness is the home of the busy line.
@@ -37,6 +48,101 @@ pub struct Call {
     pub reads: Vec<Lines>,
 }
 
+impl Call {
+    /// For one that came over the network.
+    pub fn is_valid(&self) -> bool {
+        self.input.len() <= MAX_CALL_BYTES
+            && self.reads.len() <= MAX_CALL_HINTS
+            && self.about < OFFSET_LIMIT
+            && self.id.id.serial < u64::MAX
+    }
+}
+
+/// From a caller to its call's witness. Each may be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromCaller {
+    /// Answered by [`ToCaller::Ended`], however long that takes, unless the leader drops the call.
+    Send {
+        /// What to have run.
+        call: Call,
+        /// A recent reading of the leader's clock. It shows that the caller was alive then.
+        echo: Reading,
+    },
+    /// Closes the call, unless it commits. Answered by [`ToCaller::Ended`].
+    Withdraw(CallId),
+    /// Answered by [`ToCaller::Standing`] at once.
+    Poll(Box<Poll>),
+}
+
+/// From a witness to a caller.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToCaller {
+    /// The call's outcome, which is durable.
+    Ended(CallId, CallOutcome),
+    /// No executor has the call's procedure. The caller should start one.
+    Volunteer(CallId),
+    /// Answers a [`Poll`].
+    Standing(Box<Standing>),
+}
+
+/// How a call has ended. Whichever it is, no further run of it can commit under its id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CallOutcome {
+    /// A batch has committed with a run of it.
+    Returned {
+        /// [`Return::succeeded`].
+        succeeded: bool,
+        /// [`Return::result`].
+        result: Bytes,
+        /// Whether calls still gather at its line.
+        is_busy: bool,
+    },
+    /// It has had no effect, and should run in its caller's process.
+    Declined,
+    /// It has had no effect, because its caller withdrew it or was fenced.
+    Withdrawn,
+    /// It has had no effect, because a [copy](crate::copies) of the program has committed another call under its id.
+    Taken,
+    /// The id has been acknowledged, or the witness was forced on and may have lost it.
+    Forgotten,
+}
+
+/// Keeps an epoch's calls waiting at a witness, and asks which those are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    /// The caller's, when it sent them.
+    pub epoch: Epoch,
+    /// Counts the epoch's polls of this witness.
+    pub round: u64,
+    /// The last [`Standing::reading`] of this leader.
+    pub echo: Option<Reading>,
+    /// The calls whose outcomes the caller has. The witness may drop their records.
+    pub ended: Serials,
+}
+
+/// How an epoch's calls stand at their witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// [`Poll::epoch`].
+    pub epoch: Epoch,
+    /// [`Poll::round`].
+    pub round: u64,
+    /// The leader's clock.
+    pub reading: Reading,
+    /// The serials of the calls that the leader will answer on this connection, ascending.
+    pub waiting: Vec<Range<u64>>,
+    /// Whether [`Poll::ended`] was all in the log already.
+    pub is_acknowledged: bool,
+}
+
+impl Standing {
+    /// Whether the call with this serial waits.
+    pub fn lists(&self, serial: u64) -> bool {
+        let place = self.waiting.partition_point(|range| range.end <= serial);
+        self.waiting.get(place).is_some_and(|range| range.contains(&serial))
+    }
+}
+
 /// What a run of a call returned. It reaches the caller only by way of the witness's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Return {
@@ -55,7 +161,7 @@ pub struct BatchPart {
     pub session: SessionId,
     /// The calls of which this home is the witness.
     pub returns: Vec<Return>,
-    /// The epochs of all the batch's callers, at whichever witness. A fence of any of them stops the batch.
+    /// The epochs of all the batch's callers, at whichever witness, ascending. A fence of any of them stops the batch.
     pub callers: Vec<Epoch>,
 }
 

@@ -5,7 +5,7 @@ use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::{BatchPart, FromExecutor, ToExecutor};
+use super::{BatchPart, FromCaller, FromExecutor, ToCaller, ToExecutor};
 use crate::ceiling::Promised;
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
 use crate::ops::Ops;
@@ -119,6 +119,8 @@ pub enum HomeRequest {
     Echo(Reading, Option<Epoch>),
     /// Part of an executor's session. Answered by the reply of the same name, if at all.
     Executor(FromExecutor),
+    /// About calls of which this home is the witness. Answered by the reply of the same name.
+    Caller(FromCaller),
 }
 
 /// The times after `since`, up to a read-only try's `stamp`. Everything has changed since [`Time::ZERO`].
@@ -251,6 +253,8 @@ pub enum HomeReply {
     Challenge(Reading),
     /// Part of an executor's session.
     Executor(ToExecutor),
+    /// About calls of which this home is the witness.
+    Caller(ToCaller),
 }
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.
@@ -460,6 +464,10 @@ pub enum Refusal {
     WrongHome,
     /// The request broke the protocol's rules or limits. Sending it again will not help.
     Malformed,
+    /// The try is a call's, and calls gather at the line at this offset. It should be sent there.
+    Busy(u64),
+    /// The try is a batch, and has a call of this epoch, which is fenced.
+    CallerFenced(Epoch),
 }
 
 /// The second phase of two-phase commit. It follows from the votes, so whoever works it out gets the same.

@@ -58,8 +58,6 @@ pub enum Unreadable {
 pub enum Notice {
     /// Holds on the page that somebody waited for have ended.
     Freed(PageNo),
-    /// The session can be given calls that it could not before.
-    Offered,
     Declined(SessionId, CallId),
     /// None of its batches will be accepted any more.
     Ended {
@@ -110,14 +108,12 @@ impl Executors {
     }
 
     /// Where calls of the procedure go. Every home chooses the oldest epoch, so that they all come to choose the same.
-    #[expect(dead_code, reason = "no call waits at a home yet")]
     pub fn choose(&self, procedure: ProcedureId) -> Option<SessionId> {
         let able = self.sessions.values().filter(|session| session.procedures.contains(&procedure));
         able.min_by_key(|session| (session.epoch, std::cmp::Reverse(session.id))).map(|session| session.id)
     }
 
     /// Does nothing if the session has ended.
-    #[expect(dead_code, reason = "no call waits at a home yet")]
     pub fn send(&mut self, session: SessionId, event: Event) {
         if let Some(session) = self.sessions.get_mut(&session) {
             session.channel.push(event);
@@ -344,10 +340,7 @@ impl Executors {
 impl Session {
     fn obey(&mut self, order: Order, notices: &mut Vec<Notice>) {
         match order {
-            Order::Offer(procedures) => {
-                self.procedures = procedures;
-                notices.push(Notice::Offered);
-            }
+            Order::Offer(procedures) => self.procedures = procedures,
             Order::Fetch { lines, needed } if is_valid(lines) => self.fetches.push_back((lines, needed)),
             Order::Fetch { lines, .. } => self.channel.push(Event::Withheld(lines)),
             Order::Share(lines) => self.share(lines, notices),

@@ -8,7 +8,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Claim, HomeReply, MAX_READ_BYTES, Read, Refusal, RequestId, When};
-use holdfast_wire::space::{Lines, PageNo};
+use holdfast_wire::space::{Lines, PageNo, each_line};
 use holdfast_wire::time::{Now, Span, Time};
 use smallvec::{SmallVec, smallvec};
 
@@ -112,6 +112,10 @@ impl Source<'_> {
         if len > MAX_READ_BYTES || !read.extents.iter().all(|extent| extent.is_valid()) {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
+        if let (Some(offset), When::Latest { age, .. }) = (self.interests.busy.met_by(read), read.when) {
+            self.interests.release(age);
+            return Err(Blocked::Refused(Refusal::Busy(offset)));
+        }
         let (When::Snapshot(mut time) | When::Latest { at_least: mut time, .. }) = read.when else {
             return self.peek(waiter, read, state, cx);
         };
@@ -162,6 +166,22 @@ impl Source<'_> {
         let subscribes = read.subscribe && is_current && held.until == Time::MAX && pages().all(is_quiet);
         let cursor = subscribes.then(|| self.interests.feed.subscribe(pages()));
         Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
+    }
+
+    /// A call's read has begun to wait. It counts toward making each line busy that it waits for.
+    pub fn count_wait(&mut self, read: &Read) {
+        let When::Latest { age, claim, .. } = read.when else { return };
+        for &extent in &read.extents {
+            for line in each_line(extent.lines()) {
+                let line = Lines { page: extent.page, mask: 1 << line };
+                if self.locks.blocks(line, Mode::Read)
+                    || self.interests.claims.must_wait(line, age, claim)
+                    || self.interests.executors.recall(line, None)
+                {
+                    self.interests.busy.count(line);
+                }
+            }
+        }
     }
 
     fn peek(&mut self, waiter: Waiter, read: &Read, state: &State, cx: &Host) -> Result<HomeReply, Blocked> {

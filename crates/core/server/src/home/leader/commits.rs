@@ -18,6 +18,7 @@ use holdfast_wire::time::Time;
 use super::latecomers::is_young;
 use super::second_look::is_locked_out;
 use super::{Leader, reply};
+use crate::home::calls::Facts;
 use crate::home::locks::{Access, Mode, accesses};
 use crate::home::ownership::Ownership;
 use crate::home::state::{Command, Report, State, Yes};
@@ -131,6 +132,11 @@ impl Leader {
         {
             return Err(Refusal::Stale);
         }
+        match &prepare.batch {
+            Some(batch) => self.calls.check_batch(batch, Facts::new(&self.interests.busy, state, cx))?,
+            None if prepare.age.is_of_call() => self.interests.busy.check_call(&prepare.ops)?,
+            None => {}
+        }
         for access in accesses(&prepare.ops) {
             match access {
                 Access::Lines { lines, mode, validate } => {
@@ -152,6 +158,11 @@ impl Leader {
         let proposal = self.clock.propose(prepare.after).ok_or(Refusal::Stale)?;
         // The epoch may have been fenced by then, and this node would not know.
         if proposal >= cx.shared.lease.get().extend(prepare.lease) && !planted(Bug::LeaseIgnored) {
+            return Err(Refusal::Stale);
+        }
+        // So may any of a batch's callers. The node's lease holds for every epoch that its view does not fence.
+        let is_past_callers = prepare.batch.is_some() && proposal >= cx.shared.lease.get().until.time();
+        if is_past_callers && !planted(Bug::CallerLeaseIgnored) {
             return Err(Refusal::Stale);
         }
         Ok(proposal)
@@ -192,7 +203,8 @@ impl Leader {
 impl Leader {
     fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Host) {
         let Prepare { key, participants, witness, direct, settle_delay, ops, batch, .. } = prepare;
-        let session = batch.map(|batch| batch.session);
+        let session = batch.as_ref().map(|batch| batch.session);
+        let returns = batch.map(|batch| batch.returns).unwrap_or_default();
         assert!(proposal > self.clock.time(), "a write must not fall within a span that was promised");
         let report = match from {
             Peer::Compute(coordinator)
@@ -206,7 +218,7 @@ impl Leader {
             }
             _ => None,
         };
-        let yes = Yes { key, proposal, participants, witness, report, ops };
+        let yes = Yes { key, proposal, participants, witness, report, returns, ops };
         let settle_at = cx.clock.now
             + cx.shared.config.layout.timing.settle()
             + SETTLE_DELAY_STEP * u32::from(settle_delay);
@@ -217,6 +229,7 @@ impl Leader {
             }
         });
         self.witness.note_yes(&yes);
+        self.calls.note_yes(key, &yes.returns);
         self.log.push(Command::Prepare(yes));
     }
 }
@@ -275,6 +288,9 @@ impl Leader {
     pub(super) fn decide(&mut self, key: TryKey, decision: Decision, state: &mut State) {
         if self.tries.decide(key, decision, |access| self.reads.stir(access, &mut self.interests)) {
             self.log.push(Command::Decide(key, decision));
+            if decision == Decision::Abort {
+                self.calls.note_abort(key);
+            }
             self.enact(key, decision, state);
         }
     }
@@ -293,6 +309,9 @@ impl Leader {
         {
             self.clock.raise(time);
         }
+        if decision != Decision::Abort && self.calls.has_batch(key) {
+            self.calls.note_commit(&state.prepared[&key].yes.returns, &self.interests.busy);
+        }
         self.statistics.count_decision(decision);
     }
 
@@ -308,6 +327,10 @@ impl Leader {
             self.enact(key, decision, state);
         }
         self.witness.note_decision(key, decision, &mut self.log, state, cx);
+        if self.calls.has_batch(key) {
+            assert_ne!(decision, Decision::Abort, "an abort frees its calls when it is logged");
+            self.calls.note_recorded(key, &state.prepared[&key].yes.returns, &self.interests.busy);
+        }
         state.apply(<Command>::Decide(key, decision));
     }
 }

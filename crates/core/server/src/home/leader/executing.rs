@@ -9,6 +9,7 @@ use holdfast_wire::time::Time;
 use super::answers::{Blocked, answers_for, reach};
 use super::clock::Clock;
 use super::moves::Moves;
+use crate::home::busy::BusyLines;
 use crate::home::claims::Claims;
 use crate::home::executors::{Source, Unreadable};
 use crate::home::locks::Locks;
@@ -20,6 +21,7 @@ pub(super) struct Supplier<'a> {
     pub home: HomeId,
     pub clock: &'a mut Clock,
     pub claims: &'a Claims,
+    pub busy: &'a BusyLines,
     pub locks: &'a Locks,
     pub moves: &'a Moves,
     pub state: &'a State,
@@ -51,7 +53,7 @@ impl Source for Supplier<'_> {
         reach(self.clock, at, self.state, self.cx).ok().filter(|_| !self.moves.awaits_map())
     }
 
-    fn is_busy(&self, _lines: Lines) -> bool {
-        false
+    fn is_busy(&self, lines: Lines) -> bool {
+        self.busy.first_among(lines).is_some()
     }
 }

@@ -12,6 +12,7 @@ use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::time::{Now, Time};
 
 use super::tries::Tries;
+use crate::home::busy::BusyLines;
 use crate::home::claims::Claims;
 use crate::home::executors::Executors;
 use crate::home::feed::Feed;
@@ -26,6 +27,8 @@ pub(super) struct Interests {
     pub feed: Feed,
     /// Likewise.
     pub executors: Executors,
+    /// Advisory too: where calls gather, so that they go to an executor instead of getting in line.
+    pub busy: BusyLines,
 }
 
 impl Interests {
@@ -34,6 +37,7 @@ impl Interests {
             claims: Claims::default(),
             feed: Feed::new(term, cx.shared.config.feed_changes),
             executors: Executors::new(term),
+            busy: BusyLines::default(),
         }
     }
 

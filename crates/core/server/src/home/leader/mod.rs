@@ -31,10 +31,11 @@ mod unapplied;
 mod witness;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
 use holdfast_replication::Seat;
 use holdfast_wire::ids::{HomeId, NodeId, Peer, Term, TryId};
 use holdfast_wire::message::{
-    Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse, Refusal, SlotPart, Way,
+    Decision, FromCaller, Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse, Refusal, SlotPart, Way,
 };
 use holdfast_wire::space::{LineMask, Lines};
 use holdfast_wire::status::ReplicaStatus;
@@ -58,6 +59,7 @@ use self::statistics::Statistics;
 use self::tries::Tries;
 use self::unapplied::Unapplied;
 use self::witness::Witness;
+use super::calls::{Calls, Facts};
 use super::claims::Waiter;
 use super::executors::Notice;
 use super::locks::{Access, Mode};
@@ -81,6 +83,7 @@ pub struct Leader {
     tries: Tries,
     witness: Witness,
     settler: Settler,
+    calls: Calls,
 
     // Reads.
     reads: Reads,
@@ -116,6 +119,7 @@ impl Leader {
             tries: Tries::default(),
             witness: Witness::new(home),
             settler: Settler { home, term },
+            calls: Calls::new(home, cx.clock.now),
             reads: Reads::default(),
             interests: Interests::new(term, cx),
             retention: Retention::new(stamp, cx),
@@ -132,6 +136,9 @@ impl Leader {
     fn inherit(&mut self, state: &State, cx: &Host) {
         for (&key, prepared) in &state.prepared {
             self.witness.inherit(&prepared.yes);
+            if prepared.enacted != Some(Decision::Abort) && !planted(Bug::PreparedCallsLostOnFailover) {
+                self.calls.note_yes(key, &prepared.yes.returns);
+            }
             match prepared.enacted {
                 Some(decision) => self.log.push(Command::Decide(key, decision)),
                 None => self.tries.inherit(&prepared.yes, cx.clock.now),
@@ -179,6 +186,12 @@ impl Leader {
                 if let Some(answer) = self.interests.executors.receive(from, message, cx.clock.now) {
                     reply(self.home, from, HomeReply::Executor(answer), cx);
                 }
+            }
+            HomeRequest::Caller(message) => {
+                if let FromCaller::Send { call, .. } = &message {
+                    self.interests.busy.count(Lines::at(call.about));
+                }
+                self.calls.receive(from, message, Facts::new(&self.interests.busy, state, cx));
             }
             HomeRequest::Release(age) => self.interests.release(age),
             HomeRequest::Renew(ages) => {
@@ -248,6 +261,7 @@ impl Leader {
     pub fn handle_link_down(&mut self, peer: Peer, state: &mut State, cx: &mut Host) {
         self.empty_inbox(state, cx);
         self.interests.note_disconnected(peer, cx.clock.now);
+        self.calls.note_disconnected(peer);
         self.latecomers.take(peer);
         settle::hurry_tries_of(peer, &mut self.tries, cx);
     }
@@ -272,6 +286,10 @@ impl Leader {
             Command::Close { epoch, serial } => {
                 state.apply(command);
                 self.witness.note_closed(epoch, serial, state, cx);
+            }
+            Command::CloseCall { epoch, serial, .. } => {
+                state.apply(command);
+                self.calls.note_closed(epoch, serial, Facts::new(&self.interests.busy, state, cx));
             }
             Command::Ceiling(_) => {
                 state.apply(command);
@@ -305,10 +323,15 @@ impl Leader {
         self.take_second_look(state, cx);
         self.advance_moves(tick, state, cx);
         // The reads that wait for a recalled line come before its executor's next fetch of it.
-        self.follow_executors();
+        self.follow_executors(state, cx);
         let (reads, mut source) = self.reading();
         reads.serve_waiting(&mut source, state, cx);
         reads.serve_fresh_reads(&mut source, state, cx);
+        if source.interests.busy.take_news() {
+            reads.stir_busy(&source.interests.busy);
+            reads.serve_waiting(&mut source, state, cx);
+        }
+        self.serve_calls(cx);
         self.serve_executors(state, cx);
         self.clock.extend_ceiling(&mut self.log, state, cx);
         self.gathering.take_entries(&mut self.log, self.tries.count(), &self.seat, cx)
@@ -317,6 +340,8 @@ impl Leader {
     fn tick(&mut self, state: &mut State, cx: &mut Host) {
         self.interests.claims.lapse(cx.clock.now, |waiter| self.reads.holds(waiter));
         self.interests.executors.lapse(cx.clock.now, |epoch| cx.view.is_fenced(epoch));
+        self.interests.busy.cool(cx.clock.now);
+        self.calls.lapse(Facts::new(&self.interests.busy, state, cx));
         let (reads, mut source) = self.reading();
         reads.expire_waiting(&mut source, state, cx);
         self.latecomers.challenge(cx);
@@ -332,7 +357,7 @@ impl Leader {
         assert!(self.witness.undecided().len() <= prepared, "an id is taken only by a prepared try");
     }
 
-    fn follow_executors(&mut self) {
+    fn follow_executors(&mut self, state: &State, cx: &Host) {
         for notice in std::mem::take(&mut self.interests.executors.notices) {
             match notice {
                 Notice::Freed(page) => {
@@ -342,18 +367,35 @@ impl Leader {
                         &mut self.interests,
                     );
                 }
-                Notice::Offered | Notice::Declined(..) | Notice::Ended { .. } => {}
+                Notice::Declined(session, call) => {
+                    self.calls.decline(session, call, Facts::new(&self.interests.busy, state, cx))
+                }
+                Notice::Ended { session, is_orderly } => {
+                    self.calls.end_session(session, is_orderly, Facts::new(&self.interests.busy, state, cx))
+                }
             }
         }
     }
 
+    fn serve_calls(&mut self, cx: &mut Host) {
+        let executors = &mut self.interests.executors;
+        self.calls.hand_out(|procedure| executors.choose(procedure), cx.clock.now);
+        let effects = &mut self.calls.effects;
+        effects.commands.drain(..).for_each(|command| self.log.push(command));
+        effects.events.drain(..).for_each(|(session, event)| executors.send(session, event));
+        effects
+            .replies
+            .drain(..)
+            .for_each(|(to, message)| reply(self.home, to, HomeReply::Caller(message), cx));
+    }
+
     fn serve_executors(&mut self, state: &State, cx: &mut Host) {
-        let Interests { claims, executors, .. } = &mut self.interests;
+        let Interests { claims, executors, busy, .. } = &mut self.interests;
         if executors.is_empty() {
             return;
         }
         let (home, locks, moves) = (self.home, self.tries.locks(), &self.moves);
-        let mut supplier = Supplier { home, clock: &mut self.clock, claims, locks, moves, state, cx };
+        let mut supplier = Supplier { home, clock: &mut self.clock, claims, busy, locks, moves, state, cx };
         for (to, message) in executors.serve(&mut supplier, cx.clock.now) {
             reply(home, to, HomeReply::Executor(message), cx);
         }

@@ -15,6 +15,7 @@ use holdfast_wire::time::Now;
 use super::answers::{Blocked, PageList, Source};
 use super::interests::Interests;
 use super::reply;
+use crate::home::busy::{BusyLines, is_of_call};
 use crate::home::claims::Waiter;
 use crate::home::locks::{Access, Mode};
 use crate::home::state::State;
@@ -89,6 +90,21 @@ impl Reads {
         self.attempt(waiter, Parked { request, since, pages: PageList::new(), dismissed }, source, state, cx);
         if earlier.is_some() && self.is_queued(waiter, source) {
             reply(source.home, waiter.0, HomeReply::Queued(waiter.1), cx);
+        }
+        if earlier.is_none()
+            && let Some(Parked { request: HomeRequest::Read(_, read), .. }) = self.requests.get(&waiter)
+            && is_of_call(read)
+        {
+            source.count_wait(read);
+        }
+    }
+
+    /// Has the calls that wait for busy lines tried again, which refuses them.
+    pub fn stir_busy(&mut self, busy: &BusyLines) {
+        for (&waiter, parked) in &self.requests {
+            if matches!(&parked.request, HomeRequest::Read(_, read) if busy.met_by(read).is_some()) {
+                self.stirred.push(waiter);
+            }
         }
     }
 

@@ -43,9 +43,13 @@ impl SecondLook {
 
     /// Whether the prepare must wait although no lock is in its way: for a lease, or behind another of its epoch.
     pub fn delays(&self, prepare: &Prepare, time: Time, cx: &mut Host) -> bool {
-        let awaits_lease = time >= prepare.lease
-            && time >= cx.shared.lease.get().until.time()
-            && cx.shared.lease.expects_renewal(&cx.clock);
+        let nodes_lease = cx.shared.lease.get().until.time();
+        let is_past_lease = match prepare.batch {
+            // Its callers have only the node's lease.
+            Some(_) => time.max(prepare.after) >= nodes_lease,
+            None => time >= prepare.lease.max(nodes_lease),
+        };
+        let awaits_lease = is_past_lease && cx.shared.lease.expects_renewal(&cx.clock);
         cx.awaiting_view |= awaits_lease;
         awaits_lease || self.set_aside.iter().any(|(_, earlier)| earlier.key.epoch == prepare.key.epoch)
     }

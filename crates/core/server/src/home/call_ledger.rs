@@ -1,0 +1,159 @@
+//! What a witness's log says of the calls that were sent to it: their completion records.
+//!
+//! A call that has a record here can never be in another batch. The record goes as soon as the caller has acknowledged it,
+//! since results are large. Its serial then joins the epoch's acknowledged set, which is small and refuses repeats just as well.
+//! A record that is not acknowledged stays for good, because a caller that is cut off cannot be told from a dead one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::Epoch;
+use holdfast_wire::message::Return;
+use holdfast_wire::serials::Serials;
+use serde::{Deserialize, Serialize};
+
+use super::outcomes::STEPS_TO_FORGET;
+
+/// How a call ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// A batch has committed with the run of the call that has this tag.
+    Returned {
+        tag: u32,
+        succeeded: bool,
+        result: Bytes,
+    },
+    Closed(Closure),
+}
+
+/// Why a call never commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Closure {
+    /// It is to run in its caller's process.
+    Declined,
+    /// Its caller has asked for that, or has been fenced.
+    Withdrawn,
+}
+
+/// All that is known of a call that has ended.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Known<'a> {
+    Record(&'a Record),
+    Acknowledged,
+}
+
+/// One epoch's calls.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Account {
+    acknowledged: Serials,
+    /// By serial. None of these is acknowledged.
+    records: BTreeMap<u64, Record>,
+    steps_since_end: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CallLedger {
+    by_epoch: BTreeMap<Epoch, Account>,
+}
+
+impl CallLedger {
+    /// None: the call has neither committed nor been closed.
+    pub fn find(&self, epoch: Epoch, serial: u64) -> Option<Known<'_>> {
+        let account = self.by_epoch.get(&epoch)?;
+        if account.acknowledged.contains(serial) && !planted(Bug::CallForgottenWithItsRecord) {
+            return Some(Known::Acknowledged);
+        }
+        account.records.get(&serial).map(Known::Record)
+    }
+
+    pub fn commit(&mut self, Return { call, succeeded, result }: Return) {
+        self.record(call.id.epoch, call.id.serial, Record::Returned { tag: call.tag, succeeded, result });
+    }
+
+    pub fn close(&mut self, epoch: Epoch, serial: u64, closure: Closure) {
+        self.record(epoch, serial, Record::Closed(closure));
+    }
+
+    /// A leader answers as soon as it knows a decision. If it then fails, its successor may log the acknowledgement first.
+    fn record(&mut self, epoch: Epoch, serial: u64, record: Record) {
+        let account = self.by_epoch.entry(epoch).or_default();
+        if !account.acknowledged.contains(serial) {
+            account.records.entry(serial).or_insert(record);
+        }
+    }
+
+    pub fn acknowledge(&mut self, epoch: Epoch, ended: &Serials) {
+        let Account { acknowledged, records, .. } = self.by_epoch.entry(epoch).or_default();
+        acknowledged.insert_all(ended);
+        let mut kept = records.split_off(&acknowledged.bound());
+        kept.extend(acknowledged.gaps().iter().filter_map(|serial| records.remove_entry(serial)));
+        *records = kept;
+    }
+
+    pub fn has_acknowledged(&self, epoch: Epoch, ended: &Serials) -> bool {
+        let none = Serials::default();
+        self.by_epoch.get(&epoch).map_or(&none, |account| &account.acknowledged).contains_all(ended)
+    }
+
+    /// Every epoch below `next_epoch` that is not `live` has ended. Its fence refuses its calls, so after a day only the
+    /// results that its program has never fetched are of any use.
+    pub fn age(&mut self, live: &[Epoch], next_epoch: Epoch) {
+        self.by_epoch.retain(|&epoch, account| {
+            if epoch < next_epoch && !live.contains(&epoch) {
+                account.steps_since_end = account.steps_since_end.saturating_add(1);
+            }
+            account.steps_since_end <= STEPS_TO_FORGET
+                || account.records.values().any(|record| matches!(record, Record::Returned { .. }))
+        });
+    }
+
+    /// For each epoch, its acknowledged calls and how many records it has. Cheap enough to compare replicas by.
+    pub fn summary(&self) -> impl Iterator<Item = (Epoch, &Serials, usize)> {
+        self.by_epoch.iter().map(|(&epoch, account)| (epoch, &account.acknowledged, account.records.len()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_wire::ids::TryId;
+    use holdfast_wire::message::CallId;
+
+    use super::*;
+
+    fn commit(ledger: &mut CallLedger, epoch: Epoch, serial: u64) {
+        let call = CallId { id: TryId { epoch, witness: 0, serial }, tag: 7 };
+        ledger.commit(Return { call, succeeded: true, result: Bytes::from_static(b"result") });
+    }
+
+    fn has_record(ledger: &CallLedger, epoch: Epoch, serial: u64) -> bool {
+        matches!(ledger.find(epoch, serial), Some(Known::Record(_)))
+    }
+
+    #[test]
+    fn an_acknowledgement_drops_exactly_its_records_and_their_calls_stay_ended() {
+        let mut ledger = CallLedger::default();
+        (0..5).for_each(|serial| commit(&mut ledger, 1, serial));
+        let ended = Serials::from_iter([0, 2, 3]);
+        assert!(!ledger.has_acknowledged(1, &ended));
+        ledger.acknowledge(1, &ended);
+        assert!(ledger.has_acknowledged(1, &ended));
+        commit(&mut ledger, 1, 2);
+        assert_eq!(Vec::from_iter(ledger.by_epoch[&1].records.keys().copied()), [1, 4]);
+        assert_eq!([2, 5].map(|serial| ledger.find(1, serial)), [Some(Known::Acknowledged), None]);
+    }
+
+    #[test]
+    fn only_a_result_that_nobody_has_fetched_outlasts_its_epoch_by_more_than_a_day() {
+        let (live, in_doubt, fetched, closed) = (1, 2, 3, 4);
+        let mut ledger = CallLedger::default();
+        [live, in_doubt, fetched].into_iter().for_each(|epoch| commit(&mut ledger, epoch, 0));
+        [live, fetched].into_iter().for_each(|epoch| ledger.acknowledge(epoch, &Serials::below(1)));
+        ledger.close(closed, 0, Closure::Withdrawn);
+        (0..STEPS_TO_FORGET).for_each(|_| ledger.age(&[live], 5));
+        assert_eq!(ledger.by_epoch.len(), 4);
+        ledger.age(&[live], 5);
+        assert_eq!(Vec::from_iter(ledger.by_epoch.keys().copied()), [live, in_doubt]);
+        assert!(has_record(&ledger, in_doubt, 0));
+    }
+}

@@ -1,0 +1,123 @@
+//! Handing the waiting calls to executors, and finding a process to be one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use holdfast_wire::channel::HEARTBEAT;
+use holdfast_wire::ids::Epoch;
+use holdfast_wire::message::{Event, POLL_INTERVAL, ProcedureId, SessionId, ToCaller};
+use holdfast_wire::time::Now;
+
+use super::{Callers, Calls, Key, Waiting, key_of, weight};
+
+/// Keeps a session's messages small. It is room for all of 30,000 small calls, or 2,000 of 4 KiB.
+const MAX_BYTES_PER_SESSION: usize = 8 << 20;
+/// How long an executor may take to open its session: one that has just been started, or one that must find a new leader.
+/// Nobody else is asked to volunteer meanwhile, since a second executor would have to warm up.
+const TIME_TO_OPEN: Duration = HEARTBEAT.saturating_mul(4);
+/// A caller that has been silent for longer is probably dead. It may be the executor that is to be replaced.
+const VOLUNTEER_HEARD_WITHIN: Duration = POLL_INTERVAL.saturating_mul(2);
+
+pub struct Dispatch {
+    backlogs: BTreeMap<ProcedureId, Backlog>,
+    /// The weight of the calls that each session has been handed. None is zero.
+    handed_bytes: BTreeMap<SessionId, usize>,
+    leader_since: Now,
+}
+
+/// One procedure's calls that no executor has.
+#[derive(Default)]
+struct Backlog {
+    /// Some may have ended or been handed out since, and are passed over.
+    keys: VecDeque<Key>,
+    /// Some have come back from an executor, and belong at the front.
+    is_unsorted: bool,
+    /// The last caller that was asked to volunteer, and when.
+    asked: Option<(Epoch, Now)>,
+}
+
+impl Dispatch {
+    pub fn new(now: Now) -> Dispatch {
+        Dispatch { backlogs: BTreeMap::new(), handed_bytes: BTreeMap::new(), leader_since: now }
+    }
+
+    pub(super) fn enqueue(&mut self, procedure: ProcedureId, key: Key) {
+        self.backlogs.entry(procedure).or_default().keys.push_back(key);
+    }
+
+    /// The call is to be handed out anew.
+    pub(super) fn requeue(&mut self, waiting: &mut Waiting) {
+        self.take_back(waiting);
+        waiting.handed_to = None;
+        let backlog = self.backlogs.entry(waiting.call.procedure).or_default();
+        backlog.keys.push_back(key_of(waiting.call.id));
+        backlog.is_unsorted = true;
+    }
+
+    /// Gives the call's session room for another.
+    pub(super) fn take_back(&mut self, waiting: &Waiting) {
+        let Some(session) = waiting.handed_to else { return };
+        let bytes = self.handed_bytes.get_mut(&session).expect("a call that is handed out is counted");
+        *bytes -= weight(&waiting.call);
+        if *bytes == 0 {
+            self.handed_bytes.remove(&session);
+        }
+    }
+}
+
+impl Calls {
+    /// Call in every round. `choose` names the session that a procedure's calls go to.
+    #[inline]
+    pub fn hand_out(&mut self, choose: impl Fn(ProcedureId) -> Option<SessionId>, now: Now) {
+        if self.dispatch.backlogs.is_empty() {
+            return;
+        }
+        let mut backlogs = std::mem::take(&mut self.dispatch.backlogs);
+        backlogs.retain(|&procedure, backlog| {
+            match choose(procedure) {
+                Some(session) => self.drain(procedure, backlog, session),
+                None => self.seek_volunteer(backlog, now),
+            }
+            !backlog.keys.is_empty()
+        });
+        self.dispatch.backlogs = backlogs;
+    }
+
+    fn drain(&mut self, procedure: ProcedureId, backlog: &mut Backlog, session: SessionId) {
+        if std::mem::take(&mut backlog.is_unsorted) {
+            let arrival = |&key: &Key| self.callers.get(key).map(|waiting| waiting.arrival);
+            backlog.keys.make_contiguous().sort_by_cached_key(arrival);
+        }
+        while self.dispatch.handed_bytes.get(&session).is_none_or(|&bytes| bytes < MAX_BYTES_PER_SESSION)
+            && let Some(key) = backlog.keys.pop_front()
+        {
+            // One that is in a prepared batch comes back if that aborts.
+            if let Some(waiting) = self.callers.get_mut(key)
+                && waiting.handed_to.is_none()
+                && waiting.call.procedure == procedure
+                && !self.prepared.contains(&key)
+            {
+                waiting.handed_to = Some(session);
+                *self.dispatch.handed_bytes.entry(session).or_default() += weight(&waiting.call);
+                self.effects.events.push((session, Event::Call(waiting.call.clone())));
+            }
+        }
+    }
+
+    /// Asks the callers in turn, oldest first, so that the homes tend to ask the same one. A caller has the procedure.
+    fn seek_volunteer(&mut self, backlog: &mut Backlog, now: Now) {
+        let (last_asked, since) = backlog.asked.unwrap_or((0, self.dispatch.leader_since));
+        if now < since + TIME_TO_OPEN {
+            return;
+        }
+        let Callers(callers) = &self.callers;
+        backlog.keys.retain(|&key| self.callers.get(key).is_some());
+        let is_heard = |epoch| callers[&epoch].heard.is_some_and(|(_, at)| now < at + VOLUNTEER_HEARD_WITHIN);
+        let candidates = backlog.keys.iter().copied().filter(|&(epoch, _)| is_heard(epoch));
+        let next = candidates.min_by_key(|&(epoch, _)| (epoch <= last_asked, epoch));
+        backlog.asked = Some((next.map_or(last_asked, |(epoch, _)| epoch), now));
+        if let Some(waiting) = next.and_then(|key| self.callers.get(key)) {
+            self.effects.replies.push((waiting.peer, ToCaller::Volunteer(waiting.call.id)));
+        }
+    }
+}

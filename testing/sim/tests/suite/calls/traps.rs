@@ -1,0 +1,424 @@
+//! The ways in which a call could take effect twice, too late, or not at all.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use holdfast_sim::Setup;
+use holdfast_sim::world::Death;
+use holdfast_storage::MemoryDisk;
+use holdfast_wire::message::{CallOutcome, Refusal, RootReply, Vote};
+use holdfast_wire::{Epoch, GroupId};
+
+use super::*;
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
+const TIMED_OUT: Answer = Err(Failure::Unavailable(GroupId::Home(0)));
+
+/// The first process executes, and the second has made one call.
+fn warm_stage() -> (World, Peer, Peer, Bumper) {
+    warm(stage())
+}
+
+fn warm((mut world, executor, caller): (World, Peer, Peer)) -> (World, Peer, Peer, Bumper) {
+    let bumper = start_executor(&mut world, executor);
+    assert_eq!(call(&mut world, caller), Ok(Some(1)));
+    world.run_for(10 * MILLI);
+    (world, executor, caller, bumper)
+}
+
+fn send_in_a_hurry(world: &mut World, peer: Peer) -> Job<Answer> {
+    world.spawn(peer, async |mut program| {
+        program.timeout = SHORT_TIMEOUT;
+        send_bump(program, || {}).await
+    })
+}
+
+fn is_batch_anywhere(envelope: &Envelope) -> bool {
+    is_batch(envelope, 0) || is_batch(envelope, 1)
+}
+
+fn await_batch(world: &mut World) {
+    world.run_until_sent(SECOND, is_batch_anywhere).expect("a batch is sent");
+}
+
+fn await_fence(world: &mut World, epoch: Epoch) {
+    assert!(world.run_until(P3_BOUND, |world| world.view().unwrap().is_fenced(epoch)));
+}
+
+fn await_vote(world: &mut World) -> Vote {
+    let is_vote = |envelope: &Envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Vote(..)));
+    match world.run_until_sent(SECOND, is_vote).expect("the home votes").message {
+        Message::FromHome(_, HomeReply::Vote(_, vote)) => vote,
+        _ => unreachable!(),
+    }
+}
+
+#[test]
+fn a_call_that_finds_no_executor_fails_after_its_timeout_and_never_runs() {
+    let (mut world, a, b) = stage();
+    let job = send_in_a_hurry(&mut world, b);
+    assert_eq!(world.finish(job), TIMED_OUT);
+    let bumper = start_executor(&mut world, a);
+    world.run_for(P3_BOUND);
+    assert_eq!((bumper.runs.get(), count(&mut world)), (0, 0));
+}
+
+#[test]
+fn only_a_call_that_was_never_sent_fails_while_its_witness_is_away() {
+    let (mut world, _, caller, _) = warm_stage();
+    let newcomer = attach(&mut world);
+    let sent = send_in_a_hurry(&mut world, caller);
+    world.run_until_sent(SECOND, is_send).unwrap();
+    (0..2).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    let unsent = send_in_a_hurry(&mut world, newcomer);
+    world.run_for(30 * SECOND);
+    assert!(!sent.is_done() && unsent.is_done());
+    start_all(&mut world, 0..2);
+    assert_eq!([unsent, sent].map(|job| world.finish(job)), [TIMED_OUT; 2]);
+    world.run_for(P3_BOUND);
+    assert_eq!(count(&mut world), 1);
+}
+
+#[test]
+pub fn a_batch_that_comes_after_its_call_was_withdrawn_is_refused() {
+    let (mut world, _, caller, _) = warm_stage();
+    world.intercept(|envelope| is_batch_anywhere(envelope) || is_settling(envelope));
+    let job = send_in_a_hurry(&mut world, caller);
+    assert_eq!(world.finish(job), TIMED_OUT);
+    let prepares = world.stop_intercepting().into_iter().filter(is_batch_anywhere);
+    prepares.for_each(|prepare| world.deliver(&prepare));
+    assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
+    world.run_for(P3_BOUND);
+    assert_eq!(count(&mut world), 1);
+    assert_eq!(call(&mut world, caller), Ok(Some(2)));
+}
+
+/// Both homes say yes, so the batch has committed. Nobody learns that.
+fn hide_the_next_commit(world: &mut World) {
+    world.intercept(|envelope| is_yes(envelope) || is_settling(envelope));
+}
+
+#[test]
+pub fn a_call_in_a_prepared_batch_outlasts_its_timeout() {
+    let (mut world, _, caller, _) = warm_stage();
+    hide_the_next_commit(&mut world);
+    let job = send_in_a_hurry(&mut world, caller);
+    world.run_for(15 * SECOND);
+    world.stop_intercepting();
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(2)), 2));
+}
+
+#[test]
+fn a_withdrawn_call_is_closed_once_its_batch_aborts() {
+    let (mut world, _, caller, _) = warm_stage();
+    world.intercept(|envelope| is_batch(envelope, 1) || is_settling(envelope));
+    let job = send_in_a_hurry(&mut world, caller);
+    world.run_for(3 * SECOND);
+    assert!(!job.is_done());
+    world.stop_intercepting();
+    assert_eq!((world.finish(job), count(&mut world)), (TIMED_OUT, 1));
+}
+
+#[test]
+pub fn a_new_witness_knows_the_calls_of_a_prepared_batch() {
+    let (mut world, _, caller, _) = warm_stage();
+    hide_the_next_commit(&mut world);
+    let job = send_in_a_hurry(&mut world, caller);
+    await_batch(&mut world);
+    world.run_for(20 * MILLI);
+    fail_over(&mut world, 0);
+    world.run_for(3 * SECOND);
+    world.stop_intercepting();
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(2)), 2));
+}
+
+#[test]
+pub fn a_repeat_is_refused_after_the_record_is_gone() {
+    let (mut world, _, caller, _) = warm_stage();
+    let job = send(&mut world, caller);
+    let repeat = world.run_until_sent(SECOND, is_send).unwrap();
+    assert_eq!(world.finish(job), Ok(Some(2)));
+    // Its echo is still young, so only the ledger can keep it out.
+    world.run_for(400 * MILLI);
+    world.deliver(&repeat);
+    let answer = world.run_until_sent(SECOND, is_answer).unwrap().message;
+    let is_forgotten =
+        matches!(answer, Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, CallOutcome::Forgotten))));
+    assert!(is_forgotten, "the record is still there, or the call has run again: {answer:?}");
+    fail_over(&mut world, 0);
+    world.nodes().for_each(|node| world.deliver(&Envelope { to: Peer::Node(node), ..repeat.clone() }));
+    world.run_for(P3_BOUND);
+    assert_eq!(count(&mut world), 2);
+}
+
+/// Days pass, and the replicas that had the result in their logs are replaced one by one.
+#[test]
+fn a_result_waits_for_a_caller_that_is_away_and_is_dropped_when_that_has_it() {
+    let (mut world, executor, caller, _) = warm(crate::doubts::stage_with_quick_days());
+    let job = send(&mut world, caller);
+    let repeat = world.run_until_sent(SECOND, is_send).unwrap();
+    world.intercept(is_answer);
+    world.run_until_sent(SECOND, is_answer).unwrap();
+    world.pause(caller);
+    world.stop_intercepting();
+    world.detach(executor);
+    for node in 0..3 {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+        world.drive(node).disk = MemoryDisk::new(1);
+        world.start(node);
+        await_whole(&mut world);
+    }
+    world.run_for(2 * crate::doubts::QUICK_DAY);
+    world.resume(caller);
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(2)), 2));
+    world.run_for(SECOND);
+    let witness = Peer::Node(world.leader(GroupId::Home(0)).unwrap());
+    world.deliver(&Envelope { to: witness, ..repeat });
+    let answer = world.run_until_sent(SECOND, is_answer).unwrap().message;
+    let Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, outcome))) = answer else { unreachable!() };
+    assert!(!matches!(outcome, CallOutcome::Returned { .. }), "the result is still kept");
+}
+
+/// The witness says yes before the fence, and home 1 gets its prepare afterwards. Returns that, and a live process.
+fn fence_a_caller_in_mid_batch(world: &mut World, caller: Peer, hears_root: bool) -> (Envelope, Peer) {
+    let reader = attach(world);
+    let epoch = world.epoch_of(caller).unwrap();
+    let participant = Peer::Node(world.leader(GroupId::Home(1)).unwrap());
+    world.intercept(move |envelope| {
+        let is_news = matches!(envelope.message, Message::FromRoot(RootReply::Pulse(_)));
+        is_batch(envelope, 1)
+            || is_settling(envelope)
+            || (is_news && envelope.to == participant && !hears_root)
+    });
+    send(world, caller);
+    await_batch(world);
+    world.run_for(10 * MILLI);
+    world.detach(caller);
+    await_fence(world, epoch);
+    world.run_for(300 * MILLI);
+    (world.intercepted().iter().find(|envelope| is_batch(envelope, 1)).unwrap().clone(), reader)
+}
+
+#[test]
+pub fn a_callers_fence_stops_a_batch_at_every_participant() {
+    let (mut world, _, caller, _) = warm_stage();
+    let epoch = world.epoch_of(caller).unwrap();
+    let (prepare, reader) = fence_a_caller_in_mid_batch(&mut world, caller, true);
+    assert_eq!(read(&mut world, reader, [Y]), Ok([1]));
+    world.deliver(&prepare);
+    assert_eq!(await_vote(&mut world), Vote::No(Refusal::CallerFenced(epoch)));
+    world.stop_intercepting();
+    assert_eq!((call(&mut world, reader), count(&mut world)), (Ok(Some(2)), 2));
+}
+
+/// The executor's own lease is made to last, as it does if its stamp is asked for just after the fence.
+#[test]
+pub fn so_it_does_at_one_that_cannot_hear_the_root() {
+    let (mut world, _, caller, _) = warm(stage_with(Setup::new(9, 3, 3).on_machines(3)));
+    let (mut prepare, reader) = fence_a_caller_in_mid_batch(&mut world, caller, false);
+    assert_eq!(read(&mut world, reader, [Y]), Ok([1]));
+    let Message::ToHome(_, HomeRequest::Prepare(inside)) = &mut prepare.message else { unreachable!() };
+    inside.lease = holdfast_wire::Time::MAX;
+    world.deliver(&prepare);
+    assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
+    world.stop_intercepting();
+    assert_eq!(count(&mut world), 1);
+}
+
+#[test]
+fn a_fenced_callers_call_takes_nothing_from_the_others_in_its_batch() {
+    let (mut world, _, caller, _) = warm_stage();
+    let other = attach(&mut world);
+    assert_eq!(call(&mut world, other), Ok(Some(2)));
+    world.run_for(10 * MILLI);
+    let epoch = world.epoch_of(caller).unwrap();
+    world.intercept(is_handing_out);
+    send(&mut world, caller);
+    let job = send(&mut world, other);
+    world.run_for(10 * MILLI);
+    let calls = world.stop_intercepting();
+    world.intercept(is_batch_anywhere);
+    calls.iter().for_each(|envelope| world.deliver(envelope));
+    await_batch(&mut world);
+    world.detach(caller);
+    await_fence(&mut world, epoch);
+    world.run_for(150 * MILLI);
+    world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(3)), 3));
+}
+
+/// The root is on nodes 0 to 2. It loses its majority, and a batch that has its stamp is slow to arrive.
+#[test]
+pub fn a_dead_callers_call_lapses_though_no_fence_can_be_logged() {
+    let (mut world, _, caller, _) = warm_stage();
+    let is_beat = |envelope: &Envelope| matches!(envelope.message, Message::ToRoot(_));
+    world.intercept(is_handing_out);
+    send(&mut world, caller);
+    let repeat = world.run_until_sent(SECOND, is_send).unwrap();
+    world.run_for(10 * MILLI);
+    // The root goes on hearing the caller, so no fence comes. To the witness it is dead.
+    world.intercept(move |envelope| {
+        is_handing_out(envelope) || (envelope.from == caller && !is_beat(envelope))
+    });
+    world.run_for(3 * SECOND);
+    world.intercept(move |envelope| envelope.from == caller && !is_beat(envelope));
+    world.deliver(&repeat);
+    world.run_for(P3_BOUND);
+    assert!(world.epoch_of(caller).is_some_and(|epoch| !world.view().unwrap().is_fenced(epoch)));
+    assert_eq!(count(&mut world), 1);
+}
+
+/// Each home hears only one of them, and both hold their lines where they can.
+#[test]
+fn two_executors_at_once_cost_only_time() {
+    let (mut world, older, caller, first) = warm_stage();
+    let younger = attach(&mut world);
+    let second = start_executor(&mut world, younger);
+    let values = Rc::new(RefCell::new(vec![1]));
+    let threads = Vec::from_iter((0..8).map(|thread| {
+        let values = values.clone();
+        world.spawn(caller, async move |mut program| {
+            let shared = program.shared();
+            for _ in 0..50 {
+                let about = [X, Y][thread % 2];
+                let sent = send_call(&mut program, &shared, BUMP, about, Bytes::new(), Vec::new(), || {});
+                let value = match value_of(sent.await.unwrap()) {
+                    Some(value) => value,
+                    None => run_here(&program, false).await.unwrap(),
+                };
+                values.borrow_mut().push(value);
+                program.sleep(40 * MILLI).await;
+            }
+        })
+    }));
+    for _ in 0..3 {
+        let link = [(older, Peer::Node(world.leader(GroupId::Home(1)).unwrap()))];
+        world.cut(&link);
+        world.run_for(900 * MILLI);
+        world.mend(&link);
+        world.run_for(100 * MILLI);
+    }
+    threads.into_iter().for_each(|thread| world.finish(thread));
+    assert!(first.runs.get() > 1 && second.runs.get() > 0);
+    values.borrow_mut().sort_unstable();
+    assert_eq!((values.take(), count(&mut world)), (Vec::from_iter(1..=401), 401));
+}
+
+#[test]
+fn a_replaced_executors_batch_is_refused() {
+    let (mut world, executor, caller, _) = warm_stage();
+    let successor = attach(&mut world);
+    start_executor(&mut world, successor);
+    world.intercept(move |envelope| envelope.from == executor && is_batch_anywhere(envelope));
+    let job = send(&mut world, caller);
+    await_batch(&mut world);
+    world.pause(executor);
+    world
+        .run_until_sent(SECOND, move |envelope| envelope.to == successor && is_handing_out(envelope))
+        .unwrap();
+    world.stop_intercepting().iter().for_each(|prepare| world.deliver(prepare));
+    assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
+    world.resume(executor);
+    assert_eq!(world.finish(job), Ok(Some(2)));
+    world.run_for(P3_BOUND);
+    assert_eq!(count(&mut world), 2);
+}
+
+#[test]
+fn a_call_that_has_outlived_two_executors_is_declined() {
+    let (mut world, first, caller, _) = warm_stage();
+    let [second, third] = [(); 2].map(|()| attach(&mut world));
+    let [_, survivor] = [second, third].map(|peer| start_executor(&mut world, peer));
+    let job = send(&mut world, caller);
+    for victim in [first, second] {
+        let handed = world.run_until_sent(SECOND, is_handing_out).unwrap();
+        assert_eq!(handed.to, victim);
+        world.kill(victim, Death::Killed);
+    }
+    assert_eq!((world.finish(job), survivor.runs.get()), (Ok(None), 0));
+    assert_eq!(call(&mut world, caller), Ok(Some(2)));
+}
+
+#[test]
+fn a_call_that_its_executor_declines_stays_declined_under_the_next_leader() {
+    let (mut world, _, caller, bumper) = warm_stage();
+    bumper.declines.set(true);
+    world.intercept(is_answer);
+    let job = send(&mut world, caller);
+    world.run_until_sent(SECOND, is_answer).unwrap();
+    bumper.declines.set(false);
+    fail_over(&mut world, 0);
+    world.stop_intercepting();
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(None), 1));
+}
+
+#[test]
+fn a_caller_that_does_not_volunteer_is_passed_over() {
+    let (mut world, unwilling, willing) = stage();
+    let jobs = [send(&mut world, unwilling), Volunteer::new(&mut world, willing).send(&mut world)];
+    assert!(world.run_until(SECOND, |_| jobs.iter().all(Job::is_done)));
+    assert_eq!(count(&mut world), 2);
+}
+
+/// A read-only call must be ordered after whatever had committed when it began, wherever that was.
+#[test]
+fn a_call_sees_a_commit_that_its_executor_has_not_heard_of() {
+    let (mut world, executor, caller, _) = warm_stage();
+    // The executor's holds lapse, and it does not learn that its lines are revoked.
+    world.pause(executor);
+    assert_eq!(world.perform(caller, async |program| run_here(&program, false).await), Ok(2));
+    let job = send(&mut world, caller);
+    world.run_for(10 * MILLI);
+    world.resume(executor);
+    assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(3)), 3));
+}
+
+#[test]
+pub fn a_copy_does_not_get_the_result_of_the_others_call() {
+    let (mut world, executor, _) = stage();
+    start_executor(&mut world, executor);
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let (its_answers, is_ready) = (answers.clone(), Rc::new(Cell::new(false)));
+    let its_readiness = is_ready.clone();
+    let original = world.attach_copyable(1, 1, async move |mut program, _| {
+        load::join(&program).await;
+        its_readiness.set(true);
+        program.sleep(20 * MILLI).await;
+        let (shared, input) = (program.shared(), Bytes::from(vec![program.copy() as u8]));
+        let sent = send_call(&mut program, &shared, BUMP, X, input, Vec::new(), || {}).await;
+        its_answers.borrow_mut().push(sent.map(value_of));
+    });
+    assert!(world.run_until(SECOND, |_| is_ready.get()));
+    let snapshot = world.take_snapshot(original);
+    world.intercept(is_answer);
+    world.run_until_sent(SECOND, is_answer).unwrap();
+    world.pause(original);
+    world.stop_intercepting();
+    world.resume_copy(snapshot, 0);
+    assert!(world.run_until(P3_BOUND, |_| answers.borrow().len() == 1));
+    world.run_for(SECOND);
+    world.resume(original);
+    assert!(world.run_until(P3_BOUND, |_| answers.borrow().len() == 2));
+    assert_eq!((answers.take(), count(&mut world)), (vec![Ok(Some(2)), Ok(Some(1))], 2));
+}
+
+/// Node 2 never got the batch, and the operator goes on from there. "It had no effect" would be a lie.
+#[test]
+fn a_forced_witness_does_not_deny_a_call_that_it_may_have_lost() {
+    let (mut world, _, caller, _) = warm_stage();
+    let links = [0, 1].map(|node| (Peer::Node(node), Peer::Node(2)));
+    world.intercept(move |envelope| {
+        is_answer(envelope) || (is_raft(envelope, "append") && links.contains(&(envelope.from, envelope.to)))
+    });
+    let job = send(&mut world, caller);
+    world.run_until_sent(SECOND, is_answer).unwrap();
+    for node in 0..2 {
+        world.kill(Peer::Node(node), Death::PowerLoss);
+        world.drive(node).disk = MemoryDisk::new(1);
+    }
+    world.stop_intercepting();
+    start_all(&mut world, 0..2);
+    world.run_for(3 * SECOND);
+    world.force(GroupId::Home(0));
+    assert_eq!(world.finish(job), Err(Failure::Forgotten));
+}
