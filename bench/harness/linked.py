@@ -1,3 +1,3 @@
 """The workloads on linked data. They are programs of their own, which bench/linked/build puts beside `holdfast`."""
 
-LINKED_WORKLOADS = ["trees", "queues"]
+LINKED_WORKLOADS = ["trees", "queues", "orders", "timers"]

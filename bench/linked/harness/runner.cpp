@@ -8,6 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "update.hpp"
+
 namespace bench {
 namespace {
 
@@ -125,7 +127,7 @@ std::optional<u64> Runner::update_wrongly(Random &random, Ticket ticket) {
   switch (options_.plant) {
     case Plant::lost: return random();
     case Plant::lost_data:
-      space_.run([&](Section &section) { ticket.sign(section, ticket.token); });
+      space_.run([&](Section &section) { Memory(section.handle()).sign(ticket, ticket.token); });
       return ticket.token;
     case Plant::wrong_result: return update(ticket) + 1;
     case Plant::doubled: update(ticket); break;

@@ -39,8 +39,6 @@ struct Ticket {
   Ptr<Receipt> receipt;
   // A hash of the thread and of the update's number.
   u64 token;
-
-  void sign(Section &section, u64 effect) const;
 };
 
 // What a task saw of the data, or made of it. The tasks' findings are added up.
