@@ -125,6 +125,31 @@ hf_status hf_run(hf_space *space, unsigned flags,
  * it sets *again, the next try has begun; otherwise it returns what hf_run would. */
 hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
 
+/* A procedure is a body that can run in any process that has defined it under the same name, with
+ * the same output_len, in the same build of the program. It must get all that it needs from `input`
+ * and the space, and have no effect but through `section` and `output`: it may run many times, also
+ * on a thread of the library's, until hf_detach returns. It returns as hf_run's body does. Input and
+ * output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes. */
+typedef hf_status (*hf_procedure)(hf_section *section, const void *input, size_t input_len,
+                                  void *output, void *arg);
+/* A name has 1 to 1,024 bytes. Defining one again is HF_INVALID, unless nothing differs. */
+hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, size_t output_len,
+                    void *arg);
+/* Like hf_run, for data that many threads fight over. `about` is the address at which the caller
+ * expects them to meet, and only a hint. Calls about a busy address gather in one process, which
+ * runs many of them in turn as one section. So a procedure may see, in one consistent state, the
+ * writes of whole earlier calls that are not yet saved. Its own are saved only if those are, and
+ * its output is handed over only then.
+ * HF_OK: it took effect exactly once, between this call and its return, and `output` is from that
+ * run, whichever processes died meanwhile. Any other status: it had no effect, took none from the
+ * calls beside it, and left `output` alone. It never returns HF_UNKNOWN: it waits until it has
+ * committed or never can, past the timeout if need be. (Only `holdfast force`, or a second copy of
+ * the process, can lose that answer, and HF_FORGOTTEN then says so.) The caller must have defined
+ * the procedure itself. Inside a procedure, hf_begin, hf_commit, hf_retry, hf_run and hf_call are HF_INVALID, and
+ * hf_prefetch need not wait. */
+hf_status hf_call(hf_space *space, const char *name, hf_addr about, const void *input,
+                  size_t input_len, void *output);
+
 #ifdef __cplusplus
 }
 #endif

@@ -22,11 +22,31 @@ pub type SpaceHandle = Handle<Space>;
 /// `hf_section`.
 pub type SectionHandle = Handle<OpenSection>;
 
-pub struct OpenSection {
-    /// A cell because `hf_id` takes a const pointer, and may have to pick the id.
-    pub section: UnsafeCell<Section>,
-    /// `hf_run` owns it, so its body may not commit, retry or end it.
-    pub lent: bool,
+pub enum OpenSection {
+    /// From `hf_begin`. A cell because `hf_id` takes a const pointer, and may have to pick the id.
+    Owned(Box<UnsafeCell<Section>>),
+    /// To a body or a procedure, which may not commit, retry or end it.
+    Lent(*mut Section),
+}
+
+impl OpenSection {
+    pub fn is_lent(&self) -> bool {
+        matches!(self, OpenSection::Lent(_))
+    }
+
+    #[inline]
+    fn get(&self) -> *mut Section {
+        match self {
+            OpenSection::Owned(section) => section.get(),
+            OpenSection::Lent(section) => *section,
+        }
+    }
+}
+
+/// Gives `work` a handle to the section, which is good until it returns.
+pub fn lend<T>(section: &mut Section, work: impl FnOnce(*mut SectionHandle) -> T) -> T {
+    let mut handle = Handle { process: Process::current(), value: OpenSection::Lent(section) };
+    work(&raw mut handle)
 }
 
 impl<T> Handle<T> {
@@ -71,7 +91,7 @@ pub unsafe fn with_section_briefly(
 ) -> Status {
     report_briefly(|| {
         // SAFETY: the caller's promise makes this the only reference.
-        let section = unsafe { &mut *Handle::open(pointer, "section")?.section.get() };
+        let section = unsafe { &mut *Handle::open(pointer, "section")?.get() };
         contain(|| work(section)).map_err(|error| section.fail(error))
     })
 }

@@ -10,6 +10,7 @@
 #![allow(clippy::missing_safety_doc)]
 #![deny(missing_docs)]
 
+mod calls;
 mod cancellation;
 mod collections;
 mod handle;

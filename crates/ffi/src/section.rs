@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::cancellation::uncancellable;
 use crate::handle::{
-    Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, null, with_section,
+    Handle, OpenSection, Out, SectionHandle, SpaceHandle, array, buffer, cleared, lend, null, with_section,
     with_section_briefly,
 };
 use crate::status::{Status, report};
@@ -26,35 +26,41 @@ pub struct Range {
 type Body = unsafe extern "C" fn(*mut SectionHandle, *mut c_void) -> Status;
 
 /// `space` must be null or a live space.
-unsafe fn begin(space: *const SpaceHandle, flags: c_uint, lent: bool) -> Result<Box<SectionHandle>> {
+unsafe fn begin(space: *const SpaceHandle, flags: c_uint) -> Result<Section> {
     // SAFETY: the caller's promise.
     let space = unsafe { Handle::open(space, "space") }?;
-    let section = match flags {
-        0 => space.begin()?,
-        READ_ONLY => space.begin_read_only()?,
-        _ => return Err(Error::Invalid(format!("the flags must be 0 or HF_READ_ONLY, not {flags:#x}"))),
-    };
-    Ok(Handle::new(OpenSection { section: section.into(), lent }))
+    match flags {
+        0 => space.begin(),
+        READ_ONLY => space.begin_read_only(),
+        _ => Err(Error::Invalid(format!("the flags must be 0 or HF_READ_ONLY, not {flags:#x}"))),
+    }
 }
 
 /// Like [`with_section`], for what only a section's owner may do.
 unsafe fn as_owner(section: *const SectionHandle, work: impl FnOnce(&mut Section) -> Result<()>) -> Status {
-    let refusal =
-        || Error::Invalid("hf_run commits, retries and ends its section; its body must only return".into());
+    let refusal = || {
+        Error::Invalid(
+            "hf_run and hf_call commit, retry and end their sections; a body must only return".into(),
+        )
+    };
     // SAFETY: the caller's promise, as for `with_section`.
     unsafe {
-        let lent = Handle::open(section, "section").is_ok_and(|open| open.lent);
+        let lent = Handle::open(section, "section").is_ok_and(OpenSection::is_lent);
         with_section(section, |section| if lent { Err(refusal()) } else { work(section) })
+    }
+}
+
+/// What a body means by its status. The library's own words say more than a status that the body passed on.
+pub fn result_of_body(section: &Section, body_status: Status) -> Result<()> {
+    match section.check() {
+        Err(error) if Status::of(&error) == body_status => Err(error),
+        _ => body_status.meaning(),
     }
 }
 
 /// Ends a try by `hf_run`'s rules. Returns false if the next try has begun.
 fn finish(section: &mut Section, body_status: Status) -> Result<bool> {
-    // The library's own words say more than the status that the body passed on.
-    let result = match section.check() {
-        Err(error) if Status::of(&error) == body_status => Err(error),
-        _ => body_status.meaning(),
-    };
+    let result = result_of_body(section, body_status);
     if let Err(error) = &result
         && error.is_retryable()
     {
@@ -72,7 +78,8 @@ pub unsafe extern "C" fn hf_begin(
     report(|| {
         let section = cleared(section, "section", null_mut())?;
         // SAFETY: see the crate's rule.
-        *section = Box::into_raw(unsafe { begin(space, flags, false) }?);
+        let begun = unsafe { begin(space, flags) }?;
+        *section = Box::into_raw(Handle::new(OpenSection::Owned(Box::new(begun.into()))));
         Ok(())
     })
 }
@@ -179,7 +186,7 @@ pub unsafe extern "C" fn hf_end(section: *mut SectionHandle) {
     // SAFETY: see the crate's rule.
     unsafe {
         match Handle::open(section, "section") {
-            Ok(open) if open.lent => _ = as_owner(section, |_| Ok(())),
+            Ok(open) if open.is_lent() => _ = as_owner(section, |_| Ok(())),
             _ => Handle::close(section),
         }
     }
@@ -207,11 +214,11 @@ pub unsafe extern "C" fn hf_run(
     report(|| {
         let body = body.ok_or_else(|| null("body"))?;
         // SAFETY: see the crate's rule.
-        let mut handle = unsafe { begin(space, flags, true) }?;
+        let mut section = unsafe { begin(space, flags) }?;
         loop {
             // SAFETY: the handle outlives the call, and the body cannot free it.
-            let status = unsafe { body(&raw mut *handle, arg) };
-            if finish(handle.value.section.get_mut(), status)? {
+            let status = lend(&mut section, |handle| unsafe { body(handle, arg) });
+            if finish(&mut section, status)? {
                 return Ok(());
             }
         }

@@ -211,6 +211,11 @@ impl Lane {
         }
     }
 
+    /// Its coordinator's clock.
+    pub(crate) fn now(&self) -> Now {
+        self.origin.elapsed()
+    }
+
     pub(crate) fn load(&self) -> usize {
         self.ports.0.load(Relaxed)
     }
@@ -250,7 +255,7 @@ fn deliver(completions: &mut Vec<(Arc<Mailbox>, Completion)>, wakers: &mut Vec<W
 }
 
 /// Without its lane, every section would wait for ever.
-struct AbortOnPanic;
+pub(crate) struct AbortOnPanic;
 
 impl Drop for AbortOnPanic {
     fn drop(&mut self) {

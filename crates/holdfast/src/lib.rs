@@ -9,6 +9,7 @@
 mod addr;
 pub mod backup;
 mod bell;
+mod build_id;
 mod chance;
 pub mod collections;
 mod error;
@@ -30,7 +31,9 @@ pub use error::{Error, Result};
 pub use forks::Process;
 pub use holdfast_client::Footprint;
 pub use holdfast_transport::Counters;
-pub use space::{Allocation, AsyncSection, Foresight, Section};
+pub use space::{
+    Allocation, AsyncSection, Foresight, MAX_CALL_BYTES, Procedure, RawProcedure, Section, check_call_input,
+};
 
 pub use id::SectionId;
 pub use options::{Direct, Options};

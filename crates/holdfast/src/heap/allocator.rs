@@ -4,18 +4,21 @@
 //! peek finds or, while others keep taking that first, in some district above it. Only when the hints run out does the try read the books in earnest, which conflicts with other
 //! allocations but cannot miss a gap, so "no space" is always true.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use holdfast_wire::space::RUN_BYTES;
 use rand::Rng;
+use smallvec::SmallVec;
 
 use super::block::Block;
 use super::books::{Books, CELL, GRANULE, PAGE, widen};
-use super::memory::{Bytes, Memory, Sight};
+use super::memory::{Bytes, Memory, Sight, len_of};
 use super::patch::{Hold, Kind, Patch};
 use super::stripe::Stripe;
 use super::survey;
+use super::workshop::{Errand, Workshop};
+use crate::lock::lock;
 use crate::{Result, chance};
 
 /// How many stripes a small block tries, and how many patches in each, before the whole space is searched.
@@ -27,6 +30,8 @@ const MAX_GAPS_TRIED: usize = 4;
 const SPREAD_PART: u64 = 32;
 /// A try that has made this many blocks will probably make more, and fetches a patch's entries all at once.
 const BULK_BLOCKS: u64 = 2;
+/// How many of the blocks that it frees a try keeps in mind.
+const MAX_FREED: usize = 16;
 
 /// What the tries of one process share: hints, and nothing that the heap depends on.
 pub(crate) struct Heap {
@@ -35,17 +40,49 @@ pub(crate) struct Heap {
     turn: AtomicU64,
     /// How many districts, beyond that of the lowest gap, large blocks choose among.
     crowding: AtomicU64,
+    /// Only for an executor.
+    workshop: Option<Mutex<Workshop>>,
 }
 
 impl Heap {
     pub fn new(books: Books) -> Arc<Heap> {
+        Heap::with(books, None)
+    }
+
+    /// An executor shares no patches with its process's threads, which would have their lines recalled.
+    pub fn for_executor(books: Books) -> Arc<Heap> {
+        Heap::with(books, Some(Mutex::default()))
+    }
+
+    fn with(books: Books, workshop: Option<Mutex<Workshop>>) -> Arc<Heap> {
         let stripes = (0..books.stripes).map(|_| Stripe::default()).collect();
         Arc::new(Heap {
             books,
             stripes,
             turn: AtomicU64::new(chance::rng().random::<u32>().into()),
             crowding: 0.into(),
+            workshop,
         })
+    }
+
+    /// What an executor's calls have asked for, to be done by [`Heap::run_errand`].
+    pub fn next_errand(&self) -> Option<Errand> {
+        lock(self.workshop.as_ref()?).unstarted.pop()
+    }
+
+    pub async fn run_errand(&self, errand: Errand, memory: &mut impl Memory) {
+        let Errand { stripe, kind, len } = errand;
+        let stock = &self.stripes[stripe as usize];
+        let patch = stock.scout(&self.books, stripe, memory, kind, len).await;
+        self.workshop.iter().for_each(|workshop| lock(workshop).finish(errand, patch.is_some()));
+        patch.into_iter().for_each(|patch| stock.give_back(patch));
+    }
+
+    fn recycle(&self, blocks: impl Iterator<Item = Bytes>) {
+        let Some(workshop) = &self.workshop else { return };
+        for block in blocks {
+            lock(workshop).recycle(self.books.leaf(block.start).stripe, block.start, len_of(&block));
+        }
     }
 
     /// Tries take the stripes in turn. A tiny space uses only the few that hold its last runs.
@@ -87,11 +124,16 @@ pub(crate) struct Allocator {
     /// Where its blocks go when they need be near nothing.
     stripe: Option<u64>,
     blocks: u64,
+    /// The small blocks that it has freed. Taking one of those again reads nothing new.
+    freed: SmallVec<[Bytes; 2]>,
+    /// The blocks that it has taken from an executor's [`Workshop`].
+    reused: SmallVec<[Bytes; 2]>,
 }
 
 impl Drop for Allocator {
     fn drop(&mut self) {
         self.patches.drain(..).for_each(|patch| self.heap.stripe_of(&patch).give_back(patch));
+        self.heap.recycle(self.freed.drain(..));
     }
 }
 
@@ -106,7 +148,16 @@ pub(super) fn alignment(rounded_len: u64) -> u64 {
 
 impl Allocator {
     pub fn new(heap: Arc<Heap>) -> Allocator {
-        Allocator { heap, patches: Vec::new(), filled: Vec::new(), gaps_from: 0, stripe: None, blocks: 0 }
+        Allocator {
+            heap,
+            patches: Vec::new(),
+            filled: Vec::new(),
+            gaps_from: 0,
+            stripe: None,
+            blocks: 0,
+            freed: SmallVec::new(),
+            reused: SmallVec::new(),
+        }
     }
 
     pub fn books(&self) -> Books {
@@ -116,6 +167,7 @@ impl Allocator {
     /// Ends the use of a try that did not commit.
     pub fn abandon(mut self) {
         self.patches.iter_mut().for_each(Patch::rewind);
+        self.freed = std::mem::take(&mut self.reused);
     }
 
     /// Returns the offset of a zeroed block, or None if no gap is large enough.
@@ -130,6 +182,9 @@ impl Allocator {
         self.blocks += 1;
         if let Some(kind) = Kind::for_len(len) {
             let first = self.first_stripe(near);
+            if let Some(start) = self.reuse(memory, len, near.map(|_| first), first).await? {
+                return Ok(Some(start));
+            }
             for back in 0..books.stripes.min(MAX_STRIPES_TRIED) {
                 let stripe = (first + books.stripes - back) % books.stripes;
                 if let Some(start) = self.alloc_in_stripe(memory, stripe, kind, len).await? {
@@ -141,6 +196,30 @@ impl Allocator {
             }
         }
         self.alloc_in_gap(memory, len).await
+    }
+
+    /// Takes a block that this try has freed, on the `wanted` stripe if one is, or that earlier calls have on the `usual` one.
+    async fn reuse(
+        &mut self,
+        memory: &mut impl Memory,
+        len: u64,
+        wanted: Option<u64>,
+        usual: u64,
+    ) -> Result<Option<u64>> {
+        let books = self.books();
+        let fits = |block: &Bytes| {
+            len_of(block) == len && wanted.is_none_or(|it| books.leaf(block.start).stripe == it)
+        };
+        let start = match self.freed.iter().rposition(fits) {
+            Some(place) => Some(self.freed.remove(place).start),
+            None => {
+                let start = self.heap.workshop.as_ref().and_then(|it| lock(it).reuse(usual, len));
+                self.reused.extend(start.map(|start| start..start + len));
+                start
+            }
+        };
+        let Some(start) = start else { return Ok(None) };
+        Ok(Block::new(books, start..start + len).take(memory).await?.then_some(start))
     }
 
     /// Takes a block at a given place. Returns whether the place was fit and free.
@@ -155,6 +234,9 @@ impl Allocator {
     /// Returns whether a block started there.
     pub async fn free(&mut self, memory: &mut impl Memory, start: u64) -> Result<bool> {
         let Some(data) = survey::block_from(self.books(), memory, start).await? else { return Ok(false) };
+        if len_of(&data) <= CELL && self.freed.len() < MAX_FREED {
+            self.freed.push(data.clone());
+        }
         Block::new(self.books(), data).release(memory)?;
         Ok(true)
     }
@@ -206,23 +288,33 @@ impl Allocator {
     ) -> Result<Option<u64>> {
         let books = self.books();
         for _ in 0..MAX_PATCHES_TRIED {
-            let patch = match self.patch_with_room(stripe, kind, len) {
-                Some(patch) => Some(patch),
-                None => self.heap.stripes[stripe as usize].scout(&books, stripe, memory, kind, len).await,
+            let patch = match (self.patch_with_room(stripe, kind, len), &self.heap.workshop) {
+                (Some(patch), _) => Some(patch),
+                (None, Some(workshop)) if lock(workshop).order(Errand { stripe, kind, len }) => {
+                    return Err(memory.postpone());
+                }
+                (None, Some(_)) => None,
+                (None, None) => {
+                    self.heap.stripes[stripe as usize].scout(&books, stripe, memory, kind, len).await
+                }
             };
-            let Some((data, mut patch)) = patch.and_then(|patch| Some((patch.suggest(len)?, patch))) else {
+            let Some((data, patch)) = patch.and_then(|patch| Some((patch.suggest(len)?, patch))) else {
                 break;
             };
             let block = Block::new(books, data.clone());
             let cells = widen(&data, CELL);
             let mut wanted = block.evidence();
-            wanted.push(books.entries(&if self.blocks > BULK_BLOCKS { patch.data() } else { cells.clone() }));
+            let is_bulk = self.blocks > BULK_BLOCKS || self.heap.workshop.is_some();
+            wanted.push(books.entries(&if is_bulk { patch.data() } else { cells.clone() }));
+            // If a read fails, the next try gets the same patch, whose books may then be at hand.
+            self.patches.push(patch);
             if !memory.reach(&wanted).await? {
-                self.patches.push(patch);
                 break;
             }
-            let met_stranger = patch.learn(cells.start, &memory.read(&[books.entries(&cells)]).await?);
+            let entries = memory.read(&[books.entries(&cells)]).await?;
             let taken = block.take(memory).await?;
+            let mut patch = self.patches.pop().expect("it has just been put there");
+            let met_stranger = patch.learn(cells.start, &entries);
             if taken && !met_stranger {
                 patch.fill(&data);
                 self.patches.push(patch);

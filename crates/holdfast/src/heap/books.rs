@@ -97,6 +97,22 @@ impl Books {
         start..start + (data.end - data.start) / GRANULE * ENTRY_BYTES
     }
 
+    pub(crate) fn covers(&self, offset: u64) -> bool {
+        offset < self.bytes
+    }
+
+    /// The entry of the granule that holds `offset`.
+    pub(crate) fn entry_at(&self, offset: u64) -> u64 {
+        let granule = offset / GRANULE * GRANULE;
+        self.entries(&(granule..granule)).start
+    }
+
+    /// The length of the block that starts at `offset`, unless it is over a run long, given the line with its entry.
+    pub(crate) fn short_block_len(&self, offset: u64, line: &[u8]) -> Option<u64> {
+        let entry = &line[(offset % CELL / GRANULE * ENTRY_BYTES) as usize..][..ENTRY_BYTES as usize];
+        block_len(entry).filter(|&len| len > 0 && offset.is_multiple_of(GRANULE))
+    }
+
     /// The counts and marks of a node's children. Read them with [`Family`].
     pub(super) fn family(&self, parent: Node) -> Bytes {
         let shelf = TREE_SHELF + u64::from(parent.level - 1) * TREE_LEVEL_BYTES;

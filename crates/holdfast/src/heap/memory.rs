@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Some bytes, by protocol offset.
 pub(crate) type Bytes = Range<u64>;
@@ -22,6 +22,11 @@ pub(crate) trait Memory {
     fn add(&mut self, offset: u64, delta: i64) -> Result<()>;
     /// Zeroes whole pages at no cost per byte.
     fn zero(&mut self, pages: Bytes) -> Result<()>;
+
+    /// Ends a run in an executor, so that it is made again in a moment.
+    fn postpone(&mut self) -> Error {
+        Error::Conflict(None)
+    }
 }
 
 /// Whether an answer must be true, or need only be likely.

@@ -7,6 +7,7 @@
 //! - [`books`]: where the books lie and what they mean
 //! - [`block`]: entering one block, and striking it out
 //! - [`allocator`], [`stripe`], [`patch`]: choosing where, from hints that keep tries apart
+//! - [`workshop`]: more hints, for an executor, which cannot wait
 //! - [`survey`]: searching and walking the whole space
 //! - [`roots`]: names for the ways into the data
 //! - [`transcript`]: reading and writing the books for a backup
@@ -24,6 +25,7 @@ pub(crate) mod survey;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod workshop;
 
 pub(crate) use books::RESTORE_PAGE;
 pub(crate) use roots::RootValue;

@@ -15,7 +15,7 @@ use super::memory::Bytes;
 const MAX_SMALL_ALIGN: u64 = 64;
 
 /// The two sizes of patch.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Kind {
     Page,
     Run,

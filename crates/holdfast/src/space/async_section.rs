@@ -1,10 +1,13 @@
 //! A section whose waits are futures: addresses and errors in words, over the protocol's [`Try`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_client::executor::Workspace;
 use holdfast_client::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
+use crate::heap::allocator::Heap;
 use crate::lane::{FORKED, LanePort};
 use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
 
@@ -16,11 +19,56 @@ pub struct AsyncSection {
     // Dropped before the space, whose lane it has a last word with.
     pub(crate) attempt: Try<LanePort>,
     pub(super) heap: super::heap::TryState,
+    /// Set if an executor runs procedures through this section. They then see its memory, and the try goes unused.
+    pub(super) in_executor: Option<Box<InExecutor>>,
+    /// It is a call's, so it never leaves a commit in doubt.
+    pub(super) is_call: bool,
+    /// A procedure has it, and may not end it.
+    pub(super) is_lent: bool,
     /// What the try failed with, if that came from above the protocol.
     error: Option<Error>,
     tries: u32,
     space_bytes: u64,
     space: Space,
+}
+
+pub(super) struct InExecutor {
+    /// The executor's during a run, and an empty one in between.
+    pub workspace: Box<Workspace>,
+    pub heap: Arc<Heap>,
+}
+
+/// For calls.
+impl AsyncSection {
+    pub(super) fn for_executor(space: Space, port: LanePort, heap: Arc<Heap>) -> AsyncSection {
+        let in_executor = Some(Box::new(InExecutor { workspace: Box::default(), heap }));
+        AsyncSection { in_executor, ..AsyncSection::new(space, port, Mode::Writing) }
+    }
+
+    /// Takes the workspace until [`AsyncSection::end_run`].
+    pub(super) fn begin_run(&mut self, workspace: &mut Box<Workspace>) {
+        let run = self.in_executor.as_mut().expect("only an executor's section runs others' calls");
+        std::mem::swap(&mut run.workspace, workspace);
+        self.error = None;
+    }
+
+    pub(super) fn end_run(&mut self, workspace: &mut Box<Workspace>, has_succeeded: bool) {
+        let run = self.in_executor.as_mut().expect("only an executor's section runs others' calls");
+        std::mem::swap(&mut run.workspace, workspace);
+        if has_succeeded { self.heap.keep() } else { self.heap.restart() }
+    }
+
+    /// The line at which a home has turned the try away, because calls gather there.
+    pub(super) fn busy_line(&self) -> Option<u64> {
+        if let Err(Failure::Busy(line)) = self.attempt.check() { Some(line) } else { None }
+    }
+
+    fn refuse_if_lent(&mut self, what: &str) -> Result<()> {
+        if self.is_lent {
+            return Err(self.fail(Error::Invalid(format!("a procedure cannot {what}; it must only return"))));
+        }
+        Ok(())
+    }
 }
 
 impl AsyncSection {
@@ -33,6 +81,9 @@ impl AsyncSection {
         AsyncSection {
             attempt,
             heap: Default::default(),
+            in_executor: None,
+            is_call: false,
+            is_lent: false,
             error: None,
             tries: 1,
             space_bytes: space.len_bytes(),
@@ -69,7 +120,11 @@ impl AsyncSection {
     /// Reads if that needs no waiting, and says whether it did.
     pub(crate) fn read_at_hand(&mut self, addr: Addr, into: &mut [u8]) -> Result<bool> {
         let offset = self.offset_of(addr, into.len())?;
-        self.attempt.read_at_hand(offset, into).map_err(|failure| self.explain(failure))
+        match &mut self.in_executor {
+            Some(run) => run.workspace.read(offset, into).map(|()| true),
+            None => self.attempt.read_at_hand(offset, into),
+        }
+        .map_err(|failure| self.explain(failure))
     }
 
     /// Ranges may have any alignment and length.
@@ -110,11 +165,14 @@ impl AsyncSection {
 
     /// `Ok`: the writes are saved, and in the one serial order.
     pub async fn commit(&mut self) -> Result<()> {
-        self.attempt.commit().await.map_err(|failure| self.explain(failure))
+        self.refuse_if_lent("commit")?;
+        if self.is_call { self.attempt.commit_and_settle().await } else { self.attempt.commit().await }
+            .map_err(|failure| self.explain(failure))
     }
 
     /// Drops the present try and begins the next, keeping the section's place in line.
     pub async fn retry(&mut self) -> Result<()> {
+        self.refuse_if_lent("retry")?;
         if self.attempt.has_committed() {
             self.heap = Default::default();
             self.tries = 0;
@@ -129,12 +187,21 @@ impl AsyncSection {
     /// the try has failed with a conflict, so [`Space::run`] runs the body again. It may also wake for a change nearby,
     /// or for a failover.
     pub async fn wait_for_change(&mut self, timeout: Duration) -> Result<bool> {
+        if let Some(run) = &mut self.in_executor {
+            let failure = run.workspace.decline();
+            return Err(self.explain(failure));
+        }
         self.attempt.wait_for_change(timeout).await.map_err(|failure| self.explain(failure))
     }
 
     /// The present try's id, for [`Space::outcome`]. It may be taken, and stored, before the commit. It is cheapest
     /// once the try has read or written something.
     pub fn id(&mut self) -> SectionId {
+        // A run in a batch is no try of its own. In its caller's process it will be.
+        if let Some(run) = &mut self.in_executor {
+            run.workspace.decline();
+            return SectionId::default();
+        }
         SectionId::new(self.attempt.id(), self.space.id_seal())
     }
 
@@ -143,18 +210,25 @@ impl AsyncSection {
         if let Err(earlier) = self.check() {
             return earlier;
         }
-        self.attempt.fail(if error.is_retryable() { Failure::Conflict(None) } else { Failure::Invalid("") });
+        let failure = if error.is_retryable() { Failure::Conflict(None) } else { Failure::Invalid("") };
+        match &mut self.in_executor {
+            Some(run) => run.workspace.fail(failure),
+            None => self.attempt.fail(failure),
+        };
         self.error.insert(error).clone()
     }
 
     /// Whether the try is still open; if not, why.
     pub fn check(&self) -> Result<()> {
-        self.attempt.check().map_err(|failure| self.explain(failure))
+        let checked =
+            self.in_executor.as_ref().map_or_else(|| self.attempt.check(), |run| run.workspace.check());
+        checked.map_err(|failure| self.explain(failure))
     }
 
     /// One turn of [`Space::run`], after the body. False: the next try has begun, and the body must run again. True:
     /// the section has committed or, if the body did not succeed, the body's error may be believed.
     pub async fn finish(&mut self, body_succeeded: bool) -> Result<bool> {
+        self.refuse_if_lent("finish its section")?;
         if self.attempt.has_committed() {
             return Ok(true);
         }
@@ -167,7 +241,9 @@ impl AsyncSection {
             verdict => self.confirm_verdict().await.and(if body_succeeded { verdict } else { Ok(()) }),
         };
         match ended {
-            Err(error) if error.is_retryable() => self.retry().await.map(|()| false),
+            Err(error) if error.is_retryable() && self.busy_line().is_none() => {
+                self.retry().await.map(|()| false)
+            }
             ended => ended.map(|()| true),
         }
     }
@@ -221,22 +297,42 @@ impl AsyncSection {
 /// By offset, which also reaches the heap's books and the roots.
 impl AsyncSection {
     pub(crate) async fn read_at(&mut self, offset: u64, into: &mut [u8]) -> Result<()> {
-        self.attempt.read(offset, into).await.map_err(|failure| self.explain(failure))
+        match &mut self.in_executor {
+            Some(run) => run.workspace.read(offset, into),
+            None => self.attempt.read(offset, into).await,
+        }
+        .map_err(|failure| self.explain(failure))
     }
 
     pub(crate) async fn prefetch_at(&mut self, ranges: &[(u64, usize)]) -> Result<()> {
-        self.attempt.prefetch(ranges).await.map_err(|failure| self.explain(failure))
+        match &mut self.in_executor {
+            Some(run) => ranges.iter().try_for_each(|&(offset, len)| run.workspace.prefetch(offset, len)),
+            None => self.attempt.prefetch(ranges).await,
+        }
+        .map_err(|failure| self.explain(failure))
     }
 
     pub(crate) fn write_at(&mut self, offset: u64, from: &[u8]) -> Result<()> {
-        self.attempt.write(offset, from).map_err(|failure| self.explain(failure))
+        match &mut self.in_executor {
+            Some(run) => run.workspace.write(offset, from),
+            None => self.attempt.write(offset, from),
+        }
+        .map_err(|failure| self.explain(failure))
     }
 
     pub(crate) fn add_at(&mut self, offset: u64, delta: i64) -> Result<()> {
-        self.attempt.add(offset, delta).map_err(|failure| self.explain(failure))
+        match &mut self.in_executor {
+            Some(run) => run.workspace.add(offset, delta),
+            None => self.attempt.add(offset, delta),
+        }
+        .map_err(|failure| self.explain(failure))
     }
 
     pub(crate) fn zero_pages(&mut self, first_page: u64, count: u64) -> Result<()> {
-        self.attempt.zero(first_page, count).map_err(|failure| self.explain(failure))
+        match &mut self.in_executor {
+            Some(run) => run.workspace.zero(first_page, count),
+            None => self.attempt.zero(first_page, count),
+        }
+        .map_err(|failure| self.explain(failure))
     }
 }

@@ -16,6 +16,11 @@ pub(crate) struct SpaceState(OnceLock<Arc<Heap>>);
 pub(crate) struct TryState(Option<Box<Allocator>>);
 
 impl TryState {
+    /// The run of a call has succeeded.
+    pub(crate) fn keep(&mut self) {
+        self.0 = None;
+    }
+
     /// The try failed, and the section is about to begin another.
     pub(crate) fn restart(&mut self) {
         if let Some(allocator) = self.0.take() {
@@ -166,6 +171,9 @@ impl AsyncSection {
     }
 
     fn shared_heap(&self) -> &Arc<Heap> {
+        if let Some(run) = &self.in_executor {
+            return &run.heap;
+        }
         let attachment = &self.space().0;
         attachment.heap.0.get_or_init(|| Heap::new(Books::of(&attachment.layout)))
     }
@@ -258,6 +266,10 @@ impl Memory for AsyncSection {
     }
 
     async fn peek(&mut self, ranges: &[Bytes]) -> Option<Vec<u8>> {
+        if let Some(run) = &mut self.in_executor {
+            run.workspace.decline();
+            return None;
+        }
         self.attempt.peek(&with_lengths(ranges)).await
     }
 
@@ -266,6 +278,9 @@ impl Memory for AsyncSection {
     }
 
     async fn reach(&mut self, ranges: &[Bytes]) -> Result<bool> {
+        if self.in_executor.is_some() {
+            return Memory::prefetch(self, ranges).await.map(|()| true);
+        }
         self.attempt.reach(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
     }
 
@@ -279,6 +294,11 @@ impl Memory for AsyncSection {
 
     fn zero(&mut self, pages: Bytes) -> Result<()> {
         self.zero_pages(pages.start / PAGE, len_of(&pages) / PAGE)
+    }
+
+    fn postpone(&mut self) -> Error {
+        self.in_executor.iter_mut().for_each(|run| _ = run.workspace.postpone());
+        self.fail(Error::Conflict(None))
     }
 }
 

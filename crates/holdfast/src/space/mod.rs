@@ -4,6 +4,7 @@
 //! do the work, and another is started when all are.
 
 mod async_section;
+mod calls;
 mod heap;
 mod section;
 mod siblings;
@@ -21,6 +22,8 @@ use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, GroupId, Layout, NodeId};
 
 pub use self::async_section::AsyncSection;
+use self::calls::{Calls, refuse_in_procedure};
+pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input};
 pub use self::heap::{Allocation, Foresight};
 pub use self::section::Section;
 use crate::lane::{FORKED, Lane, LanePort};
@@ -41,12 +44,37 @@ const LANE_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A process's membership of a cluster. Clones share it, and dropping the last one detaches.
 /// A forked child attaches anew.
 #[derive(Clone)]
-pub struct Space(pub(crate) Arc<Attachment>);
+pub struct Space(pub(crate) Arc<Share>);
+
+/// The program's spaces have one share of the attachment, and its executor another. Only the former keeps it attached.
+pub(crate) struct Share {
+    attachment: Arc<Attachment>,
+    is_programs: bool,
+}
+
+impl std::ops::Deref for Share {
+    type Target = Attachment;
+
+    #[inline]
+    fn deref(&self) -> &Attachment {
+        &self.attachment
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        if self.is_programs && !self.is_inherited() {
+            self.calls.close(Duration::from_micros(self.timeout_us.load(Relaxed)));
+            self.lanes().for_each(|lane| lane.stop());
+        }
+    }
+}
 
 /// What a space's clones and sections share.
 pub(crate) struct Attachment {
     pub(crate) layout: Layout,
     heap: heap::SpaceState,
+    calls: Calls,
     pub(crate) cluster: ClusterFile,
     options: Options,
     cache: Arc<Cache>,
@@ -74,9 +102,10 @@ impl Space {
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
         let cache = Arc::new(Cache::new(cluster.layout.homes, options.cache_mib.saturating_mul(1 << 20)));
         let timeout_us = Arc::new(AtomicU64::new(DEFAULT_TIMEOUT.as_micros() as u64));
-        let space = Space(Arc::new(Attachment {
+        let attachment = Arc::new(Attachment {
             layout: cluster.layout.clone(),
             heap: Default::default(),
+            calls: Calls::default(),
             first_lane: Lane::start(&cluster, config(&cluster, &options), cache.clone(), timeout_us.clone())?,
             more_lanes: (1..options.lanes).map(|_| OnceLock::new()).collect(),
             lanes_begun: AtomicUsize::new(0),
@@ -85,8 +114,19 @@ impl Space {
             options,
             cache,
             timeout_us,
-        }));
+        });
+        let space = Space(Arc::new(Share { attachment, is_programs: true }));
         space.0.await_first_epoch().map(|()| space)
+    }
+
+    /// One that does not keep the process attached.
+    fn for_library(&self) -> Space {
+        Space(Arc::new(Share { attachment: self.0.attachment.clone(), is_programs: false }))
+    }
+
+    /// A fork may have caught the locks held, and the child has none of the threads.
+    fn refuse_if_inherited(&self) -> Result<()> {
+        if self.0.is_inherited() { Err(self.describe(FORKED)) } else { Ok(()) }
     }
 
     /// Sets the longest that any one call waits: 10 s at first.
@@ -133,10 +173,7 @@ impl Space {
                 "this is not the id of a section of this cluster; pass all 32 bytes, unchanged".into(),
             )
         })?;
-        // A fork may have caught the lanes' locks held.
-        if self.0.is_inherited() {
-            return Err(self.describe(FORKED));
-        }
+        self.refuse_if_inherited()?;
         let owner = self.0.lanes().find(|lane| lane.shared.has_had_epoch(id.epoch));
         let mut port = owner.map_or_else(|| self.0.port(), LanePort::new);
         match client::outcome(&mut port, id).await.map_err(|failure| self.describe(failure))? {
@@ -157,9 +194,8 @@ impl Space {
     }
 
     fn begin_blocking(&self, mode: Mode) -> Result<Section> {
-        if self.0.is_inherited() {
-            return Err(self.describe(FORKED));
-        }
+        self.refuse_if_inherited()?;
+        refuse_in_procedure("begin a section")?;
         let mut port = self.0.port();
         // A section keeps its lane, so thousands that begin at once would all queue on the first.
         for _ in 0..LANE_CHECKS {
@@ -237,7 +273,8 @@ impl Space {
             // Calls and executors act on these themselves. To anybody else they say that another try may do.
             Failure::Busy(offset) => Error::Conflict(Some(Addr::at_offset(offset))),
             Failure::CallerFenced(_) => Error::Conflict(None),
-            Failure::Fenced | Failure::Forgotten => Error::Fenced,
+            Failure::Fenced => Error::Fenced,
+            Failure::Forgotten => Error::Forgotten,
             Failure::Unavailable(group) if self.is_left_behind() => Error::Unavailable(format!(
                 "{group} did not answer within the timeout. Some node has another history than this program attached to: if \
                  the cluster was forced on or founded anew, attach again"
@@ -353,15 +390,15 @@ impl Attachment {
         std::iter::once(&self.first_lane).chain(self.more_lanes.iter().filter_map(OnceLock::get))
     }
 
-    pub(crate) fn lane_of(&self, port: &LanePort) -> Arc<Lane> {
-        self.lanes().find(|lane| Arc::ptr_eq(&lane.shared, port.shared())).expect("a port has a lane").clone()
+    pub(crate) fn lane_of(&self, shared: &Arc<client::Shared>) -> Arc<Lane> {
+        self.lanes().find(|lane| Arc::ptr_eq(&lane.shared, shared)).expect("a port has a lane").clone()
     }
 
     /// Whether the lanes are far too few for the open sections, and more are on their way.
     fn is_outgrown(&self, port: &LanePort) -> bool {
         let joined = || self.lanes().filter(|lane| lane.shared.epoch().is_some()).count();
         joined() < self.options.lanes
-            && self.lane_of(port).load() > self.options.sections_per_lane.saturating_mul(STAMPEDE)
+            && self.lane_of(port.shared()).load() > self.options.sections_per_lane.saturating_mul(STAMPEDE)
             && lock(&self.lane_failed_at).is_none()
     }
 
@@ -392,11 +429,5 @@ impl Attachment {
                 Err(_) => self.lanes_begun.store(next, Relaxed),
             }
         }
-    }
-}
-
-impl Drop for Attachment {
-    fn drop(&mut self) {
-        self.lanes().for_each(|lane| lane.stop());
     }
 }

@@ -85,7 +85,7 @@ impl Siblings {
             });
             // Replacing it also strikes it off the list of a thread that had the section before.
             if !is_listed && let Some(claimant) = section.attempt.claimant() {
-                let lane = section.space().0.lane_of(section.attempt.port());
+                let lane = section.space().0.lane_of(section.attempt.port().shared());
                 retries.push(Arc::downgrade(self.retry.insert(Arc::new(Retry { claimant, lane }))));
             }
         });

@@ -87,6 +87,12 @@ fn offset_in<T, F>(blank: &T, select: impl FnOnce(&T) -> &F) -> usize {
 }
 
 // Deriving these would demand them of `T` too.
+impl<T> From<Ptr<T>> for Addr {
+    fn from(pointer: Ptr<T>) -> Addr {
+        pointer.addr()
+    }
+}
+
 impl<T> Clone for Ptr<T> {
     fn clone(&self) -> Ptr<T> {
         *self

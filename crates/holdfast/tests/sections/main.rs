@@ -2,6 +2,7 @@
 
 mod bytes;
 mod cache;
+mod calls;
 mod contention;
 mod dropped;
 mod faults;

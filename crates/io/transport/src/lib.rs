@@ -42,5 +42,5 @@ pub use excerpts::Excerpt;
 pub use greeting::Refusal;
 pub use pacer::Pacer;
 pub use resolver::local_node;
-pub use threads::spawn_without_signals;
+pub use threads::{spawn_with_stack, spawn_without_signals};
 pub use waker::Waker;

@@ -13,9 +13,22 @@ const FAULTS: [libc::c_int; 6] =
 
 /// Starts a thread that never takes a signal that was sent to the process.
 pub fn spawn_without_signals(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    spawn(Builder::new().name(name.into()), work)
+}
+
+/// Like [`spawn_without_signals`], with a stack of the given size.
+pub fn spawn_with_stack(
+    name: &str,
+    bytes: usize,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    spawn(Builder::new().name(name.into()).stack_size(bytes), work)
+}
+
+fn spawn(builder: Builder, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     // A thread inherits its maker's mask. One that set its own would be open to signals until it had.
     let _blocked = BlockedSignals::new();
-    Builder::new().name(name.into()).spawn(work)
+    builder.spawn(work)
 }
 
 /// Holds the mask that this thread had before.

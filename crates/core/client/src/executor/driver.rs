@@ -44,7 +44,7 @@ pub async fn execute<P: Port>(
     let mut task: Pending = None;
     loop {
         let has_more = executor.work(procedures, || port.now());
-        if executor.progress == Progress::Over {
+        if executor.progress == Progress::Over || procedures.is_dismissed() {
             break;
         }
         executor.now = port.now();
@@ -58,6 +58,7 @@ pub async fn execute<P: Port>(
             listening = start(new_port(), executor.now + HEARTBEAT / 5, Task::Listen(listener));
         }
         let (heard, result) = poll_fn(|context| {
+            procedures.poll_errands(context);
             let news = (poll(&mut listening, context), poll(&mut task, context));
             if has_more || news.0.is_some() || news.1.is_some() { Poll::Ready(news) } else { Poll::Pending }
         })

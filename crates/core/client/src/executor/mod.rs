@@ -65,6 +65,8 @@ pub trait Procedures {
     fn defined(&mut self) -> &[ProcedureId];
     /// Runs a call's procedure. It may swap the workspace away meanwhile, but must put it back.
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran;
+    /// Gets on with whatever [postponed](Workspace::postpone) runs are waiting for.
+    fn poll_errands(&mut self, _context: &mut std::task::Context) {}
     /// Whether the executor is to end now.
     fn is_dismissed(&self) -> bool;
 }
@@ -351,7 +353,7 @@ impl Executor {
             self.last_busy_at = self.now;
         }
         let is_idle = self.now > self.last_busy_at + IDLE_LIFE;
-        if is_idle || procedures.is_dismissed() || self.shared.epoch() != Some(self.epoch) {
+        if is_idle || self.shared.epoch() != Some(self.epoch) {
             self.progress = Progress::Over;
         }
         if procedures.defined().len() > self.offered.len() {

@@ -1,0 +1,70 @@
+//! `hf_define` and `hf_call`.
+
+use std::ffi::{c_char, c_void};
+
+use holdfast::{Addr, RawProcedure, Section};
+
+use crate::handle::{Handle, SectionHandle, SpaceHandle, array, buffer, lend, null, string};
+use crate::section::result_of_body;
+use crate::status::{Status, report};
+
+/// `hf_procedure`.
+type Procedure = unsafe extern "C" fn(*mut SectionHandle, *const u8, usize, *mut u8, *mut c_void) -> Status;
+
+/// Inputs and outputs are aligned as `malloc` would have them, since procedures cast them to structs.
+type Aligned = smallvec::SmallVec<[u128; 16]>;
+
+fn aligned_copy(bytes: &[u8]) -> Aligned {
+    let mut copy = smallvec::smallvec![0; bytes.len().div_ceil(size_of::<u128>())];
+    holdfast::bytemuck::cast_slice_mut(&mut copy[..])[..bytes.len()].copy_from_slice(bytes);
+    copy
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_define(
+    space: *const SpaceHandle,
+    name: *const c_char,
+    procedure: Option<Procedure>,
+    output_len: usize,
+    arg: *mut c_void,
+) -> Status {
+    report(|| {
+        // SAFETY: see the crate's rule.
+        let (space, name) = unsafe { (Handle::open(space, "space")?, string(name, "name")?) };
+        let procedure = procedure.ok_or_else(|| null("procedure"))?;
+        let arg = arg.expose_provenance();
+        let body = move |section: &mut Section, input: &[u8], output: &mut [u8]| {
+            let its_input = aligned_copy(input);
+            let mut its_output = aligned_copy(output);
+            let (from, into) = (its_input.as_ptr().cast(), its_output.as_mut_ptr().cast());
+            let arg = std::ptr::with_exposed_provenance_mut(arg);
+            // SAFETY: the header allows a procedure to be called on any thread until its space is detached.
+            let status = lend(section, |handle| unsafe { procedure(handle, from, input.len(), into, arg) });
+            output.copy_from_slice(&holdfast::bytemuck::cast_slice(&its_output)[..output.len()]);
+            result_of_body(section, status)
+        };
+        let code = procedure as usize;
+        space.define_raw(name, RawProcedure { body: Box::new(body), output_len, code, state: Some(arg) })
+    })
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_call(
+    space: *const SpaceHandle,
+    name: *const c_char,
+    about: Addr,
+    input: *const u8,
+    input_len: usize,
+    output: *mut u8,
+) -> Status {
+    report(|| {
+        // SAFETY: see the crate's rule.
+        let (space, name) = unsafe { (Handle::open(space, "space")?, string(name, "name")?) };
+        holdfast::check_call_input(input_len)?;
+        // A copy, since the caller may want the output in the same place.
+        // SAFETY: see the crate's rule.
+        let input = smallvec::SmallVec::<[u8; 128]>::from_slice(unsafe { array(input, input_len, "input") }?);
+        // SAFETY: see the crate's rule.
+        space.call_raw(name, about, &input, |len| unsafe { buffer(output, len, "output") })
+    })
+}

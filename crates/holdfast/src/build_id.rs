@@ -1,0 +1,94 @@
+//! Telling whether two processes run the same code.
+//!
+//! A call may run in any process that has defined its procedure, so two builds of a program must not be taken for one.
+
+use std::ffi::{c_int, c_void};
+
+use xxhash_rust::xxh3::Xxh3;
+
+const NOTE_HEADER_BYTES: usize = 12;
+const NT_GNU_BUILD_ID: u32 = 3;
+
+struct Search {
+    code: usize,
+    is_first: bool,
+    hash: Xxh3,
+}
+
+/// A hash of the builds of the executable, and of the shared library that holds the address `code`, if one does.
+pub(crate) fn build_of(code: usize) -> u128 {
+    let mut search = Search { code, is_first: true, hash: Xxh3::new() };
+    // SAFETY: `visit` takes its last argument for a `Search`, which outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
+    search.hash.digest128()
+}
+
+unsafe extern "C" fn visit(module: *mut libc::dl_phdr_info, _size: usize, search: *mut c_void) -> c_int {
+    // SAFETY: the loader passes a live description, and `build_of` its search.
+    let (module, search) = unsafe { (&*module, &mut *search.cast::<Search>()) };
+    // SAFETY: the description says where the module's program headers are, and how many.
+    let headers = unsafe { std::slice::from_raw_parts(module.dlpi_phdr, module.dlpi_phnum.into()) };
+    let start = |header: &libc::Elf64_Phdr| module.dlpi_addr.wrapping_add(header.p_vaddr) as usize;
+    // SAFETY: it is used only on notes and readable segments, which stay mapped while the loader's lock is held.
+    let bytes =
+        |header| unsafe { std::slice::from_raw_parts(start(header) as *const u8, header.p_filesz as usize) };
+    let segments = || headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
+    let is_executable = std::mem::take(&mut search.is_first);
+    let has_code = segments().any(|it| (start(it)..start(it) + it.p_memsz as usize).contains(&search.code));
+    if !is_executable && !has_code {
+        return 0;
+    }
+    let mut notes = headers.iter().filter(|header| header.p_type == libc::PT_NOTE);
+    if let Some(id) = notes.find_map(|header| find_build_id(bytes(header), header.p_align.max(4) as usize)) {
+        search.hash.update(id);
+        return 0;
+    }
+    // It was linked without an id. A library's file may have been replaced since, so only its memory can be trusted.
+    let constant = segments().filter(|header| header.p_flags & (libc::PF_R | libc::PF_W) == libc::PF_R);
+    constant.for_each(|header| search.hash.update(bytes(header)));
+    if is_executable {
+        search.hash.update(&std::fs::read("/proc/self/exe").unwrap_or_default());
+    }
+    0
+}
+
+fn find_build_id(mut notes: &[u8], align: usize) -> Option<&[u8]> {
+    loop {
+        let header = notes.first_chunk::<NOTE_HEADER_BYTES>()?.as_chunks().0;
+        let [name_len, id_len, kind] = [0, 1, 2].map(|nth| u32::from_ne_bytes(header[nth]));
+        let name_end = NOTE_HEADER_BYTES + name_len as usize;
+        let id_start = name_end.next_multiple_of(align);
+        let id_end = id_start + id_len as usize;
+        if kind == NT_GNU_BUILD_ID && notes.get(NOTE_HEADER_BYTES..name_end)? == b"GNU\0" {
+            return notes.get(id_start..id_end);
+        }
+        notes = notes.get(id_end.next_multiple_of(align)..)?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn code_in_a_shared_library_has_another_build_than_the_executables() {
+        let own = build_of(build_of as *const () as usize);
+        assert_eq!(own, build_of(find_build_id as *const () as usize));
+        // SAFETY: the name is a C string.
+        let in_libc = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"qsort".as_ptr()) };
+        assert_ne!(own, build_of(in_libc as usize));
+    }
+
+    #[test]
+    fn the_id_is_found_behind_another_note() {
+        let note = |kind: u32, id: &[u8]| {
+            let header = [4, id.len() as u32, kind].map(u32::to_ne_bytes).concat();
+            [&header, &b"GNU\0"[..], id].concat()
+        };
+        assert_eq!(
+            find_build_id(&[note(1, b"abi."), note(3, b"build id")].concat(), 4),
+            Some(&b"build id"[..])
+        );
+        assert_eq!(find_build_id(&note(1, b"abi."), 4), None);
+    }
+}

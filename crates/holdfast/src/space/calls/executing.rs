@@ -1,0 +1,248 @@
+//! The threads of a process that executes calls for the cluster.
+//!
+//! One thread runs the [executor](holdfast_client::executor) and the procedures. A procedure may hang, and no thread can be
+//! stopped from outside, so a second one watches. If a run lasts too long it leaves that thread behind and starts another,
+//! which sends the call back to its caller.
+
+use std::os::unix::thread::JoinHandleExt;
+use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex};
+use std::task::Context;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use holdfast_client::executor::{ExecutorConfig, Geometry, Procedures, Ran, Workspace, execute};
+use holdfast_transport::spawn_with_stack;
+use holdfast_wire::message::{CLAIM_LAPSE, Call, CallId, ProcedureId};
+use holdfast_wire::space::LINE_BYTES;
+
+use super::procedures::{Defined, encode_failure};
+use crate::heap::allocator::Heap;
+use crate::heap::books::Books;
+use crate::lane::{AbortOnPanic, Lane, LanePort};
+use crate::lock::lock;
+use crate::{AsyncSection, SPACE_BASE, Section, Space, block_on};
+
+/// A run has overrun once the watcher has seen it this many times, which is before the homes give the executor up. Time
+/// that the whole process was paused for does not count.
+const LOOKS_BEFORE_OVERRUN: u32 = 40;
+const LOOK_EVERY: Duration = CLAIM_LAPSE.checked_div(60).expect("60 is not 0");
+/// A procedure whose runs keep taking this long would hold up all others, so for a while its calls are declined.
+const SLOW_RUN: Duration = Duration::from_millis(10);
+const SLOW_RUNS_IN_A_ROW: u32 = 4;
+const DECLINE_SLOW_FOR: Duration = Duration::from_secs(1);
+/// As much as the thread of a C program would have.
+const STACK_BYTES: usize = 8 << 20;
+
+/// A process's one executor, if it has one now.
+#[derive(Default)]
+pub(super) struct Executing {
+    watcher: Mutex<Option<JoinHandle<()>>>,
+    is_closed: AtomicBool,
+    /// How many threads may be in a procedure, those that were left behind included.
+    runners: AtomicUsize,
+    /// By procedure, in the order of definition.
+    paces: Mutex<Vec<Pace>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Pace {
+    slow_runs: u32,
+    declined_until: Option<Instant>,
+}
+
+impl Pace {
+    fn note_slow_run(&mut self) {
+        self.slow_runs += 1;
+        self.declined_until =
+            (self.slow_runs >= SLOW_RUNS_IN_A_ROW).then(|| Instant::now() + DECLINE_SLOW_FOR);
+    }
+}
+
+/// What a runner shares with its watcher.
+#[derive(Default)]
+struct Watch {
+    /// The run that is under way: its number, its call and the place of its procedure.
+    running: Mutex<Option<(u64, CallId, usize)>>,
+    is_dismissed: AtomicBool,
+}
+
+impl Executing {
+    /// Starts an executor on the lane, unless the process has one. If no thread can be started, the home asks another caller.
+    pub fn volunteer(&self, space: &Space, lane: &Arc<Lane>) {
+        let mut watcher = lock(&self.watcher);
+        if self.is_closed.load(Relaxed) || watcher.as_ref().is_some_and(|thread| !thread.is_finished()) {
+            return;
+        }
+        let (space, lane) = (space.for_library(), lane.clone());
+        *watcher = spawn_with_stack("holdfast-watch", 256 << 10, move || watch(&space, &lane)).ok();
+    }
+
+    /// Ends the executor, and waits for a procedure that is running, since it may use what its program is about to free.
+    pub fn close(&self, timeout: Duration) {
+        let watcher = {
+            let mut watcher = lock(&self.watcher);
+            self.is_closed.store(true, Relaxed);
+            watcher.take()
+        };
+        // SAFETY: `pthread_self` has no conditions.
+        let this_thread = unsafe { libc::pthread_self() };
+        if let Some(thread) = watcher.filter(|thread| thread.as_pthread_t() != this_thread) {
+            thread.join().expect("the watcher does not panic");
+        }
+        let began = Instant::now();
+        while self.runners.load(Relaxed) > 0 && began.elapsed() < timeout {
+            std::thread::sleep(LOOK_EVERY / 10);
+        }
+    }
+}
+
+fn watch(space: &Space, lane: &Arc<Lane>) {
+    let executing = &space.0.calls.executing;
+    let mut overran = Vec::new();
+    while let Some((call, procedure)) = watch_one_runner(space, lane, overran.clone()) {
+        overran.push(call);
+        // A call that has outlived two executors is not handed out again.
+        overran.drain(..overran.len().saturating_sub(16));
+        lock(&executing.paces)[procedure].note_slow_run();
+    }
+}
+
+/// Returns the call that overran and its procedure, or nothing once the executor has ended.
+fn watch_one_runner(space: &Space, lane: &Arc<Lane>, overran: Vec<CallId>) -> Option<(CallId, usize)> {
+    let executing = &space.0.calls.executing;
+    let watch = Arc::<Watch>::default();
+    let (its_space, its_lane, its_watch) = (space.clone(), lane.clone(), watch.clone());
+    executing.runners.fetch_add(1, Relaxed);
+    let thread = spawn_with_stack("holdfast-calls", STACK_BYTES, move || {
+        let _abort = AbortOnPanic;
+        run(&its_space, &its_lane, its_watch, overran);
+        its_space.0.calls.executing.runners.fetch_sub(1, Relaxed);
+    });
+    let Ok(thread) = thread else {
+        executing.runners.fetch_sub(1, Relaxed);
+        return None;
+    };
+    let (mut seen, mut looks) = (None, 0);
+    while !thread.is_finished() && !executing.is_closed.load(Relaxed) {
+        std::thread::sleep(LOOK_EVERY);
+        let running = *lock(&watch.running);
+        looks = if std::mem::replace(&mut seen, running) == running { looks + 1 } else { 0 };
+        if let Some((_, call, procedure)) = running.filter(|_| looks >= LOOKS_BEFORE_OVERRUN) {
+            watch.is_dismissed.store(true, Relaxed);
+            return Some((call, procedure));
+        }
+    }
+    watch.is_dismissed.store(true, Relaxed);
+    None
+}
+
+fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>) {
+    let heap = Heap::for_executor(Books::of(&space.0.layout));
+    let mut runner = Runner {
+        section: Section::new(AsyncSection::for_executor(space.clone(), LanePort::new(lane), heap.clone())),
+        errands: Vec::new(),
+        heap,
+        procedures: Vec::new(),
+        ids: Vec::new(),
+        runs: 0,
+        watch,
+        overran,
+    };
+    let memory_bytes = space.0.options.cache_mib.saturating_mul(1 << 20).max(1 << 20);
+    let config = ExecutorConfig { memory_bytes, geometry: Box::new(Books::of(&space.0.layout)) };
+    block_on(execute(|| LanePort::new(lane), lane.shared.clone(), config, &mut runner));
+}
+
+struct Runner {
+    /// Every run gets this one.
+    section: Section,
+    heap: Arc<Heap>,
+    /// The heap's searches for room.
+    errands: Vec<Pin<Box<dyn Future<Output = ()>>>>,
+    procedures: Vec<Arc<Defined>>,
+    ids: Vec<ProcedureId>,
+    runs: u64,
+    watch: Arc<Watch>,
+    overran: Vec<CallId>,
+}
+
+impl Runner {
+    fn with_pace<T>(&self, procedure: usize, work: impl FnOnce(&mut Pace) -> T) -> T {
+        let mut paces = lock(&self.section.space().0.calls.executing.paces);
+        let len = paces.len().max(procedure + 1);
+        paces.resize(len, Pace::default());
+        work(&mut paces[procedure])
+    }
+}
+
+impl Procedures for Runner {
+    fn defined(&mut self) -> &[ProcedureId] {
+        let definitions = self.section.space().0.calls.registry.definitions();
+        for defined in &definitions.all[self.procedures.len()..] {
+            self.procedures.push(defined.clone());
+            self.ids.push(defined.id);
+        }
+        &self.ids
+    }
+
+    fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
+        let Some(place) = self.ids.iter().position(|&id| id == call.procedure) else { return Ran::Declined };
+        let began = Instant::now();
+        let pace = self.with_pace(place, |pace| *pace);
+        if pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed() {
+            return Ran::Declined;
+        }
+        self.runs += 1;
+        *lock(&self.watch.running) = Some((self.runs, call.id, place));
+        let procedure = &self.procedures[place];
+        let mut output = vec![0; procedure.raw.output_len];
+        self.section.0.begin_run(workspace);
+        let result = procedure.run(&mut self.section, &call.input, &mut output);
+        if let Err(error) = &result
+            && error.is_retryable()
+        {
+            self.section.fail(error.clone());
+        }
+        self.section.0.end_run(workspace, result.is_ok());
+        *lock(&self.watch.running) = None;
+        if began.elapsed() > SLOW_RUN {
+            self.with_pace(place, Pace::note_slow_run);
+        } else if pace.slow_runs > 0 {
+            self.with_pace(place, |pace| *pace = Pace::default());
+        }
+        match result {
+            Ok(()) => Ran::Succeeded(output.into()),
+            Err(error) if error.is_retryable() => Ran::Declined,
+            Err(error) => Ran::Failed(encode_failure(&error).into()),
+        }
+    }
+
+    fn poll_errands(&mut self, context: &mut Context) {
+        while let Some(errand) = self.heap.next_errand() {
+            let (heap, mut section) = (self.heap.clone(), self.section.space().begin_async());
+            self.errands.push(Box::pin(async move { heap.run_errand(errand, &mut section).await }));
+        }
+        self.errands.retain_mut(|errand| errand.as_mut().poll(context).is_pending());
+    }
+
+    fn is_dismissed(&self) -> bool {
+        self.watch.is_dismissed.load(Relaxed)
+    }
+}
+
+impl Geometry for Books {
+    fn offset_of(&self, word: u64) -> Option<u64> {
+        Some(word.wrapping_sub(SPACE_BASE)).filter(|&offset| self.covers(offset))
+    }
+
+    fn entry_of(&self, offset: u64) -> u64 {
+        self.entry_at(offset)
+    }
+
+    fn block_len(&self, offset: u64, line: &[u8; LINE_BYTES]) -> Option<u64> {
+        self.short_block_len(offset, line)
+    }
+}

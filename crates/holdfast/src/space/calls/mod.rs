@@ -1,0 +1,193 @@
+//! Calls: sections that go to their data when that is busy.
+//!
+//! A call begins as an ordinary section in its caller's thread. If it meets a line at which calls are gathering, the line's
+//! home turns it away, and it is sent to the cluster's executor instead. That is one of the callers' processes, which the
+//! homes choose. A call that the executor cannot run comes back, and is then an ordinary section to the end.
+
+mod executing;
+mod procedures;
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use holdfast_client::{BusyAddresses, Sent, send_call};
+pub use holdfast_wire::message::MAX_CALL_BYTES;
+use holdfast_wire::space::Lines;
+
+use self::executing::Executing;
+pub(super) use self::procedures::refuse_in_procedure;
+use self::procedures::{Defined, Registry, decode_failure};
+pub use self::procedures::{RawProcedure, check_call_input};
+use crate::{Addr, Error, Plain, Result, SPACE_BASE, Section, Space, block_on};
+
+/// What a process keeps for its calls.
+#[derive(Default)]
+pub(super) struct Calls {
+    registry: Registry,
+    busy: BusyAddresses,
+    executing: Executing,
+}
+
+impl Calls {
+    pub fn close(&self, timeout: std::time::Duration) {
+        self.executing.close(timeout);
+    }
+}
+
+/// A body that can run in any process which has defined it. See [`Space::define`].
+pub struct Procedure<I, O> {
+    space: Space,
+    defined: Arc<Defined>,
+    types: PhantomData<fn(I) -> O>,
+}
+
+impl<I, O> Clone for Procedure<I, O> {
+    fn clone(&self) -> Self {
+        Procedure { space: self.space.clone(), defined: self.defined.clone(), types: PhantomData }
+    }
+}
+
+impl<I: Plain, O: Plain> Procedure<I, O> {
+    /// Like [`Space::run`], for data that many threads fight over. `about` is the address at which they are expected to
+    /// meet, and only a hint.
+    ///
+    /// `Ok`: the call took effect exactly once, whichever processes died meanwhile, and the output is from that run. After
+    /// an error it has had no effect. The error is never [`Error::Unknown`]: the call waits for its outcome, past the timeout
+    /// if need be. Only after `holdfast force`, or in a copy of a process, can that be lost: [`Error::Forgotten`] says so.
+    pub fn call(&self, about: impl Into<Addr>, input: &I) -> Result<O> {
+        let mut output = O::zeroed();
+        self.space.call(
+            &self.defined,
+            about.into(),
+            bytemuck::bytes_of(input),
+            bytemuck::bytes_of_mut(&mut output),
+        )?;
+        Ok(output)
+    }
+}
+
+/// How a call's run in its caller's thread ended.
+enum Here {
+    Done(Result<()>),
+    /// It met this busy line, after it had read those.
+    Busy(u64, Vec<Lines>),
+}
+
+impl Space {
+    /// Defines a procedure under a name, which every process that calls it must do.
+    ///
+    /// The body must get all that it needs from its input and its section, and have no other effect: it may run many times, and
+    /// on a thread of the library's in any process with the same build of the program. It may see the writes of whole earlier
+    /// calls that are not yet saved. Its own are saved only if those are. An error or a panic drops its writes, and harms no
+    /// other call. A body that owns a clone of the space keeps the process attached for good.
+    pub fn define<I: Plain, O: Plain, F>(&self, name: &str, body: F) -> Result<Procedure<I, O>>
+    where
+        F: Fn(&mut Section, &I) -> Result<O> + Send + Sync + 'static,
+    {
+        check_call_input(size_of::<I>())?;
+        let body = move |section: &mut Section, input: &[u8], output: &mut [u8]| {
+            let input = bytemuck::try_pod_read_unaligned(input)
+                .map_err(|_| Error::Invalid("the call's input is not of the procedure's type".into()))?;
+            body(section, &input).map(|value| output.copy_from_slice(bytemuck::bytes_of(&value)))
+        };
+        let code = Space::define::<I, O, F> as *const () as usize;
+        let raw = RawProcedure { body: Box::new(body), output_len: size_of::<O>(), code, state: None };
+        let defined = self.define_checked(name.as_bytes(), raw)?;
+        Ok(Procedure { space: self.clone(), defined, types: PhantomData })
+    }
+
+    /// [`Space::define`] over bytes, for other languages.
+    pub fn define_raw(&self, name: &[u8], procedure: RawProcedure) -> Result<()> {
+        self.define_checked(name, procedure).map(drop)
+    }
+
+    /// [`Procedure::call`] by name. `output` is asked for room of the procedure's length, which is written only on success.
+    pub fn call_raw<'a>(
+        &self,
+        name: &[u8],
+        about: Addr,
+        input: &[u8],
+        output: impl FnOnce(usize) -> Result<&'a mut [u8]>,
+    ) -> Result<()> {
+        self.refuse_if_inherited()?;
+        let defined = self.0.calls.registry.find(name)?;
+        self.call(&defined, about, input, output(defined.raw.output_len)?)
+    }
+
+    fn define_checked(&self, name: &[u8], procedure: RawProcedure) -> Result<Arc<Defined>> {
+        self.refuse_if_inherited()?;
+        self.0.calls.registry.define(name, procedure)
+    }
+
+    fn call(&self, procedure: &Defined, about: Addr, input: &[u8], output: &mut [u8]) -> Result<()> {
+        refuse_in_procedure("make a call")?;
+        self.refuse_if_inherited()?;
+        check_call_input(input.len())?;
+        // A caller that names no address has to meet the busy line each time.
+        let about = Some(about.0.wrapping_sub(SPACE_BASE)).filter(|&offset| offset < self.len_bytes());
+        let busy = &self.0.calls.busy;
+        let now = || self.0.first_lane.now();
+        let (line, reads) = match about.and_then(|about| busy.find(about, now())) {
+            Some(line) => (line, Vec::new()),
+            None => match self.run_here(procedure, input, output, true) {
+                Here::Done(result) => return result,
+                Here::Busy(line, reads) => {
+                    about.into_iter().for_each(|about| busy.note_busy(about, line, now()));
+                    (line, reads)
+                }
+            },
+        };
+        let mut port = self.0.port();
+        let shared = port.shared().clone();
+        let volunteer = || self.0.calls.executing.volunteer(self, &self.0.lane_of(&shared));
+        let its_input = input.to_vec().into();
+        let sent = block_on(send_call(&mut port, &shared, procedure.id, line, its_input, reads, volunteer));
+        let sent = sent.map_err(|failure| self.describe(failure))?;
+        about.into_iter().for_each(|about| busy.note_sent(about, line, &sent, now()));
+        drop(port);
+        match sent {
+            Sent::Returned { succeeded, result, .. } => {
+                if !succeeded {
+                    return Err(decode_failure(&result));
+                }
+                output.copy_from_slice(&result);
+                Ok(())
+            }
+            Sent::Declined => match self.run_here(procedure, input, output, false) {
+                Here::Done(result) => result,
+                Here::Busy(..) => unreachable!("a home turns away only a try that is marked as a call"),
+            },
+        }
+    }
+
+    fn run_here(&self, procedure: &Defined, input: &[u8], output: &mut [u8], may_move: bool) -> Here {
+        let mut section = match self.begin() {
+            Ok(section) => section,
+            Err(error) => return Here::Done(Err(error)),
+        };
+        section.0.is_call = true;
+        if may_move {
+            section.0.attempt.mark_as_call();
+        }
+        let mut draft = vec![0; output.len()];
+        loop {
+            draft.fill(0);
+            let result = procedure.run(&mut section, input, &mut draft);
+            if let Err(error) = &result
+                && error.is_retryable()
+            {
+                section.fail(error.clone());
+            }
+            match section.finish(result.is_ok()) {
+                Ok(false) => {}
+                Ok(true) => return Here::Done(result.map(|()| output.copy_from_slice(&draft))),
+                Err(error) => {
+                    return match section.0.busy_line() {
+                        Some(line) => Here::Busy(line, section.0.attempt.lines_read()),
+                        None => Here::Done(Err(error)),
+                    };
+                }
+            }
+        }
+    }
+}

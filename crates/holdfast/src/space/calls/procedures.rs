@@ -1,0 +1,158 @@
+//! The procedures that a process has defined, and what their runs return.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+
+use holdfast_wire::message::{MAX_CALL_BYTES, ProcedureId};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::build_id::build_of;
+use crate::{Error, Result, Section};
+
+const MAX_NAME_BYTES: usize = 1024;
+/// Of a failure's words, no more travel back to the caller.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+type Body = dyn Fn(&mut Section, &[u8], &mut [u8]) -> Result<()> + Send + Sync;
+
+/// A procedure over bytes, for [`Space::define_raw`](crate::Space::define_raw).
+pub struct RawProcedure {
+    /// Gets the input, and room for the output, which is zeroed.
+    pub body: Box<Body>,
+    /// The length of the output.
+    pub output_len: usize,
+    /// The address of some of its code. Only processes with the same build of that code run each other's calls.
+    pub code: usize,
+    /// If set, a second definition with the same code and state is accepted, and changes nothing.
+    pub state: Option<usize>,
+}
+
+pub(super) struct Defined {
+    pub id: ProcedureId,
+    pub raw: RawProcedure,
+}
+
+thread_local! {
+    static IS_IN_PROCEDURE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A procedure may run many times and in any process, so it must have no effect but through its own section.
+pub(crate) fn refuse_in_procedure(what: &str) -> Result<()> {
+    if IS_IN_PROCEDURE.get() {
+        return Err(Error::Invalid(format!(
+            "a procedure cannot {what}; it must use only the section that it is given"
+        )));
+    }
+    Ok(())
+}
+
+impl Defined {
+    /// One run. It has failed if its section has, whatever it returns.
+    pub fn run(&self, section: &mut Section, input: &[u8], output: &mut [u8]) -> Result<()> {
+        IS_IN_PROCEDURE.set(true);
+        section.0.is_lent = true;
+        let result = catch_unwind(AssertUnwindSafe(|| (self.raw.body)(section, input, output)));
+        section.0.is_lent = false;
+        IS_IN_PROCEDURE.set(false);
+        let result = result.unwrap_or_else(|panic| {
+            let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            Err(Error::Invalid(format!("the procedure panicked: {}", words.unwrap_or("with no message"))))
+        });
+        match result {
+            // That would tell the caller that the call may have happened.
+            Err(Error::Unknown) => Err(Error::Invalid("a procedure cannot return `unknown`".into())),
+            result => result.and_then(|()| section.check()),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Registry(RwLock<Definitions>);
+
+#[derive(Default)]
+pub(super) struct Definitions {
+    by_name: FxHashMap<Box<[u8]>, Arc<Defined>>,
+    /// In the order of their definition.
+    pub all: Vec<Arc<Defined>>,
+}
+
+impl Registry {
+    pub fn definitions(&self) -> RwLockReadGuard<'_, Definitions> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn define(&self, name: &[u8], raw: RawProcedure) -> Result<Arc<Defined>> {
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            return Err(Error::Invalid(format!("a procedure's name must have 1 to {MAX_NAME_BYTES} bytes")));
+        }
+        check_len("output", raw.output_len)?;
+        let mut hash = Xxh3::new();
+        hash.update(&build_of(raw.code).to_le_bytes());
+        hash.update(&(raw.output_len as u64).to_le_bytes());
+        hash.update(name);
+        let defined = Arc::new(Defined { id: ProcedureId(hash.digest128()), raw });
+        let mut definitions = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        let Some(former) = definitions.by_name.get(name) else {
+            definitions.by_name.insert(name.into(), defined.clone());
+            definitions.all.push(defined.clone());
+            return Ok(defined);
+        };
+        let essence = |it: &Defined| it.raw.state.map(|state| (it.id, it.raw.code, state));
+        if essence(former).is_some() && essence(former) == essence(&defined) {
+            return Ok(former.clone());
+        }
+        let name = String::from_utf8_lossy(name);
+        Err(Error::Invalid(format!("another procedure is already defined as `{name}`")))
+    }
+
+    pub fn find(&self, name: &[u8]) -> Result<Arc<Defined>> {
+        self.definitions().by_name.get(name).cloned().ok_or_else(|| {
+            let name = String::from_utf8_lossy(name);
+            Error::Invalid(format!("this process has not defined a procedure `{name}`; every caller must"))
+        })
+    }
+}
+
+/// Fails if a call's input cannot be this long.
+pub fn check_call_input(len: usize) -> Result<()> {
+    check_len("input", len)
+}
+
+fn check_len(what: &str, len: usize) -> Result<()> {
+    if len > MAX_CALL_BYTES {
+        return Err(Error::Invalid(format!(
+            "a call's {what} may have {MAX_CALL_BYTES} bytes, and this has {len}; keep the rest in the space"
+        )));
+    }
+    Ok(())
+}
+
+/// A failure as it travels from an executor to the caller: its kind, then its words.
+pub(super) fn encode_failure(error: &Error) -> Vec<u8> {
+    let (kind, words) = match error {
+        Error::Unavailable(words) => (b'u', words.as_str()),
+        Error::Invalid(words) => (b'i', words.as_str()),
+        Error::NoSpace(words) => (b'n', words.as_str()),
+        Error::Denied(words) => (b'd', words.as_str()),
+        Error::Forgotten => (b'f', ""),
+        Error::Cancelled => (b'c', ""),
+        Error::Conflict(_) | Error::Fenced | Error::Unknown => {
+            unreachable!("a run that ends so is made again")
+        }
+    };
+    std::iter::once(kind).chain(words.bytes().take(MAX_MESSAGE_BYTES)).collect()
+}
+
+pub(super) fn decode_failure(bytes: &[u8]) -> Error {
+    let words = String::from_utf8_lossy(bytes.get(1..).unwrap_or_default()).into_owned();
+    match bytes.first() {
+        Some(b'u') => Error::Unavailable(words),
+        Some(b'n') => Error::NoSpace(words),
+        Some(b'd') => Error::Denied(words),
+        Some(b'f') => Error::Forgotten,
+        Some(b'c') => Error::Cancelled,
+        _ => Error::Invalid(words),
+    }
+}

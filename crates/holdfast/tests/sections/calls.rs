@@ -1,0 +1,325 @@
+//! Calls, from several attachments of one process. Each attachment is a compute node of its own.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use holdfast::Procedure;
+
+use super::*;
+
+const THREADS: usize = 16;
+const COUNTER: u64 = 0;
+
+#[allow(clippy::disallowed_methods, reason = "these threads are alive")]
+fn is_executor() -> bool {
+    thread::current().name() == Some("holdfast-calls")
+}
+
+/// Runs `work` on many threads of each space, again and again, until `is_enough`.
+fn crowd<P: Sync>(procedures: &[P], is_enough: impl Fn() -> bool + Sync, work: impl Fn(&P) + Sync) {
+    let began = Instant::now();
+    thread::scope(|scope| {
+        for procedure in procedures.iter().flat_map(|it| [it; THREADS]) {
+            scope.spawn(|| {
+                while !is_enough() {
+                    assert!(began.elapsed() < Duration::from_secs(120), "the calls are getting nowhere");
+                    work(procedure);
+                }
+            });
+        }
+    });
+}
+
+/// Takes the next number. The second word says whether an executor ran the call.
+fn define_next(
+    space: &Space,
+    also: impl Fn(&mut Section, i64) -> Result<()> + Send + Sync + 'static,
+) -> Procedure<i64, [i64; 2]> {
+    let next = move |section: &mut Section, &input: &i64| {
+        let number = get(section, at(COUNTER))?;
+        put(section, at(COUNTER), number + 1)?;
+        also(section, input)?;
+        Ok([number, is_executor().into()])
+    };
+    space.define("next", next).unwrap()
+}
+
+/// The numbers that were handed out.
+#[derive(Default)]
+struct Numbers {
+    taken: std::sync::Mutex<Vec<i64>>,
+    executed: AtomicU64,
+}
+
+impl Numbers {
+    fn note(&self, [number, was_executed]: [i64; 2]) {
+        self.taken.lock().unwrap().push(number);
+        self.executed.fetch_add(was_executed as u64, Ordering::Relaxed);
+    }
+
+    fn executed(&self) -> u64 {
+        self.executed.load(Ordering::Relaxed)
+    }
+
+    fn assert_each_came_once(&self, space: &Space) {
+        let mut taken = self.taken.lock().unwrap();
+        taken.sort_unstable();
+        assert!(taken.iter().copied().eq(0..current(space, at(COUNTER))), "a number was lost or doubled");
+    }
+}
+
+fn start_three() -> (Cluster, [Space; 3]) {
+    let cluster = Cluster::start(3, HOMES);
+    let spaces = [(); 3].map(|()| attach(&cluster));
+    (cluster, spaces)
+}
+
+#[test]
+fn a_quiet_call_runs_where_it_is_made_and_a_busy_one_in_an_executor_until_it_cools() {
+    let (_cluster, spaces) = start_three();
+    let procedures = spaces.each_ref().map(|space| define_next(space, |_, _| Ok(())));
+    let numbers = Numbers::default();
+    numbers.note(procedures[0].call(at(COUNTER), &0).unwrap());
+    assert_eq!(numbers.executed(), 0);
+    crowd(
+        &procedures,
+        || numbers.executed() > 5000,
+        |next| numbers.note(next.call(at(COUNTER), &0).unwrap()),
+    );
+    thread::sleep(Duration::from_secs(4));
+    let before = numbers.executed();
+    numbers.note(procedures[1].call(at(COUNTER), &0).unwrap());
+    assert_eq!(numbers.executed(), before);
+    numbers.assert_each_came_once(&spaces[0]);
+}
+
+#[test]
+fn a_call_that_names_no_address_or_another_one_gets_to_the_executor_too() {
+    let (_cluster, spaces) = start_three();
+    let procedures = spaces.each_ref().map(|space| define_next(space, |_, _| Ok(())));
+    let numbers = Numbers::default();
+    for (about, enough) in [(Addr::NULL, 1000), (at(STRIPE), 2000)] {
+        crowd(
+            &procedures,
+            || numbers.executed() > enough,
+            |next| numbers.note(next.call(about, &0).unwrap()),
+        );
+    }
+    numbers.assert_each_came_once(&spaces[0]);
+}
+
+#[test]
+fn a_call_that_fails_or_panics_leaves_nothing_and_harms_no_other() {
+    let (_cluster, spaces) = start_three();
+    let failed_there = Arc::new(AtomicU64::new(0));
+    let procedures = spaces.each_ref().map(|space| {
+        let failed_there = failed_there.clone();
+        define_next(space, move |section, input| {
+            failed_there.fetch_add((input > 0 && is_executor()).into(), Ordering::Relaxed);
+            section.add(at(STRIPE), 1)?;
+            match input {
+                1 => Err(Error::Cancelled),
+                2 => std::panic::resume_unwind(Box::new("a flat tyre")),
+                3 => put(section, Addr(8), 0),
+                4 => section.commit(),
+                5 => section.space().clone().run(|_| Ok(())),
+                _ => Ok(()),
+            }
+        })
+    });
+    let (numbers, turn) = (Numbers::default(), AtomicU64::new(0));
+    let is_enough = || failed_there.load(Ordering::Relaxed) > 2000;
+    crowd(&procedures, is_enough, |next| {
+        let input = turn.fetch_add(1, Ordering::Relaxed) as i64 % 6;
+        match (input, next.call(at(COUNTER), &input)) {
+            (0, Ok(output)) => numbers.note(output),
+            (1, Err(Error::Cancelled)) => {}
+            (2.., Err(Error::Invalid(words))) => {
+                let expected = ["a flat tyre", "outside the space", "cannot commit", "cannot begin"];
+                assert!(words.contains(expected[input as usize - 2]), "{words}");
+            }
+            (_, other) => panic!("input {input} gave {other:?}"),
+        }
+    });
+    numbers.assert_each_came_once(&spaces[0]);
+    assert_eq!(current(&spaces[0], at(STRIPE)), current(&spaces[0], at(COUNTER)));
+}
+
+#[test]
+fn plain_sections_and_readers_get_their_turn_on_an_executors_lines() {
+    let (_cluster, spaces) = start_three();
+    let procedures =
+        spaces.each_ref().map(|space| define_next(space, |section, _| bump(section, at(STRIPE), -1)));
+    let (numbers, is_done) = (Numbers::default(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let work = |next: &Procedure<_, _>| numbers.note(next.call(at(COUNTER), &0).unwrap());
+            crowd(&procedures, || is_done.load(Ordering::Relaxed), work);
+        });
+        for round in 1..=30 {
+            let executed = numbers.executed();
+            while numbers.executed() < executed + 50 {
+                thread::sleep(Duration::from_millis(1));
+            }
+            let sum = |section: &mut Section| {
+                Ok::<_, Error>(get(section, at(COUNTER))? + get(section, at(STRIPE))?)
+            };
+            assert_eq!(spaces[round % 3].run_read_only(sum), Ok(0));
+            let number = spaces[round % 3].run(|section| {
+                assert_eq!(sum(section)?, 0);
+                bump(section, at(STRIPE), -1)?;
+                bump(section, at(COUNTER), 1)?;
+                get(section, at(COUNTER))
+            });
+            numbers.note([number.unwrap() - 1, 0]);
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+    numbers.assert_each_came_once(&spaces[0]);
+}
+
+#[test]
+fn calls_take_effect_once_while_nodes_die_and_executors_detach() {
+    let (mut cluster, space) = start();
+    let file = cluster.cluster_file().to_owned();
+    let (numbers, is_done) = (Numbers::default(), AtomicBool::new(false));
+    let await_progress = || {
+        let (executed, began) = (numbers.executed(), Instant::now());
+        while numbers.executed() < executed + 1000 && began.elapsed() < Duration::from_secs(60) {
+            thread::sleep(Duration::from_millis(5));
+        }
+        numbers.executed() >= executed + 1000
+    };
+    thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    let visitor = Space::attach(&file).unwrap();
+                    let next = [define_next(&visitor, |section, _| section.add(at(STRIPE), 1))];
+                    let leaves_at = Instant::now() + Duration::from_millis(700);
+                    crowd(
+                        &next,
+                        || Instant::now() > leaves_at,
+                        |next| {
+                            numbers.note(next.call(at(COUNTER), &0).unwrap());
+                        },
+                    );
+                }
+            });
+        }
+        let has_progressed = [0, 1, 0].into_iter().all(|home| {
+            let leader = cluster.leader_of(home);
+            let before = await_progress();
+            cluster.kill(leader);
+            let after = await_progress();
+            cluster.start_node(leader);
+            cluster.wait_healthy();
+            before && after
+        });
+        is_done.store(true, Ordering::Relaxed);
+        assert!(has_progressed);
+    });
+    numbers.assert_each_came_once(&space);
+    assert_eq!(current(&space, at(STRIPE)), current(&space, at(COUNTER)));
+}
+
+#[test]
+fn a_procedure_that_hangs_in_an_executor_is_left_behind_and_runs_in_its_caller() {
+    let (_cluster, spaces) = start_three();
+    let is_released = Arc::new(AtomicBool::new(false));
+    let procedures = spaces.each_ref().map(|space| {
+        let is_released = is_released.clone();
+        define_next(space, move |_, hangs| {
+            while hangs == 1 && is_executor() && !is_released.load(Ordering::Relaxed) {
+                thread::sleep(Duration::from_millis(10));
+            }
+            Ok(())
+        })
+    });
+    let (numbers, enough) = (Numbers::default(), AtomicU64::new(u64::MAX));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while numbers.executed() < 1000 {
+                thread::sleep(Duration::from_millis(1));
+            }
+            let output = procedures[0].call(at(COUNTER), &1);
+            enough.store(numbers.executed() + 1000, Ordering::Relaxed);
+            assert_eq!(output.as_ref().map(|output| output[1]), Ok(0));
+            numbers.note(output.unwrap());
+        });
+        let is_enough = || numbers.executed() > enough.load(Ordering::Relaxed);
+        crowd(&procedures, is_enough, |next| numbers.note(next.call(at(COUNTER), &0).unwrap()));
+    });
+    is_released.store(true, Ordering::Relaxed);
+    thread::sleep(Duration::from_millis(200));
+    numbers.assert_each_came_once(&spaces[0]);
+}
+
+/// A stack of blocks of several sizes. Each holds the next one's address and its depth.
+#[test]
+fn calls_allocate_and_free_without_leaking_or_sharing_a_block() {
+    let (_cluster, spaces) = start_three();
+    let top = spaces[0].run(|section| section.alloc(64, Addr::NULL)).unwrap();
+    let step = move |section: &mut Section, &len: &u64| {
+        let first = Addr(get(section, top)? as u64);
+        let depth = if first.is_null() { 0 } else { get(section, first + 8)? };
+        if len == 0 && depth > 0 {
+            let second = get(section, first)?;
+            put(section, top, second)?;
+            section.free(first)?;
+        } else if len > 0 {
+            let block = section.alloc(len as usize, if len == 64 { top } else { Addr::NULL })?;
+            assert_eq!([get(section, block)?, get(section, block + 8)?], [0; 2]);
+            put(section, block, first.0 as i64)?;
+            put(section, block + 8, depth + 1)?;
+            put(section, top, block.0 as i64)?;
+        }
+        Ok(u64::from(is_executor()))
+    };
+    let procedures = spaces.each_ref().map(|space| space.define("step", step).unwrap());
+    let (executed, turn) = (AtomicU64::new(0), AtomicU64::new(0));
+    crowd(
+        &procedures,
+        || executed.load(Ordering::Relaxed) > 10_000,
+        |step| {
+            let len = match turn.fetch_add(1, Ordering::Relaxed) {
+                turn if turn % 1000 == 999 => 200_000,
+                turn => [0, 0, 0, 16, 48, 64, 5000][turn as usize % 7],
+            };
+            executed.fetch_add(step.call(top, &len).unwrap(), Ordering::Relaxed);
+        },
+    );
+    let (mut linked, allocated) = spaces[0]
+        .run_read_only(|section| {
+            let mut linked = vec![top];
+            while let Some(next) =
+                Some(Addr(get(section, linked[linked.len() - 1])? as u64)).filter(|it| !it.is_null())
+            {
+                linked.push(next);
+            }
+            for (depth, &block) in (1..).zip(linked[1..].iter().rev()) {
+                assert_eq!(get(section, block + 8)?, depth);
+            }
+            Ok::<_, Error>((linked, section.allocations().unwrap()))
+        })
+        .unwrap();
+    linked.sort_unstable();
+    assert_eq!(linked, allocated.iter().map(|it| it.addr).collect::<Vec<_>>());
+}
+
+#[test]
+fn unknown_names_and_oversized_inputs_are_invalid_with_a_message() {
+    let (_cluster, space) = start();
+    let call = |name: &[u8], input: &[u8]| space.call_raw(name, Addr::NULL, input, |_| Ok(&mut []));
+    let message = |result: Result<()>| match result {
+        Err(Error::Invalid(words)) => words,
+        other => panic!("{other:?}"),
+    };
+    assert!(message(call(b"absent", &[])).contains("`absent`"));
+    let define = || space.define("nothing", |_, _: &u64| Ok([0_u8; 0])).map(drop);
+    assert_eq!(define(), Ok(()));
+    assert!(message(define()).contains("already defined"));
+    assert!(message(call(b"nothing", &vec![0; holdfast::MAX_CALL_BYTES + 1])).contains("65536"));
+    assert_eq!(call(b"nothing", &[0; 8]), Ok(()));
+}
