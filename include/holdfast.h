@@ -57,6 +57,19 @@ uint32_t hf_home_of(hf_space *space, hf_addr addr);
 uint32_t hf_home_count(hf_space *space);
 uint64_t hf_space_bytes(hf_space *space);
 
+/* What this process has done since it attached. A try is counted when it ends. */
+typedef struct hf_statistics {
+  uint64_t sections, tries;
+  uint64_t round_trips;              /* waits for the cluster: fetches, stamps, commits, calls sent */
+  uint64_t cache_hits, cache_misses; /* lines that tries took from the cache, and from their homes */
+  uint64_t calls_run_here;           /* in their caller's thread; these are sections too */
+  uint64_t calls_sent;               /* to an executor */
+  uint64_t fences;                   /* counted by each of the library's I/O threads */
+} hf_statistics;
+/* len is sizeof *into. Later versions may add fields at the end; those that the library does not
+ * know are set to 0. */
+hf_status hf_stats(hf_space *space, hf_statistics *into, size_t len);
+
 /* All reads of a try, even one that later fails, see one state that whole sections
  * produced (a prefix of the one serial order), plus the try's own writes. A writing try's
  * state is known to be current only once hf_commit returns HF_OK. A read-only try sees

@@ -5,9 +5,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::ptr::null_mut;
 use std::time::Duration;
 
-use holdfast::{Addr, Error, SectionId, Space};
+use holdfast::{Addr, Error, SectionId, Space, Stats};
 
-use crate::handle::{Handle, Out, SpaceHandle, cleared, string};
+use crate::handle::{Handle, Out, SpaceHandle, buffer, cleared, string};
 use crate::status::{Status, contain, report};
 
 /// For the functions that return no status. `space` must be null or a live space.
@@ -55,6 +55,20 @@ pub unsafe extern "C" fn hf_home_count(space: *const SpaceHandle) -> u32 {
 pub unsafe extern "C" fn hf_space_bytes(space: *const SpaceHandle) -> u64 {
     // SAFETY: see the crate's rule.
     unsafe { ask(space, Space::len_bytes) }.unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_stats(space: *const SpaceHandle, into: *mut u8, len: usize) -> Status {
+    report(|| {
+        // SAFETY: see the crate's rule.
+        let (space, into) = unsafe { (Handle::open(space, "space")?, buffer(into, len, "into")?) };
+        // SAFETY: `Stats` is `repr(C)` and all `u64`, so it has no padding.
+        let bytes: [u8; size_of::<Stats>()] = unsafe { std::mem::transmute(space.stats()) };
+        let (known, unknown) = into.split_at_mut(len.min(bytes.len()));
+        known.copy_from_slice(&bytes[..known.len()]);
+        unknown.fill(0);
+        Ok(())
+    })
 }
 
 #[unsafe(no_mangle)]

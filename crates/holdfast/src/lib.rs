@@ -29,7 +29,7 @@ pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use error::{Error, Result};
 #[doc(hidden)]
 pub use forks::Process;
-pub use holdfast_client::Footprint;
+pub use holdfast_client::{Footprint, Stats};
 pub use holdfast_transport::Counters;
 pub use space::{
     Allocation, AsyncSection, Foresight, MAX_CALL_BYTES, Procedure, RawProcedure, Section, check_call_input,

@@ -52,6 +52,10 @@ pub async fn send_call(
         return Err(Failure::Invalid("the call's input is too long, or its address lies outside the space"));
     }
     reads.truncate(MAX_CALL_HINTS);
+    shared.totals.count(|stats| {
+        stats.calls_sent = 1;
+        stats.round_trips = 1;
+    });
     loop {
         if shared.epoch().is_none() {
             port::joined(port).await?;

@@ -18,6 +18,7 @@ mod coordinator;
 pub mod executor;
 mod port;
 mod shared;
+mod stats;
 
 pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
 pub use cache::Cache;
@@ -25,6 +26,7 @@ pub use calls::{BusyAddresses, Sent, send_call};
 pub use coordinator::{Config, Coordinator, Direct};
 pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome};
 pub use shared::Shared;
+pub use stats::{Stats, Totals};
 
 /// For tests that play a leader.
 #[cfg(test)]

@@ -11,8 +11,8 @@ use holdfast_wire::space::{PageNo, slot_of};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::{Moved, View};
 
-use crate::Cache;
 use crate::port::TryNo;
+use crate::{Cache, Totals};
 
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
 const AGE_EPOCH_BITS: u32 = 20;
@@ -37,6 +37,8 @@ pub struct Shared {
     reachable: Box<[AtomicBool]>,
     pub(super) cache: Arc<Cache>,
     pub(super) tally: Tally,
+    /// For the program. The `tally` is for the operator.
+    pub totals: Totals,
 }
 
 /// The epoch and the map that a try begins under, and keeps.
@@ -101,6 +103,7 @@ impl Shared {
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             cache,
             tally: Tally::default(),
+            totals: Totals::default(),
         }
     }
 
@@ -155,6 +158,7 @@ impl Shared {
 
     pub(super) fn end_epoch(&self) {
         self.epoch.store(0, Release);
+        self.totals.count(|stats| stats.fences = 1);
     }
 
     pub(super) fn follow_map(&self, view: &View) {

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use holdfast_client::{self as client, Cache, Config, Failure, Mode};
+use holdfast_client::{self as client, Cache, Config, Failure, Mode, Stats, Totals};
 use holdfast_transport::{ClusterFile, ClusterId, Counters, Refusal, local_node};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::view::restores::Purpose;
@@ -153,6 +153,11 @@ impl Space {
 
     pub(crate) fn home_at(&self, offset: u64) -> u32 {
         self.0.first_lane.shared.home_of(offset / PAGE_BYTES as u64)
+    }
+
+    /// Counts of this process's sections, round trips, uses of the cache and calls, since it attached.
+    pub fn stats(&self) -> Stats {
+        Totals::sum(self.0.lanes().map(|lane| &lane.shared.totals))
     }
 
     /// What each of this process's I/O threads has sent and received.

@@ -70,3 +70,30 @@ fn a_failover_voids_the_subscriptions() {
     set(&attach(&cluster), at(0), 1);
     assert_eq!(space.run_read_only(sum), Ok(1));
 }
+
+#[test]
+fn stats_count_sections_tries_round_trips_and_lines() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let mut tries = 0;
+    let lose_once = |section: &mut Section| {
+        let seen = get(section, at(0))?;
+        tries += 1;
+        if tries == 1 {
+            set(&other, at(0), 1);
+        }
+        put(section, at(0), seen + 1)
+    };
+    space.run(lose_once).unwrap();
+    let lost = space.stats();
+    assert_eq!((lost.sections, lost.tries), (1, tries));
+    assert!(tries >= 2 && lost.round_trips >= 3 && lost.cache_misses >= 1, "{lost:?}");
+
+    space.run_read_only(sum).unwrap();
+    let cold = space.stats();
+    space.run_read_only(sum).unwrap();
+    let warm = space.stats();
+    assert!(cold.cache_misses > lost.cache_misses, "{cold:?}");
+    assert_eq!((warm.cache_hits - cold.cache_hits, warm.cache_misses), (PAGES, cold.cache_misses));
+    assert_eq!((warm.sections, warm.calls_sent, warm.fences), (3, 0, 0));
+}

@@ -91,6 +91,10 @@ fn a_quiet_call_runs_where_it_is_made_and_a_busy_one_in_an_executor_until_it_coo
     let before = numbers.executed();
     numbers.note(procedures[1].call(at(COUNTER), &0).unwrap());
     assert_eq!(numbers.executed(), before);
+    let stats = spaces.each_ref().map(Space::stats);
+    let run_here: u64 = stats.iter().map(|stats| stats.calls_run_here).sum();
+    assert_eq!(run_here + numbers.executed(), numbers.taken.lock().unwrap().len() as u64);
+    assert!(stats.iter().map(|stats| stats.calls_sent).sum::<u64>() >= numbers.executed());
     numbers.assert_each_came_once(&spaces[0]);
 }
 

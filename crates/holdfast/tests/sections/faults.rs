@@ -149,5 +149,6 @@ fn be_paused(space: &Space) {
     assert_eq!((blind.commit(), claiming.commit()), (Err(Error::Fenced), Err(Error::Fenced)));
     assert_eq!(space.outcome(id), Ok(false));
     claiming.retry().unwrap();
+    assert!(space.stats().fences > 0);
     bump(&mut claiming, account(0), 1).and_then(|()| claiming.commit()).unwrap();
 }

@@ -27,7 +27,6 @@ use rustc_hash::FxHashMap;
 
 use self::history::History;
 pub use self::scanning::{Changes, Copied, Copier};
-use crate::Shared;
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 use crate::port::{
@@ -35,6 +34,7 @@ use crate::port::{
     Scratch, Task,
 };
 use crate::shared::SlotMap;
+use crate::{Shared, Stats};
 
 /// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
 const MAX_BUFFER_BYTES: usize = 1 << 30;
@@ -108,6 +108,8 @@ struct Progress {
     /// How often the try has had the cache extended.
     extensions: u32,
     round_trips: u32,
+    /// Added to the totals when the try ends.
+    stats: Stats,
     ran_through: bool,
     /// The last refusal said that the try's map is out of date.
     misrouted: bool,
@@ -140,6 +142,7 @@ impl Progress {
             (Mode::Writing, None) => Role::FirstTry,
             (Mode::Writing, Some(_)) => Role::Retry,
         };
+        let stats = Stats { sections: age.is_none().into(), tries: 1, ..Stats::default() };
         let age = age.unwrap_or_else(|| shared.new_age(number, slot_map.epoch));
         Progress {
             caller: Caller { number, epoch: slot_map.epoch, age, role, was_beaten: false },
@@ -157,6 +160,7 @@ impl Progress {
             cacheable_fetches: 0,
             extensions: 0,
             round_trips: 0,
+            stats,
             ran_through: false,
             misrouted: false,
             woken: false,
@@ -262,6 +266,7 @@ impl<P: Port> Try<P> {
 
     /// Call when the program can no longer take the try's id.
     fn let_go(&mut self) {
+        self.shared.totals.add(take(&mut self.this.stats));
         self.end();
         if self.this.state == State::Failed(Failure::Unknown)
             && !self.this.is_named
@@ -406,6 +411,7 @@ impl<P: Port> Try<P> {
         let (Deadline::Timeout(deadline) | Deadline::Chosen(deadline)) =
             *self.this.deadline.get_or_insert_with(|| Deadline::Timeout(port::deadline(&self.port)));
         self.this.known = true;
+        self.this.stats.round_trips += 1;
         port::call(&mut self.port, deadline, task).await
     }
 

@@ -208,7 +208,10 @@ impl<P: Port> Try<P> {
             return self.fetch_snapshot(extents, cacheable).await;
         }
         warm(&self.this.questions, 0..extents.len());
+        let wanted = count_lines(extents);
         self.borrow_from_cache(extents).await?;
+        self.this.stats.cache_hits += wanted - count_lines(extents);
+        self.this.stats.cache_misses += count_lines(extents);
         let skips_turns = extents.len() > MAX_TURNS_IN_A_CROWD && self.shared.is_crowded();
         let questions = std::mem::take(&mut self.this.questions);
         let when = |lines| {
@@ -224,6 +227,12 @@ impl<P: Port> Try<P> {
         loop {
             let (stamp, mut extents) = (self.stamp(false).await?, wanted.into());
             let questions = self.plan_from_cache(&mut extents, stamp, cacheable).await?;
+            for extent in wanted {
+                let Progress { stats, pinned, .. } = &mut self.this;
+                let is_hit = pinned.contains_key(&extent.page);
+                let counter = if is_hit { &mut stats.cache_hits } else { &mut stats.cache_misses };
+                *counter += count_lines(&[*extent]);
+            }
             let questions = self.reads_of(&extents, |_| When::Snapshot(stamp), questions);
             let result = self.fetch_and_keep(questions, &extents).await;
             if result.is_ok() || !std::mem::take(&mut self.this.misrouted) || !self.await_new_map().await? {
@@ -333,6 +342,10 @@ impl<P: Port> Try<P> {
         }
         Ok(())
     }
+}
+
+fn count_lines(extents: &[Extent]) -> u64 {
+    extents.iter().map(|extent| u64::from(extent.lines().count_ones())).sum()
 }
 
 /// The shortest run of whole lines that covers these.

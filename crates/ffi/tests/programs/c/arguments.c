@@ -116,5 +116,22 @@ static void each_thread_has_its_own_last_error(void) {
   CHECK(strstr(hf_last_error(), "body"));
 }
 
+static void stats_fill_as_much_as_the_program_knows_of(void) {
+  struct {
+    hf_statistics known;
+    uint64_t later;
+  } newer = {.later = 1};
+  hf_statistics before, older = {.tries = 7};
+  IS(HF_OK, hf_stats(space, &before, sizeof before));
+  fresh(64);
+  IS(HF_OK, hf_stats(space, &newer.known, sizeof newer));
+  CHECK(newer.known.sections == before.sections + 1 && newer.known.round_trips > before.round_trips && newer.later == 0);
+  IS(HF_OK, hf_stats(space, &older, sizeof older.sections));
+  CHECK(older.sections == newer.known.sections && older.tries == 7);
+  IS(HF_INVALID, hf_stats(space, NULL, sizeof older));
+  IS(HF_INVALID, hf_stats(NULL, &older, sizeof older));
+}
+
 MAIN(CASE(wild_addresses), CASE(null_pointers), CASE(a_read_only_section_changes_nothing), CASE(a_commit_happens_once),
-     CASE(made_up_ids), CASE(bad_cluster_files), CASE(each_thread_has_its_own_last_error))
+     CASE(made_up_ids), CASE(bad_cluster_files), CASE(each_thread_has_its_own_last_error),
+     CASE(stats_fill_as_much_as_the_program_knows_of))

@@ -180,7 +180,10 @@ impl Space {
             }
             match section.finish(result.is_ok()) {
                 Ok(false) => {}
-                Ok(true) => return Here::Done(result.map(|()| output.copy_from_slice(&draft))),
+                Ok(true) => {
+                    section.0.attempt.port().shared().totals.count(|stats| stats.calls_run_here = 1);
+                    return Here::Done(result.map(|()| output.copy_from_slice(&draft)));
+                }
                 Err(error) => {
                     return match section.0.busy_line() {
                         Some(line) => Here::Busy(line, section.0.attempt.lines_read()),
