@@ -130,6 +130,8 @@ bugs! {
     CallerFenceIgnored,
     /// A home that cannot know whether a batch's callers are fenced accepts it.
     CallerLeaseIgnored,
+    /// An executor lends its lease to its callers, although the root may have fenced one before it gave that.
+    ExecutorVouchesByOldView,
     /// A witness keeps the calls of a caller that has fallen silent.
     CallsNeverLapse,
     /// A copy of a program is given the result of the other copy's call.

@@ -25,7 +25,10 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::CallForgottenWithItsRecord => calls::traps::a_repeat_is_refused_after_the_record_is_gone,
         Bug::CallerFenceIgnored => calls::traps::a_callers_fence_stops_a_batch_at_every_participant,
         Bug::CallerLeaseIgnored => calls::traps::so_it_does_at_one_that_cannot_hear_the_root,
-        Bug::CallsNeverLapse => calls::traps::a_dead_callers_call_lapses_though_no_fence_can_be_logged,
+        Bug::ExecutorVouchesByOldView => {
+            calls::traps::an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease
+        }
+        Bug::CallsNeverLapse => calls::traps::a_dead_callers_call_lapses_though_no_fence_comes,
         Bug::CopiesShareResults => calls::traps::a_copy_does_not_get_the_result_of_the_others_call,
         Bug::RestoreRejoins => crate::restores::a_fenced_restore_gets_no_second_epoch,
         Bug::AnyRestoreOpens => crate::restores::only_the_open_restore_can_open_the_cluster,

@@ -46,6 +46,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use holdfast_overlay::Uplink;
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, NodeId, Peer, TryId, TryKey};
 use holdfast_wire::message::{
     Contents, HomeReply, HomeRequest, Message, MessageBatch, Refusal, RequestId, RootReply, Vote,
@@ -402,7 +403,19 @@ impl<T> Coordinator<T> {
         }
     }
 
-    fn send_prepares(&mut self, ready: Ready<T>) {
+    /// A batch that is ready has no caller that this view fences. Its lease lets a home that cannot hear the root accept it.
+    fn vouch_for_callers(&mut self, ready: &mut Ready<T>) {
+        if self.stamper.is_lease_covered_by(self.router.view()) || planted(Bug::ExecutorVouchesByOldView) {
+            ready.unsent.commit.batch.iter_mut().for_each(|part| part.callers_lease = ready.lease);
+        } else {
+            self.membership.beat_now(&self.clock);
+        }
+    }
+
+    fn send_prepares(&mut self, mut ready: Ready<T>) {
+        if !ready.unsent.commit.batch.is_empty() {
+            self.vouch_for_callers(&mut ready);
+        }
         let Unsent { caller, commit, .. } = &ready.unsent;
         let live = self.membership.epoch();
         assert_eq!(live, Some(caller.epoch), "a try must not commit under the lease of a later epoch");

@@ -15,6 +15,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, NodeId};
 use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
 use holdfast_wire::time::{Now, Time};
+use holdfast_wire::view::View;
 
 use super::clock::Clock;
 use super::router::Router;
@@ -51,6 +52,7 @@ struct Ask {
 struct Granted {
     ask: u64,
     map_version: u64,
+    view_version: u64,
     sent_at: Now,
     stamp: Time,
     /// When the epoch's lease ends.
@@ -121,6 +123,11 @@ impl Stamper {
         self.granted.map(|granted| granted.map_version)
     }
 
+    /// Whether the view has every fence that the last lease leaves out. If so, that lease holds for all the view's live epochs.
+    pub fn is_lease_covered_by(&self, view: &View) -> bool {
+        self.granted.is_some_and(|granted| granted.view_version <= view.version)
+    }
+
     /// No stamp that is yet to be handed out is below this, if any ask is out. One that `has_waiters` may still be.
     pub fn floor(&self, has_waiters: bool) -> Option<Time> {
         let held_back = self.granted.filter(|_| has_waiters).map(|granted| granted.stamp);
@@ -182,7 +189,9 @@ impl Stamper {
         );
         let stamp = grant.stamp.time();
         let lease = grant.lease.until.time();
-        self.granted = Some(Granted { ask: number, sent_at: ask.sent_at, stamp, lease, map_version });
+        let view_version = grant.view_version;
+        self.granted =
+            Some(Granted { ask: number, sent_at: ask.sent_at, stamp, lease, map_version, view_version });
         self.asks.drain(..=place);
         Some(Answer { leader, map_version, stamp: Some(stamp) })
     }

@@ -77,6 +77,7 @@ impl Sealed {
             session: sessions.id(home).expect("a batch ends with the sessions that it needs"),
             returns: Vec::new(),
             callers: callers.iter().copied().collect(),
+            callers_lease: Time::ZERO,
         };
         let mut parts: Vec<BatchPart> = shares.iter().map(part).collect();
         for returned in open.returns {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::ceiling::Promised;
 use crate::channel::Segment;
 use crate::ids::{Age, Epoch, Term, TryId};
+use crate::lease::Lease;
 use crate::serials::Serials;
 use crate::space::{Lines, OFFSET_LIMIT};
 use crate::time::{Reading, Time};
@@ -163,6 +164,17 @@ pub struct BatchPart {
     pub returns: Vec<Return>,
     /// The epochs of all the batch's callers, at whichever witness, ascending. A fence of any of them stops the batch.
     pub callers: Vec<Epoch>,
+    /// No caller's epoch ends before this time. It is the executor's own [lease](crate::lease), if its view is as new as that and
+    /// fences none of them, and otherwise zero.
+    pub callers_lease: Time,
+}
+
+impl BatchPart {
+    /// The time below which the batch must be proposed, at a node that holds the lease `nodes` and knows of no caller's fence.
+    /// So a batch comes before the fence of each of its callers, as their own tries would.
+    pub fn callers_last_until(&self, nodes: &Lease) -> Time {
+        self.callers_lease.max(nodes.until.time())
+    }
 }
 
 /// Names one session between an executor and a home's leader. The leader chooses it, and never uses it again.

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use holdfast_client::{BusyAddresses, Port};
+use holdfast_sim::Setup;
 use holdfast_sim::world::Death;
 use holdfast_wire::GroupId;
 
@@ -190,6 +191,25 @@ fn a_crowd_does_not_notice_other_programs_ending() {
         }
         Vec::new()
     });
+}
+
+/// Home 1 is on nodes 3 to 5. Its own lease ends with the next fence, and it gets no other (P5).
+#[test]
+fn a_crowd_goes_on_while_a_home_cannot_hear_the_root() {
+    let (mut world, passer_by, _) = stage_with(Setup::new(9, 3, 3).on_machines(3));
+    let crowd = Crowd::new(&mut world, 4, 10);
+    world.run_for(SECOND);
+    let links = (0..3).flat_map(|root| (3..6).flat_map(move |home| [(root, home), (home, root)]));
+    let links = Vec::from_iter(links.map(|(from, to)| (Peer::Node(from), Peer::Node(to))));
+    world.cut(&links);
+    world.detach(passer_by);
+    let cut_at = world.now();
+    world.run_for(3 * SECOND);
+    world.mend(&links);
+    let records = crowd.end(&mut world);
+    let during = Vec::from_iter(records.iter().filter(|record| record.began > cut_at));
+    let sent = during.iter().filter(|record| record.was_sent).count();
+    assert!(sent > 5000 && sent == during.len(), "{sent} of {} were sent", during.len());
 }
 
 #[test]

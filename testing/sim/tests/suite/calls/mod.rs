@@ -1,6 +1,6 @@
 //! Calls, with the real executor: the words in which their scenarios are written.
 //!
-//! There is one procedure. It adds 1 to [`X`] and to [`Y`], and returns the new value. Its calls are about [`X`], so home 0 is their
+//! The usual procedure adds 1 to [`X`] and to [`Y`], and returns the new value. Its calls are about [`X`], so home 0 is their
 //! witness, and home 1 only takes part. The values that calls return show how often each took effect, and in what order.
 
 mod busy;
@@ -24,6 +24,8 @@ use holdfast_wire::{HomeId, Message, Peer};
 use crate::stage::*;
 
 const BUMP: ProcedureId = ProcedureId(1);
+/// Adds to [`Y`] alone, for a scenario in which it must never take effect.
+const BUMP_Y: ProcedureId = ProcedureId(2);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -63,12 +65,15 @@ fn bump(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP]
+        &[BUMP, BUMP_Y]
     }
 
-    fn run(&mut self, _: &Call, workspace: &mut Box<Workspace>) -> Ran {
+    fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
         if self.declines.get() {
             return Ran::Declined;
+        }
+        if call.procedure == BUMP_Y {
+            return workspace.add(Y, 1).map_or(Ran::Failed(Bytes::new()), |()| Ran::Succeeded(Bytes::new()));
         }
         let Ok(value) = bump(workspace) else { return Ran::Failed(Bytes::new()) };
         self.runs.set(self.runs.get() + 1);

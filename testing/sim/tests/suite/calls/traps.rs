@@ -211,7 +211,7 @@ pub fn a_callers_fence_stops_a_batch_at_every_participant() {
     assert_eq!((call(&mut world, reader), count(&mut world)), (Ok(Some(2)), 2));
 }
 
-/// The executor's own lease is made to last, as it does if its stamp is asked for just after the fence.
+/// The executor's own lease is made to last, so that only its callers' can keep the batch out.
 #[test]
 pub fn so_it_does_at_one_that_cannot_hear_the_root() {
     let (mut world, _, caller, _) = warm(stage_with(Setup::new(9, 3, 3).on_machines(3)));
@@ -222,6 +222,31 @@ pub fn so_it_does_at_one_that_cannot_hear_the_root() {
     world.deliver(&prepare);
     assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
     world.stop_intercepting();
+    assert_eq!(count(&mut world), 1);
+}
+
+/// The call touches only home 1, which does not hear of the fence. The executor only gets a stamp from after it.
+#[test]
+pub fn an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease() {
+    let (mut world, executor, caller, _) = warm(stage_with(Setup::new(9, 3, 3).on_machines(3)));
+    let epoch = world.epoch_of(caller).unwrap();
+    let is_news = move |envelope: &Envelope| match envelope.message {
+        Message::FromRoot(RootReply::Pulse(_)) => matches!(envelope.to, Peer::Node(3..)),
+        Message::FromRoot(RootReply::Beaten { .. }) => envelope.to == executor,
+        _ => false,
+    };
+    world.intercept(move |envelope| is_news(envelope) || is_handing_out(envelope));
+    world.spawn(caller, async |mut program| {
+        let shared = program.shared();
+        send_call(&mut program, &shared, BUMP_Y, Y, Bytes::new(), Vec::new(), || {}).await
+    });
+    let handing_out = world.run_until_sent(SECOND, is_handing_out).unwrap();
+    world.detach(caller);
+    await_fence(&mut world, epoch);
+    world.deliver(&handing_out);
+    assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
+    world.stop_intercepting();
+    world.run_for(P3_BOUND);
     assert_eq!(count(&mut world), 1);
 }
 
@@ -247,24 +272,39 @@ fn a_fenced_callers_call_takes_nothing_from_the_others_in_its_batch() {
     assert_eq!((world.finish(job), count(&mut world)), (Ok(Some(3)), 3));
 }
 
-/// The root is on nodes 0 to 2. It loses its majority, and a batch that has its stamp is slow to arrive.
+/// The root goes on hearing the caller, so no fence comes. To the witness it is dead.
+fn silence(envelope: &Envelope, caller: Peer) -> bool {
+    envelope.from == caller && !matches!(envelope.message, Message::ToRoot(_))
+}
+
 #[test]
-pub fn a_dead_callers_call_lapses_though_no_fence_can_be_logged() {
-    let (mut world, _, caller, _) = warm_stage();
-    let is_beat = |envelope: &Envelope| matches!(envelope.message, Message::ToRoot(_));
-    world.intercept(is_handing_out);
+pub fn a_dead_callers_call_lapses_though_no_fence_comes() {
+    let (mut world, executor, caller) = stage();
+    let epoch = world.epoch_of(caller).unwrap();
     send(&mut world, caller);
     let repeat = world.run_until_sent(SECOND, is_send).unwrap();
-    world.run_for(10 * MILLI);
-    // The root goes on hearing the caller, so no fence comes. To the witness it is dead.
-    world.intercept(move |envelope| {
-        is_handing_out(envelope) || (envelope.from == caller && !is_beat(envelope))
-    });
+    world.intercept(move |envelope| silence(envelope, caller));
     world.run_for(3 * SECOND);
-    world.intercept(move |envelope| envelope.from == caller && !is_beat(envelope));
+    let bumper = start_executor(&mut world, executor);
     world.deliver(&repeat);
     world.run_for(P3_BOUND);
-    assert!(world.epoch_of(caller).is_some_and(|epoch| !world.view().unwrap().is_fenced(epoch)));
+    assert!(!world.view().unwrap().is_fenced(epoch));
+    assert_eq!((bumper.runs.get(), count(&mut world)), (0, 0));
+}
+
+#[test]
+fn nor_can_a_batch_that_was_sent_in_time_commit_it_later() {
+    let (mut world, _, caller, _) = warm_stage();
+    send(&mut world, caller);
+    world.run_until_sent(SECOND, is_send).unwrap();
+    world.intercept(move |it| silence(it, caller) || is_batch_anywhere(it) || is_settling(it));
+    // The call's echo is older than the batch's, which is still good.
+    world.run_for(1995 * MILLI);
+    let prepares = world.stop_intercepting().into_iter().filter(is_batch_anywhere);
+    world.intercept(move |envelope| silence(envelope, caller));
+    prepares.for_each(|prepare| world.deliver(&prepare));
+    assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
+    world.run_for(P3_BOUND);
     assert_eq!(count(&mut world), 1);
 }
 

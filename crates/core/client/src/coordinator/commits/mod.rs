@@ -39,7 +39,7 @@ pub struct Ready<T> {
     /// Young, and asked for after the try began.
     stamp: Time,
     /// When the epoch's lease ends: after the stamp, and after all that the try has read.
-    lease: Time,
+    pub lease: Time,
 }
 
 /// A commit with which the coordinator has finished.

@@ -82,6 +82,10 @@ impl<T> Waiting<T> {
         let Some(first_ask) = tries.get(unsent.caller.number).map(|open| open.first_ask()) else {
             return unsent.fail(Failure::Fenced);
         };
+        let mut callers = unsent.commit.batch.first().into_iter().flat_map(|batch| &batch.callers);
+        if let Some(&epoch) = callers.find(|&&epoch| router.view().is_fenced(epoch)) {
+            return unsent.fail(Failure::CallerFenced(epoch));
+        }
         let mut missing = None;
         let mut is_needed = false;
         for &(home, len_bytes) in &unsent.commit.shares {

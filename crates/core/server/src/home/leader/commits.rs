@@ -160,9 +160,11 @@ impl Leader {
         if proposal >= cx.shared.lease.get().extend(prepare.lease) && !planted(Bug::LeaseIgnored) {
             return Err(Refusal::Stale);
         }
-        // So may any of a batch's callers. The node's lease holds for every epoch that its view does not fence.
-        let is_past_callers = prepare.batch.is_some() && proposal >= cx.shared.lease.get().until.time();
-        if is_past_callers && !planted(Bug::CallerLeaseIgnored) {
+        // So may any of a batch's callers.
+        if let Some(batch) = &prepare.batch
+            && proposal >= batch.callers_last_until(cx.shared.lease.get())
+            && !planted(Bug::CallerLeaseIgnored)
+        {
             return Err(Refusal::Stale);
         }
         Ok(proposal)

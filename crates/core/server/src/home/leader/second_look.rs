@@ -43,11 +43,10 @@ impl SecondLook {
 
     /// Whether the prepare must wait although no lock is in its way: for a lease, or behind another of its epoch.
     pub fn delays(&self, prepare: &Prepare, time: Time, cx: &mut Host) -> bool {
-        let nodes_lease = cx.shared.lease.get().until.time();
-        let is_past_lease = match prepare.batch {
-            // Its callers have only the node's lease.
-            Some(_) => time.max(prepare.after) >= nodes_lease,
-            None => time >= prepare.lease.max(nodes_lease),
+        let nodes_lease = cx.shared.lease.get();
+        let is_past_lease = match &prepare.batch {
+            Some(batch) => time.max(prepare.after) >= batch.callers_last_until(nodes_lease),
+            None => time >= prepare.lease.max(nodes_lease.until.time()),
         };
         let awaits_lease = is_past_lease && cx.shared.lease.expects_renewal(&cx.clock);
         cx.awaiting_view |= awaits_lease;
