@@ -13,6 +13,8 @@
 //! group's log is what views are made from, so it has nobody to ask. The comments call that group the root, as the server does.
 //! The code knows it only by its [`Policy`].
 
+#![deny(missing_docs)]
+
 mod consensus;
 pub mod host;
 mod log;

@@ -19,6 +19,7 @@ pub trait StateMachine: Sized {
     /// What the machines of one node share, as [`Host::shared`].
     type Shared;
 
+    /// Must always give the same answer for a group.
     fn policy(group: GroupId) -> Policy;
 
     /// The members that the group is founded with.
@@ -39,6 +40,7 @@ pub trait StateMachine: Sized {
     /// This replica is elected and has applied all that earlier leaders logged.
     fn lead(&mut self, term: Term, cx: &mut Host<Self::Shared>);
 
+    /// This replica no longer leads, so all that it kept as the leader goes.
     fn follow(&mut self);
 
     /// Whether it leads, and is ready for requests.
@@ -47,6 +49,7 @@ pub trait StateMachine: Sized {
     /// Ends a leader's round, and returns the entries to append.
     fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host<Self::Shared>) -> Vec<Bytes>;
 
+    /// When a leader needs a round even if nothing happens, apart from the ticks.
     fn next_wake(&self) -> Option<Now>;
 
     /// Since when some reader has relied on what only this leader has.
@@ -61,8 +64,10 @@ pub trait StateMachine: Sized {
     /// A stream with only these pages, or with all if none is named.
     fn open_stream_of(&mut self, stream: StreamId, pages: &[PageNo]);
 
+    /// The next chunks of an open stream, each of about `chunk_bytes`.
     fn stream(&mut self, stream: StreamId, chunk_bytes: usize) -> Streamed;
 
+    /// Gives a stream up. It need not be open.
     fn close_stream(&mut self, stream: StreamId);
 
     /// Takes in the next chunk of a stream.
@@ -77,6 +82,7 @@ pub trait StateMachine: Sized {
     /// Replaces these pages by those of a machine that has applied exactly the same entries.
     fn take_pages(&mut self, other: &mut Self, pages: &[PageNo]);
 
+    /// Drops a page whose contents are lost for good.
     fn zero_page(&mut self, page: PageNo);
 
     /// The view as of the last applied entry, if the group [makes views](Policy::makes_views).
@@ -175,6 +181,7 @@ pub type StreamId = u64;
 /// The next part of a stream.
 #[derive(Debug)]
 pub enum Streamed {
+    /// These chunks, with more to come.
     More(Vec<Bytes>),
     /// With these, the stream equals the state as it is now.
     Last(Vec<Bytes>),

@@ -13,6 +13,7 @@ const MEAN_OVER: Duration = Duration::from_secs(2);
 const LEEWAY: Duration = Duration::from_millis(60);
 const SLACK_PER_LATENESS: u32 = 4;
 
+/// A moving average of one sender's lateness.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rhythm {
     heard_at: Option<Now>,
@@ -21,11 +22,12 @@ pub struct Rhythm {
 }
 
 impl Rhythm {
+    /// A message has come, of a kind that is sent once in each `interval`.
     pub fn note(&mut self, now: Now, interval: Duration, failover: Duration) {
         // A longer gap was an outage.
         if let Some(gap) = self.heard_at.replace(now).map(|at| now - at).filter(|&gap| gap < failover * 2) {
-            let (weight, lateness) =
-                (gap.div_duration_f64(MEAN_OVER).min(1.0), gap.saturating_sub(interval + LEEWAY));
+            let weight = gap.div_duration_f64(MEAN_OVER).min(1.0);
+            let lateness = gap.saturating_sub(interval + LEEWAY);
             self.mean_lateness = self.mean_lateness.mul_f64(1.0 - weight) + lateness.mul_f64(weight);
         }
     }
@@ -42,7 +44,9 @@ mod tests {
 
     #[test]
     fn lateness_gives_slack_for_as_long_as_it_lasts() {
-        let (mut rhythm, mut now, ms) = (Rhythm::default(), Now::ZERO, Duration::from_millis);
+        let mut rhythm = Rhythm::default();
+        let mut now = Now::ZERO;
+        let ms = Duration::from_millis;
         let mut slack_after = |gaps, gap_ms| {
             for _ in 0..gaps {
                 now += ms(gap_ms);

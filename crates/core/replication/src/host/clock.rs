@@ -7,6 +7,7 @@ use holdfast_wire::time::{Now, Reading};
 /// A longer gap between two rounds means that this node was paused, and does not count against its peers.
 const MAX_STEP: Duration = Duration::from_millis(100);
 
+/// Two readings of the driver's monotonic clock: one for timeouts, and one for leases.
 #[derive(Debug, Default)]
 pub struct Clock {
     /// Time spent awake. It stands still while this node is paused, so that it never blames a peer for that.
@@ -18,6 +19,7 @@ pub struct Clock {
 }
 
 impl Clock {
+    /// The time spent awake starts at zero.
     pub fn starting_at(driver_now: Now) -> Clock {
         Clock { now: Now::ZERO, reading: Reading::of(driver_now), driver_now }
     }

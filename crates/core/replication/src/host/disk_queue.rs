@@ -2,6 +2,7 @@
 
 use holdfast_wire::disk::{DiskOp, Record};
 
+/// Group commit: records gather in the open batch until the node cuts it.
 #[derive(Debug)]
 pub struct DiskQueue {
     batch: u64,
@@ -33,11 +34,13 @@ impl DiskQueue {
         self.logged_bytes
     }
 
+    /// Adds a record to the open batch.
     #[inline]
     pub fn log(&mut self, record: Record) {
         self.records.push(record);
     }
 
+    /// Queues an op for the disk, ahead of the open batch.
     #[inline]
     pub fn submit(&mut self, op: DiskOp) {
         self.ops.push(op);
@@ -59,6 +62,7 @@ impl DiskQueue {
         Some((batch, bytes))
     }
 
+    /// The ops for the driver, in the order of their submission.
     #[inline]
     pub fn drain(&mut self) -> impl Iterator<Item = DiskOp> + '_ {
         self.ops.drain(..)

@@ -7,12 +7,17 @@ use std::time::Duration;
 pub enum Ailment {
     /// The operator is about to stop it.
     Resting,
+    /// Its disk is short of room.
     FullDisk,
+    /// It does not hear from the root.
     NoRoot,
+    /// Its links are losing packets.
     LostPackets,
+    /// A flush is long overdue.
     StuckDisk,
 }
 
+/// What a node knows of its own condition.
 #[derive(Debug)]
 pub struct Health {
     /// The disk is quick and has room, and the root is heard from.
@@ -21,9 +26,11 @@ pub struct Health {
     pub strained: bool,
     /// It is losing packets on most of its links.
     pub lossy: bool,
+    /// Why it should not lead, if there is a reason.
     pub ailment: Option<Ailment>,
     /// How much longer than usual a silence must last to count, because the root's pulses have been late.
     pub slack: Duration,
+    /// The disk is short of room.
     pub disk_low: bool,
     /// Too much awaits the disk for followers to take more entries.
     pub disk_behind: bool,

@@ -12,14 +12,18 @@ pub enum Ending {
     RolledBack,
 }
 
+/// Tells this process from the others that have run, or still run, as the same node.
 #[derive(Debug)]
 pub struct Identity {
+    /// Drawn at random at the start.
     pub process: ProcessId,
     /// The version of the view that registered this process, once this node has seen that. Its view is then newer than its start.
     pub registered_at: Option<u64>,
     /// The same in any history. A forced root may have forgotten this process, but versions still put it before its successors.
     pub last_registered_at: Option<u64>,
+    /// What the node keeps on its disk besides its replicas.
     pub note: Note,
+    /// Once set, the driver must stop the node.
     pub ending: Option<Ending>,
     incarnations: u64,
 }
@@ -36,6 +40,7 @@ impl Identity {
         }
     }
 
+    /// Whether [`Identity::registered_at`] is known.
     #[inline]
     pub fn is_registered(&self) -> bool {
         self.registered_at.is_some()

@@ -23,8 +23,10 @@ pub use self::health::{Ailment, Health};
 pub use self::identity::{Ending, Identity};
 pub use self::outbox::Outbox;
 
+/// The part of a node's configuration that replication needs.
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// This node's number in its cluster.
     pub node: NodeId,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
@@ -34,6 +36,7 @@ pub struct Settings {
     pub chunk_bytes: usize,
     /// Throttles, so that checkpoints and copies do not crowd out commits.
     pub checkpoint_bytes_per_s: u64,
+    /// The same for each copy that is sent.
     pub copy_bytes_per_s: u64,
 }
 
@@ -50,21 +53,31 @@ pub struct Budget {
 
 /// `S` is what the node's state machines share besides. Replicas only pass it on.
 pub struct Host<S> {
+    /// Fixed while the process runs.
     pub settings: Settings,
+    /// Set by the node before each input.
     pub clock: Clock,
+    /// Which process this is.
     pub identity: Identity,
+    /// Judged by the node, but for the contradictions that replicas report.
     pub health: Health,
+    /// Divided anew when a replica comes or goes.
     pub budget: Budget,
+    /// The newest view that this node has. It may be stale.
     pub view: View,
     /// Set by whoever waits for a newer view, to have the node ask sooner.
     pub awaiting_view: bool,
+    /// The round's output for the disk.
     pub disk: DiskQueue,
+    /// The round's output for the network.
     pub outbox: Outbox,
+    /// Only the state machines look inside.
     pub shared: S,
     rng: SmallRng,
 }
 
 impl<S> Host<S> {
+    /// For a process that is just starting. `note` and `view` are what it knows from its disk and its configuration.
     pub fn new(settings: Settings, log_budget_bytes: usize, note: Note, view: View, shared: S) -> Host<S> {
         let mut rng = SmallRng::seed_from_u64(settings.seed);
         Host {
@@ -82,16 +95,19 @@ impl<S> Host<S> {
         }
     }
 
+    /// Short for [`Settings::node`].
     #[inline]
     pub fn me(&self) -> NodeId {
         self.settings.node
     }
 
+    /// Short for [`Settings::failover`].
     #[inline]
     pub fn failover(&self) -> Duration {
         self.settings.failover
     }
 
+    /// From the node's one generator, so that a seed replays exactly.
     pub fn random(&mut self) -> u64 {
         self.rng.random()
     }
@@ -101,6 +117,7 @@ impl<S> Host<S> {
         self.view.hosts_of(group, &self.identity.note)
     }
 
+    /// For a group whose leader is not known.
     pub fn send_to_hosts(&mut self, group: GroupId, message: &Message) {
         for node in self.hosts(group) {
             self.outbox.send(Peer::Node(node), message.clone());

@@ -2,6 +2,7 @@
 
 use holdfast_wire::{Message, NodeId, Peer};
 
+/// Messages wait here until the round ends.
 #[derive(Debug)]
 pub struct Outbox {
     me: Peer,
@@ -15,6 +16,7 @@ impl Outbox {
         Outbox { me: Peer::Node(me), messages: Vec::new(), loopback: Vec::new() }
     }
 
+    /// A message to this node itself never reaches the network.
     #[inline]
     pub fn send(&mut self, to: Peer, message: Message) {
         if to == self.me {

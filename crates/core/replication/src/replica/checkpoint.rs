@@ -1,17 +1,19 @@
-//! Streaming the state to a new file, so that the log before it can be reused.
+//! Checkpoints: streaming the state to a new file, so that the log before it can be reused.
+//!
+//! The machine goes on applying entries while it is walked, and its stream patches what has changed meanwhile. So the file equals the
+//! state as of the entry at which the stream *ends*. The stream is paced, since a burst would delay the log's flushes.
 //!
 //! Once the file is sealed, one atomic batch names it as the new base and restates the entries that follow
 //! it. So the group then needs nothing older from the log, even if it has entries that never commit.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members, Record};
+use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members};
 use holdfast_wire::ids::Position;
 use holdfast_wire::time::Now;
 
-use super::Replica;
-use crate::host::Host;
+use super::core::Core;
+use crate::host::{DiskQueue, Host};
 use crate::machine::{StateMachine, Streamed};
 
 /// Chunks handed to the disk and not yet written.
@@ -26,12 +28,14 @@ const MOST_SLOWDOWN: u64 = 8;
 /// Spaces out a stream's chunks to a rate, allowing a short burst after a long round.
 #[derive(Debug)]
 pub struct Pace {
+    /// When the next chunk is due.
     pub next_at: Now,
 }
 
 impl Pace {
     const BURST: Duration = Duration::from_millis(5);
 
+    /// Whether a chunk is due. If so, it is counted as sent.
     pub fn take<S>(&mut self, bytes_per_s: u64, cx: &Host<S>) -> bool {
         let due = cx.clock.now >= self.next_at;
         if due {
@@ -43,7 +47,7 @@ impl Pace {
 }
 
 #[derive(Debug)]
-pub(super) struct Checkpoint {
+struct Checkpoint {
     /// Also names the stream.
     file: FileId,
     chunks_in_flight: usize,
@@ -69,100 +73,92 @@ impl Checkpoint {
         ((log_bytes_per_s * times) as u64).clamp(most.div_ceil(MOST_SLOWDOWN), most)
     }
 
-    pub fn next_wake(&self) -> Option<Now> {
+    fn next_wake(&self) -> Option<Now> {
         (self.end.is_none() && self.chunks_in_flight < MAX_CHUNKS_IN_FLIGHT).then_some(self.pace.next_at)
+    }
+}
+
+/// A checkpoint that is durable, and may become the group's base.
+pub(super) struct Sealed {
+    pub file: FileId,
+    pub at: Position,
+    pub members: Members,
+}
+
+/// Writes one checkpoint at a time.
+#[derive(Debug, Default)]
+pub(super) struct Checkpointer {
+    running: Option<Checkpoint>,
+}
+
+impl Checkpointer {
+    pub fn next_wake(&self) -> Option<Now> {
+        self.running.as_ref()?.next_wake()
     }
 
     /// The entries after this index must stay in memory, to be restated.
     pub fn end_index(&self) -> Option<u64> {
-        self.end.as_ref().map(|(at, _)| at.index)
+        self.running.as_ref()?.end.as_ref().map(|(at, _)| at.index)
     }
-}
 
-impl<M: StateMachine> Replica<M> {
-    pub(super) fn begin_checkpoint(&mut self, is_urgent: bool, cx: &mut Host<M::Shared>) {
-        let checkpoint = self.checkpoint.get_or_insert_with(|| {
+    pub fn begin<M: StateMachine>(&mut self, machine: &mut M, is_urgent: bool, cx: &mut Host<M::Shared>) {
+        let checkpoint = self.running.get_or_insert_with(|| {
             let file = cx.random();
-            self.machine.open_stream(file);
-            let (pace, began) = (Pace { next_at: cx.clock.now }, (cx.clock.now, cx.disk.logged_bytes()));
+            machine.open_stream(file);
+            let pace = Pace { next_at: cx.clock.now };
+            let began = (cx.clock.now, cx.disk.logged_bytes());
             Checkpoint { file, chunks_in_flight: 0, pace, is_urgent, began, end: None, sealed: false }
         });
         checkpoint.is_urgent |= is_urgent;
     }
 
-    pub(super) fn abandon_checkpoint(&mut self, cx: &mut Host<M::Shared>) {
-        if let Some(Checkpoint { file, .. }) = self.checkpoint.take() {
-            self.machine.close_stream(file);
-            cx.disk.submit(DiskOp::Discard { file });
+    pub fn abandon<M: StateMachine>(&mut self, machine: &mut M, disk: &mut DiskQueue) {
+        if let Some(Checkpoint { file, .. }) = self.running.take() {
+            machine.close_stream(file);
+            disk.submit(DiskOp::Discard { file });
         }
     }
 
-    pub(super) fn handle_checkpoint_file(&mut self, event: &DiskEvent, cx: &mut Host<M::Shared>) {
-        let Some(checkpoint) = &mut self.checkpoint else { return };
+    pub fn handle_disk<M: StateMachine>(&mut self, machine: &mut M, event: &DiskEvent, disk: &mut DiskQueue) {
+        let Some(checkpoint) = &mut self.running else { return };
         match *event {
             DiskEvent::ChunkWritten { file } if file == checkpoint.file => checkpoint.chunks_in_flight -= 1,
             DiskEvent::Sealed { file } if file == checkpoint.file => checkpoint.sealed = true,
-            DiskEvent::FileFailed { file } if file == checkpoint.file => self.abandon_checkpoint(cx),
+            DiskEvent::FileFailed { file } if file == checkpoint.file => self.abandon(machine, disk),
             _ => {}
         }
     }
 
-    /// Where in the log the machine's state stands.
-    pub(super) fn stream_end(&self) -> (Position, Members) {
-        (self.log().position(self.applied()).expect("the applied entry is kept"), self.members.clone())
-    }
-
-    pub(super) fn advance_checkpoint(&mut self, cx: &mut Host<M::Shared>) {
-        let Some(mut checkpoint) = self.checkpoint.take() else { return };
+    /// Writes the chunks that are due. Returns the checkpoint once its file is sealed.
+    pub fn advance<M: StateMachine>(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        cx: &mut Host<M::Shared>,
+    ) -> Option<Sealed> {
+        let mut checkpoint = self.running.take()?;
         let file = checkpoint.file;
         if let (true, Some((at, members))) = (checkpoint.sealed, &checkpoint.end) {
-            tracing::debug!(group = %self.group, index = at.index, "checkpoint written");
-            let force = self.force_due_with_base();
-            self.write_base(Some(file), *at, members.clone(), cx);
-            if let Some(generation) = force {
-                self.go_on_alone(generation, Bytes::new(), cx);
-            }
-            return;
+            tracing::debug!(group = %core.group, index = at.index, "checkpoint written");
+            return Some(Sealed { file, at: *at, members: members.clone() });
         }
         while checkpoint.next_wake().is_some() && checkpoint.pace.take(checkpoint.bytes_per_s(cx), cx) {
-            let (chunks, last) = match self.machine.stream(file, cx.settings.chunk_bytes) {
+            let (chunks, last) = match machine.stream(file, cx.settings.chunk_bytes) {
                 Streamed::More(chunks) => (chunks, false),
                 Streamed::Last(chunks) => (chunks, true),
-                Streamed::Overrun => return cx.disk.submit(DiskOp::Discard { file }),
+                Streamed::Overrun => {
+                    cx.disk.submit(DiskOp::Discard { file });
+                    return None;
+                }
             };
             checkpoint.chunks_in_flight += chunks.len();
             chunks.into_iter().for_each(|bytes| cx.disk.submit(DiskOp::Chunk { file, bytes }));
             if last {
-                checkpoint.end = Some(self.stream_end());
+                checkpoint.end = Some(core.applied_state());
                 cx.disk.submit(DiskOp::Seal { file });
             }
         }
-        self.checkpoint = Some(checkpoint);
-    }
-
-    pub(super) fn write_base(
-        &mut self,
-        file: Option<FileId>,
-        at: Position,
-        members: Members,
-        cx: &mut Host<M::Shared>,
-    ) {
-        let group = self.group;
-        // A copy, or what mends a damaged log, holds state that is nowhere else on the disk.
-        if self.needs_base || at.index > self.raft.flushed() {
-            self.base_batch = cx.disk.batch();
-        }
-        self.end_damage(cx);
-        cx.disk.log(Record::Base { group, file, at, members });
-        for entry in self.log().after(at.index) {
-            cx.disk.log(Record::Entry { group, entry: entry.clone() });
-        }
-        for entry in self.loose_entries() {
-            cx.disk.log(Record::Loose { group, entry: entry.clone() });
-        }
-        if self.comparison.is_borrowed {
-            cx.disk.log(Record::Origin { group, is_borrowed: true });
-        }
-        self.write_state(cx);
+        self.running = Some(checkpoint);
+        None
     }
 }

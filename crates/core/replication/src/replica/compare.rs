@@ -1,4 +1,4 @@
-//! Comparing the replicas' contents, a few pages at a time.
+//! Anti-entropy: comparing the replicas' contents, a few pages at a time.
 //!
 //! Checksums find what a disk has changed. They miss what was wrong before it was written, through bad memory or a bug. So
 //! the leader names an entry that is not committed yet, or the last one, and each voter makes a digest of the same pages at the moment
@@ -7,7 +7,7 @@
 //! A replica that a majority outvotes gives its state up and is copied afresh. If there is no majority, nobody can tell who is
 //! right: nothing is touched, and the operator is told.
 //!
-//! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second witness. It stops being
+//! A state that was copied or mended from a peer shares that peer's mistakes, so it is *borrowed* and is no second opinion. It stops being
 //! so once all voters have agreed on each of its pages, since no replica then knows better.
 
 use std::collections::BTreeMap;
@@ -20,8 +20,8 @@ use holdfast_wire::space::PageNo;
 use holdfast_wire::status::Comparisons;
 use holdfast_wire::time::Now;
 
-use super::Replica;
-use crate::host::Host;
+use super::core::Core;
+use crate::host::{DiskQueue, Host};
 use crate::machine::StateMachine;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -35,21 +35,30 @@ pub(super) struct Comparison {
     /// The digest that is to be made, and for whom.
     owed: Option<(Sample, NodeId)>,
     answered: Option<(Sample, Digest)>,
-    pub is_borrowed: bool,
+    is_borrowed: bool,
     /// Since it was borrowed, all voters have agreed on the pages below this one.
     agreed_below: PageNo,
     /// In a leader: the sample under way, and the digests so far.
-    round: Option<(Sample, BTreeMap<NodeId, Witness>)>,
+    round: Option<(Sample, BTreeMap<NodeId, Answer>)>,
     next_at: Option<Now>,
     /// For the next of Raft's messages to each peer.
-    pub outbox: BTreeMap<NodeId, CompareMessage>,
-    pub tally: Comparisons,
+    outbox: BTreeMap<NodeId, CompareMessage>,
+    tally: Comparisons,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Witness {
+struct Answer {
     digest: Digest,
     is_borrowed: bool,
+}
+
+/// What a comparison says of this replica's own state.
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Stands,
+    /// It differs from a majority's, and must be given up.
+    Outvoted,
 }
 
 impl Comparison {
@@ -63,53 +72,78 @@ impl Comparison {
         self.agreed_below = 0;
         self.answered = None;
     }
-}
 
-impl<M: StateMachine> Replica<M> {
-    pub(super) fn advance_comparison(&mut self, cx: &mut Host<M::Shared>) {
-        if self.leading.is_none() || self.members.voters.len() < 2 {
-            self.comparison.round = None;
-            self.comparison.next_at = None;
-            self.comparison.tally.is_disputed = false;
-            return;
+    pub fn is_borrowed(&self) -> bool {
+        self.is_borrowed
+    }
+
+    pub fn tally(&self) -> Comparisons {
+        self.tally
+    }
+
+    /// What is to travel with the next of Raft's messages to `node`.
+    pub fn take_message(&mut self, node: NodeId) -> Option<CompareMessage> {
+        self.outbox.remove(&node)
+    }
+
+    /// In a leader: judges the last sample and begins the next, if it is time to.
+    pub fn advance<M: StateMachine>(
+        &mut self,
+        core: &Core,
+        machine: &M,
+        leads: bool,
+        cx: &mut Host<M::Shared>,
+    ) -> Verdict {
+        if !leads || core.members().voters.len() < 2 {
+            self.round = None;
+            self.next_at = None;
+            self.tally.is_disputed = false;
+            return Verdict::Stands;
         }
-        if cx.clock.now < *self.comparison.next_at.get_or_insert(cx.clock.now + SAMPLE_EVERY) {
-            return;
+        if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + SAMPLE_EVERY) {
+            return Verdict::Stands;
         }
-        self.comparison.next_at = Some(cx.clock.now + SAMPLE_EVERY);
+        self.next_at = Some(cx.clock.now + SAMPLE_EVERY);
         let mut agreed = None;
-        if let Some((sample, digests)) = self.comparison.round.take() {
-            let digest_of = |voter: &NodeId| digests.get(voter).map(|witness| witness.digest);
+        if let Some((sample, digests)) = self.round.take() {
+            let digest_of = |voter: &NodeId| digests.get(voter).map(|answer| answer.digest);
             let own = digest_of(&cx.me());
-            let is_unanimous = own.is_some() && self.members.voters.iter().all(|it| digest_of(it) == own);
+            let is_unanimous = own.is_some() && core.members().voters.iter().all(|it| digest_of(it) == own);
             agreed = is_unanimous.then_some(sample);
-            let outvoted = self.judge(sample, digests, cx);
+            let outvoted = self.judge(core, sample, digests, cx);
             if outvoted.contains(&cx.me()) {
-                return self.give_up_state(cx);
+                return Verdict::Outvoted;
             }
             if !outvoted.is_empty() {
                 // The next sample has the same pages, in case the word is lost.
-                self.comparison.from = sample.from;
-                return outvoted
-                    .into_iter()
-                    .for_each(|node| self.tell(node, CompareMessage::Outvoted(sample), cx));
+                self.from = sample.from;
+                for node in outvoted {
+                    self.outbox.insert(node, CompareMessage::Outvoted(sample));
+                }
+                return Verdict::Stands;
             }
         }
-        let sample = Sample { at: self.last(), from: self.comparison.from };
-        self.comparison.round = Some((sample, BTreeMap::new()));
-        for voter in self.members.voters.clone() {
-            self.tell(voter, CompareMessage::Ask { sample, agreed }, cx);
+        let sample = Sample { at: core.last(), from: self.from };
+        self.round = Some((sample, BTreeMap::new()));
+        for &voter in &core.members().voters {
+            if voter == core.me {
+                self.handle_ask(core, machine, voter, sample, agreed, &mut cx.disk);
+            } else {
+                self.outbox.insert(voter, CompareMessage::Ask { sample, agreed });
+            }
         }
+        Verdict::Stands
     }
 
     /// Returns who is outvoted.
-    fn judge(
+    fn judge<S>(
         &mut self,
+        core: &Core,
         sample: Sample,
-        mut digests: BTreeMap<NodeId, Witness>,
-        cx: &mut Host<M::Shared>,
+        mut digests: BTreeMap<NodeId, Answer>,
+        cx: &mut Host<S>,
     ) -> Vec<NodeId> {
-        digests.retain(|node, _| self.members.voters.contains(node));
+        digests.retain(|node, _| core.members().voters.contains(node));
         let votes = |digest: &Digest| digests.values().filter(|other| other.digest == *digest).count();
         let Some(commonest) = digests.values().map(|it| it.digest).max_by_key(votes) else {
             return Vec::new();
@@ -121,13 +155,13 @@ impl<M: StateMachine> Replica<M> {
             let side = digests.values().filter(|it| (it.digest == commonest) == agrees);
             side.filter(|it| !it.is_borrowed).count().max(1)
         };
-        let has_majority = votes(&commonest) > self.members.voters.len() / 2
+        let has_majority = votes(&commonest) > core.members().voters.len() / 2
             && (others.is_empty() || origins(true) > origins(false));
-        let Comparison { from, tally, .. } = &mut self.comparison;
+        let Comparison { from, tally, .. } = self;
         if !others.is_empty() {
             cx.health.has_met_contradiction = true;
             if has_majority || !tally.is_disputed {
-                tracing::error!(group = %self.group, index = sample.at.index, sample.from, ?digests, "{DIFFERENCE}");
+                tracing::error!(group = %core.group, index = sample.at.index, sample.from, ?digests, "{DIFFERENCE}");
             }
             tally.is_disputed = !has_majority;
         }
@@ -140,46 +174,57 @@ impl<M: StateMachine> Replica<M> {
         others
     }
 
-    fn tell(&mut self, node: NodeId, message: CompareMessage, cx: &mut Host<M::Shared>) {
-        if node == cx.me() {
-            self.handle_comparison(node, message, cx);
-        } else {
-            self.comparison.outbox.insert(node, message);
-        }
-    }
-
-    pub(super) fn handle_comparison(
+    pub fn handle_message<M: StateMachine>(
         &mut self,
+        core: &Core,
+        machine: &M,
         from: NodeId,
         message: CompareMessage,
-        cx: &mut Host<M::Shared>,
-    ) {
+        disk: &mut DiskQueue,
+    ) -> Verdict {
         match message {
-            CompareMessage::Ask { sample, agreed } if self.is_confirmed() => {
-                agreed.into_iter().for_each(|agreed| self.note_agreement(agreed, cx));
-                self.comparison.from = sample.from;
-                self.comparison.owed = Some((sample, from));
-                self.make_digest_if_due(cx);
+            CompareMessage::Ask { sample, agreed } => {
+                self.handle_ask(core, machine, from, sample, agreed, disk)
             }
-            CompareMessage::Ask { .. } => {}
             CompareMessage::Answer { sample, digest, is_borrowed } => {
-                if let Some((_, digests)) =
-                    self.comparison.round.as_mut().filter(|(asked, _)| *asked == sample)
-                {
-                    digests.insert(from, Witness { digest, is_borrowed });
-                }
+                self.note_answer(from, sample, Answer { digest, is_borrowed })
             }
-            CompareMessage::Outvoted(sample)
-                if self.comparison.answered.is_some_and(|(it, _)| it == sample) =>
-            {
-                self.give_up_state(cx)
+            CompareMessage::Outvoted(sample) if self.answered.is_some_and(|(it, _)| it == sample) => {
+                return Verdict::Outvoted;
             }
             CompareMessage::Outvoted(_) => {}
         }
+        Verdict::Stands
     }
 
-    fn note_agreement(&mut self, agreed: Sample, cx: &mut Host<M::Shared>) {
-        let Comparison { answered, is_borrowed, agreed_below, .. } = &mut self.comparison;
+    fn handle_ask<M: StateMachine>(
+        &mut self,
+        core: &Core,
+        machine: &M,
+        leader: NodeId,
+        sample: Sample,
+        agreed: Option<Sample>,
+        disk: &mut DiskQueue,
+    ) {
+        if !core.is_confirmed() {
+            return;
+        }
+        if let Some(agreed) = agreed {
+            self.note_agreement(core, agreed, disk);
+        }
+        self.from = sample.from;
+        self.owed = Some((sample, leader));
+        self.make_digest_if_due(core, machine);
+    }
+
+    fn note_answer(&mut self, from: NodeId, sample: Sample, answer: Answer) {
+        if let Some((_, digests)) = self.round.as_mut().filter(|(asked, _)| *asked == sample) {
+            digests.insert(from, answer);
+        }
+    }
+
+    fn note_agreement(&mut self, core: &Core, agreed: Sample, disk: &mut DiskQueue) {
+        let Comparison { answered, is_borrowed, agreed_below, .. } = self;
         let Some((_, digest)) = answered.filter(|(sample, _)| *sample == agreed) else { return };
         if !*is_borrowed || agreed.from > *agreed_below {
             return;
@@ -187,21 +232,25 @@ impl<M: StateMachine> Replica<M> {
         *agreed_below = digest.next.max(*agreed_below);
         if digest.next == 0 {
             *is_borrowed = false;
-            cx.disk.log(Record::Origin { group: self.group, is_borrowed: false });
+            disk.log(Record::Origin { group: core.group, is_borrowed: false });
         }
     }
 
     /// Called after each entry that is applied.
     #[inline]
-    pub(super) fn make_digest_if_due(&mut self, cx: &mut Host<M::Shared>) {
-        let applied = self.applied();
-        if let Some((sample, leader)) = self.comparison.owed.take_if(|(sample, _)| sample.at.index <= applied)
-            && self.log().position(applied) == Some(sample.at)
+    pub fn make_digest_if_due<M: StateMachine>(&mut self, core: &Core, machine: &M) {
+        let applied = core.applied();
+        if let Some((sample, leader)) = self.owed.take_if(|(sample, _)| sample.at.index <= applied)
+            && core.log().position(applied) == Some(sample.at)
         {
-            let digest = self.machine.digest(sample.from);
-            self.comparison.answered = Some((sample, digest));
-            let is_borrowed = self.comparison.is_borrowed;
-            self.tell(leader, CompareMessage::Answer { sample, digest, is_borrowed }, cx);
+            let digest = machine.digest(sample.from);
+            self.answered = Some((sample, digest));
+            let is_borrowed = self.is_borrowed;
+            if leader == core.me {
+                self.note_answer(leader, sample, Answer { digest, is_borrowed });
+            } else {
+                self.outbox.insert(leader, CompareMessage::Answer { sample, digest, is_borrowed });
+            }
         }
     }
 }

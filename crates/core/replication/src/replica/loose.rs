@@ -11,24 +11,39 @@ use std::collections::BTreeMap;
 use holdfast_wire::disk::Entry;
 use holdfast_wire::ids::Position;
 
-use super::Replica;
-use crate::host::Host;
-use crate::machine::StateMachine;
-
-/// One frame's worth at most. They go once a new term begins in the log.
+/// A group's loose entries, by position: one frame's worth at most. They go once a new term begins in the log.
 pub type LooseEntries = BTreeMap<Position, Entry>;
 
-impl<M: StateMachine> Replica<M> {
-    /// Those that are ahead of the log.
-    pub(super) fn loose_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.loose.range(self.last().next()..).map(|(_, entry)| entry)
+#[derive(Debug, Default)]
+pub(super) struct Loose(LooseEntries);
+
+impl Loose {
+    pub fn new(entries: LooseEntries) -> Loose {
+        Loose(entries)
+    }
+
+    pub fn take(&mut self) -> LooseEntries {
+        std::mem::take(&mut self.0)
+    }
+
+    /// `entry` is about to join a log that ends at `last`.
+    pub fn note_entry(&mut self, entry: &Entry, last: Position) {
+        // It comes from a leader, whose log has all that was acknowledged.
+        if entry.at.term > last.term {
+            self.0.clear();
+        }
+    }
+
+    /// Those that are ahead of a log that ends at `last`.
+    pub fn after(&self, last: Position) -> impl Iterator<Item = &Entry> {
+        self.0.range(last.next()..).map(|(_, entry)| entry)
     }
 
     /// From that one on, as many as follow each other and fit in a message.
-    pub(super) fn run_of_loose_entries(&self, mut next: Position, cx: &Host<M::Shared>) -> Vec<Entry> {
+    pub fn run_from(&self, mut next: Position, most_bytes: usize) -> Vec<Entry> {
         let mut entries = Vec::new();
         let mut bytes = 0;
-        while let Some(entry) = self.loose.get(&next).filter(|_| bytes < cx.settings.chunk_bytes) {
+        while let Some(entry) = self.0.get(&next).filter(|_| bytes < most_bytes) {
             next = next.next();
             bytes += entry.data.len();
             entries.push(entry.clone());
@@ -37,20 +52,8 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// For a damaged replica, which knows what term it needs.
-    pub(super) fn loose_entries_from(&self, index: u64, cx: &Host<M::Shared>) -> Vec<Entry> {
-        let firsts = self.loose.keys().filter(|at| at.index == index);
-        firsts.flat_map(|&first| self.run_of_loose_entries(first, cx)).collect()
-    }
-
-    pub(super) fn take_loose_entries(&mut self, entries: Vec<Entry>, cx: &mut Host<M::Shared>) {
-        if !self.needs_recovery(cx) || self.needs_base {
-            return;
-        }
-        for entry in entries {
-            if entry.at == self.last().next() {
-                self.raft.extend_log(entry);
-            }
-        }
-        self.process_ready(cx);
+    pub fn runs_from_index(&self, index: u64, most_bytes: usize) -> Vec<Entry> {
+        let firsts = self.0.keys().filter(|at| at.index == index);
+        firsts.flat_map(|&first| self.run_from(first, most_bytes)).collect()
     }
 }

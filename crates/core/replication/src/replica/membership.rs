@@ -1,16 +1,17 @@
-//! Moving a group's replicas to where the root wants them, one safe step at a time.
+//! A group's configuration: its voters, its learners, and the incarnation that is admitted for each.
 //!
-//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes.
-//! A voter that leaves is a learner first, so it keeps its log until the others have committed something without it.
-//! An entry that reconfigures holds the whole configuration, so applying it does not depend on what came before.
+//! A configuration is changed by an entry in the log, one change at a time, as in Raft's single-server changes. The entry holds the
+//! whole configuration, so applying it does not depend on what came before. Quorums follow the configuration that is *applied*.
+//! Admissions follow the *latest* one in the log, committed or not, so that a former incarnation stops counting at once.
+//!
+//! A newcomer is a learner until it keeps up, and nobody leaves before every newcomer votes. A voter that leaves is a learner
+//! first, so it keeps its log until the others have committed something without it.
 
 use holdfast_wire::disk::{Entry, Members};
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message;
 
-use super::Replica;
-use crate::host::Host;
-use crate::machine::StateMachine;
+use crate::consensus::Raft;
 
 pub(super) fn entry(at: Position, members: &Members) -> Entry {
     let mut data = Vec::new();
@@ -22,61 +23,91 @@ pub(super) fn decode(data: &[u8]) -> Members {
     message::decode(data).expect("a committed entry is well formed").0
 }
 
-impl<M: StateMachine> Replica<M> {
-    pub(super) fn advance_membership(&mut self, cx: &mut Host<M::Shared>) {
-        // A view that names this leader is newer than any that an earlier leader acted on. It must show the last change too:
-        // a node drops the replicas that the view does not give it, and a restarted one learns the members from it.
-        let known_to_root = cx.view.group(self.group).is_some_and(|group| {
-            group.leader == Some((cx.me(), self.term())) && group.changed_at == self.members.changed_at
-        });
-        cx.awaiting_view |= !known_to_root;
-        if known_to_root
-            && self.may_change_members()
-            && let Some(members) = self.next_members(cx)
-        {
-            tracing::info!(group = %self.group, ?members.voters, ?members.learners, "reconfiguring");
-            // Some of them may already name the present voters as their quorum.
-            self.append_commands(false, cx);
-            self.append_members(Members { changed_at: self.next_position(), ..members }, cx);
+/// The changes of members that are in the log and not applied, with their indexes.
+pub(super) fn unapplied(raft: &Raft) -> impl Iterator<Item = (u64, Members)> {
+    let changes = raft.log().after(raft.applied()).filter(|entry| entry.reconfigures);
+    changes.map(|entry| (entry.at.index, decode(&entry.data)))
+}
+
+#[derive(Debug)]
+pub(super) struct Membership {
+    /// As of the last applied entry.
+    applied: Members,
+    /// The last change in the log and its index, unless that is applied.
+    pending: Option<(u64, Members)>,
+}
+
+impl Membership {
+    /// For a log that has no change beyond these members.
+    pub fn new(applied: Members) -> Membership {
+        Membership { applied, pending: None }
+    }
+
+    pub fn applied(&self) -> &Members {
+        &self.applied
+    }
+
+    /// The members by the last change in the log, committed or not.
+    pub fn latest(&self) -> &Members {
+        self.pending.as_ref().map_or(&self.applied, |(_, members)| members)
+    }
+
+    /// Looks for the last change in the log afresh.
+    pub fn read_log(&mut self, raft: &Raft) {
+        self.pending = unapplied(raft).last();
+    }
+
+    /// To be called for each entry that is put into the log.
+    pub fn note_entry(&mut self, entry: &Entry, raft: &Raft) {
+        let overwrites = self.pending.as_ref().is_some_and(|(index, _)| entry.at.index <= *index);
+        if entry.reconfigures {
+            self.pending = Some((entry.at.index, decode(&entry.data)));
+        } else if overwrites {
+            self.read_log(raft);
         }
     }
 
-    pub(super) fn may_change_members(&self) -> bool {
-        !self.raft.is_handing_over() && !self.raft.is_reconfiguring()
+    /// From a leader: logs a change at `at`, the log's next position.
+    pub fn append(&mut self, at: Position, members: Members, raft: &mut Raft) {
+        assert!(self.changes_one_voter_at_most(&members), "the old and the new quorums must overlap");
+        let entry = entry(at, &members);
+        raft.expect_reconfiguration(at.index);
+        self.pending = Some((at.index, members));
+        raft.append(entry);
     }
 
-    /// Where a leader's next entry goes.
-    pub(super) fn next_position(&self) -> Position {
-        Position { term: self.term(), index: self.last().index + 1 }
+    fn changes_one_voter_at_most(&self, next: &Members) -> bool {
+        let voters = &self.latest().voters;
+        let added = next.voters.iter().filter(|node| !voters.contains(node));
+        let removed = voters.iter().filter(|node| !next.voters.contains(node));
+        added.chain(removed).count() <= 1
     }
 
-    pub(super) fn append_members(&mut self, mut members: Members, cx: &Host<M::Shared>) {
-        members.history.clone_from(&cx.identity.note.history);
-        members.view_version = members.view_version.max(cx.view.version);
-        let entry = entry(self.next_position(), &members);
-        self.raft.expect_reconfiguration(entry.at.index);
-        self.pending_members = Some((entry.at.index, members));
-        self.raft.append(entry);
+    /// Puts the committed change at `at` into effect.
+    pub fn apply(&mut self, at: Position, members: Members, raft: &mut Raft) {
+        self.pending.take_if(|(index, _)| *index <= at.index);
+        // A replica can be elected with its own removal in its log, and Raft cannot go on leading without it.
+        if raft.is_leader() && !raft.is_among(&members.voters) {
+            leave_it_to_the_voters(raft);
+        }
+        raft.reconfigure(&self.applied, &members);
+        self.applied = members;
+        if raft.is_leader() {
+            // Those whom it admits need not wait for the next heartbeat.
+            for admission in self.applied.admitted.iter().filter(|admission| admission.at == at) {
+                raft.resume_follower(admission.node);
+            }
+        }
     }
 
-    fn is_ready(&self, node: NodeId, cx: &Host<M::Shared>) -> bool {
-        self.is_in_step(node, cx) && self.peers.get(&node).is_some_and(|peer| peer.fit_since.is_some())
-    }
-
-    fn may_promote(&self, learner: NodeId, cx: &Host<M::Shared>) -> bool {
-        self.is_ready(learner, cx)
-            && (self.members.voters.len() != 1 || self.machine.may_take_second_voter(learner))
-    }
-
-    /// From a leader: the members that could not take over from it.
-    pub fn behind(&self, cx: &Host<M::Shared>) -> Vec<NodeId> {
-        let voters = self.members.voters.iter().filter(|&&node| node != cx.me() && !self.is_ready(node, cx));
-        voters.chain(&self.members.learners).copied().collect()
-    }
-
-    fn next_members(&self, cx: &Host<M::Shared>) -> Option<Members> {
-        let wanted = cx.wanted(self.group);
-        let mut members = self.members.clone();
+    /// One safe step towards the `wanted` replicas, if the leader `me` can take one now.
+    pub fn next_step(
+        &self,
+        wanted: &[NodeId],
+        me: NodeId,
+        may_promote: impl Fn(NodeId) -> bool,
+    ) -> Option<Members> {
+        let mut members = self.applied.clone();
         let Members { voters, learners, admitted, .. } = &mut members;
         if let Some(unwanted) = learners.iter().position(|node| !wanted.contains(node)) {
             learners.remove(unwanted);
@@ -84,11 +115,11 @@ impl<M: StateMachine> Replica<M> {
             wanted.iter().find(|node| !voters.contains(node) && !learners.contains(node))
         {
             learners.push(new);
-        } else if let Some(ready) = learners.iter().position(|&node| self.may_promote(node, cx)) {
+        } else if let Some(ready) = learners.iter().position(|&node| may_promote(node)) {
             voters.push(learners.remove(ready));
         } else if learners.is_empty() {
             // A leader that is not wanted hands over first, and its successor removes it.
-            let leaver = voters.iter().position(|&node| !wanted.contains(&node) && node != cx.me())?;
+            let leaver = voters.iter().position(|&node| !wanted.contains(&node) && node != me)?;
             learners.push(voters.remove(leaver));
         } else {
             return None;
@@ -96,23 +127,10 @@ impl<M: StateMachine> Replica<M> {
         admitted.retain(|admission| voters.contains(&admission.node) || learners.contains(&admission.node));
         Some(members)
     }
+}
 
-    /// Steps down, having told the followers what is committed.
-    pub(super) fn leave_it_to_the_voters(&mut self) {
-        self.raft.send_heartbeats();
-        self.raft.step_down();
-    }
-
-    pub(super) fn reconfigure(&mut self, at: Position, members: Members) {
-        self.pending_members.take_if(|(index, _)| *index <= at.index);
-        // A replica can be elected with its own removal in its log, and Raft cannot go on leading without it.
-        if self.is_leader() && !self.raft.is_among(&members.voters) {
-            self.leave_it_to_the_voters();
-        }
-        self.raft.reconfigure(&self.members, &members);
-        self.members = members;
-        if self.is_leader() {
-            self.welcome_newcomers(at);
-        }
-    }
+/// Steps down, having told the followers what is committed.
+pub(super) fn leave_it_to_the_voters(raft: &mut Raft) {
+    raft.send_heartbeats();
+    raft.step_down();
 }

@@ -1,147 +1,103 @@
-//! One replica of one group.
+//! One replica of one group: a replicated state machine, on Raft.
 //!
-//! [`Raft`] decides what is committed and who may lead. Around it:
+//! Raft decides what is committed and who may lead. It assumes disks that neither forget nor rot, and leaves timers and state transfer
+//! to its user. Each of those matters has a part here, which owns its state and knows nothing of [`Replica`]:
 //!
-//! - [`admission`]: which incarnation of each member counts, and how a leader admits one that has restarted
-//! - [`recovery`]: the unanimous election by which a group goes on when too few of those are left
-//! - [`loose`]: entries of a damaged last frame, which the winner of that election must take first
-//! - [`force`]: the operator's last resort
+//! - [`core`] joins Raft to [`membership`], [`admission`] and [`peers`]: who the members are, and which incarnation of each counts
+//! - [`durability`]: nothing is promised before it is flushed
 //! - [`election`]: when to stand, when to step down, and whom to hand over to
-//! - [`membership`]: moving replicas to where the root wants them
+//! - [`recovery`]: the unanimous election by which a group goes on when too few admitted incarnations are left
+//! - [`loose`]: entries of a damaged last frame, which the winner of that election must take first
 //! - [`checkpoint`] and [`copy`]: streaming the state to the disk, and to a follower that fell behind
 //! - [`repair`] and [`compare`]: mending a damaged disk's copy from peers, and noticing a replica that differs
+//! - [`force`]: the operator's last resort
+//!
+//! This file only wires them together. It hands each message, disk event and round to the parts concerned, and carries out the
+//! few steps that change several at once, such as a vote in a recovery election or a new base.
 
 mod admission;
 mod checkpoint;
 mod compare;
 mod copy;
+mod core;
+mod durability;
 mod election;
 mod force;
 mod loose;
 mod membership;
+mod peers;
 mod recovery;
 mod repair;
 mod stored;
 
-use std::collections::{BTreeMap, VecDeque};
-
+use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::disk::{DiskEvent, Entry, Members, Record};
-use holdfast_wire::identity::Incarnation;
-use holdfast_wire::ids::{GroupId, NodeId, Peer, Position, Term};
-use holdfast_wire::message::{Condition, Message, RaftMessage, ReplicaBody, ReplicaMessage};
+use holdfast_wire::disk::{DiskEvent, Entry, FileId, Members, Record};
+use holdfast_wire::identity::{Incarnation, first_term_of};
+use holdfast_wire::ids::{NodeId, Peer, Position, Term};
+use holdfast_wire::message::{Candidacy, Message, RaftMessage, RepairMessage, ReplicaBody, ReplicaMessage};
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::time::Now;
 use holdfast_wire::view::GroupView;
+use holdfast_wire::view::forcing::Survivor;
 
-use self::checkpoint::Checkpoint;
+use self::admission::AdmissionState;
 pub use self::checkpoint::Pace;
-use self::compare::Comparison;
+use self::checkpoint::{Checkpointer, Sealed};
 pub use self::compare::DIFFERENCE;
-use self::copy::{Inbound, Outbound};
+use self::compare::{Comparison, Verdict};
+use self::copy::{CopyReceiver, CopySender};
+use self::core::Core;
+use self::durability::Durability;
 use self::election::Election;
+use self::force::Lineage;
+use self::loose::Loose;
 pub use self::loose::LooseEntries;
-use self::recovery::Recovery;
+use self::membership::Membership;
+use self::peers::Peers;
 pub use self::recovery::answer_as_absent;
+use self::recovery::{Local, Recovery, Step};
 pub use self::repair::offer_nothing;
-use self::repair::{Damage, Lender};
+use self::repair::{Damage, Read, Repair};
 pub use self::stored::Stored;
 use crate::consensus::{Kind, Outgoing, Raft};
 use crate::host::{Ending, Host};
-use crate::log::Log;
-use crate::machine::{Policy, StateMachine};
-use crate::rhythm::Rhythm;
+use crate::machine::{Seat, StateMachine};
 
 /// Less than the time between two heartbeats.
 const PROBE_GAP: Now = Now::from_millis(20);
 
+/// One node's member of a group that replicates an `M`.
 pub struct Replica<M> {
-    group: GroupId,
-    incarnation: Incarnation,
-    /// The flushed entry that admits this incarnation. Until there is one it does not vote.
-    admitted_at: Option<Position>,
-    raft: Raft,
-    /// As of the last applied entry.
-    members: Members,
-    /// The last change in the log and its index, unless that is applied.
-    pending_members: Option<(u64, Members)>,
+    /// The state as of the last applied entry.
     pub machine: M,
     /// The term in which the machine was told to lead, while it does.
     leading: Option<Term>,
-    recovery: Recovery,
-    /// It has voted, or heard from a leader, since it started. So its group goes on without whatever its disk has lost.
-    has_rejoined: bool,
-    /// Until this batch is flushed, the disk lacks state that Raft takes to be there.
-    base_batch: u64,
-    /// The disk was empty or damaged, and this replica has not been confirmed since.
-    blank: bool,
-    /// The disk does not hold this replica's state, and nothing is logged before a new base.
-    needs_base: bool,
-    /// Why it needs one.
-    damage: Option<Damage<M>>,
-    /// The batch with the base that ended its last damage.
-    healed_batch: u64,
-    lender: Lender,
-    loose: LooseEntries,
-    comparison: Comparison,
-    /// The operator forced a group on without what this replica has, so its state belongs to another history.
-    pub obsolete: bool,
-    peers: BTreeMap<NodeId, PeerState>,
-    election: Election,
-    /// Oldest first.
-    unflushed: VecDeque<Unflushed>,
-    /// The term and vote as last written, and the batch that holds them.
-    written_vote: (Term, Option<NodeId>),
-    vote_batch: u64,
-    flushed_batch: u64,
     /// Every replica has the log up to here.
     all_hold: u64,
-    /// Flushed entries up to here have been shown to the machine.
-    reported: u64,
-    checkpoint: Option<Checkpoint>,
-    outbound: BTreeMap<NodeId, Outbound>,
-    inbound: Option<Inbound<M>>,
+    core: Core,
+    durability: Durability,
+
+    // Who leads.
+    election: Election,
+    recovery: Recovery,
+    loose: Loose,
+    lineage: Lineage,
+
+    // Streams of the state.
+    checkpointer: Checkpointer,
+    sender: CopySender,
+    receiver: CopyReceiver<M>,
+
+    // Damage.
+    repair: Repair<M>,
+    comparison: Comparison,
 }
 
-#[derive(Debug, Default)]
-struct PeerState {
-    /// As of its last message.
-    incarnation: Incarnation,
-    admitted_at: Option<Position>,
-    batch: u64,
-    /// When it last answered this replica as its follower.
-    follower_heard: Option<Now>,
-    /// No further answer to a heartbeat is shown to Raft before this.
-    probe_after: Now,
-    /// Of its heartbeats, or of its answers to ours.
-    heartbeats: Rhythm,
-    disk_low: bool,
-    lossy: bool,
-    fit_since: Option<Now>,
-    /// Fit, and not strained either.
-    well_since: Option<Now>,
-    /// It refused a copy, and is not offered another before this.
-    copy_after: Now,
-    /// Where the last copy that it was sent ends.
-    copied_to: Option<u64>,
-}
-
-impl PeerState {
-    fn of(incarnation: Incarnation) -> PeerState {
-        PeerState { incarnation, ..PeerState::default() }
-    }
-}
-
-/// One of Raft's outputs, waiting for the disk.
-struct Unflushed {
-    batch: u64,
-    ready: u64,
-    /// Addressed when Raft made them: a later incarnation must not lend them its name.
-    messages: Vec<(Peer, Message)>,
-}
-
+/// Starting, and what the node asks.
 impl<M: StateMachine> Replica<M> {
+    /// Begins a new incarnation, which does not vote until the group has admitted it.
     pub fn start(stored: Stored<M>, cx: &mut Host<M::Shared>) -> Replica<M> {
         let Stored {
             group,
@@ -156,71 +112,58 @@ impl<M: StateMachine> Replica<M> {
             loose,
             is_borrowed,
         } = stored;
-        let written_vote = (state.term, state.vote);
+        assert!(needs_base || damage.is_none(), "nothing is logged on top of damaged files");
+        let me = cx.me();
+        let raft = Raft::start(me, log, state, &members, applied);
+        let mut membership = Membership::new(members);
+        membership.read_log(&raft);
+        let admission = AdmissionState::start(me, membership.latest(), &mut cx.identity);
+        let policy = M::policy(group);
         let mut replica = Replica {
-            group,
-            incarnation: cx.identity.new_incarnation(),
-            admitted_at: None,
-            reported: log.last().index,
-            raft: Raft::start(cx.me(), log, state, &members, applied),
-            members,
-            pending_members: None,
             machine,
             leading: None,
-            recovery: Recovery::default(),
-            has_rejoined: false,
-            base_batch: 0,
-            blank,
-            needs_base,
-            damage,
-            healed_batch: 0,
-            lender: Lender::default(),
-            loose,
-            comparison: Comparison::new(is_borrowed),
-            obsolete: false,
-            peers: BTreeMap::new(),
-            election: Election::default(),
-            unflushed: VecDeque::new(),
-            written_vote,
-            vote_batch: 0,
-            flushed_batch: 0,
             all_hold: 0,
-            checkpoint: None,
-            outbound: BTreeMap::new(),
-            inbound: None,
+            durability: Durability::new(&raft, blank, needs_base),
+            core: Core { group, me, policy, raft, membership, admission, peers: Peers::default() },
+            election: Election::default(),
+            recovery: Recovery::default(),
+            loose: Loose::new(loose),
+            lineage: Lineage::default(),
+            checkpointer: Checkpointer::default(),
+            sender: CopySender::default(),
+            receiver: CopyReceiver::new(),
+            repair: Repair::new(damage),
+            comparison: Comparison::new(is_borrowed),
         };
-        replica.pending_members = replica.unapplied_members().last();
-        if let Some(former) = replica.latest_members().admission_of(cx.me()).copied()
-            && planted(Bug::OldDiskVotes)
-        {
-            replica.incarnation = former.incarnation;
-        }
-        if needs_base && replica.damage.is_none() {
-            replica.write_base(None, Position::default(), replica.members.clone(), cx);
+        if needs_base && !replica.repair.has_damage() {
+            replica.write_base(None, Position::default(), replica.members().clone(), cx);
         }
         replica
     }
 
     /// Gives up the files that are being written, before the replica is dropped.
     pub fn stop(&mut self, cx: &mut Host<M::Shared>) {
-        self.abandon_checkpoint(cx);
-        self.abandon_inbound(cx);
+        self.checkpointer.abandon(&mut self.machine, &mut cx.disk);
+        self.receiver.abandon(&self.core, cx);
     }
 
+    /// The highest term that it has seen.
     pub fn term(&self) -> Term {
-        self.raft.term()
+        self.core.term()
+    }
+
+    /// As of the last applied entry.
+    pub fn members(&self) -> &Members {
+        self.core.members()
     }
 
     /// Whether the view shows that this replica has left the group. A forced root may know only of members from before it came.
     pub fn has_left(&self, group: &GroupView, me: NodeId) -> bool {
-        let own = self.draft_members().unwrap_or(&self.members);
+        let own = self.repair.draft_members(&self.core).unwrap_or(self.core.members());
         group.hosts().all(|host| host != me) && group.changed_at >= own.changed_at
     }
 
-    pub fn members(&self) -> &Members {
-        &self.members
-    }
-
+    /// The term in which the machine leads, if it does.
     pub fn leading(&self) -> Option<Term> {
         self.leading
     }
@@ -230,79 +173,200 @@ impl<M: StateMachine> Replica<M> {
         self.leading.filter(|_| self.machine.is_serving())
     }
 
+    /// Whom it takes for the leader.
     pub fn leader_hint(&self) -> Option<NodeId> {
-        self.raft.leader()
+        self.core.raft.leader()
     }
 
-    fn policy(&self) -> Policy {
-        M::policy(self.group)
+    /// Whether this replica has caught up since it started, and so may vote.
+    pub fn is_confirmed(&self) -> bool {
+        self.core.is_confirmed()
     }
 
-    fn is_leader(&self) -> bool {
-        self.raft.is_leader()
+    /// The flushed entry that admits this incarnation.
+    pub fn admitted_at(&self) -> Option<Position> {
+        self.core.admission.admitted_at()
     }
 
-    fn log(&self) -> &Log {
-        self.raft.log()
+    /// The operator forced a group on without what this replica has, so its state belongs to another history.
+    pub fn is_obsolete(&self) -> bool {
+        self.lineage.is_obsolete()
     }
 
-    fn last(&self) -> Position {
-        self.raft.last()
+    /// The node has learnt in some other way that this replica [is obsolete](Replica::is_obsolete).
+    pub fn make_obsolete(&mut self) {
+        self.lineage.make_obsolete();
     }
 
-    fn applied(&self) -> u64 {
-        self.raft.applied()
+    /// Whether a peer in `term` has this replica's log, and not one that was given up. A later generation makes this replica obsolete.
+    pub fn shares_history(&mut self, term: Term) -> bool {
+        self.lineage.shares_history(&self.core, term)
     }
 
+    /// Whether the group has no leader, and too few whole disks to elect one. It then waits for a disk or for the operator.
+    pub fn is_lost(&self, cx: &Host<M::Shared>) -> bool {
+        self.recovery.is_lost() && !self.election.has_live_leader(&self.core, cx)
+    }
+
+    /// Whether its files are damaged, and no good copy is durable yet.
+    pub fn is_damaged(&self) -> bool {
+        self.repair.is_damaged(&self.durability)
+    }
+
+    /// Whether it is damaged, and no repair is in sight.
+    pub fn is_stranded(&self) -> bool {
+        self.repair.is_searching() && !self.has_gone_on()
+    }
+
+    /// Whether this is still the replica that the operator was shown, and as leaderless as it was then.
+    pub fn is_as_shown(&self, survivor: &Survivor, cx: &Host<M::Shared>) -> bool {
+        if survivor.node != cx.me()
+            || survivor.process != cx.identity.process
+            || self.election.has_live_leader(&self.core, cx)
+        {
+            return false;
+        }
+        let status = self.status(cx);
+        survivor.term == status.term && survivor.last == status.last
+    }
+
+    /// From a leader: the members that could not take over from it.
+    pub fn behind(&self, cx: &Host<M::Shared>) -> Vec<NodeId> {
+        let voters = self
+            .core
+            .members()
+            .voters
+            .iter()
+            .filter(|&&node| node != cx.me() && !self.election.is_ready(&self.core, node, cx));
+        voters.chain(&self.core.members().learners).copied().collect()
+    }
+
+    /// What the machine is told of its group while it leads.
+    pub fn seat(&self, cx: &Host<M::Shared>) -> Seat {
+        let voters = &self.core.members().voters;
+        let is_low = |voter: &&NodeId| self.core.peers.get(**voter).is_some_and(|peer| peer.disk_low);
+        Seat {
+            voters: self.core.admitted_voters().collect(),
+            reconfiguring: self.core.raft.is_reconfiguring(),
+            changing_voters: self.core.latest_members().voters != *voters,
+            handing_over: self.core.raft.is_handing_over(),
+            out_of_room: cx.health.disk_low
+                || voters.iter().filter(is_low).count() >= voters.len().div_ceil(2),
+        }
+    }
+
+    /// What the operator is shown.
+    pub fn status(&self, cx: &Host<M::Shared>) -> ReplicaStatus {
+        let standing = match self.core.is_confirmed() {
+            _ if self.is_lost(cx) => Standing::Lost,
+            false if self.election.has_live_leader(&self.core, cx) => Standing::CatchingUp,
+            false => Standing::Probing,
+            true if self.machine.is_serving() => Standing::Leading,
+            true if self.core.is_leader() => Standing::Elected,
+            true => Standing::Following,
+        };
+        let voters = self.core.members().voters.iter().copied();
+        let mut status = ReplicaStatus {
+            group: self.core.group,
+            standing,
+            term: self.core.term(),
+            last: self.core.last(),
+            applied: self.core.applied(),
+            members: self.core.members().clone(),
+            in_step: voters
+                .filter(|&voter| self.core.is_leader() && self.election.is_in_step(&self.core, voter, cx))
+                .collect(),
+            pages: self.machine.pages(),
+            pages_received: self.receiver.pages(),
+            prepared: 0,
+            commits: 0,
+            conflicts: 0,
+            hottest: Vec::new(),
+            repair: None,
+            comparisons: self.comparison.tally(),
+        };
+        self.repair.describe(&self.durability, self.has_gone_on(), &mut status);
+        self.machine.describe(&mut status);
+        status
+    }
+}
+
+/// Inputs.
+impl<M: StateMachine> Replica<M> {
+    /// Takes a message from the group's replica on the node `from`.
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage, cx: &mut Host<M::Shared>) {
-        let is_for_this_incarnation = message.to == self.incarnation;
+        let is_for_this_incarnation = message.to == self.core.admission.incarnation();
         if is_for_this_incarnation && message.seen_batch > cx.disk.batch() && !planted(Bug::OldDiskVotes) {
             cx.identity.ending = Some(Ending::RolledBack);
             return;
         }
-        let peer = self.peers.entry(from).or_default();
-        if peer.incarnation != message.from {
-            *peer = PeerState::of(message.from);
-        }
-        peer.admitted_at = peer.admitted_at.max(message.admitted_at);
-        peer.batch = peer.batch.max(message.batch);
-        (peer.disk_low, peer.lossy) = (message.condition.disk_low, message.condition.lossy);
-        peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(cx.clock.now));
-        let is_well = message.condition.fit && !message.condition.strained;
-        peer.well_since = is_well.then(|| peer.well_since.unwrap_or(cx.clock.now));
+        self.core.peers.note_message(from, &message, cx.clock.now);
         match message.body {
             ReplicaBody::Repair(repair) => self.handle_repair(from, repair, cx),
-            _ if self.is_withdrawn(cx) => {}
+            _ if self.repair.is_withdrawn(&self.core, cx) => {}
             ReplicaBody::Hello => {}
-            ReplicaBody::Probe { .. } => self.answer_probe(from, &message, cx),
-            _ if !is_for_this_incarnation => self.send(from, ReplicaBody::Hello, cx),
-            ReplicaBody::Account { round, account } => self.handle_account(from, round, *account, cx),
+            ReplicaBody::Probe { round, candidacy, .. } => {
+                self.handle_probe((from, message.from), round, candidacy, cx)
+            }
+            _ if !is_for_this_incarnation => self.core.send(from, ReplicaBody::Hello, cx),
+            ReplicaBody::Account { round, account } => {
+                // A replica from before the group was forced on is about to be dropped, and has nothing to offer.
+                if account.last.index == 0 || self.lineage.shares_history_with(&self.core, &account, &cx.view)
+                {
+                    self.recovery.handle_account(&mut self.core, from, round, *account, cx.clock.now);
+                }
+            }
             ReplicaBody::Raft(mut raft) => {
                 let compare = raft.compare.take();
                 self.handle_raft(from, raft, cx);
-                compare.into_iter().for_each(|compare| self.handle_comparison(from, *compare, cx));
+                if let Some(compare) = compare {
+                    let verdict = self.comparison.handle_message(
+                        &self.core,
+                        &self.machine,
+                        from,
+                        *compare,
+                        &mut cx.disk,
+                    );
+                    self.accept(verdict, cx);
+                }
             }
             ReplicaBody::Copy { term, copy, part, bytes, end } => {
-                self.handle_copy(from, copy::Part { term, copy, number: part, bytes, end }, cx);
+                if self.shares_history(term) && term >= self.core.term() {
+                    self.core.admission.note_rejoined();
+                    let part = copy::Part { term, copy, number: part, bytes, end };
+                    self.receiver.handle_part(&self.core, from, part, cx);
+                }
             }
-            ReplicaBody::CopyProgress { copy, parts } => self.handle_copy_progress(from, copy, parts, cx),
-            ReplicaBody::CopyRefused { copy } => self.handle_copy_refused(from, copy, cx),
+            ReplicaBody::CopyProgress { copy, parts } => self.sender.handle_progress(
+                &mut self.core,
+                &mut self.machine,
+                from,
+                copy,
+                parts,
+                cx.clock.now,
+            ),
+            ReplicaBody::CopyRefused { copy } => {
+                self.sender.handle_refusal(&mut self.core, &mut self.machine, from, copy, cx.clock.now)
+            }
         }
     }
 
     fn handle_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Host<M::Shared>) {
         let Some(kind) = Kind::of(&message) else { return };
         let RaftMessage { term, all_hold, .. } = message;
-        if !self.shares_history(term) || !self.heeds(from, kind) {
+        if !self.shares_history(term) || !self.core.heeds(from, kind) {
             return;
         }
         // A leader names in a heartbeat only what this very incarnation has acknowledged.
-        if kind == Kind::Heartbeat && term >= self.term() && message.commit.index > self.last().index {
+        if kind == Kind::Heartbeat
+            && term >= self.core.term()
+            && message.commit.index > self.core.last().index
+        {
             cx.identity.ending = Some(Ending::RolledBack);
             return;
         }
-        self.has_rejoined = true;
-        let peer = self.peers.entry(from).or_default();
+        self.core.admission.note_rejoined();
+        let peer = self.core.peers.entry(from);
         if matches!(kind, Kind::Appended | Kind::HeartbeatAnswer) {
             peer.follower_heard = Some(cx.clock.now);
         }
@@ -310,7 +374,7 @@ impl<M: StateMachine> Replica<M> {
             peer.heartbeats.note(cx.clock.now, election::heartbeat_interval(cx), cx.failover());
         }
         // Raft meets each with an append, and a node that wakes from a pause answers hundreds at once.
-        if kind == Kind::HeartbeatAnswer && term == self.raft.term() {
+        if kind == Kind::HeartbeatAnswer && term == self.core.raft.term() {
             if cx.clock.now < peer.probe_after {
                 return;
             }
@@ -319,151 +383,78 @@ impl<M: StateMachine> Replica<M> {
         if kind == Kind::Append && cx.health.disk_behind {
             return;
         }
-        if kind == Kind::AskPreVote && term > self.term() {
-            self.doubt_leader(from, cx);
+        if kind == Kind::AskPreVote && term > self.core.term() {
+            self.election.doubt_leader(&self.core, from, cx);
         }
-        let has_live_leader = self.has_live_leader(cx);
-        self.raft.believe_in_leader(has_live_leader);
-        let vote_before = (self.term(), self.raft.vote());
-        self.raft.step(from, message);
-        if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.term() {
+        let has_live_leader = self.election.has_live_leader(&self.core, cx);
+        self.core.raft.believe_in_leader(has_live_leader);
+        let vote_before = (self.core.term(), self.core.raft.vote());
+        self.core.raft.step(from, message);
+        if matches!(kind, Kind::Append | Kind::Heartbeat) && term == self.core.term() {
             self.all_hold = all_hold;
-            self.heard_leader(from, cx);
-        } else if vote_before != (self.term(), self.raft.vote()) {
-            self.wait_for_election(cx);
+            self.election.heard_leader(&self.core, from, cx);
+        } else if vote_before != (self.core.term(), self.core.raft.vote()) {
+            self.election.wait_for_election(cx);
         }
         self.sync_role(cx);
     }
 
-    /// The rule of `docs/internals/recovery.md`: which of Raft's messages the library is shown.
-    fn heeds(&self, from: NodeId, kind: Kind) -> bool {
-        match kind {
-            // A leader sends these only to an incarnation whose admission has taken effect.
-            Kind::Append | Kind::Heartbeat => true,
-            Kind::Appended | Kind::HeartbeatAnswer => {
-                self.has_rejoined
-                    && (self.follower(from) == Some(self.last_heard(from))
-                        || planted(Bug::FormerIncarnationCounts))
-            }
-            Kind::PreVote | Kind::Vote => self.is_confirmed() && self.counts(from),
-            _ => self.is_confirmed(),
-        }
-    }
-
-    fn last_heard(&self, node: NodeId) -> Incarnation {
-        self.peers.get(&node).map(|peer| peer.incarnation).unwrap_or_default()
-    }
-
-    fn send(&self, to: NodeId, body: ReplicaBody, cx: &mut Host<M::Shared>) {
-        let incarnation = match body {
-            ReplicaBody::Copy { .. } => self.follower(to).unwrap_or_default(),
-            _ => self.last_heard(to),
-        };
-        let (to, message) = self.address((to, incarnation), body, cx);
-        cx.outbox.send(to, message);
-    }
-
-    fn address(
-        &self,
-        (node, to): (NodeId, Incarnation),
-        body: ReplicaBody,
-        cx: &Host<M::Shared>,
-    ) -> (Peer, Message) {
-        let message = ReplicaMessage {
-            group: self.group,
-            from: self.incarnation,
-            to,
-            admitted_at: self.admitted_at,
-            batch: cx.disk.batch(),
-            seen_batch: self
-                .peers
-                .get(&node)
-                .filter(|peer| peer.incarnation == to)
-                .map_or(0, |peer| peer.batch),
-            condition: Condition {
-                fit: cx.health.fit && self.is_confirmed(),
-                strained: cx.health.strained,
-                lossy: cx.health.lossy,
-                disk_low: cx.health.disk_low,
-            },
-            body,
-        };
-        (Peer::Node(node), Message::Replica(Box::new(message)))
-    }
-
-    fn address_raft(&mut self, outgoing: Outgoing, cx: &Host<M::Shared>) -> Option<(Peer, Message)> {
-        let Outgoing { to: node, kind, mut message } = outgoing;
-        let to = match kind {
-            _ if planted(Bug::FormerIncarnationCounts) && self.counts(node) => self.last_heard(node),
-            Kind::Append | Kind::Heartbeat | Kind::TakeOver => self.follower(node)?,
-            Kind::AskPreVote | Kind::AskVote => self.latest_members().admission_of(node)?.incarnation,
-            _ => self.last_heard(node),
-        };
-        message.all_hold = self.all_hold;
-        message.compare = self.comparison.outbox.remove(&node).map(Box::new);
-        Some(self.address((node, to), ReplicaBody::Raft(message), cx))
-    }
-
+    /// Takes any event of the node's disk, and ignores those of other groups.
     pub fn handle_disk(&mut self, event: &DiskEvent, cx: &mut Host<M::Shared>) {
         match *event {
             DiskEvent::Flushed { batch } => {
-                self.flushed_batch = batch;
+                self.durability.note_flushed(batch);
                 self.release_flushed(cx);
             }
-            DiskEvent::CheckpointWanted { group, is_urgent } if group == self.group && !self.needs_base => {
-                self.begin_checkpoint(is_urgent, cx)
+            DiskEvent::CheckpointWanted { group, is_urgent }
+                if group == self.core.group && !self.durability.needs_base() =>
+            {
+                self.checkpointer.begin(&mut self.machine, is_urgent, cx)
             }
-            DiskEvent::Read { group, from, ref outline, ref entries } if group == self.group => {
-                self.handle_read(from, outline, entries, cx);
+            DiskEvent::Read { group, from, ref outline, ref entries } if group == self.core.group => {
+                let read = Read { from, outline, entries };
+                let leads = self.leading.is_some();
+                self.repair.handle_read(&self.core, &mut self.machine, &self.loose, leads, read, cx);
             }
             _ => {
-                self.handle_checkpoint_file(event, cx);
-                self.handle_copy_file(event, cx);
+                self.checkpointer.handle_disk(&mut self.machine, event, &mut cx.disk);
+                self.receiver.handle_disk(&self.core, event, cx);
             }
         }
     }
 
-    /// Tells Raft what is durable, and sends what had to wait for that.
-    fn release_flushed(&mut self, cx: &mut Host<M::Shared>) {
-        while self.unflushed.front().is_some_and(|first| first.batch <= self.flushed_batch) {
-            let Some(Unflushed { ready, messages, .. }) = self.unflushed.pop_front() else { break };
-            self.raft.handle_flushed(ready);
-            cx.outbox.messages.extend(messages);
-        }
-        self.notice_own_admission(cx);
-        let (flushed, term) = (self.raft.flushed(), self.term());
-        if self.is_confirmed() {
-            let new = self.log().after(self.reported).take_while(|entry| entry.at.index <= flushed);
-            // An entry of an earlier term can sit on a majority and still be replaced.
-            let of_this_term = new.filter(|entry| entry.at.term == term || planted(Bug::OldEntryReported));
-            for entry in of_this_term.filter(|entry| !entry.reconfigures) {
-                self.machine.report_held(&entry.data, cx);
-            }
-        }
-        self.reported = flushed;
+    /// The connection to `node` has closed.
+    pub fn handle_link_down(&mut self, node: NodeId, cx: &Host<M::Shared>) {
+        self.core.peers.note_link_down(node);
+        self.election.doubt_leader(&self.core, node, cx);
     }
+}
 
+/// A round, and the way of an entry through it.
+impl<M: StateMachine> Replica<M> {
     /// Ends a round. `tick` is set a few dozen times a second.
     pub fn advance(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         self.advance_repair(tick, cx);
         if tick {
-            self.advance_comparison(cx);
+            let verdict = self.comparison.advance(&self.core, &self.machine, self.leading.is_some(), cx);
+            self.accept(verdict, cx);
         }
-        if !self.is_withdrawn(cx) {
+        if !self.repair.is_withdrawn(&self.core, cx) {
             self.advance_recovery(cx);
         }
         self.advance_election(tick, cx);
         if tick && self.leading.is_some() {
             self.advance_membership(cx);
-            self.refute_force(cx);
+            force::refute(&mut self.core, cx);
         }
         self.admit_a_newcomer(cx);
         self.install_copy(cx);
         // Applying comes first so that the votes it sends, and the commands it queues, leave in this round.
         self.process_ready(cx);
         if let Some(contradiction) = self.machine.contradiction() {
-            tracing::error!(group = %self.group, "{contradiction}, as only `holdfast force` should allow");
-            (self.obsolete, cx.health.has_met_contradiction) = (true, true);
+            tracing::error!(group = %self.core.group, "{contradiction}, as only `holdfast force` should allow");
+            self.lineage.make_obsolete();
+            cx.health.has_met_contradiction = true;
             return;
         }
         if self.leading.is_some() {
@@ -471,42 +462,38 @@ impl<M: StateMachine> Replica<M> {
             self.process_ready(cx);
         }
         self.advance_checkpoint(cx);
-        self.advance_copies(cx);
+        self.receiver.abandon_if_silent(&self.core, cx);
+        self.sender.advance(&mut self.core, &mut self.machine, cx);
         self.trim_log(cx);
     }
 
+    /// When it needs a round even if nothing happens, apart from the ticks.
     pub fn next_wake(&self, cx: &Host<M::Shared>) -> Option<Now> {
-        let streams = self.outbound.values().map(Outbound::next_wake);
-        let checkpoint = self.checkpoint.as_ref().and_then(Checkpoint::next_wake);
-        let ready = self.raft.has_ready().then_some(cx.clock.now);
-        streams.chain([checkpoint, ready, self.machine.next_wake(), self.stands_at(cx)]).flatten().min()
+        let ready = self.core.raft.has_ready().then_some(cx.clock.now);
+        let stands_at = self.election.stands_at(&self.core, cx);
+        [self.sender.next_wake(), self.checkpointer.next_wake(), ready, self.machine.next_wake(), stands_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn append_commands(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         let seat = self.seat(cx);
         for data in self.machine.advance(&seat, tick, cx) {
-            self.raft.append(Entry { at: Position::default(), reconfigures: false, data });
+            self.core.raft.append(Entry { at: Position::default(), reconfigures: false, data });
         }
     }
 
     /// Hands Raft's output to the disk, the network and the machine.
     fn process_ready(&mut self, cx: &mut Host<M::Shared>) {
-        while self.raft.has_ready() {
-            let mut ready = self.raft.ready();
+        while self.core.raft.has_ready() {
+            let mut ready = self.core.raft.ready();
             let records_before = cx.disk.open_records();
             if ready.takes_copy() {
                 self.adopt_copy(cx);
             }
             for entry in ready.take_entries() {
-                // It comes from a leader, whose log has all that was acknowledged.
-                if entry.at.term > self.log().last().term {
-                    self.loose.clear();
-                }
-                self.raft.log_mut().put(entry.clone());
-                self.note_entry(&entry);
-                if !self.needs_base {
-                    cx.disk.log(Record::Entry { group: self.group, entry });
-                }
+                self.log_entry(entry, cx);
             }
             if ready.must_write_state() {
                 self.write_state(cx);
@@ -514,7 +501,7 @@ impl<M: StateMachine> Replica<M> {
             let wrote = cx.disk.open_records() > records_before;
 
             let mut held_back = Vec::new();
-            let vote_is_durable = self.vote_batch <= self.flushed_batch;
+            let vote_is_durable = self.durability.has_flushed_vote();
             let from_leader = ready.take_leaders_messages().map(|message| (vote_is_durable, message));
             // A heartbeat's answer promises nothing, and a slow disk must not look like a dead node.
             let is_harmless = |message: &Outgoing| message.kind == Kind::HeartbeatAnswer;
@@ -522,133 +509,451 @@ impl<M: StateMachine> Replica<M> {
                 .take_other_messages()
                 .map(|m| (is_harmless(&m) || planted(Bug::FollowerAnswersBeforeFlush), m));
             for (at_once, message) in from_leader.chain(from_follower) {
-                let message = self.address_raft(self.without_unlogged_entries(message), cx);
+                let message = self.address_raft(message, cx);
                 if at_once { cx.outbox.messages.extend(message) } else { held_back.extend(message) }
             }
-            let batch =
-                if wrote { cx.disk.batch() } else { self.unflushed.back().map_or(0, |last| last.batch) };
-            // The base is the first record of the entries that came while there was none.
-            let batch = batch.max(self.base_batch);
-            self.unflushed.push_back(Unflushed { batch, ready: ready.number(), messages: held_back });
+            self.durability.queue(ready.number(), wrote, held_back, &cx.disk);
 
-            self.raft.handle_queued(ready);
+            self.core.raft.handle_queued(ready);
             self.release_flushed(cx);
             self.apply_committed(cx);
             self.sync_role(cx);
         }
     }
 
-    /// A replica that logs nothing acknowledges only what the others have committed without it.
-    fn without_unlogged_entries(&self, mut outgoing: Outgoing) -> Outgoing {
-        let Outgoing { kind, message, .. } = &mut outgoing;
-        if self.needs_base && *kind == Kind::Appended && message.reject.is_none() {
-            message.log.index = message.log.index.min(self.raft.committed());
+    fn log_entry(&mut self, entry: Entry, cx: &mut Host<M::Shared>) {
+        let Core { group, raft, membership, .. } = &mut self.core;
+        assert!(entry.at.index > raft.applied(), "an applied entry is never replaced");
+        self.loose.note_entry(&entry, raft.log().last());
+        raft.log_mut().put(entry.clone());
+        membership.note_entry(&entry, raft);
+        self.durability.log_entry(*group, entry, &mut cx.disk);
+    }
+
+    fn write_state(&mut self, cx: &mut Host<M::Shared>) {
+        if self.durability.needs_base() {
+            self.repair.log_while_damaged(&self.core, &mut cx.disk);
+        } else {
+            self.durability.log_state(&self.core, &mut cx.disk);
         }
-        outgoing
+    }
+
+    fn address_raft(&mut self, outgoing: Outgoing, cx: &Host<M::Shared>) -> Option<(Peer, Message)> {
+        let outgoing = self.durability.without_unlogged_entries(outgoing, self.core.raft.committed());
+        let to = outgoing.to;
+        let annotate = |message: &mut RaftMessage| {
+            message.all_hold = self.all_hold;
+            message.compare = self.comparison.take_message(to).map(Box::new);
+        };
+        self.core.address_raft(outgoing, annotate, cx)
+    }
+
+    fn release_flushed(&mut self, cx: &mut Host<M::Shared>) {
+        self.durability.release(&mut self.core.raft, &mut cx.outbox);
+        self.notice_own_admission(cx);
+        self.durability.report(&self.core, &self.machine, cx);
     }
 
     /// Raft offers only the entries that this replica has flushed. But a committed entry is on a majority's disks
     /// already, and a leader's slow disk must not hold up its group.
     fn apply_committed(&mut self, cx: &mut Host<M::Shared>) {
-        let holds_back = cx.health.disk_behind && self.policy().may_lag;
-        let last =
-            if holds_back { self.raft.committed().min(self.raft.flushed()) } else { self.raft.committed() };
-        while self.applied() < last {
-            let entry = self.log().after(self.applied()).next().expect("a committed entry is kept").clone();
-            self.raft.set_applied(entry.at.index);
+        let holds_back = cx.health.disk_behind && self.core.policy.may_lag;
+        let last = if holds_back {
+            self.core.raft.committed().min(self.core.raft.flushed())
+        } else {
+            self.core.raft.committed()
+        };
+        while self.core.applied() < last {
+            let entry =
+                self.core.log().after(self.core.applied()).next().expect("a committed entry is kept").clone();
+            assert_eq!(entry.at.index, self.core.applied() + 1, "entries are applied in order, each once");
+            self.core.raft.set_applied(entry.at.index);
             if entry.reconfigures {
-                self.reconfigure(entry.at, membership::decode(&entry.data));
+                self.core.membership.apply(entry.at, membership::decode(&entry.data), &mut self.core.raft);
                 // Otherwise a restart would wait for a member that was removed because it is dead.
                 self.write_state(cx);
             } else {
                 self.machine.apply(&entry.data, cx);
             }
-            self.make_digest_if_due(cx);
+            self.comparison.make_digest_if_due(&self.core, &self.machine);
         }
     }
 
-    fn write_state(&mut self, cx: &mut Host<M::Shared>) {
-        if self.needs_base {
-            return self.log_while_damaged(cx);
+    fn trim_log(&mut self, cx: &Host<M::Shared>) {
+        if self.core.is_leader() {
+            self.all_hold = self.core.raft.matched_by_all();
         }
-        // The entry that admits it follows all that it may have lost, and is flushed no later than this.
-        self.blank &= self.own_entry(cx).is_none();
-        let term = self.term();
-        let vote = self.raft.vote();
-        if self.written_vote != (term, vote) {
-            self.written_vote = (term, vote);
-            self.vote_batch = cx.disk.batch();
+        let budget_bytes = cx.budget.log_bytes + self.machine.pages() as usize * PAGE_BYTES / 8;
+        let limit = self.checkpointer.end_index().unwrap_or(self.core.applied());
+        let limit = limit.min(self.core.raft.flushed());
+        let unwanted = self.all_hold;
+        let needed_after = CopySender::needed_after(&self.core, cx.clock.now);
+        let log = self.core.raft.log_mut();
+        log.trim(unwanted, limit.min(needed_after), budget_bytes);
+        // Trimming what follows a copy wastes the whole copy, so that gets more room.
+        log.trim(unwanted, limit, budget_bytes * 2 + (1 << 20));
+    }
+}
+
+/// Leadership and membership.
+impl<M: StateMachine> Replica<M> {
+    fn advance_election(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
+        if !self.core.is_leader() {
+            self.election.note_not_leading();
+        } else if tick
+            && let Some(stepped_down) = self.election.tick_leader(&mut self.core, &self.machine, cx)
+        {
+            self.sync_role(cx);
+            self.election.stand_again(stepped_down);
         }
-        let commit = self.raft.committed();
-        cx.disk.log(Record::State { group: self.group, term, vote, commit, blank: self.blank });
+        self.election.advance(&mut self.core, tick, cx);
     }
 
     /// Keeps the machine's role in step with Raft's.
     fn sync_role(&mut self, cx: &mut Host<M::Shared>) {
-        let term = self.term();
-        let is_learner = self.members.learners.contains(&cx.me());
-        if is_learner && self.is_leader() && self.raft.has_applied_in_this_term() {
-            self.leave_it_to_the_voters();
-            self.wait_for_election(cx);
+        let term = self.core.term();
+        let is_learner = self.core.members().learners.contains(&cx.me());
+        if is_learner && self.core.is_leader() && self.core.raft.has_applied_in_this_term() {
+            membership::leave_it_to_the_voters(&mut self.core.raft);
+            self.election.wait_for_election(cx);
         }
-        if self.leading.is_some_and(|led| !self.is_leader() || led != term) {
-            tracing::info!(group = %self.group, term, "no longer leading");
+        if self.leading.is_some_and(|led| !self.core.is_leader() || led != term) {
+            tracing::info!(group = %self.core.group, term, "no longer leading");
             self.leading = None;
             self.machine.follow();
-            self.wait_for_election(cx);
+            self.election.wait_for_election(cx);
         }
-        if !self.is_leader() {
-            self.abandon_outbound();
-        } else if self.leading.is_none() && self.raft.has_applied_in_this_term() {
-            tracing::info!(group = %self.group, term, "elected");
+        if !self.core.is_leader() {
+            self.sender.close_all(&mut self.machine);
+        } else if self.leading.is_none() && self.core.raft.has_applied_in_this_term() {
+            tracing::info!(group = %self.core.group, term, "elected");
+            assert!(!self.durability.needs_base(), "a leader logs what it appends");
             self.leading = Some(term);
             self.machine.lead(term, cx);
         }
     }
 
-    fn trim_log(&mut self, cx: &Host<M::Shared>) {
-        if self.is_leader() {
-            self.all_hold = self.raft.matched_by_all();
+    fn notice_own_admission(&mut self, cx: &Host<M::Shared>) {
+        if let Some(at) = self.core.own_entry()
+            && self.core.admission.admitted_at() != Some(at)
+            && at.index <= self.core.raft.flushed()
+            && self.durability.has_flushed_base()
+        {
+            tracing::info!(group = %self.core.group, index = at.index, "caught up");
+            self.core.admission.confirm(at);
+            self.election.begin_standing(&self.core, cx);
         }
-        let budget_bytes = cx.budget.log_bytes + self.machine.pages() as usize * PAGE_BYTES / 8;
-        let limit = self.checkpoint.as_ref().and_then(Checkpoint::end_index).unwrap_or(self.applied());
-        let limit = limit.min(self.raft.flushed());
-        let (unwanted, needed_after) = (self.all_hold, self.needed_after_copies(cx));
-        let log = self.raft.log_mut();
-        log.trim(unwanted, limit.min(needed_after), budget_bytes);
-        // Trimming what follows a copy wastes the whole copy, so that gets more room.
-        log.trim(unwanted, limit, budget_bytes * 2 + (1 << 20));
     }
 
-    pub fn status(&self, cx: &Host<M::Shared>) -> ReplicaStatus {
-        let standing = match self.is_confirmed() {
-            _ if self.is_lost(cx) => Standing::Lost,
-            false if self.has_live_leader(cx) => Standing::CatchingUp,
-            false => Standing::Probing,
-            true if self.machine.is_serving() => Standing::Leading,
-            true if self.is_leader() => Standing::Elected,
-            true => Standing::Following,
+    /// From a leader: admits one member that has restarted, if no other change is under way.
+    fn admit_a_newcomer(&mut self, cx: &mut Host<M::Shared>) {
+        // A leader that serves has a view as new as its predecessors', so it does not bring back a process that they replaced.
+        if self.serving().is_none() || !self.core.may_change_members() {
+            return;
+        }
+        let Core { me, membership, peers, .. } = &self.core;
+        let newcomer =
+            admission::find_newcomer(*me, membership.applied(), peers, &cx.view, &mut cx.awaiting_view);
+        if let Some((node, incarnation)) = newcomer {
+            self.sender.close(&mut self.machine, node);
+            self.core.admit(node, incarnation, cx);
+        }
+    }
+
+    fn advance_membership(&mut self, cx: &mut Host<M::Shared>) {
+        // A view that names this leader is newer than any that an earlier leader acted on. It must show the last change too:
+        // a node drops the replicas that the view does not give it, and a restarted one learns the members from it.
+        let known_to_root = cx.view.group(self.core.group).is_some_and(|group| {
+            group.leader == Some((cx.me(), self.core.term()))
+                && group.changed_at == self.core.members().changed_at
+        });
+        cx.awaiting_view |= !known_to_root;
+        if known_to_root
+            && self.core.may_change_members()
+            && let Some(members) =
+                self.core
+                    .membership
+                    .next_step(cx.wanted(self.core.group), cx.me(), |node| self.may_promote(node, cx))
+        {
+            tracing::info!(group = %self.core.group, ?members.voters, ?members.learners, "reconfiguring");
+            // Some of them may already name the present voters as their quorum.
+            self.append_commands(false, cx);
+            self.core.append_members(Members { changed_at: self.core.next_position(), ..members }, cx);
+        }
+    }
+
+    fn may_promote(&self, learner: NodeId, cx: &Host<M::Shared>) -> bool {
+        self.election.is_ready(&self.core, learner, cx)
+            && (self.core.members().voters.len() != 1 || self.machine.may_take_second_voter(learner))
+    }
+}
+
+/// Recovery elections.
+impl<M: StateMachine> Replica<M> {
+    fn split_for_recovery(&mut self) -> (&mut Recovery, Local<'_, M>) {
+        let Replica { recovery, core, election, durability, repair, loose, machine, .. } = self;
+        (recovery, Local { core, election, durability, repair, loose, machine })
+    }
+
+    fn advance_recovery(&mut self, cx: &mut Host<M::Shared>) {
+        let (recovery, local) = self.split_for_recovery();
+        recovery.send_flushed_vote(&local, cx);
+        if !recovery.is_needed(local.core, local.election, cx) {
+            return recovery.rest();
+        }
+        match recovery.consider_standing(&local, cx) {
+            Step::Wait => {}
+            Step::AskLoose(holder) => {
+                self.send_loose(holder, RepairMessage::AskLoose { after: self.core.last() }, cx)
+            }
+            Step::Stand(term, electorate) => {
+                tracing::debug!(group = %self.core.group, term, "standing in a recovery election");
+                self.vote_for((cx.me(), Incarnation::default()), term, cx);
+                self.recovery.begin_campaign(term, &electorate, cx.clock.now);
+                self.recovery.count_votes(&mut self.core, &self.machine, &electorate, cx);
+            }
+            Step::CountVotes(electorate) => {
+                self.recovery.count_votes(&mut self.core, &self.machine, &electorate, cx)
+            }
+        }
+        self.recovery.probe(&self.core, &self.machine, cx);
+    }
+
+    fn handle_probe(
+        &mut self,
+        asker: (NodeId, Incarnation),
+        round: u64,
+        candidacy: Option<Candidacy>,
+        cx: &mut Host<M::Shared>,
+    ) {
+        if let Some(candidacy) = candidacy
+            && self.lineage.may_follow(&self.core, candidacy.term)
+            && self.recovery.would_vote(&self.core, &self.election, asker.0, candidacy, cx)
+        {
+            if candidacy.last < self.repair.salvaged_log() {
+                let has_gone_on = self.has_gone_on();
+                let draft = self.repair.outbid_with_draft(
+                    &self.core,
+                    &mut self.machine,
+                    candidacy.last,
+                    has_gone_on,
+                    cx,
+                );
+                self.start_over_if_any(draft, cx);
+            } else {
+                self.vote_for(asker, candidacy.term, cx);
+            }
+        }
+        let (recovery, local) = self.split_for_recovery();
+        recovery.answer_probe(&local, asker, round, cx);
+    }
+
+    fn vote_for(&mut self, candidate: (NodeId, Incarnation), term: Term, cx: &mut Host<M::Shared>) {
+        assert!(term > self.core.term(), "one vote in a term");
+        // What Raft has yet to send is the former incarnation's.
+        self.process_ready(cx);
+        self.receiver.abandon(&self.core, cx);
+        // Condition 3.
+        if !planted(Bug::VoterStaysAdmitted) || !self.core.is_confirmed() {
+            self.core.admission.begin_anew(&mut cx.identity);
+        }
+        self.core.raft.vote_for(candidate.0, term);
+        self.election.forget_leader();
+        self.core.admission.note_rejoined();
+        self.sync_role(cx);
+        self.write_state(cx);
+        self.recovery.note_vote(candidate, term);
+    }
+
+    /// The holder of a loose entry may be this replica itself.
+    fn send_loose(&mut self, to: NodeId, message: RepairMessage, cx: &mut Host<M::Shared>) {
+        if to == cx.me() {
+            self.handle_repair(to, message, cx);
+        } else {
+            self.core.send(to, ReplicaBody::Repair(message), cx);
+        }
+    }
+
+    fn take_loose_entries(&mut self, entries: Vec<Entry>, cx: &mut Host<M::Shared>) {
+        if !self.recovery.is_needed(&self.core, &self.election, cx) || self.durability.needs_base() {
+            return;
+        }
+        for entry in entries {
+            if entry.at == self.core.last().next() {
+                self.core.raft.extend_log(entry);
+            }
+        }
+        self.process_ready(cx);
+    }
+}
+
+/// New bases: from a checkpoint, or from a copy.
+impl<M: StateMachine> Replica<M> {
+    fn advance_checkpoint(&mut self, cx: &mut Host<M::Shared>) {
+        let Some(Sealed { file, at, members }) = self.checkpointer.advance(&self.core, &mut self.machine, cx)
+        else {
+            return;
         };
-        let voters = self.members.voters.iter().copied();
-        let mut status = ReplicaStatus {
-            group: self.group,
-            standing,
-            term: self.term(),
-            last: self.last(),
-            applied: self.applied(),
-            members: self.members.clone(),
-            in_step: voters.filter(|&voter| self.is_leader() && self.is_in_step(voter, cx)).collect(),
-            pages: self.machine.pages(),
-            pages_received: self.inbound.as_ref().map_or(0, Inbound::pages),
-            prepared: 0,
-            commits: 0,
-            conflicts: 0,
-            hottest: Vec::new(),
-            repair: None,
-            comparisons: self.comparison.tally,
-        };
-        self.describe_repair(&mut status);
-        self.machine.describe(&mut status);
-        status
+        let force = self.repair.force_due_with_base();
+        self.write_base(Some(file), at, members, cx);
+        if let Some(generation) = force {
+            self.go_on_alone(generation, Bytes::new(), cx);
+        }
+    }
+
+    /// Offers a sealed copy to Raft, which takes it unless the log has caught up meanwhile.
+    fn install_copy(&mut self, cx: &mut Host<M::Shared>) {
+        let Some(offer) = self.receiver.offer() else { return };
+        self.process_ready(cx);
+        self.core.raft.offer_copy(offer.from, offer.term, offer.at, &offer.members);
+        self.sync_role(cx);
+        self.process_ready(cx);
+        self.receiver.abandon(&self.core, cx);
+        self.core.send(offer.from, offer.receipt, cx);
+    }
+
+    /// Raft has taken the copy in place of its log.
+    fn adopt_copy(&mut self, cx: &mut Host<M::Shared>) {
+        let (machine, Sealed { file, at, members }) = self.receiver.take(&self.core, cx);
+        self.checkpointer.abandon(&mut self.machine, &mut cx.disk);
+        self.machine = machine;
+        self.comparison.borrow_state();
+        self.core.membership = Membership::new(members.clone());
+        self.core.raft.log_mut().reset(at);
+
+        self.core.raft.set_applied(at.index);
+        self.write_base(Some(file), at, members, cx);
+    }
+
+    /// Logs, in one batch, all that a restart needs besides the checkpoint `file`.
+    fn write_base(&mut self, file: Option<FileId>, at: Position, members: Members, cx: &mut Host<M::Shared>) {
+        let group = self.core.group;
+        assert!(at.index <= self.core.applied(), "a base holds only what is committed");
+        assert!(
+            at.index >= self.core.log().base().index,
+            "the entries after a base are kept, to be restated"
+        );
+        // A copy, or what mends a damaged log, holds state that is nowhere else on the disk.
+        if self.durability.needs_base() || at.index > self.core.raft.flushed() {
+            self.durability.wait_for_open_batch(&cx.disk);
+        }
+        let makes_whole = self.repair.end_damage(&cx.disk);
+        self.durability.note_base(makes_whole);
+        cx.disk.log(Record::Base { group, file, at, members });
+        for entry in self.core.log().after(at.index) {
+            cx.disk.log(Record::Entry { group, entry: entry.clone() });
+        }
+        for entry in self.loose.after(self.core.last()) {
+            cx.disk.log(Record::Loose { group, entry: entry.clone() });
+        }
+        if self.comparison.is_borrowed() {
+            cx.disk.log(Record::Origin { group, is_borrowed: true });
+        }
+        self.write_state(cx);
+    }
+}
+
+/// Damage, and the operator's force.
+impl<M: StateMachine> Replica<M> {
+    /// Whether it is catching up without its files. A vote alone does not count: it promises no more than that of a node without a
+    /// replica, and the election may come to nothing.
+    fn has_gone_on(&self) -> bool {
+        self.core.admission.has_rejoined() && (self.core.last().index > 0 || self.receiver.is_receiving())
+    }
+
+    fn handle_repair(&mut self, from: NodeId, message: RepairMessage, cx: &mut Host<M::Shared>) {
+        match message {
+            RepairMessage::AskLoose { after } => {
+                let entries = self.loose.run_from(after.next(), cx.settings.chunk_bytes);
+                self.send_loose(from, RepairMessage::Loose(entries), cx);
+            }
+            RepairMessage::Loose(entries) => self.take_loose_entries(entries, cx),
+            _ => self.repair.handle_message(&self.core, &mut self.machine, from, message, cx),
+        }
+    }
+
+    fn advance_repair(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
+        if tick {
+            self.repair.end_idle_loans(&mut self.machine, cx.clock.now);
+        }
+        if !self.repair.has_damage() {
+            return;
+        }
+        self.repair.forget_draft_from_before_a_force(&self.core, &mut self.machine);
+        if self.repair.has_lost_its_order(&self.core, cx) {
+            self.stop(cx);
+            let zeroed = std::mem::replace(&mut self.machine, M::empty(self.core.group, cx));
+            let stored = self.repair.mend_again(&self.core, zeroed, cx);
+            self.start_over(stored, cx);
+        }
+        if !self.has_gone_on() {
+            let mended = self.repair.mend(&self.core, &mut self.machine, cx);
+            self.start_over_if_any(mended, cx);
+        }
+        // A replica that is kept after its group has left is sent nothing more.
+        if self.core.policy.is_kept_after_leaving
+            && cx.identity.is_registered()
+            && !cx.hosts(self.core.group).contains(&cx.me())
+        {
+            let has_gone_on = self.has_gone_on();
+            let remains = self.repair.settle_for_remains(&self.core, &mut self.machine, has_gone_on, cx);
+            self.start_over_if_any(remains, cx);
+        }
+        if tick && self.repair.is_worth_saving(&self.core) && !cx.health.disk_low {
+            self.checkpointer.begin(&mut self.machine, true, cx);
+        }
+    }
+
+    /// A state that differs from a majority's is given up. The disk keeps it until a good copy is durable, but never loads it again.
+    fn accept(&mut self, verdict: Verdict, cx: &mut Host<M::Shared>) {
+        if verdict == Verdict::Stands {
+            return;
+        }
+        tracing::error!(group = %self.core.group, "this replica differs from a majority, and is copied afresh");
+        cx.health.replicas_outvoted += 1;
+        cx.disk.log(Record::Forfeit { group: self.core.group, is_wrong: true });
+        self.start_over(Stored::damaged(self.core.group, self.core.term(), Damage::Unknown, cx), cx);
+    }
+
+    fn start_over_if_any(&mut self, stored: Option<Stored<M>>, cx: &mut Host<M::Shared>) {
+        if let Some(stored) = stored {
+            self.start_over(stored, cx);
+        }
+    }
+
+    fn start_over(&mut self, stored: Stored<M>, cx: &mut Host<M::Shared>) {
+        self.stop(cx);
+        let loose = self.loose.take();
+        *self = Replica::start(Stored { loose, ..stored }, cx);
+    }
+
+    /// Goes on as the group's only member, taking its whole log as committed, and `command` after it. The others rejoin
+    /// empty. It may first have to wait for the disk, so the caller repeats it.
+    pub fn force(&mut self, generation: u64, command: Bytes, cx: &mut Host<M::Shared>) {
+        self.process_ready(cx);
+        if first_term_of(generation) <= self.core.term() || !self.durability.is_idle() {
+            return;
+        }
+        if self.durability.needs_base() {
+            let has_gone_on = self.has_gone_on();
+            let draft =
+                self.repair.settle_for_force(&self.core, &mut self.machine, generation, has_gone_on, cx);
+            return self.start_over_if_any(draft, cx);
+        }
+        self.go_on_alone(generation, command, cx);
+    }
+
+    fn go_on_alone(&mut self, generation: u64, command: Bytes, cx: &mut Host<M::Shared>) {
+        assert!(
+            self.durability.is_idle() && !self.durability.needs_base(),
+            "the disk has the log that is taken for committed"
+        );
+        self.receiver.abandon(&self.core, cx);
+        self.recovery = Recovery::default();
+        force::begin_generation(&mut self.core, generation, command, cx);
+        // Raft takes the log that it starts with for flushed.
+        self.durability.wait_for_open_batch(&cx.disk);
+        self.write_state(cx);
+        self.process_ready(cx);
     }
 }

@@ -14,14 +14,17 @@ use std::time::Duration;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::disk::Members;
 use holdfast_wire::identity::{Admission, Incarnation, ProcessId, generation};
-use holdfast_wire::ids::{GroupId, NodeId, Peer, Position, Term};
-use holdfast_wire::message::{
-    Account, Candidacy, Condition, Message, RepairMessage, ReplicaBody, ReplicaMessage,
-};
+use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
+use holdfast_wire::message::{Account, Candidacy, ReplicaBody, ReplicaMessage};
 use holdfast_wire::time::Now;
 use holdfast_wire::view::View;
 
-use super::Replica;
+use super::core::{Core, reply_as_absent};
+use super::durability::Durability;
+use super::election::Election;
+use super::loose::Loose;
+use super::membership;
+use super::repair::Repair;
 use crate::host::Host;
 use crate::machine::StateMachine;
 
@@ -37,8 +40,6 @@ pub(super) struct Recovery {
     answers: BTreeMap<NodeId, Answer>,
     campaign: Option<Campaign>,
     vote: Option<Vote>,
-    /// The entry in which this replica, as the winner, admitted its voters.
-    pub won_at: Option<Position>,
     /// The last change of members that another node has told of.
     told_of_change: Position,
     is_lost: bool,
@@ -96,20 +97,6 @@ pub fn answer_as_absent<S>(from: NodeId, probe: &ReplicaMessage, cx: &mut Host<S
     }
 }
 
-pub(super) fn reply_as_absent<S>(to: NodeId, asked: &ReplicaMessage, body: ReplicaBody, cx: &mut Host<S>) {
-    let answer = ReplicaMessage {
-        group: asked.group,
-        from: Incarnation { process: cx.identity.process, serial: 0 },
-        to: asked.from,
-        admitted_at: None,
-        batch: cx.disk.batch(),
-        seen_batch: 0,
-        condition: Condition::default(),
-        body,
-    };
-    cx.outbox.send(Peer::Node(to), Message::Replica(Box::new(answer)));
-}
-
 /// Condition 4: whether the disks that are not known to be empty or damaged overlap every quorum.
 fn has_enough_disks(members: &Members, accounts: &Accounts) -> bool {
     let whole = members.voters.iter().filter(|voter| accounts.get(voter).is_some_and(|it| !it.blank));
@@ -133,383 +120,431 @@ fn can_elect(accounts: &Accounts) -> bool {
     })
 }
 
-impl<M: StateMachine> Replica<M> {
-    pub fn is_lost(&self, cx: &Host<M::Shared>) -> bool {
-        self.recovery.is_lost && !self.has_live_leader(cx)
-    }
+/// The replica's other parts, which recovery reads and never changes.
+pub(super) struct Local<'a, M> {
+    pub core: &'a Core,
+    pub election: &'a Election,
+    pub durability: &'a Durability,
+    pub repair: &'a Repair<M>,
+    pub loose: &'a Loose,
+    pub machine: &'a M,
+}
 
-    fn is_member(&self, cx: &Host<M::Shared>) -> bool {
-        self.members.all().any(|node| node == cx.me())
-    }
+/// Those whose votes a candidate needs.
+pub(super) struct Electorate {
+    /// The other members, whom the winner admits.
+    voters: Vec<NodeId>,
+    /// Those and the outsiders.
+    electors: Vec<NodeId>,
+}
 
+/// What a replica that needs a recovery election is to do next.
+pub(super) enum Step {
+    Wait,
+    /// Ask this member for the loose entry that continues the log.
+    AskLoose(NodeId),
+    /// Vote for itself in this term, and begin a campaign.
+    Stand(Term, Electorate),
+    /// Its campaign goes on.
+    CountVotes(Electorate),
+}
+
+/// The log that a candidate's must match. What a removed replica holds beyond its removal was never counted.
+fn offered_log(core: &Core) -> Position {
+    if core.is_member() { core.last() } else { core.members().changed_at }
+}
+
+/// The applied members, and any later ones.
+fn configurations(core: &Core) -> Vec<Members> {
+    let later = membership::unapplied(&core.raft).map(|(_, members)| members);
+    [core.members().clone()].into_iter().chain(later).collect()
+}
+
+/// Whether a replica that may vote has heard of so many restarts that it can win no ordinary election.
+fn lacks_a_quorum(core: &Core, election: &Election) -> bool {
+    let may_count =
+        |&&voter: &&NodeId| voter == core.me || core.peers.get(voter).is_none() || core.counts(voter);
+    let voters = &core.members().voters;
+    let counting = voters.iter().filter(may_count).count();
+    counting <= voters.len() / 2 || counting < voters.len() && election.stands_in_vain(core)
+}
+
+fn awaits_its_voters(core: &Core) -> bool {
+    let has_voted = |&&voter: &&NodeId| {
+        core.peers.get(voter).is_none_or(|peer| core.follower(voter) == Some(peer.incarnation))
+    };
+    let voters = &core.members().voters;
+    core.is_leader() && voters.iter().filter(has_voted).count() > voters.len() / 2
+}
+
+/// Whether this replica has the best log, or the first of the best.
+fn is_best(core: &Core, accounts: &Accounts) -> bool {
+    let rank = |node: NodeId| core.latest_members().all().position(|it| it == node).unwrap_or(usize::MAX);
+    let replicas = accounts.iter().filter(|(_, account)| !account.voters.is_empty());
+    let best = replicas.max_by_key(|&(&node, it)| (it.last, it.applied, !it.blank, Reverse(rank(node))));
+    best.is_some_and(|(&node, _)| node == core.me)
+}
+
+/// As a voter.
+impl Recovery {
     /// Condition 2, apart from this replica's own log.
-    fn last_change(&self, cx: &Host<M::Shared>) -> Position {
+    fn last_change<S>(&self, core: &Core, cx: &Host<S>) -> Position {
         match planted(Bug::LaterMembersIgnored) {
             true => Position::default(),
-            false => cx.last_change(self.group).max(self.recovery.told_of_change),
+            false => cx.last_change(core.group).max(self.told_of_change),
         }
     }
 
-    /// The log that a candidate's must match. What a removed replica holds beyond its removal was never counted.
-    fn offered_log(&self, cx: &Host<M::Shared>) -> Position {
-        if self.is_member(cx) { self.last() } else { self.members.changed_at }
-    }
-
-    fn account(&self, asker: (NodeId, Incarnation), cx: &Host<M::Shared>) -> Account {
-        let vote = self.recovery.vote.as_ref().filter(|vote| vote.candidate == asker);
-        let is_member = self.is_member(cx);
+    fn account<M: StateMachine>(
+        &self,
+        local: &Local<M>,
+        asker: (NodeId, Incarnation),
+        cx: &Host<M::Shared>,
+    ) -> Account {
+        let core = local.core;
+        let vote = self.vote.as_ref().filter(|vote| vote.candidate == asker);
+        let is_member = core.is_member();
         Account {
-            term: self.term(),
-            last: self.offered_log(cx),
-            applied: self.stream_end().0,
-            admitted_at: self.admitted_at.filter(|_| is_member),
-            voters: self.admitted_voters().filter(|_| is_member && !self.needs_base).collect(),
-            stands_in_vain: self.stands_in_vain(),
-            blank: self.blank || !is_member,
-            unsalvaged_commit: self.unsalvaged_commit(),
-            loose: self.loose_entries().map(|entry| entry.at).collect(),
-            changed_at: self.last_change(cx),
-            voted_in: vote.map(|vote| vote.term).filter(|&term| term == self.term()),
-            ..absent_account(self.group, None, cx)
+            term: core.term(),
+            last: offered_log(core),
+            applied: core.applied_at(),
+            admitted_at: core.admission.admitted_at().filter(|_| is_member),
+            voters: core.admitted_voters().filter(|_| is_member && !local.durability.needs_base()).collect(),
+            stands_in_vain: local.election.stands_in_vain(core),
+            blank: local.durability.is_blank() || !is_member,
+            unsalvaged_commit: local.repair.unsalvaged_commit(),
+            loose: local.loose.after(core.last()).map(|entry| entry.at).collect(),
+            changed_at: self.last_change(core, cx),
+            voted_in: vote.map(|vote| vote.term).filter(|&term| term == core.term()),
+            ..absent_account(core.group, None, cx)
         }
     }
 
-    pub(super) fn answer_probe(&mut self, from: NodeId, probe: &ReplicaMessage, cx: &mut Host<M::Shared>) {
-        let ReplicaBody::Probe { round, candidacy, .. } = probe.body else { return };
-        let asker = (from, probe.from);
-        if let Some(Candidacy { term, last }) = candidacy
-            && self.may_follow(term)
-            && term > self.term()
-            && last >= self.offered_log(cx).max(self.last_change(cx))
-            && (!self.has_live_leader(cx) || self.leader_hint() == Some(from))
-        {
-            if last < self.salvaged_log() {
-                self.outbid_with_draft(last, cx);
-            } else {
-                self.vote_for(asker, term, cx);
-            }
-        }
-        match &mut self.recovery.vote {
-            Some(vote) if vote.candidate == asker && self.vote_batch > self.flushed_batch => {
-                vote.unanswered = Some(round);
-            }
-            _ => self.send_account(asker, round, cx),
-        }
+    /// Whether the candidate has a new term and a log as good as this one, and would depose no leader that is still heard.
+    pub fn would_vote<S>(
+        &self,
+        core: &Core,
+        election: &Election,
+        candidate: NodeId,
+        candidacy: Candidacy,
+        cx: &Host<S>,
+    ) -> bool {
+        candidacy.term > core.term()
+            && candidacy.last >= offered_log(core).max(self.last_change(core, cx))
+            && (!election.has_live_leader(core, cx) || core.raft.leader() == Some(candidate))
     }
 
-    fn send_account(&self, asker: (NodeId, Incarnation), round: u64, cx: &mut Host<M::Shared>) {
-        let account = Box::new(self.account(asker, cx));
-        let (to, message) = self.address(asker, ReplicaBody::Account { round, account }, cx);
-        cx.outbox.send(to, message);
+    pub fn note_vote(&mut self, candidate: (NodeId, Incarnation), term: Term) {
+        self.vote = Some(Vote { candidate, term, unanswered: None });
+        self.campaign = None;
     }
 
-    fn vote_for(&mut self, candidate: (NodeId, Incarnation), term: Term, cx: &mut Host<M::Shared>) {
-        // What Raft has yet to send is the former incarnation's.
-        self.process_ready(cx);
-        self.abandon_inbound(cx);
-        // Condition 3.
-        if !planted(Bug::VoterStaysAdmitted) || !self.is_confirmed() {
-            self.incarnation = cx.identity.new_incarnation();
-            self.admitted_at = None;
-        }
-        self.raft.vote_for(candidate.0, term);
-        self.forget_leader();
-        self.has_rejoined = true;
-        self.sync_role(cx);
-        self.write_state(cx);
-        self.recovery.vote = Some(Vote { candidate, term, unanswered: None });
-        self.recovery.campaign = None;
-    }
-
-    pub(super) fn handle_account(
+    /// An account that tells of a vote waits for that vote to be flushed.
+    pub fn answer_probe<M: StateMachine>(
         &mut self,
-        node: NodeId,
+        local: &Local<M>,
+        asker: (NodeId, Incarnation),
         round: u64,
-        account: Account,
         cx: &mut Host<M::Shared>,
     ) {
-        // A replica from before the group was forced on is about to be dropped, and has nothing to offer.
-        if account.last.index > 0 && !self.shares_history_with(&account, cx) {
-            return;
-        }
-        self.recovery.told_of_change = self.recovery.told_of_change.max(account.changed_at);
-        // Otherwise it might wait for a member that the others know to be removed.
-        for committed in [account.applied, account.changed_at] {
-            if !self.is_leader() && committed.index <= self.last().index {
-                self.raft.learn_of_commit(committed);
+        match &mut self.vote {
+            Some(vote) if vote.candidate == asker && !local.durability.has_flushed_vote() => {
+                vote.unanswered = Some(round)
             }
-        }
-        if self.recovery.answers.get(&node).is_none_or(|known| known.round <= round) {
-            let from = self.last_heard(node);
-            self.recovery.answers.insert(node, Answer { round, heard_at: cx.clock.now, from, account });
+            _ => self.send_account(local, asker, round, cx),
         }
     }
 
-    /// Whether a replica that may vote has heard of so many restarts that it can win no ordinary election.
-    fn lacks_a_quorum(&self, cx: &Host<M::Shared>) -> bool {
-        let may_count =
-            |voter: &&NodeId| **voter == cx.me() || !self.peers.contains_key(voter) || self.counts(**voter);
-        let (counting, voters) =
-            (self.members.voters.iter().filter(may_count).count(), self.members.voters.len());
-        counting <= voters / 2 || counting < voters && self.stands_in_vain()
-    }
-
-    pub(super) fn needs_recovery(&self, cx: &Host<M::Shared>) -> bool {
-        if self.is_confirmed() {
-            // A leader that has just won is still waiting for its voters to catch up.
-            return self.lacks_a_quorum(cx) && !self.awaits_its_voters();
-        }
-        // The root's replica is kept when the root moves away.
-        let has_left = self.last() < self.last_change(cx) && !cx.hosts(self.group).contains(&cx.me());
-        !self.has_live_leader(cx)
-            && self.own_entry(cx).is_none()
-            && !(has_left && cx.identity.is_registered())
-    }
-
-    fn awaits_its_voters(&self) -> bool {
-        let has_voted = |voter: &&NodeId| {
-            self.peers.get(voter).is_none_or(|peer| self.follower(**voter) == Some(peer.incarnation))
-        };
-        self.is_leader()
-            && self.members.voters.iter().filter(has_voted).count() > self.members.voters.len() / 2
-    }
-
-    pub(super) fn advance_recovery(&mut self, cx: &mut Host<M::Shared>) {
-        if self.vote_batch <= self.flushed_batch
-            && let Some(vote) = &mut self.recovery.vote
+    pub fn send_flushed_vote<M: StateMachine>(&mut self, local: &Local<M>, cx: &mut Host<M::Shared>) {
+        if local.durability.has_flushed_vote()
+            && let Some(vote) = &mut self.vote
             && let Some(round) = vote.unanswered.take()
         {
             let candidate = vote.candidate;
-            self.send_account(candidate, round, cx);
-        }
-        if !self.needs_recovery(cx) {
-            self.recovery.answers.clear();
-            self.recovery.campaign = None;
-            self.recovery.is_lost = false;
-            return;
-        }
-        self.consider_standing(cx);
-        if cx.clock.now >= self.recovery.probe_at {
-            self.probe(cx);
+            self.send_account(local, candidate, round, cx);
         }
     }
 
-    /// The applied members, and any later ones.
-    fn configurations(&self) -> Vec<Members> {
-        [self.members.clone()].into_iter().chain(self.unapplied_members().map(|(_, it)| it)).collect()
+    fn send_account<M: StateMachine>(
+        &self,
+        local: &Local<M>,
+        asker: (NodeId, Incarnation),
+        round: u64,
+        cx: &mut Host<M::Shared>,
+    ) {
+        let account = Box::new(self.account(local, asker, cx));
+        assert!(
+            account.voted_in.is_none() || local.durability.has_flushed_vote(),
+            "a vote is flushed before it is told"
+        );
+        let (to, message) = local.core.address(asker, ReplicaBody::Account { round, account }, cx);
+        cx.outbox.send(to, message);
+    }
+}
+
+/// As a candidate.
+impl Recovery {
+    /// The accounts show that the disks which are left may lack something that was acknowledged.
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
+    pub fn is_needed<S>(&self, core: &Core, election: &Election, cx: &Host<S>) -> bool {
+        if core.is_confirmed() {
+            // A leader that has just won is still waiting for its voters to catch up.
+            return lacks_a_quorum(core, election) && !awaits_its_voters(core);
+        }
+        // The root's replica is kept when the root moves away.
+        let has_left = core.last() < self.last_change(core, cx) && !cx.hosts(core.group).contains(&cx.me());
+        !election.has_live_leader(core, cx)
+            && core.own_entry().is_none()
+            && !(has_left && cx.identity.is_registered())
+    }
+
+    /// No election is needed any more.
+    pub fn rest(&mut self) {
+        self.answers.clear();
+        self.campaign = None;
+        self.is_lost = false;
+    }
+
+    pub fn probe<M: StateMachine>(&mut self, core: &Core, machine: &M, cx: &mut Host<M::Shared>) {
+        if cx.clock.now < self.probe_at {
+            return;
+        }
+        self.round += 1;
+        self.probe_at = cx.clock.now + PROBE_INTERVAL;
+        // A leader hears of this incarnation by these probes too, wherever the group has moved.
+        let members: BTreeSet<NodeId> = configurations(core).iter().flat_map(Members::all).collect();
+        let mut peers = members.clone();
+        peers.extend(cx.hosts(core.group));
+        let last = core.last();
+        let candidacy = self.campaign.as_ref().map(|campaign| Candidacy { term: campaign.term, last });
+        if candidacy.is_some() {
+            peers.extend(
+                self.outsiders(core, machine, cx).into_iter().filter(|&node| !self.has_vote_of(node)),
+            );
+        }
+        peers.remove(&cx.me());
+        for peer in peers {
+            let to_member = candidacy.is_some() && members.contains(&peer);
+            core.send(peer, ReplicaBody::Probe { round: self.round, candidacy, to_member }, cx);
+        }
+    }
+
+    pub fn handle_account(&mut self, core: &mut Core, node: NodeId, round: u64, account: Account, now: Now) {
+        self.told_of_change = self.told_of_change.max(account.changed_at);
+        // Otherwise it might wait for a member that the others know to be removed.
+        for committed in [account.applied, account.changed_at] {
+            if !core.is_leader() && committed.index <= core.last().index {
+                core.raft.learn_of_commit(committed);
+            }
+        }
+        if self.answers.get(&node).is_none_or(|known| known.round <= round) {
+            let from = core.last_heard(node);
+            self.answers.insert(node, Answer { round, heard_at: now, from, account });
+        }
     }
 
     /// The nodes that must vote although they are no members. A root that is new, or that has a single voter, has no other
     /// member that could remember a later one.
-    fn outsiders(&self, cx: &Host<M::Shared>) -> Vec<NodeId> {
-        let Some(own_view) = self.machine.own_view() else { return Vec::new() };
-        if cx.has_served(self.group) && (self.members.voters.len() > 1 || planted(Bug::LoneVoterAsksNobody)) {
+    fn outsiders<M: StateMachine>(&self, core: &Core, machine: &M, cx: &Host<M::Shared>) -> Vec<NodeId> {
+        let Some(own_view) = machine.own_view() else { return Vec::new() };
+        if cx.has_served(core.group) && (core.members().voters.len() > 1 || planted(Bug::LoneVoterAsksNobody))
+        {
             return Vec::new();
         }
-        let told = self.recovery.answers.values().map(|answer| answer.account.nodes);
+        let told = self.answers.values().map(|answer| answer.account.nodes);
         let nodes = told.fold(cx.view.nodes.len() as NodeId, NodeId::max);
         // A node that this log has removed may have been added again since.
-        let noted = self
-            .recovery
-            .answers
-            .values()
-            .map(|answer| &answer.account.leavers)
-            .chain([&cx.identity.note.leavers]);
+        let noted =
+            self.answers.values().map(|answer| &answer.account.leavers).chain([&cx.identity.note.leavers]);
         let later: Vec<_> = noted.filter(|leavers| leavers.as_of > own_view.ordered_at).collect();
         let stays = |node| own_view.duty(node).stays() || later.iter().any(|it| !it.nodes.contains(&node));
         (0..nodes).filter(|&node| node != cx.me() && stays(node)).collect()
     }
 
     fn has_vote_of(&self, node: NodeId) -> bool {
-        let (Some(campaign), Some(answer)) = (&self.recovery.campaign, self.recovery.answers.get(&node))
-        else {
-            return false;
-        };
+        let Some(campaign) = &self.campaign else { return false };
+        let Some(answer) = self.answers.get(&node) else { return false };
         answer.account.voted_in == Some(campaign.term)
             && campaign.processes.get(&node).is_none_or(|&process| process == answer.from.process)
     }
 
     /// Whether a member's answer comes from a twin that has woken up. Its disk is old, though it looks like any other.
-    fn is_replaced(&self, node: NodeId, account: &Account, cx: &Host<M::Shared>) -> bool {
-        let process =
-            self.recovery.answers.get(&node).map_or(cx.identity.process, |answer| answer.from.process);
+    fn is_replaced<M: StateMachine>(
+        &self,
+        machine: &M,
+        node: NodeId,
+        account: &Account,
+        cx: &Host<M::Shared>,
+    ) -> bool {
+        let process = self.answers.get(&node).map_or(cx.identity.process, |answer| answer.from.process);
         let shows_it = |view: &View| view.has_replaced(node, process, account.registered_at);
-        let by_log = self.machine.own_view().is_some_and(shows_it);
+        let by_log = machine.own_view().is_some_and(shows_it);
         (by_log || shows_it(&cx.view)) && !planted(Bug::TwinRecovers)
     }
 
     /// The members' accounts that are recent or are votes, this replica's among them.
-    fn accounts(&self, members: &BTreeSet<NodeId>, cx: &Host<M::Shared>) -> Accounts {
+    fn accounts<M: StateMachine>(
+        &self,
+        local: &Local<M>,
+        members: &BTreeSet<NodeId>,
+        cx: &Host<M::Shared>,
+    ) -> Accounts {
         let is_current = |&(&node, answer): &(&NodeId, &Answer)| {
             members.contains(&node)
                 && (self.has_vote_of(node) || cx.clock.now < answer.heard_at + cx.failover())
         };
-        let others = self.recovery.answers.iter().filter(is_current);
+        let others = self.answers.iter().filter(is_current);
         let others = others.map(|(&node, answer)| (node, answer.account.clone()));
-        let all = others.chain([(cx.me(), self.account((cx.me(), self.incarnation), cx))]);
-        all.filter(|(node, account)| !self.is_replaced(*node, account, cx)).collect()
-    }
-
-    /// Whether this replica has the best log, or the first of the best.
-    fn is_best(&self, accounts: &Accounts, cx: &Host<M::Shared>) -> bool {
-        let rank = |node: NodeId| self.latest_members().all().position(|it| it == node).unwrap_or(usize::MAX);
-        let replicas = accounts.iter().filter(|(_, account)| !account.voters.is_empty());
-        let best = replicas.max_by_key(|&(&node, it)| (it.last, it.applied, !it.blank, Reverse(rank(node))));
-        best.is_some_and(|(&node, _)| node == cx.me())
+        let all =
+            others.chain([(cx.me(), self.account(local, (cx.me(), local.core.admission.incarnation()), cx))]);
+        all.filter(|(node, account)| !self.is_replaced(local.machine, *node, account, cx)).collect()
     }
 
     /// The terms that these nodes last told of. One that is no member has a term too, if it was once.
     fn terms_of<'a>(&'a self, nodes: &'a [NodeId]) -> impl Iterator<Item = (NodeId, Term)> + 'a {
-        nodes.iter().filter_map(|node| Some((*node, self.recovery.answers.get(node)?.account.term)))
+        nodes.iter().filter_map(|node| Some((*node, self.answers.get(node)?.account.term)))
     }
 
     /// Whether some node will never vote in this campaign: it is a member that has restarted, or is in the term without having voted.
-    fn is_spoilt(&self, campaign: &Campaign, accounts: &Accounts, electors: &[NodeId]) -> bool {
+    fn is_spoilt(&self, core: &Core, campaign: &Campaign, accounts: &Accounts, electors: &[NodeId]) -> bool {
         let has_restarted = |(node, &process): (&NodeId, &ProcessId)| {
-            self.recovery.answers.get(node).is_some_and(|answer| answer.from.process != process)
+            self.answers.get(node).is_some_and(|answer| answer.from.process != process)
         };
-        self.term() != campaign.term
+        core.term() != campaign.term
             || campaign.processes.iter().any(has_restarted)
             || self.terms_of(electors).any(|(node, term)| term >= campaign.term && !self.has_vote_of(node))
             || accounts.len() != campaign.processes.len() + 1
     }
 
     /// Whether every host of a home has answered, and no log reaches its last change of members. Then no log knows whom to ask.
-    fn has_lost_its_members(&self, cx: &Host<M::Shared>) -> bool {
-        let last_change = self.last_change(cx);
-        if self.policy().makes_views || self.last() >= last_change {
+    fn has_lost_its_members<M: StateMachine>(&self, local: &Local<M>, cx: &Host<M::Shared>) -> bool {
+        let core = local.core;
+        let last_change = self.last_change(core, cx);
+        if core.policy.makes_views || core.last() >= last_change {
             return false;
         }
-        let hosts = cx.hosts(self.group).into_iter().collect();
-        let accounts = self.accounts(&hosts, cx);
+        let hosts = cx.hosts(core.group).into_iter().collect();
+        let accounts = self.accounts(local, &hosts, cx);
         hosts.iter().all(|host| accounts.get(host).is_some_and(|account| account.last < last_change))
     }
 
-    /// Whether some member has a loose entry that continues this log. It is asked for that as often as it is probed.
-    fn awaits_loose_entry(&mut self, accounts: &Accounts, cx: &mut Host<M::Shared>) -> bool {
-        let after = self.last();
-        let Some((&holder, _)) = accounts.iter().find(|(_, it)| it.loose.contains(&after.next())) else {
-            return false;
-        };
-        if cx.clock.now >= self.recovery.probe_at {
-            self.send_repair(holder, RepairMessage::AskLoose { after }, cx);
+    /// Checks the four conditions against the accounts so far.
+    pub fn consider_standing<M: StateMachine>(&mut self, local: &Local<M>, cx: &Host<M::Shared>) -> Step {
+        let Local { core, machine, .. } = *local;
+        if core.raft.flushed() < core.raft.last_index() || core.applied() < core.raft.committed() {
+            return Step::Wait;
         }
-        true
-    }
-
-    fn consider_standing(&mut self, cx: &mut Host<M::Shared>) {
-        if self.raft.flushed() < self.raft.last_index() || self.applied() < self.raft.committed() {
-            return;
+        self.is_lost = self.has_lost_its_members(local, cx);
+        if self.is_lost || !core.is_member() {
+            self.campaign = None;
+            return Step::Wait;
         }
-        self.recovery.is_lost = self.has_lost_its_members(cx);
-        if self.recovery.is_lost || !self.is_member(cx) {
-            self.recovery.campaign = None;
-            return;
-        }
-        let configurations = self.configurations();
+        let configurations = configurations(core);
         let members: BTreeSet<NodeId> = configurations.iter().flat_map(Members::all).collect();
-        let accounts = self.accounts(&members, cx);
+        let accounts = self.accounts(local, &members, cx);
 
         // Condition 1.
         let needed = if planted(Bug::MajorityRecovers) { members.len() / 2 + 1 } else { members.len() };
         if accounts.len() < needed {
-            return;
+            return Step::Wait;
         }
-        if !can_elect(&accounts) && self.is_best(&accounts, cx) && self.awaits_loose_entry(&accounts, cx) {
-            self.recovery.campaign = None;
-            return;
+        if !can_elect(&accounts)
+            && is_best(core, &accounts)
+            && let Some((&holder, _)) = accounts.iter().find(|(_, it)| it.loose.contains(&core.last().next()))
+        {
+            self.campaign = None;
+            // It is asked as often as it is probed.
+            return if cx.clock.now >= self.probe_at { Step::AskLoose(holder) } else { Step::Wait };
         }
         // Conditions 2 and 4.
-        let has_served =
-            cx.has_served(self.group) || self.recovery.answers.values().any(|it| it.account.has_served);
+        let has_served = cx.has_served(core.group) || self.answers.values().any(|it| it.account.has_served);
         let has_disks = (!has_served || configurations.iter().all(|it| has_enough_disks(it, &accounts)))
             && has_every_known_commit(&accounts);
-        let is_current = self.last() >= self.last_change(cx);
+        let is_current = core.last() >= self.last_change(core, cx);
         let is_needed = !can_elect(&accounts);
         let voters: Vec<NodeId> = accounts.keys().copied().filter(|&node| node != cx.me()).collect();
-        let electors = [voters.clone(), self.outsiders(cx)].concat();
-        let highest_term = self.terms_of(&electors).fold(self.term(), |highest, (_, term)| highest.max(term));
-        let is_listed = cx.hosts(self.group).iter().all(|host| members.contains(host));
-        self.recovery.is_lost =
-            is_needed && !has_disks && (is_current || is_listed && cx.identity.is_registered());
+        let electors = [voters.clone(), self.outsiders(core, machine, cx)].concat();
+        let highest_term = self.terms_of(&electors).fold(core.term(), |highest, (_, term)| highest.max(term));
+        let is_listed = cx.hosts(core.group).iter().all(|host| members.contains(host));
+        self.is_lost = is_needed && !has_disks && (is_current || is_listed && cx.identity.is_registered());
 
         let may_lead = is_needed
             && has_disks
             && is_current
-            && self.is_best(&accounts, cx)
-            && generation(highest_term) == generation(self.term());
+            && is_best(core, &accounts)
+            && generation(highest_term) == generation(core.term());
         if !may_lead
-            || self.recovery.campaign.as_ref().is_some_and(|it| self.is_spoilt(it, &accounts, &electors))
+            || self.campaign.as_ref().is_some_and(|it| self.is_spoilt(core, it, &accounts, &electors))
         {
-            self.recovery.campaign = None;
-            return;
+            self.campaign = None;
+            return Step::Wait;
         }
-        if self.recovery.campaign.is_none() {
-            self.stand(highest_term + 1, &voters, cx);
+        let electorate = Electorate { voters, electors };
+        match self.campaign {
+            None => Step::Stand(highest_term + 1, electorate),
+            Some(_) => Step::CountVotes(electorate),
         }
+    }
+
+    /// This replica has just voted for itself in `term`.
+    pub fn begin_campaign(&mut self, term: Term, electorate: &Electorate, now: Now) {
+        let processes =
+            electorate.voters.iter().map(|node| (*node, self.answers[node].from.process)).collect();
+        self.campaign = Some(Campaign { term, processes });
+        self.probe_at = now;
+    }
+
+    /// Takes the lead if all have voted, and none of them knows of a view that this replica does not.
+    pub fn count_votes<M: StateMachine>(
+        &mut self,
+        core: &mut Core,
+        machine: &M,
+        electorate: &Electorate,
+        cx: &mut Host<M::Shared>,
+    ) {
+        let Electorate { voters, electors } = electorate;
         if !electors.iter().all(|&node| self.has_vote_of(node)) {
             return;
         }
-        let told = electors.iter().map(|node| self.recovery.answers[node].account.view_version);
-        let newest_view = told.fold(self.latest_members().view_version.max(cx.view.version), u64::max);
-        let commands = self.log().after(self.applied()).filter(|entry| !entry.reconfigures);
-        if let Some(logged_view) = self.machine.own_view_version_after(commands.map(|entry| &entry.data[..]))
-        {
+        let told = electors.iter().map(|node| self.answers[node].account.view_version);
+        let newest_view = told.fold(core.latest_members().view_version.max(cx.view.version), u64::max);
+        let commands = core.log().after(core.applied()).filter(|entry| !entry.reconfigures);
+        if let Some(logged_view) = machine.own_view_version_after(commands.map(|entry| &entry.data[..])) {
             // Every view comes from committed entries, so one that this log does not lead to shows that all the disks are old.
-            self.recovery.is_lost = newest_view > logged_view;
-            if !self.recovery.is_lost {
-                self.win(&voters, cx);
+            self.is_lost = newest_view > logged_view;
+            if !self.is_lost {
+                self.win(core, voters, cx);
             }
         } else if newest_view <= cx.view.version {
             // So it knows of every twin that a voter or its log knows of. The root's candidate has them in its log.
-            self.win(&voters, cx);
+            self.win(core, voters, cx);
         } else {
             cx.awaiting_view = true;
         }
     }
 
-    fn stand(&mut self, term: Term, voters: &[NodeId], cx: &mut Host<M::Shared>) {
-        tracing::debug!(group = %self.group, term, "standing in a recovery election");
-        self.vote_for((cx.me(), Incarnation::default()), term, cx);
-        let processes = voters.iter().map(|node| (*node, self.recovery.answers[node].from.process)).collect();
-        self.recovery.campaign = Some(Campaign { term, processes });
-        self.recovery.probe_at = cx.clock.now;
-    }
-
-    fn win(&mut self, voters: &[NodeId], cx: &mut Host<M::Shared>) {
-        tracing::info!(group = %self.group, term = self.term(), "won a recovery election");
-        self.raft.take_lead();
-        let at = self.next_position();
-        let mut members = self.latest_members().clone();
+    fn win<S>(&mut self, core: &mut Core, voters: &[NodeId], cx: &Host<S>) {
+        tracing::info!(group = %core.group, term = core.term(), "won a recovery election");
+        let campaign = self.campaign.take().expect("only a candidate wins");
+        assert_eq!(
+            (core.term(), core.raft.vote()),
+            (campaign.term, Some(core.me)),
+            "it leads in the term of its votes"
+        );
+        core.raft.take_lead();
+        let at = core.next_position();
+        let mut members = core.latest_members().clone();
         members.admitted.clear();
-        let others = voters.iter().map(|node| (*node, self.recovery.answers[node].from));
-        for (node, incarnation) in others.chain([(cx.me(), self.incarnation)]) {
+        let others = voters.iter().map(|node| (*node, self.answers[node].from));
+        for (node, incarnation) in others.chain([(cx.me(), core.admission.incarnation())]) {
             if incarnation.is_a_replica() {
                 members.admit(Admission { node, incarnation, at });
             }
         }
-        self.recovery.won_at = Some(at);
-        self.recovery.campaign = None;
-        self.append_members(members, cx);
-    }
-
-    fn probe(&mut self, cx: &mut Host<M::Shared>) {
-        self.recovery.round += 1;
-        self.recovery.probe_at = cx.clock.now + PROBE_INTERVAL;
-        // A leader hears of this incarnation by these probes too, wherever the group has moved.
-        let members: BTreeSet<NodeId> = self.configurations().iter().flat_map(Members::all).collect();
-        let mut peers = members.clone();
-        peers.extend(cx.hosts(self.group));
-        let last = self.last();
-        let candidacy =
-            self.recovery.campaign.as_ref().map(|campaign| Candidacy { term: campaign.term, last });
-        if candidacy.is_some() {
-            peers.extend(self.outsiders(cx).into_iter().filter(|&node| !self.has_vote_of(node)));
-        }
-        peers.remove(&cx.me());
-        for peer in peers {
-            let to_member = candidacy.is_some() && members.contains(&peer);
-            self.send(peer, ReplicaBody::Probe { round: self.recovery.round, candidacy, to_member }, cx);
-        }
+        core.admission.set_won_at(Some(at));
+        core.append_members(members, cx);
     }
 }

@@ -14,6 +14,7 @@ use crate::host::Host;
 use crate::log::Log;
 use crate::machine::StateMachine;
 
+/// What a [`Replica`](super::Replica) starts from: its base, and the records that follow it on the disk.
 pub struct Stored<M> {
     pub(super) group: GroupId,
     pub(super) machine: M,
@@ -25,7 +26,9 @@ pub struct Stored<M> {
     /// The disk does not hold this state, or not readably.
     pub(super) needs_base: bool,
     pub(super) damage: Option<Damage<M>>,
+    /// What a damaged last frame still held.
     pub loose: LooseEntries,
+    /// The state came from a peer, and has not been compared with all voters' since.
     pub is_borrowed: bool,
 }
 
@@ -76,6 +79,7 @@ impl<M: StateMachine> Stored<M> {
         Stored { needs_base: true, damage: Some(damage), is_borrowed: true, ..stored }
     }
 
+    /// An empty machine as of `at`, into which the base's checkpoint is then [loaded](Stored::load_chunk).
     pub fn from_base(group: GroupId, at: Position, members: Members, cx: &Host<M::Shared>) -> Stored<M> {
         let mut log = Log::default();
         log.reset(at);
@@ -101,6 +105,7 @@ impl<M: StateMachine> Stored<M> {
         self.machine.load(chunk).is_ok()
     }
 
+    /// Whether the entry's term is later than any in the log so far.
     pub fn begins_term(&self, entry: &Entry) -> bool {
         entry.at.term > self.log.last().term
     }

@@ -48,7 +48,7 @@ impl Node {
     pub(super) fn host_replicas(&mut self) {
         let cx = &mut self.cx;
         let view_now = Some((cx.view.version, cx.identity.registered_at));
-        if self.hosted_for == view_now && !self.replicas.values().any(|replica| replica.obsolete) {
+        if self.hosted_for == view_now && !self.replicas.values().any(Replica::is_obsolete) {
             return;
         }
         self.hosted_for = view_now;
@@ -61,7 +61,7 @@ impl Node {
             if let Some(term) = term {
                 replica.shares_history(term);
             }
-            replica.obsolete |= cx.view.is_withdrawn(id, generation(replica.term()));
+            if cx.view.is_withdrawn(id, generation(replica.term())) { replica.make_obsolete(); }
             // Damaged files may not show that the home had come to this node.
             let may_be_forgotten =
                 matches!(id, GroupId::Home(home) if cx.view.forcing.unplaced.contains(&home)) && replica.is_damaged();
@@ -70,12 +70,12 @@ impl Node {
                 && cx.identity.is_registered()
                 && !may_be_forgotten
                 && group.is_some_and(|group| replica.has_left(group, cx.me()));
-            if moved_away || replica.obsolete {
+            if moved_away || replica.is_obsolete() {
                 tracing::info!(group = %id, moved_away, "dropping a replica");
                 replica.stop(cx);
                 cx.disk.log(Record::Drop { group: id });
             }
-            !moved_away && !replica.obsolete
+            !moved_away && !replica.is_obsolete()
         });
         let groups = cx.view.groups().map(|(group, _)| group);
         let hosted = groups.filter(|&group| takes_part_in(group, cx) && cx.hosts(group).contains(&cx.me()));

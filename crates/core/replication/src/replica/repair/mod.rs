@@ -1,4 +1,4 @@
-//! A replica whose disk is damaged.
+//! Protocol-aware repair: a replica whose disk is damaged is mended from its peers.
 //!
 //! It starts blank and empty, like one on a new disk, but writes nothing over its files. What could be read of them goes into a
 //! [`draft`], which [`mending`] completes with the entries and pages that peers [`lend`]. It ends in one of three ways, each
@@ -17,19 +17,23 @@ mod mending;
 
 use std::collections::BTreeSet;
 
-use holdfast_wire::disk::{Members, Record, Remains};
+use holdfast_wire::disk::{Entry, Members, Outline, Record, Remains};
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{NodeId, Position};
-use holdfast_wire::message::{RepairMessage, ReplicaBody};
+use holdfast_wire::message::{HeldState, Inventory, RepairMessage, ReplicaBody};
 use holdfast_wire::space::PageNo;
 use holdfast_wire::status::{RepairStatus, ReplicaStatus};
+use holdfast_wire::time::Now;
 
 pub(super) use self::draft::Draft;
-pub(super) use self::lend::Lender;
 pub use self::lend::offer_nothing;
+use self::lend::{Lendable, Lender};
 pub(super) use self::mending::Mending;
-use super::{Replica, Stored};
-use crate::host::Host;
+use super::Stored;
+use super::core::Core;
+use super::durability::Durability;
+use super::loose::Loose;
+use crate::host::{DiskQueue, Host};
 use crate::machine::StateMachine;
 
 /// Why the disk's copy of a replica may be neither trusted nor replaced.
@@ -51,48 +55,130 @@ pub(crate) enum Damage<M> {
     },
 }
 
-impl<M: StateMachine> Replica<M> {
+/// The machine that peers are lent: the draft's while there is mending to do, and otherwise the replica's `own`.
+fn lent_machine<'a, M>(damage: &'a mut Option<Damage<M>>, own: &'a mut M) -> Option<&'a mut M> {
+    match damage {
+        Some(Damage::Mending(mending)) => mending.draft.as_mut().map(|draft| &mut draft.machine),
+        Some(Damage::Zeroed { .. }) => None,
+        _ => Some(own),
+    }
+}
+
+/// Both sides of a repair. A method that returns a [`Stored`] has a new state, from which the replica must start over.
+pub(super) struct Repair<M> {
+    /// While there is some, the replica needs a base.
+    damage: Option<Damage<M>>,
+    /// The batch with the base that ended its last damage.
+    healed_batch: u64,
+    lender: Lender,
+}
+
+/// What the damage means for the rest of the replica.
+impl<M: StateMachine> Repair<M> {
+    pub fn new(damage: Option<Damage<M>>) -> Repair<M> {
+        Repair { damage, healed_batch: 0, lender: Lender::default() }
+    }
+
+    pub fn has_damage(&self) -> bool {
+        self.damage.is_some()
+    }
+
+    /// Until a good copy is durable.
+    pub fn is_damaged(&self, durability: &Durability) -> bool {
+        self.damage.is_some() || !durability.has_flushed(self.healed_batch)
+    }
+
+    /// It has yet to find a state that is worth saving.
+    pub fn is_searching(&self) -> bool {
+        matches!(self.damage, Some(Damage::Mending(_) | Damage::Unknown))
+    }
+
     /// Whether this replica keeps out of everything but repairs, for now.
-    pub(super) fn is_withdrawn(&self, cx: &Host<M::Shared>) -> bool {
+    pub fn is_withdrawn(&self, core: &Core, cx: &Host<M::Shared>) -> bool {
         match &self.damage {
             Some(Damage::Mending(mending)) => !mending.has_done_what_it_can,
             // A full disk could keep the whole group waiting.
-            Some(Damage::Saving { .. }) => !cx.health.disk_low && !self.has_rejoined,
+            Some(Damage::Saving { .. }) => !cx.health.disk_low && !core.admission.has_rejoined(),
             Some(Damage::Zeroed { .. }) => true,
             Some(Damage::Unknown) | None => false,
         }
     }
 
-    /// Whether it is catching up without its files. A vote alone does not count: it promises no more than that of a node without a
-    /// replica, and the election may come to nothing.
-    fn has_gone_on(&self) -> bool {
-        self.has_rejoined && (self.last().index > 0 || self.inbound.is_some())
-    }
-
-    /// Until a good copy is durable.
-    pub fn is_damaged(&self) -> bool {
-        self.damage.is_some() || self.flushed_batch < self.healed_batch
-    }
-
-    /// Whether it is damaged, and no repair is in sight.
-    pub fn is_stranded(&self) -> bool {
-        matches!(self.damage, Some(Damage::Mending(_) | Damage::Unknown)) && !self.has_gone_on()
-    }
-
     /// The members as far as the damaged disk tells. Raft is shown none of it.
-    pub(super) fn draft_members(&self) -> Option<&Members> {
+    pub fn draft_members(&self, core: &Core) -> Option<&Members> {
         let Some(Damage::Mending(mending)) = &self.damage else { return None };
-        mending.draft.as_ref().filter(|_| !self.has_rejoined).map(|draft| &draft.members)
+        mending.draft.as_ref().filter(|_| !core.admission.has_rejoined()).map(|draft| &draft.members)
     }
 
-    pub(super) fn handle_repair(&mut self, from: NodeId, message: RepairMessage, cx: &mut Host<M::Shared>) {
-        match (message, &mut self.damage) {
-            (RepairMessage::Ask { from: index }, _) => self.lend_entries(from, index, cx),
-            (RepairMessage::Fetch { stream, part, only }, _) => self.lend_state(from, stream, part, only, cx),
-            (RepairMessage::AskLoose { after }, _) => {
-                self.send_repair(from, RepairMessage::Loose(self.run_of_loose_entries(after.next(), cx)), cx)
+    /// The log that a candidate's must match for the sake of the damaged files.
+    pub fn salvaged_log(&self) -> Position {
+        let Some(Damage::Mending(mending)) = &self.damage else { return Position::default() };
+        mending.last().unwrap_or_default().max(mending.last_commit())
+    }
+
+    /// A commit that the damaged files show, if they cannot supply the state as of it.
+    pub fn unsalvaged_commit(&self) -> Position {
+        match &self.damage {
+            Some(Damage::Mending(mending)) if !mending.has_all_it_knows_committed() => mending.last_commit(),
+            _ => Position::default(),
+        }
+    }
+
+    /// The force that must be logged with the next base.
+    pub fn force_due_with_base(&self) -> Option<u64> {
+        let Some(Damage::Zeroed { generation, .. }) = self.damage else { return None };
+        Some(generation)
+    }
+
+    /// Stands in for the records of a damaged replica. Once it takes entries again, it makes promises that its old
+    /// files know nothing of. So those must never count as whole, even if they can be read in full some day.
+    pub fn log_while_damaged(&mut self, core: &Core, disk: &mut DiskQueue) {
+        if core.admission.has_rejoined() && core.last().index > 0 {
+            disk.log(Record::Forfeit { group: core.group, is_wrong: false });
+            if let Some(Damage::Saving { is_whole }) = &mut self.damage {
+                *is_whole = false;
             }
-            (RepairMessage::Loose(entries), _) => self.take_loose_entries(entries, cx),
+        }
+    }
+
+    /// A new base is being logged. Returns whether it holds all that the damaged files should have.
+    pub fn end_damage(&mut self, disk: &DiskQueue) -> bool {
+        if self.damage.is_some() {
+            self.healed_batch = disk.batch();
+        }
+        matches!(self.damage.take(), Some(Damage::Saving { is_whole: true }))
+    }
+
+    pub fn describe(&self, durability: &Durability, has_gone_on: bool, status: &mut ReplicaStatus) {
+        status.repair = self.is_damaged(durability).then(RepairStatus::default);
+        if let (Some(Damage::Zeroed { lost, .. }), Some(repair)) = (&self.damage, &mut status.repair) {
+            repair.lost_pages = lost.len() as u64;
+        }
+        if let Some(Damage::Mending(mending)) = &self.damage
+            && !has_gone_on
+        {
+            mending.describe(status);
+        }
+    }
+}
+
+/// Messages.
+impl<M: StateMachine> Repair<M> {
+    pub fn handle_message(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        from: NodeId,
+        message: RepairMessage,
+        cx: &mut Host<M::Shared>,
+    ) {
+        match (message, &mut self.damage) {
+            (RepairMessage::Ask { from: index }, _) => self.lender.lend_entries(core.group, from, index, cx),
+            (RepairMessage::Fetch { stream, part, only }, _) => {
+                let state = Self::lendable(&mut self.damage, core, machine);
+                let answer = self.lender.lend_state(state, from, stream, part, only, cx);
+                self.send_repair(core, machine, from, answer, cx);
+            }
             (RepairMessage::Inventory(inventory), Some(Damage::Mending(mending))) => {
                 mending.handle_inventory(from, *inventory, cx)
             }
@@ -100,196 +186,233 @@ impl<M: StateMachine> Replica<M> {
                 mending.handle_part(stream, opening, part, content, cx);
             }
             (RepairMessage::Inventory(_) | RepairMessage::Part { .. }, _) => {}
+            (RepairMessage::AskLoose { .. } | RepairMessage::Loose(_), _) => {
+                unreachable!("the replica handles loose entries")
+            }
         }
     }
 
     /// A replica's own disk is one more source.
-    pub(super) fn send_repair(&mut self, to: NodeId, message: RepairMessage, cx: &mut Host<M::Shared>) {
+    fn send_repair(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        to: NodeId,
+        message: RepairMessage,
+        cx: &mut Host<M::Shared>,
+    ) {
         if to == cx.me() {
-            self.handle_repair(to, message, cx);
+            self.handle_message(core, machine, to, message, cx);
         } else {
-            self.send(to, ReplicaBody::Repair(message), cx);
+            core.send(to, ReplicaBody::Repair(message), cx);
         }
     }
 
-    pub(super) fn advance_repair(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
-        if tick {
-            self.end_idle_loans(cx);
+    /// The disk has read the entries from that index on. Tells those who asked what there is.
+    pub fn handle_read(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        loose: &Loose,
+        leads: bool,
+        Read { from, outline, entries }: Read,
+        cx: &mut Host<M::Shared>,
+    ) {
+        // The disk may still hold a log that was given up by force, which must not go out under a later term.
+        let (term, is_of_term) = match &self.damage {
+            Some(Damage::Mending(mending)) => (mending.term(), true),
+            _ => (
+                core.term(),
+                outline.as_ref().is_some_and(|it| generation(it.last.term) == generation(core.term())),
+            ),
+        };
+        let entries =
+            if entries.is_empty() { &loose.runs_from_index(from, cx.settings.chunk_bytes) } else { entries };
+        while let Some(reader) = self.lender.take_reader(from) {
+            let inventory = Inventory {
+                term,
+                leads,
+                state: self.held_state(core),
+                outline: outline.clone().filter(|_| is_of_term),
+                from,
+                entries: if is_of_term { entries.to_vec() } else { Vec::new() },
+            };
+            self.send_repair(core, machine, reader, RepairMessage::Inventory(Box::new(inventory)), cx);
         }
-        if self.damage.is_none() {
-            return;
+    }
+
+    fn held_state(&self, core: &Core) -> Option<HeldState> {
+        if let Some(Damage::Mending(mending)) = &self.damage {
+            return mending.draft.as_ref().map(|draft| draft.held());
         }
-        self.forget_draft_from_before_a_force();
-        self.mend_again_if_order_is_gone(cx);
-        if !self.has_gone_on()
-            && let Some(Damage::Mending(mending)) = &mut self.damage
-        {
-            let messages = mending.advance(cx);
-            if mending.is_complete() {
-                tracing::info!(group = %self.group, "mended");
-                self.adopt_draft(cx);
-            } else {
-                messages.into_iter().for_each(|(to, message)| self.send_repair(to, message, cx));
+        if let Some(Damage::Zeroed { .. }) = self.damage {
+            return None;
+        }
+        let (at, members) = core.applied_state();
+        Some(HeldState { at, members, lost_pages: 0 })
+    }
+
+    fn lendable<'a>(
+        damage: &'a mut Option<Damage<M>>,
+        core: &Core,
+        own: &'a mut M,
+    ) -> Option<Lendable<'a, M>> {
+        match damage {
+            Some(Damage::Mending(mending)) => {
+                let draft = mending.draft.as_mut()?;
+                Some(Lendable { held: draft.held(), machine: &mut draft.machine, lost: Some(&draft.lost) })
+            }
+            Some(Damage::Zeroed { .. }) => None,
+            _ => {
+                let (at, members) = core.applied_state();
+                Some(Lendable { machine: own, held: HeldState { at, members, lost_pages: 0 }, lost: None })
             }
         }
-        // A replica that is kept after its group has left is sent nothing more.
-        if self.policy().is_kept_after_leaving
-            && cx.identity.is_registered()
-            && !cx.hosts(self.group).contains(&cx.me())
-        {
-            self.settle_for_remains(cx);
+    }
+
+    pub fn end_idle_loans(&mut self, machine: &mut M, now: Now) {
+        self.lender.end_idle_loans(lent_machine(&mut self.damage, machine), now);
+    }
+}
+
+/// The ways in which damage ends. `has_gone_on`: the replica is catching up without its files.
+impl<M: StateMachine> Repair<M> {
+    /// Asks for what the draft lacks, or gives the draft up to the replica once it is complete.
+    pub fn mend(&mut self, core: &Core, machine: &mut M, cx: &mut Host<M::Shared>) -> Option<Stored<M>> {
+        let Some(Damage::Mending(mending)) = &mut self.damage else { return None };
+        let messages = mending.advance(cx);
+        if mending.is_complete() {
+            tracing::info!(group = %core.group, "mended");
+            return Some(self.adopt_draft(core, machine, false, cx));
         }
+        for (to, message) in messages {
+            self.send_repair(core, machine, to, message, cx);
+        }
+        None
+    }
+
+    /// Whether the state in memory should replace the damaged files.
+    pub fn is_worth_saving(&self, core: &Core) -> bool {
         // It has all that its leader has committed, and the rest may need its acknowledgement.
-        let is_awaited = self.last().index > self.raft.committed();
+        let is_awaited = core.last().index > core.raft.committed();
         // The last attempt may have failed.
-        let is_good = matches!(self.damage, Some(Damage::Saving { .. } | Damage::Zeroed { .. }))
-            || self.own_entry(cx).is_some()
-            || is_awaited;
-        if tick && is_good && !cx.health.disk_low {
-            self.begin_checkpoint(true, cx);
-        }
+        matches!(self.damage, Some(Damage::Saving { .. } | Damage::Zeroed { .. }))
+            || core.own_entry().is_some()
+            || is_awaited
     }
 
     /// Raft's log is empty, so it takes a later generation's term. Under that term the draft would pass for the new log.
-    fn forget_draft_from_before_a_force(&mut self) {
+    pub fn forget_draft_from_before_a_force(&mut self, core: &Core, machine: &mut M) {
         if let Some(Damage::Mending(mending)) = &self.damage
-            && generation(mending.term()) < generation(self.term())
+            && generation(mending.term()) < generation(core.term())
         {
-            self.end_all_loans();
+            self.lender.end_all_loans(lent_machine(&mut self.damage, machine));
             self.damage = Some(Damage::Unknown);
-        }
-    }
-
-    /// The log that a candidate's must match for the sake of the damaged files.
-    pub(super) fn salvaged_log(&self) -> Position {
-        let Some(Damage::Mending(mending)) = &self.damage else { return Position::default() };
-        mending.last().unwrap_or_default().max(mending.last_commit())
-    }
-
-    /// A commit that the damaged files show, if they cannot supply the state as of it.
-    pub(super) fn unsalvaged_commit(&self) -> Position {
-        match &self.damage {
-            Some(Damage::Mending(mending)) if !mending.has_all_it_knows_committed() => mending.last_commit(),
-            _ => Position::default(),
         }
     }
 
     /// The others have enough whole disks to go on, and `last` is their best log. A better draft is then saved, so that this
     /// replica can stand with it. It stays blank, since the files may hide more.
-    pub(super) fn outbid_with_draft(&mut self, last: Position, cx: &mut Host<M::Shared>) {
-        self.forget_draft_from_before_a_force();
+    pub fn outbid_with_draft(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        last: Position,
+        has_gone_on: bool,
+        cx: &Host<M::Shared>,
+    ) -> Option<Stored<M>> {
+        self.forget_draft_from_before_a_force(core, machine);
         if let Some(Damage::Mending(mending)) = &self.damage
             && mending.has_all_it_knows_committed()
-            && mending.last() > Some(last.max(self.last()))
+            && mending.last() > Some(last.max(core.last()))
         {
-            self.adopt_draft(cx);
+            return Some(self.adopt_draft(core, machine, has_gone_on, cx));
         }
+        None
     }
 
     /// Stops waiting for a repair, as the order of that generation says. Lost pages read as zero.
-    pub(super) fn settle_for_force(&mut self, generation: u64, cx: &mut Host<M::Shared>) {
-        self.forget_draft_from_before_a_force();
-        let last = self.last();
+    pub fn settle_for_force(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        generation: u64,
+        has_gone_on: bool,
+        cx: &Host<M::Shared>,
+    ) -> Option<Stored<M>> {
+        self.forget_draft_from_before_a_force(core, machine);
+        let last = core.last();
         match &mut self.damage {
-            Some(Damage::Zeroed { generation: ordered, .. }) => *ordered = generation,
+            Some(Damage::Zeroed { generation: ordered, .. }) => {
+                *ordered = generation;
+                None
+            }
             Some(Damage::Mending(mending)) if mending.last() > Some(last) && !mending.lost().is_empty() => {
                 let remains = Box::new(mending.remains.clone());
                 let lost = mending.lost();
-                self.adopt_draft(cx);
-                self.damage = Some(Damage::Zeroed { generation, remains, lost });
+                let stored = self.adopt_draft(core, machine, has_gone_on, cx);
+                Some(Stored { damage: Some(Damage::Zeroed { generation, remains, lost }), ..stored })
             }
-            _ => self.settle_for_remains(cx),
+            _ => self.settle_for_remains(core, machine, has_gone_on, cx),
         }
-    }
-
-    /// The force that must be logged with the next base.
-    pub(super) fn force_due_with_base(&self) -> Option<u64> {
-        let Some(Damage::Zeroed { generation, .. }) = self.damage else { return None };
-        Some(generation)
-    }
-
-    fn mend_again_if_order_is_gone(&mut self, cx: &mut Host<M::Shared>) {
-        let Some(generation) = self.force_due_with_base() else { return };
-        // The view has no record of an order to force on the group that makes it.
-        if self.policy().makes_views || cx.view.still_orders(self.group, generation, cx.identity.process) {
-            return;
-        }
-        let Some(Damage::Zeroed { remains, lost, .. }) = self.damage.take() else {
-            unreachable!("it is due")
-        };
-        self.stop(cx);
-        let (at, members) = self.stream_end();
-        let machine = std::mem::replace(&mut self.machine, M::empty(self.group, cx));
-        let mending = Mending::new(self.group, *remains, Some(Draft { machine, at, members, lost }));
-        self.start_over(Stored::damaged(self.group, self.term(), Damage::Mending(Box::new(mending)), cx), cx);
     }
 
     /// Stops waiting for a repair, and saves the best that there is.
-    fn settle_for_remains(&mut self, cx: &mut Host<M::Shared>) {
-        self.forget_draft_from_before_a_force();
+    pub fn settle_for_remains(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        has_gone_on: bool,
+        cx: &Host<M::Shared>,
+    ) -> Option<Stored<M>> {
+        self.forget_draft_from_before_a_force(core, machine);
         match &self.damage {
-            Some(Damage::Mending(mending)) if mending.last() > Some(self.last()) => self.adopt_draft(cx),
+            Some(Damage::Mending(mending)) if mending.last() > Some(core.last()) => {
+                return Some(self.adopt_draft(core, machine, has_gone_on, cx));
+            }
             Some(Damage::Mending(_) | Damage::Unknown) => {
                 self.damage = Some(Damage::Saving { is_whole: false })
             }
             Some(Damage::Saving { .. } | Damage::Zeroed { .. }) | None => {}
         }
+        None
     }
 
-    fn adopt_draft(&mut self, cx: &mut Host<M::Shared>) {
-        self.end_all_loans();
+    fn adopt_draft(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        has_gone_on: bool,
+        cx: &Host<M::Shared>,
+    ) -> Stored<M> {
+        self.lender.end_all_loans(lent_machine(&mut self.damage, machine));
         let Some(Damage::Mending(mending)) = self.damage.take() else {
             unreachable!("only mending has a draft")
         };
-        let stored = mending.into_stored(self.term(), !self.has_gone_on(), cx);
-        self.start_over(stored, cx);
+        mending.into_stored(core.term(), !has_gone_on, cx)
     }
 
-    /// The state differs from a majority's. The disk keeps it until a good copy is durable, but never loads it again.
-    pub(super) fn give_up_state(&mut self, cx: &mut Host<M::Shared>) {
-        tracing::error!(group = %self.group, "this replica differs from a majority, and is copied afresh");
-        cx.health.replicas_outvoted += 1;
-        cx.disk.log(Record::Forfeit { group: self.group, is_wrong: true });
-        self.start_over(Stored::damaged(self.group, self.term(), Damage::Unknown, cx), cx);
+    /// Whether pages were zeroed for an order that no longer stands.
+    pub fn has_lost_its_order(&self, core: &Core, cx: &Host<M::Shared>) -> bool {
+        let Some(generation) = self.force_due_with_base() else { return false };
+        // The view has no record of an order to force on the group that makes it.
+        !core.policy.makes_views && !cx.view.still_orders(core.group, generation, cx.identity.process)
     }
 
-    fn start_over(&mut self, stored: Stored<M>, cx: &mut Host<M::Shared>) {
-        self.stop(cx);
-        let loose = std::mem::take(&mut self.loose);
-        *self = Replica::start(Stored { loose, ..stored }, cx);
+    /// Makes a draft again of the `machine` whose lost pages were zeroed.
+    pub fn mend_again(&mut self, core: &Core, machine: M, cx: &Host<M::Shared>) -> Stored<M> {
+        let Some(Damage::Zeroed { remains, lost, .. }) = self.damage.take() else {
+            unreachable!("only zeroed pages depend on an order")
+        };
+        let (at, members) = core.applied_state();
+        let mending = Mending::new(core.group, *remains, Some(Draft { machine, at, members, lost }));
+        Stored::damaged(core.group, core.term(), Damage::Mending(Box::new(mending)), cx)
     }
+}
 
-    /// Stands in for the records of a damaged replica. Once it takes entries again, it makes promises that its old
-    /// files know nothing of. So those must never count as whole, even if they can be read in full some day.
-    pub(super) fn log_while_damaged(&mut self, cx: &mut Host<M::Shared>) {
-        if self.has_rejoined && self.last().index > 0 {
-            cx.disk.log(Record::Forfeit { group: self.group, is_wrong: false });
-            if let Some(Damage::Saving { is_whole }) = &mut self.damage {
-                *is_whole = false;
-            }
-        }
-    }
-
-    /// A new base is being logged.
-    pub(super) fn end_damage(&mut self, cx: &Host<M::Shared>) {
-        if self.damage.is_some() {
-            self.healed_batch = cx.disk.batch();
-        }
-        self.needs_base = false;
-        if let Some(Damage::Saving { is_whole: true }) = self.damage.take() {
-            self.blank = false;
-        }
-    }
-
-    pub(super) fn describe_repair(&self, status: &mut ReplicaStatus) {
-        status.repair = self.is_damaged().then(RepairStatus::default);
-        if let (Some(Damage::Zeroed { lost, .. }), Some(repair)) = (&self.damage, &mut status.repair) {
-            repair.lost_pages = lost.len() as u64;
-        }
-        if let Some(Damage::Mending(mending)) = &self.damage
-            && !self.has_gone_on()
-        {
-            mending.describe(status);
-        }
-    }
+/// What the disk has of a group's log, from the index `from` on.
+pub(super) struct Read<'a> {
+    pub from: u64,
+    pub outline: &'a Option<Outline>,
+    pub entries: &'a [Entry],
 }

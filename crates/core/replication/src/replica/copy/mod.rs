@@ -1,0 +1,28 @@
+//! State transfer: copying a leader's state to a follower that needs entries which are no longer kept.
+//!
+//! Raft's own snapshot is one message, which will not do for gigabytes. So the leader [`send`]s a stream of numbered parts, a window
+//! at a time, while it goes on serving. The follower [`receive`]s them into a new state beside its old one, and writes them to a checkpoint
+//! file as they come. Only when that file is sealed is Raft told of a snapshot, so a copy that breaks off changes nothing.
+
+mod receive;
+mod send;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use holdfast_wire::disk::Members;
+use holdfast_wire::ids::{Position, Term};
+
+pub(super) use self::receive::CopyReceiver;
+pub(super) use self::send::CopySender;
+
+const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug)]
+pub(super) struct Part {
+    pub term: Term,
+    pub copy: u64,
+    pub number: u64,
+    pub bytes: Bytes,
+    pub end: Option<(Position, Members)>,
+}

@@ -1,0 +1,154 @@
+//! The follower's side of a copy. It takes the parts strictly in order, and its own state is untouched until the last is durable.
+
+use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members};
+use holdfast_wire::ids::{NodeId, Position, Term};
+use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::time::Now;
+
+use super::{GIVE_UP_AFTER, Part};
+use crate::host::Host;
+use crate::machine::StateMachine;
+use crate::replica::checkpoint::Sealed;
+use crate::replica::core::Core;
+
+struct Inbound<M> {
+    from: NodeId,
+    term: Term,
+    copy: u64,
+    file: FileId,
+    machine: M,
+    received: u64,
+    written: u64,
+    end: Option<(Position, Members)>,
+    sealed: bool,
+    heard_at: Now,
+}
+
+impl<M: StateMachine> Inbound<M> {
+    /// The last part counts as written only once the copy is installed.
+    fn progress(&self) -> ReplicaBody {
+        let parts = self.written.min(self.received - u64::from(self.end.is_some()));
+        ReplicaBody::CopyProgress { copy: self.copy, parts }
+    }
+}
+
+/// A copy that is whole and durable, as Raft is told of it.
+pub(in crate::replica) struct Offer {
+    pub from: NodeId,
+    pub term: Term,
+    pub at: Position,
+    pub members: Members,
+    /// For the leader, whether Raft takes the copy or not.
+    pub receipt: ReplicaBody,
+}
+
+/// Receives one copy at a time.
+pub(in crate::replica) struct CopyReceiver<M> {
+    inbound: Option<Inbound<M>>,
+}
+
+impl<M: StateMachine> CopyReceiver<M> {
+    pub fn new() -> CopyReceiver<M> {
+        CopyReceiver { inbound: None }
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.inbound.is_some()
+    }
+
+    pub fn pages(&self) -> u64 {
+        self.inbound.as_ref().map_or(0, |inbound| inbound.machine.pages())
+    }
+
+    pub fn handle_part(&mut self, core: &Core, from: NodeId, part: Part, cx: &mut Host<M::Shared>) {
+        let is_current = |inbound: &Inbound<M>| inbound.copy == part.copy;
+        if part.number == 0 && !self.inbound.as_ref().is_some_and(is_current) {
+            self.abandon(core, cx);
+            self.begin(core, from, &part, cx);
+        }
+        let Some(inbound) = self.inbound.as_mut().filter(|inbound| is_current(inbound)) else {
+            return core.send(from, ReplicaBody::CopyRefused { copy: part.copy }, cx);
+        };
+        inbound.heard_at = cx.clock.now;
+        if part.number != inbound.received || inbound.end.is_some() {
+            let progress = inbound.progress();
+            return core.send(from, progress, cx);
+        }
+        if inbound.machine.load(&part.bytes).is_err() {
+            return self.abandon(core, cx);
+        }
+        inbound.received += 1;
+        cx.disk.submit(DiskOp::Chunk { file: inbound.file, bytes: part.bytes });
+        if part.end.is_some() {
+            inbound.end = part.end;
+            cx.disk.submit(DiskOp::Seal { file: inbound.file });
+        }
+    }
+
+    fn begin(&mut self, core: &Core, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
+        // A small group must not wait behind a large one that needs one copy after another.
+        if !core.policy.is_small && *cx.budget.receiving.get_or_insert(core.group) != core.group {
+            return;
+        }
+        tracing::info!(group = %core.group, from, "receiving a copy");
+        self.inbound = Some(Inbound {
+            from,
+            term: first.term,
+            copy: first.copy,
+            file: cx.random(),
+            machine: M::empty(core.group, cx),
+            received: 0,
+            written: 0,
+            end: None,
+            sealed: false,
+            heard_at: cx.clock.now,
+        });
+    }
+
+    pub fn abandon(&mut self, core: &Core, cx: &mut Host<M::Shared>) {
+        if let Some(inbound) = self.inbound.take() {
+            cx.budget.receiving.take_if(|group| *group == core.group);
+            cx.disk.submit(DiskOp::Discard { file: inbound.file });
+        }
+    }
+
+    pub fn abandon_if_silent(&mut self, core: &Core, cx: &mut Host<M::Shared>) {
+        let is_silent =
+            |copy: &Inbound<M>| copy.end.is_none() && cx.clock.now > copy.heard_at + GIVE_UP_AFTER;
+        if self.inbound.as_ref().is_some_and(is_silent) {
+            self.abandon(core, cx);
+        }
+    }
+
+    pub fn handle_disk(&mut self, core: &Core, event: &DiskEvent, cx: &mut Host<M::Shared>) {
+        let Some(inbound) = &mut self.inbound else { return };
+        match *event {
+            DiskEvent::ChunkWritten { file } if file == inbound.file => {
+                inbound.written += 1;
+                core.send(inbound.from, inbound.progress(), cx);
+            }
+            DiskEvent::Sealed { file } if file == inbound.file => inbound.sealed = true,
+            DiskEvent::FileFailed { file } if file == inbound.file => self.abandon(core, cx),
+            _ => {}
+        }
+    }
+
+    pub fn offer(&self) -> Option<Offer> {
+        let inbound = self.inbound.as_ref().filter(|inbound| inbound.sealed)?;
+        let (at, members) = inbound.end.clone()?;
+        let receipt = ReplicaBody::CopyProgress { copy: inbound.copy, parts: inbound.received };
+        Some(Offer { from: inbound.from, term: inbound.term, at, members, receipt })
+    }
+
+    /// Raft has taken the offer. Returns the new state, and the file that holds it.
+    pub fn take(&mut self, core: &Core, cx: &mut Host<M::Shared>) -> (M, Sealed) {
+        let Some(Inbound { file, machine, end: Some((at, members)), sealed: true, .. }) = self.inbound.take()
+        else {
+            unreachable!("Raft is only ever offered a copy that is whole and durable");
+        };
+        assert!(at.index >= core.applied(), "a copy never takes the state back");
+        tracing::info!(group = %core.group, index = at.index, "copy installed");
+        cx.budget.receiving.take_if(|group| *group == core.group);
+        (machine, Sealed { file, at, members })
+    }
+}

@@ -1,0 +1,195 @@
+//! The leader's side of a copy. A follower acknowledges the parts that it has written, and the rest of the window is sent again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use holdfast_wire::ids::{NodeId, Position};
+use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::time::Now;
+
+use super::{GIVE_UP_AFTER, Part};
+use crate::host::Host;
+use crate::machine::{StateMachine, Streamed};
+use crate::replica::checkpoint::Pace;
+use crate::replica::core::Core;
+
+/// Parts sent and not yet written by the follower. They queue ahead of commits on the same connection.
+const MAX_PARTS_IN_FLIGHT: usize = 8;
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+const RETRY_AFTER_REFUSAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+struct Outbound {
+    /// Also names the stream.
+    copy: u64,
+    /// The parts that are made and not yet acknowledged, in order; the first `sent` are on their way.
+    parts: VecDeque<Part>,
+    sent: usize,
+    next_number: u64,
+    pace: Pace,
+    end: Option<Position>,
+    progressed_at: Now,
+    resend_at: Now,
+}
+
+impl Outbound {
+    fn next_wake(&self) -> Option<Now> {
+        // Until the follower has taken the first part, it may well refuse.
+        let window = if self.next_number == self.parts.len() as u64 { 1 } else { MAX_PARTS_IN_FLIGHT };
+        (self.end.is_none() && self.parts.len() < window).then_some(self.pace.next_at)
+    }
+
+    /// Returns false if the stream has broken.
+    fn make_parts<M: StateMachine>(&mut self, core: &Core, machine: &mut M, cx: &Host<M::Shared>) -> bool {
+        while self.next_wake().is_some() && self.pace.take(cx.settings.copy_bytes_per_s, cx) {
+            let (chunks, end) = match machine.stream(self.copy, cx.settings.chunk_bytes) {
+                Streamed::More(chunks) => (chunks, None),
+                Streamed::Last(chunks) => (chunks, Some(core.applied_state())),
+                Streamed::Overrun => return false,
+            };
+            for bytes in chunks {
+                let part =
+                    Part { term: core.term(), copy: self.copy, number: self.next_number, bytes, end: None };
+                self.parts.push_back(part);
+                self.next_number += 1;
+            }
+            if let (Some(last), Some(end)) = (self.parts.back_mut(), end) {
+                self.end = Some(end.0);
+                last.end = Some(end);
+            }
+        }
+        true
+    }
+
+    fn send_parts<S>(&mut self, core: &Core, follower: NodeId, cx: &mut Host<S>) {
+        if cx.clock.now >= self.resend_at {
+            self.resend_at = cx.clock.now + RESEND_AFTER;
+            self.sent = 0;
+        }
+        for part in self.parts.iter().take(MAX_PARTS_IN_FLIGHT).skip(self.sent) {
+            let Part { term, copy, number, bytes, end } = part.clone();
+            core.send(follower, ReplicaBody::Copy { term, copy, part: number, bytes, end }, cx);
+        }
+        self.sent = self.parts.len().min(MAX_PARTS_IN_FLIGHT);
+    }
+}
+
+/// The copies on their way, one for each follower at most.
+#[derive(Debug, Default)]
+pub(in crate::replica) struct CopySender {
+    outbound: BTreeMap<NodeId, Outbound>,
+}
+
+impl CopySender {
+    pub fn next_wake(&self) -> Option<Now> {
+        self.outbound.values().filter_map(Outbound::next_wake).min()
+    }
+
+    pub fn advance<M: StateMachine>(&mut self, core: &mut Core, machine: &mut M, cx: &mut Host<M::Shared>) {
+        // Not only once it leads: its first entry may need this very follower in order to commit.
+        if !core.is_leader() {
+            return;
+        }
+        for follower in core.raft.followers_needing_copy() {
+            let peer = core.peers.get(follower);
+            let answers = peer.is_some_and(|peer| peer.has_answered_within(cx.failover(), cx.clock.now));
+            let welcome = peer.is_some_and(|peer| !peer.disk_low && cx.clock.now >= peer.copy_after);
+            if answers && welcome && !self.outbound.contains_key(&follower) {
+                self.begin(core, machine, follower, cx);
+            }
+        }
+        for (follower, mut copy) in std::mem::take(&mut self.outbound) {
+            if cx.clock.now < copy.progressed_at + GIVE_UP_AFTER && copy.make_parts(core, machine, cx) {
+                copy.send_parts(core, follower, cx);
+                core.peers.entry(follower).copied_to = copy.end.map(|end| end.index);
+                self.outbound.insert(follower, copy);
+            } else {
+                machine.close_stream(copy.copy);
+            }
+        }
+    }
+
+    fn begin<M: StateMachine>(
+        &mut self,
+        core: &Core,
+        machine: &mut M,
+        follower: NodeId,
+        cx: &mut Host<M::Shared>,
+    ) {
+        tracing::debug!(group = %core.group, follower, "sending a copy");
+        let copy = Outbound {
+            copy: cx.random(),
+            parts: VecDeque::new(),
+            sent: 0,
+            next_number: 0,
+            pace: Pace { next_at: cx.clock.now },
+            end: None,
+            progressed_at: cx.clock.now,
+            resend_at: cx.clock.now + RESEND_AFTER,
+        };
+        machine.open_stream(copy.copy);
+        self.outbound.insert(follower, copy);
+    }
+
+    pub fn handle_progress<M: StateMachine>(
+        &mut self,
+        core: &mut Core,
+        machine: &mut M,
+        from: NodeId,
+        id: u64,
+        parts: u64,
+        now: Now,
+    ) {
+        let Some(copy) = self.outbound.get_mut(&from).filter(|copy| copy.copy == id) else { return };
+        // Late parts can make a follower start over, and then it waits for parts that are no longer kept.
+        if copy.parts.front().is_none_or(|part| part.number <= parts) {
+            copy.progressed_at = now;
+        }
+        while copy.parts.front().is_some_and(|part| part.number < parts) {
+            copy.parts.pop_front();
+            copy.sent = copy.sent.saturating_sub(1);
+            copy.resend_at = now + RESEND_AFTER;
+        }
+        if let (Some(end), true) = (copy.end, copy.parts.is_empty()) {
+            self.close(machine, from);
+            core.raft.resume_after_copy(from, end.index);
+        }
+    }
+
+    pub fn handle_refusal<M: StateMachine>(
+        &mut self,
+        core: &mut Core,
+        machine: &mut M,
+        from: NodeId,
+        id: u64,
+        now: Now,
+    ) {
+        if self.outbound.get(&from).is_some_and(|copy| copy.copy == id) {
+            self.close(machine, from);
+            core.peers.entry(from).copy_after = now + RETRY_AFTER_REFUSAL;
+        }
+    }
+
+    pub fn close<M: StateMachine>(&mut self, machine: &mut M, follower: NodeId) {
+        if let Some(copy) = self.outbound.remove(&follower) {
+            machine.close_stream(copy.copy);
+        }
+    }
+
+    pub fn close_all<M: StateMachine>(&mut self, machine: &mut M) {
+        while let Some(&follower) = self.outbound.keys().next() {
+            self.close(machine, follower);
+        }
+    }
+
+    /// The entries after this index are still to be taken by a follower that was sent a copy, and that answers.
+    pub fn needed_after(core: &Core, now: Now) -> u64 {
+        let needs = core.peers.iter().filter_map(|(node, peer)| {
+            let copied_to = peer.copied_to?;
+            let answers = peer.has_answered_within(GIVE_UP_AFTER, now);
+            let matched = core.raft.matched(node).filter(|_| answers && core.is_leader())?;
+            Some(matched.max(copied_to)).filter(|&index| index >= core.log().base().index)
+        });
+        needs.min().unwrap_or(u64::MAX)
+    }
+}
