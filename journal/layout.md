@@ -68,3 +68,14 @@ We assert only what no peer's message can make false. "A commit's time is at lea
 on whatever time a coordinator gave it, so asserting it would let a confused program stop a node.
 
 `Host` stayed as it is: it is already made of parts, and nearly every function that takes it uses the clock, the view and the outbox.
+
+## The replica's parts
+`Replica` had 30 fields, and twelve files added methods to it. Now it has fourteen, and only `replica/mod.rs` knows of it. Nearly every part asks the same few
+questions (the term, the log's end, the members, who counts), so Raft, the membership, the admission and the peers form a `Core`, which the others borrow, most of them only to read.
+
+- **Parts return what used to be a call onward.** The election says that it stepped down, recovery which `Step` is next, the checkpointer that a file is sealed, the comparison that this
+  replica is outvoted, and repair that there is a state to start over from. Recovery reads six parts to give its account, so it gets a struct of borrows.
+- **The wiring is still long,** at some 950 lines. A vote in a recovery election, a new base and a force each change four or five parts in an order that matters, and they read best in one place.
+- **Asserted:** one vote in a term, and a term that never goes back; only a replica that has caught up stands or votes; a recovery vote is flushed before it is told; an applied entry is never replaced, and
+  entries are applied in order; a change moves one voter at most; a base holds only what is committed; nothing is logged on top of damaged files, and a replica without a base does not lead.
+- **Left out:** that no entry's term is above the replica's. A damaged disk has a say in both, and bad input must not stop a node.

@@ -202,7 +202,7 @@ impl Status {
 impl Node {
     fn new(id: NodeId, survey: &Survey) -> Node {
         let (state, problem) = match &survey.answers[id as usize] {
-            Answer::Status(status) => (NodeState::Up, ailments(status)),
+            Answer::Status(status) => (NodeState::Up, impairments(status)),
             Answer::NotRunning => (NodeState::Down, Some("not running".into())),
             Answer::Silent => (NodeState::Down, Some("no answer: paused, cut off or powered off".into())),
             Answer::Denied(why) => (NodeState::Down, Some(why.to_string())),
@@ -226,24 +226,24 @@ impl Node {
     }
 }
 
-fn ailments(status: &NodeStatus) -> Option<String> {
-    let mut ailments = Vec::new();
+fn impairments(status: &NodeStatus) -> Option<String> {
+    let mut impairments = Vec::new();
     if status.disk_low {
-        ailments.push("its disk is nearly full".into());
+        impairments.push("its disk is nearly full".into());
     }
     if status.scrub.unhealed > 0 {
-        ailments.push("its disk has damage, which is being written over".into());
+        impairments.push("its disk has damage, which is being written over".into());
     } else if status.scrub.damage_found > 0 {
-        ailments.push("its disk had damage, now healed: watch it".into());
+        impairments.push("its disk had damage, now healed: watch it".into());
     }
     if status.scrub.set_aside_bytes > 0 {
         let bytes = bytesize::ByteSize(status.scrub.set_aside_bytes);
-        ailments.push(format!("it keeps {bytes} of damaged files until they are repaired"));
+        impairments.push(format!("it keeps {bytes} of damaged files until they are repaired"));
     }
     if status.replicas_outvoted > 0 {
-        ailments.push("a replica here differed from its peers, and was given up: check its memory".into());
+        impairments.push("a replica here differed from its peers, and was given up: check its memory".into());
     }
-    (!ailments.is_empty()).then(|| ailments.join("; "))
+    (!impairments.is_empty()).then(|| impairments.join("; "))
 }
 
 impl Group {

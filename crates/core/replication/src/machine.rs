@@ -47,7 +47,7 @@ pub trait StateMachine: Sized {
     fn is_serving(&self) -> bool;
 
     /// Ends a leader's round, and returns the entries to append.
-    fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host<Self::Shared>) -> Vec<Bytes>;
+    fn advance(&mut self, leadership: &Leadership, tick: bool, cx: &mut Host<Self::Shared>) -> Vec<Bytes>;
 
     /// When a leader needs a round even if nothing happens, apart from the ticks.
     fn next_wake(&self) -> Option<Now>;
@@ -113,12 +113,12 @@ const ENTRY_BYTES: usize = 256 << 10;
 
 /// The commands that a leader has decided on in this round, to be appended in order at its end.
 #[derive(Debug, Default)]
-pub struct Batch {
+pub struct CommandBatch {
     open: Vec<u8>,
     closed: Vec<Bytes>,
 }
 
-impl Batch {
+impl CommandBatch {
     /// Returns whether the command has filled its entry.
     pub fn push(&mut self, command: &impl Serialize) -> bool {
         encode(command, &mut self.open);
@@ -138,9 +138,9 @@ impl Batch {
         }
     }
 
-    /// Nothing while the seat [holds entries back](Seat::holds_entries).
-    pub fn take(&mut self, seat: &Seat) -> Vec<Bytes> {
-        if seat.holds_entries() {
+    /// The entries so far, unless they are [held back](Leadership::holds_entries).
+    pub fn take(&mut self, leadership: &Leadership) -> Vec<Bytes> {
+        if leadership.holds_entries() {
             return Vec::new();
         }
         if !self.open.is_empty() {
@@ -153,7 +153,7 @@ impl Batch {
 
 /// What a leader needs to know of its group.
 #[derive(Clone, Debug, Default)]
-pub struct Seat {
+pub struct Leadership {
     /// Each with the entry that admits it.
     pub voters: smallvec::SmallVec<[(NodeId, Option<Position>); 5]>,
     /// A change of the configuration is in the log and not applied.
@@ -166,7 +166,7 @@ pub struct Seat {
     pub out_of_room: bool,
 }
 
-impl Seat {
+impl Leadership {
     /// A successor whose log is behind would lose its election. And the former voters could commit an entry together with
     /// the change before it, while a recovery election that knows of the change counts whole disks among the new ones.
     #[inline]

@@ -1,7 +1,7 @@
 //! What a group replicates: a home or the root.
 
 use bytes::Bytes;
-use holdfast_replication::{Policy, Seat, StateMachine, StreamId, Streamed};
+use holdfast_replication::{Leadership, Policy, StateMachine, StreamId, Streamed};
 use holdfast_wire::View;
 use holdfast_wire::chunk::{vital_bytes, vital_chunk};
 use holdfast_wire::ids::{GroupId, NodeId, Term};
@@ -109,10 +109,10 @@ impl StateMachine for Machine {
         }
     }
 
-    fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host) -> Vec<Bytes> {
+    fn advance(&mut self, leadership: &Leadership, tick: bool, cx: &mut Host) -> Vec<Bytes> {
         match self {
-            Machine::Root(root) => root.advance(seat, tick, cx),
-            Machine::Home(home) => home.advance(seat, tick, cx),
+            Machine::Root(root) => root.advance(leadership, tick, cx),
+            Machine::Home(home) => home.advance(leadership, tick, cx),
         }
     }
 

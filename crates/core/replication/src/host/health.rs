@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Why a node should hand over what it leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ailment {
+pub enum Impairment {
     /// The operator is about to stop it.
     Resting,
     /// Its disk is short of room.
@@ -27,7 +27,7 @@ pub struct Health {
     /// It is losing packets on most of its links.
     pub lossy: bool,
     /// Why it should not lead, if there is a reason.
-    pub ailment: Option<Ailment>,
+    pub impairment: Option<Impairment>,
     /// How much longer than usual a silence must last to count, because the root's pulses have been late.
     pub slack: Duration,
     /// The disk is short of room.
@@ -50,7 +50,7 @@ impl Health {
             fit: true,
             strained: false,
             lossy: false,
-            ailment: None,
+            impairment: None,
             slack: Duration::ZERO,
             disk_low: false,
             disk_behind: false,

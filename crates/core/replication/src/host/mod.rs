@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 
 pub use self::clock::Clock;
 pub use self::disk_queue::DiskQueue;
-pub use self::health::{Ailment, Health};
+pub use self::health::{Health, Impairment};
 pub use self::identity::{Ending, Identity};
 pub use self::outbox::Outbox;
 

@@ -18,7 +18,7 @@ use holdfast_wire::time::Now;
 
 use super::core::Core;
 use super::peers::PeerState;
-use crate::host::{Ailment, Host};
+use crate::host::{Host, Impairment};
 use crate::machine::StateMachine;
 
 const STAGGER: Duration = Duration::from_millis(40);
@@ -50,7 +50,7 @@ pub(super) struct Election {
     heartbeat_at: Now,
     greet_at: Now,
     /// When a hand-over last began, and for what impairment.
-    handed_over: Option<(Now, Option<Ailment>)>,
+    handed_over: Option<(Now, Option<Impairment>)>,
     /// A leader's commit index at each of the last few ticks, oldest first.
     commits: VecDeque<u64>,
 }
@@ -102,7 +102,7 @@ impl Election {
     fn stagger<S>(&self, core: &Core, cx: &Host<S>) -> Duration {
         let mut order = cx.wanted(core.group).iter().filter(|&&node| Some(node) != self.leader);
         let place = order.position(|&node| node == cx.me()).unwrap_or(core.members().voters.len());
-        STAGGER * (place as u32 + if cx.health.fit && cx.health.ailment.is_none() { 0 } else { 3 })
+        STAGGER * (place as u32 + if cx.health.fit && cx.health.impairment.is_none() { 0 } else { 3 })
     }
 
     pub fn heard_leader<S>(&mut self, core: &Core, leader: NodeId, cx: &Host<S>) {
@@ -228,8 +228,8 @@ impl Election {
         machine: &M,
         cx: &Host<M::Shared>,
     ) -> Option<SteppedDown> {
-        let is_lossy = cx.health.ailment == Some(Ailment::LostPackets);
-        if let Some((began, ailment)) = self.handed_over {
+        let is_lossy = cx.health.impairment == Some(Impairment::LostPackets);
+        if let Some((began, impairment)) = self.handed_over {
             if cx.clock.now < began + HAND_OVER_LIMIT {
                 return None;
             }
@@ -241,18 +241,19 @@ impl Election {
             }
             core.raft.abort_hand_over();
             // The losses may be why the last one failed, before they were noticed.
-            if cx.clock.now < began + HAND_OVER_INTERVAL && (!is_lossy || ailment == cx.health.ailment) {
+            if cx.clock.now < began + HAND_OVER_INTERVAL && (!is_lossy || impairment == cx.health.impairment)
+            {
                 return None;
             }
         }
         if let Some(successor) = self.successor(core, machine, cx) {
-            tracing::info!(group = %core.group, successor, ailment = ?cx.health.ailment, "handing over");
-            self.handed_over = Some((cx.clock.now, cx.health.ailment));
+            tracing::info!(group = %core.group, successor, impairment = ?cx.health.impairment, "handing over");
+            self.handed_over = Some((cx.clock.now, cx.health.impairment));
             core.raft.hand_over(successor);
         } else if is_lossy && has_sound_follower(core, cx) {
             let stepped_down = abdicate(core, cx)?;
             // That follower was behind, and the losses might have kept it so.
-            self.handed_over = Some((cx.clock.now, cx.health.ailment));
+            self.handed_over = Some((cx.clock.now, cx.health.impairment));
             return Some(stepped_down);
         }
         None
@@ -262,13 +263,13 @@ impl Election {
     fn successor<M: StateMachine>(&self, core: &Core, machine: &M, cx: &Host<M::Shared>) -> Option<NodeId> {
         let wanted = cx.wanted(core.group);
         // Unless a majority is ahead of this disk right now, the election would wait for disks that are as slow.
-        let ailment = cx
+        let impairment = cx
             .health
-            .ailment
-            .filter(|&it| it != Ailment::StuckDisk || core.raft.committed() > core.raft.flushed());
+            .impairment
+            .filter(|&it| it != Impairment::StuckDisk || core.raft.committed() > core.raft.flushed());
         // Only the first choice is worth a hand-over from a leader that is sound and wanted.
-        let stays = ailment.is_none() && wanted.contains(&cx.me());
-        let probation = match ailment {
+        let stays = impairment.is_none() && wanted.contains(&cx.me());
+        let probation = match impairment {
             Some(_) => cx.failover(),
             // The lead cannot swing back to a replica that is leaving, and other groups wait for this move to end.
             None if !stays => cx.failover(),
@@ -282,16 +283,16 @@ impl Election {
         let is_lasting = |node: &NodeId| cx.view.duty(*node).stays();
         let is_worth_it = |node: &NodeId| match stays {
             true => wanted.first() == Some(node) && is_lasting(node),
-            false => ailment.is_some() || is_lasting(node) || !wanted.iter().any(is_lasting),
+            false => impairment.is_some() || is_lasting(node) || !wanted.iter().any(is_lasting),
         };
         let candidates = || self.able_followers(core, cx).filter(|(node, _)| is_worth_it(node));
         let has_lasted = |since: Option<Now>| since.is_some_and(|since| cx.clock.now >= since + probation);
         let well = candidates().find(|(_, peer)| has_lasted(peer.well_since));
         let tolerable = || {
-            candidates().find(|(_, peer)| match ailment {
+            candidates().find(|(_, peer)| match impairment {
                 // If this node leads the root too, its losses are what make the others unfit.
-                Some(Ailment::LostPackets) => peer.is_sound(),
-                Some(Ailment::StuckDisk) => false,
+                Some(Impairment::LostPackets) => peer.is_sound(),
+                Some(Impairment::StuckDisk) => false,
                 _ => !stays && has_lasted(peer.fit_since),
             })
         };

@@ -63,7 +63,7 @@ use self::repair::{Damage, Read, Repair};
 pub use self::stored::Stored;
 use crate::consensus::{Kind, Outgoing, Raft};
 use crate::host::{Ending, Host};
-use crate::machine::{Seat, StateMachine};
+use crate::machine::{Leadership, StateMachine};
 
 /// Less than the time between two heartbeats.
 const PROBE_GAP: Now = Now::from_millis(20);
@@ -242,10 +242,10 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// What the machine is told of its group while it leads.
-    pub fn seat(&self, cx: &Host<M::Shared>) -> Seat {
+    pub fn leadership(&self, cx: &Host<M::Shared>) -> Leadership {
         let voters = &self.core.members().voters;
         let is_low = |voter: &&NodeId| self.core.peers.get(**voter).is_some_and(|peer| peer.disk_low);
-        Seat {
+        Leadership {
             voters: self.core.admitted_voters().collect(),
             reconfiguring: self.core.raft.is_reconfiguring(),
             changing_voters: self.core.latest_members().voters != *voters,
@@ -327,7 +327,7 @@ impl<M: StateMachine> Replica<M> {
                         *compare,
                         &mut cx.disk,
                     );
-                    self.accept(verdict, cx);
+                    self.give_up_if_outvoted(verdict, cx);
                 }
             }
             ReplicaBody::Copy { term, copy, part, bytes, end } => {
@@ -437,7 +437,7 @@ impl<M: StateMachine> Replica<M> {
         self.advance_repair(tick, cx);
         if tick {
             let verdict = self.comparison.advance(&self.core, &self.machine, self.leading.is_some(), cx);
-            self.accept(verdict, cx);
+            self.give_up_if_outvoted(verdict, cx);
         }
         if !self.repair.is_withdrawn(&self.core, cx) {
             self.advance_recovery(cx);
@@ -478,8 +478,8 @@ impl<M: StateMachine> Replica<M> {
     }
 
     fn append_commands(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
-        let seat = self.seat(cx);
-        for data in self.machine.advance(&seat, tick, cx) {
+        let leadership = self.leadership(cx);
+        for data in self.machine.advance(&leadership, tick, cx) {
             self.core.raft.append(Entry { at: Position::default(), reconfigures: false, data });
         }
     }
@@ -905,7 +905,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// A state that differs from a majority's is given up. The disk keeps it until a good copy is durable, but never loads it again.
-    fn accept(&mut self, verdict: Verdict, cx: &mut Host<M::Shared>) {
+    fn give_up_if_outvoted(&mut self, verdict: Verdict, cx: &mut Host<M::Shared>) {
         if verdict == Verdict::Stands {
             return;
         }

@@ -24,7 +24,7 @@ mod versions;
 mod warming;
 
 use bytes::Bytes;
-use holdfast_replication::Seat;
+use holdfast_replication::Leadership;
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, NodeId, Peer, Term};
 use holdfast_wire::message::{Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse};
@@ -139,7 +139,7 @@ impl Home {
         }
     }
 
-    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host) -> Vec<Bytes> {
+    pub fn advance(&mut self, leadership: &Leadership, tick: bool, cx: &mut Host) -> Vec<Bytes> {
         if let Role::Elected(term, stamp) = &mut self.role
             && let Some(stamp) = stamp.poll(cx)
         {
@@ -152,7 +152,7 @@ impl Home {
             }
         }
         match &mut self.role {
-            Role::Leader(leader) => leader.advance(seat, tick, self.state.get(), cx),
+            Role::Leader(leader) => leader.advance(leadership, tick, self.state.get(), cx),
             _ => Vec::new(),
         }
     }

@@ -1,7 +1,7 @@
 //! Grey failures: whether this node should take on leading, and whether it should give it up.
 //!
 //! A hand-over costs an election, so the two questions have different thresholds. A first sign of trouble keeps a node
-//! from taking over, and only an [`Ailment`] makes it hand over. When all nodes suffer alike, each has therefore heard
+//! from taking over, and only an [`Impairment`] makes it hand over. When all nodes suffer alike, each has therefore heard
 //! that the others are no better before it wants to leave. `journal/grey-failures.md` has the measurements.
 //!
 //! The network is judged by the packets that were really lost. A busy processor causes delays, and needless repeats.
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use holdfast_replication::Rhythm;
-use holdfast_replication::host::Ailment;
+use holdfast_replication::host::Impairment;
 use holdfast_wire::ids::NodeId;
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::message::BEAT_INTERVAL;
@@ -35,7 +35,7 @@ const SUSPECT_SAMPLES: u32 = 2;
 /// A node hands over once its worst link has had this many, and its next worst one fewer.
 const LOSSY_SAMPLES: u32 = 4;
 /// How long after its losses a node goes on wanting to hand over. Long enough to step down if that fails.
-const AILING_FOR: Duration = Duration::from_millis(300);
+const IMPAIRED_FOR: Duration = Duration::from_millis(300);
 /// How long after them it is gone round, and of no use even to a lossy leader. Longer, so that the end of a loss that all
 /// suffered moves nothing, but short, or one fault would leave no way round the next.
 const SHUNNED_FOR: Duration = Duration::from_millis(600);
@@ -205,14 +205,15 @@ impl HealthMonitor {
             flush_wait > failover && self.unflushed_bytes > cx.shared.config.max_unflushed_bytes / 4;
         // On links that work, the pulses are only queued behind a bulk of data.
         let root_timeout = (failover + cx.health.slack) * if is_linked { 8 } else { 2 };
-        let ailments = [
-            (is_resting, Ailment::Resting),
-            (cx.health.disk_low, Ailment::FullDisk),
-            (root_silence >= root_timeout, Ailment::NoRoot),
-            (is_within(self.lossy_at, AILING_FOR, cx.clock.now), Ailment::LostPackets),
-            (is_backed_up || flush_wait > failover * 4, Ailment::StuckDisk),
+        let impairments = [
+            (is_resting, Impairment::Resting),
+            (cx.health.disk_low, Impairment::FullDisk),
+            (root_silence >= root_timeout, Impairment::NoRoot),
+            (is_within(self.lossy_at, IMPAIRED_FOR, cx.clock.now), Impairment::LostPackets),
+            (is_backed_up || flush_wait > failover * 4, Impairment::StuckDisk),
         ];
-        cx.health.ailment = ailments.into_iter().find_map(|(has, ailment)| has.then_some(ailment));
+        cx.health.impairment =
+            impairments.into_iter().find_map(|(has, impairment)| has.then_some(impairment));
     }
 }
 
@@ -259,7 +260,7 @@ mod tests {
         let mut health = HealthMonitor::default();
         second(&mut health, &[10, 10], Now::ZERO);
         (1..20).for_each(|nth| second(&mut health, &[10], Now::from_secs(nth)));
-        assert!(is_within(health.lossy_at, AILING_FOR, Now::from_secs(20)));
+        assert!(is_within(health.lossy_at, IMPAIRED_FOR, Now::from_secs(20)));
         (20..30).for_each(|nth| second(&mut health, &[0], Now::from_secs(nth)));
         assert!(!is_within(health.suspect_at, PENALTY, Now::from_secs(30)));
     }

@@ -182,8 +182,8 @@ impl Node {
             RootRequest::AskStamp { ask, epoch, above } => {
                 let Some(admitted_at) = replica.admitted_at() else { return };
                 let mandate = Mandate { term: replica.term(), admitted_at };
-                let seat = replica.seat(&self.cx);
-                let grant = replica.machine.as_root().and_then(|root| root.grant(epoch, above, &seat));
+                let leadership = replica.leadership(&self.cx);
+                let grant = replica.machine.as_root().and_then(|root| root.grant(epoch, above, &leadership));
                 self.cx.outbox.send(from, Message::FromRoot(RootReply::Stamp { ask, mandate, grant }));
             }
             _ => match replica.machine.as_root().filter(|root| root.is_serving()) {

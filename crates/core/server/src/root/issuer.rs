@@ -3,7 +3,7 @@
 //! A stamp must be above every stamp of an earlier round, whichever leader gave it. Logging each would cost a flush, so a leader logs
 //! a ceiling far ahead, and issues from memory below the ceiling that is applied. Its successor starts at that ceiling.
 
-use holdfast_replication::Seat;
+use holdfast_replication::Leadership;
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::lease::Lease;
@@ -58,7 +58,13 @@ impl Issuer {
         self.leases.give(self.latest(), &state.ceiling)
     }
 
-    pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat, state: &State) -> Option<Grant> {
+    pub fn grant(
+        &mut self,
+        epoch: Option<Epoch>,
+        above: Time,
+        leadership: &Leadership,
+        state: &State,
+    ) -> Option<Grant> {
         let next = self.issued? + u64::from(!self.issued_this_round);
         let count = next.max(above.stamp_count() + 1);
         if count > state.ceiling_count() {
@@ -73,7 +79,7 @@ impl Issuer {
         Some(Grant {
             stamp,
             lease: self.lease(state),
-            voters: seat.voters.to_vec(),
+            voters: leadership.voters.to_vec(),
             view_version: state.view.version,
             map_version: state.view.map_version,
             fenced: epoch.is_some_and(|epoch| state.view.is_fenced(epoch)),

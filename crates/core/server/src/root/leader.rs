@@ -4,7 +4,7 @@
 //! [`Leader`] only wires parts together. It hands each beat and each report to the parts that it concerns, and logs what they propose.
 
 use bytes::Bytes;
-use holdfast_replication::Seat;
+use holdfast_replication::Leadership;
 use holdfast_wire::activity::Activity;
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, NodeId, Peer};
@@ -232,12 +232,12 @@ impl Leader {
         }
     }
 
-    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &State, cx: &Host) -> Vec<Bytes> {
+    pub fn advance(&mut self, leadership: &Leadership, tick: bool, state: &State, cx: &Host) -> Vec<Bytes> {
         if let Some(ceiling) = self.issuer.end_round(cx) {
             self.log.push(&ceiling);
         }
         self.members.fence_leavers(&mut self.log, cx);
-        if tick && self.issuer.is_serving() && !seat.handing_over {
+        if tick && self.issuer.is_serving() && !leadership.handing_over {
             self.members.fence_the_silent(&mut self.issuer, &mut self.log, state, cx);
             self.members.sum_up_readers(self.issuer.latest());
             self.marks.sum_up_settled(state, cx);
@@ -256,7 +256,7 @@ impl Leader {
             }
             self.balance(state, cx);
         }
-        self.log.take_entries(seat)
+        self.log.take_entries(leadership)
     }
 
     fn balance(&mut self, state: &State, cx: &Host) {

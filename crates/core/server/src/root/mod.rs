@@ -17,7 +17,7 @@ mod supervisor;
 
 use self::strays::Forcings;
 use bytes::Bytes;
-use holdfast_replication::Seat;
+use holdfast_replication::Leadership;
 use holdfast_wire::ceiling::Ceiling;
 use holdfast_wire::identity::History;
 use holdfast_wire::ids::{Epoch, NodeId, Peer};
@@ -184,8 +184,8 @@ impl Root {
         time.is_wild_beside(self.state.ceiling.time())
     }
 
-    pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, seat: &Seat) -> Option<Grant> {
-        self.leader.as_mut()?.issuer.grant(epoch, above, seat, &self.state)
+    pub fn grant(&mut self, epoch: Option<Epoch>, above: Time, leadership: &Leadership) -> Option<Grant> {
+        self.leader.as_mut()?.issuer.grant(epoch, above, leadership, &self.state)
     }
 
     pub fn handle_request(&mut self, from: Peer, request: RootRequest, cx: &mut Host) {
@@ -194,8 +194,11 @@ impl Root {
         }
     }
 
-    pub fn advance(&mut self, seat: &Seat, tick: bool, cx: &mut Host) -> Vec<Bytes> {
-        self.leader.as_mut().map(|leader| leader.advance(seat, tick, &self.state, cx)).unwrap_or_default()
+    pub fn advance(&mut self, leadership: &Leadership, tick: bool, cx: &mut Host) -> Vec<Bytes> {
+        self.leader
+            .as_mut()
+            .map(|leader| leader.advance(leadership, tick, &self.state, cx))
+            .unwrap_or_default()
     }
 
     pub fn describe(&self, status: &mut NodeStatus) {

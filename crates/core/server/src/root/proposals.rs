@@ -3,14 +3,14 @@
 //! Its inputs are reports, which are repeated until the view shows their effect. So it remembers each change until that is applied.
 
 use bytes::Bytes;
-use holdfast_replication::{Batch, Seat};
+use holdfast_replication::{CommandBatch, Leadership};
 use holdfast_wire::view::Change;
 
 use super::Command;
 
 #[derive(Debug, Default)]
 pub(super) struct Proposals {
-    batch: Batch,
+    batch: CommandBatch,
     /// Changes that are logged and not yet applied, so that none is logged twice.
     pending: Vec<Change>,
 }
@@ -41,7 +41,7 @@ impl Proposals {
         self.pending.retain(|pending| pending != change);
     }
 
-    pub fn take_entries(&mut self, seat: &Seat) -> Vec<Bytes> {
-        self.batch.take(seat)
+    pub fn take_entries(&mut self, leadership: &Leadership) -> Vec<Bytes> {
+        self.batch.take(leadership)
     }
 }

@@ -124,7 +124,7 @@ impl Leader {
         if !prepare.ops.is_valid() || names_stranger || self.clock.is_wild(prepare.after, cx) {
             return Err(Refusal::Malformed);
         }
-        if self.witness.refuses(prepare, state) || self.seat.handing_over {
+        if self.witness.refuses(prepare, state) || self.leadership.handing_over {
             return Err(Refusal::Stale);
         }
         // The executor would take the lines that it writes for watched, and they would not be.
@@ -187,7 +187,7 @@ impl Leader {
         let is_from_before = prepare.read_at < since && !planted(Bug::ReadFromBeforeMoveAccepted);
         if self.moves.is_frozen(slot) || (validate && is_from_before) {
             Err(Refusal::Stale)
-        } else if mode != Mode::Read && self.seat.out_of_room {
+        } else if mode != Mode::Read && self.leadership.out_of_room {
             Err(Refusal::NoSpace)
         } else if self.tries.locks().blocks(lines, mode)
             || (validate
@@ -210,12 +210,12 @@ impl Leader {
         assert!(proposal > self.clock.time(), "a write must not fall within a span that was promised");
         let report = match from {
             Peer::Compute(coordinator)
-                if direct && !self.seat.reconfiguring && self.seat.voters.len() > 1 =>
+                if direct && !self.leadership.reconfiguring && self.leadership.voters.len() > 1 =>
             {
                 self.log.mark_reports();
                 Some(Box::new(Report {
                     coordinator,
-                    voters: self.seat.voters.iter().map(|&(voter, _)| voter).collect(),
+                    voters: self.leadership.voters.iter().map(|&(voter, _)| voter).collect(),
                 }))
             }
             _ => None,

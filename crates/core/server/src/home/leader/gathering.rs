@@ -5,7 +5,7 @@
 //! gather until that one commits, or until the next beat. All of a node's leaders keep the same beat, and so share packets.
 
 use bytes::Bytes;
-use holdfast_replication::Seat;
+use holdfast_replication::Leadership;
 use holdfast_wire::time::Now;
 
 use super::unapplied::Unapplied;
@@ -26,17 +26,17 @@ impl Gathering {
         &mut self,
         log: &mut Unapplied,
         open_tries: usize,
-        seat: &Seat,
+        leadership: &Leadership,
         cx: &Host,
     ) -> Vec<Bytes> {
         if log.may_gather() && open_tries >= cx.shared.config.busy_tries && cx.clock.now < self.next_beat {
             return Vec::new();
         }
         self.next_beat = Now::from_micros((cx.clock.now.as_micros() as u64 + 1).next_multiple_of(BEAT_US));
-        log.take(seat)
+        log.take(leadership)
     }
 
-    pub fn next_wake(&self, log: &Unapplied, seat: &Seat) -> Option<Now> {
-        (log.may_gather() && !seat.holds_entries()).then_some(self.next_beat)
+    pub fn next_wake(&self, log: &Unapplied, leadership: &Leadership) -> Option<Now> {
+        (log.may_gather() && !leadership.holds_entries()).then_some(self.next_beat)
     }
 }

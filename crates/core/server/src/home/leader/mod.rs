@@ -32,7 +32,7 @@ mod witness;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_replication::Seat;
+use holdfast_replication::Leadership;
 use holdfast_wire::ids::{HomeId, NodeId, Peer, Term, TryId};
 use holdfast_wire::message::{
     Decision, FromCaller, Grant, HomeReply, HomeRequest, Led, Mandate, Message, Pulse, Refusal, SlotPart, Way,
@@ -70,7 +70,7 @@ pub struct Leader {
     home: HomeId,
     term: Term,
     /// The replica's standing in its group, as of this round's start.
-    seat: Seat,
+    leadership: Leadership,
     clock: Clock,
 
     // The way in.
@@ -110,7 +110,7 @@ impl Leader {
         let mut leader = Leader {
             home,
             term,
-            seat: Seat { reconfiguring: true, ..Seat::default() },
+            leadership: Leadership { reconfiguring: true, ..Leadership::default() },
             clock: Clock::new(stamp, state),
             inbox: Inbox::default(),
             latecomers: Latecomers::new(home),
@@ -208,7 +208,7 @@ impl Leader {
                     cx.outbox.send(from, wrap(asker, answer));
                 }
             }
-            HomeRequest::Load(part) => self.moves.handle_load(part, &self.seat, &mut self.log, cx),
+            HomeRequest::Load(part) => self.moves.handle_load(part, &self.leadership, &mut self.log, cx),
             HomeRequest::Loaded { shipment, parts } => self.moves.handle_loaded(from, shipment, parts, cx),
             HomeRequest::Testimony { key, from, testimony } => {
                 if let Some(decision) =
@@ -252,7 +252,7 @@ impl Leader {
         self.clock.raise(pulse.latest.time());
         self.moves.purge_given(&pulse.readers, &mut self.log, state, cx);
         self.retention.set_readers(&pulse.readers, state, cx);
-        if !self.seat.handing_over && state.books.commits.would_forget(&pulse.settled) {
+        if !self.leadership.handing_over && state.books.commits.would_forget(&pulse.settled) {
             self.log
                 .push(Command::Forget { settled: pulse.settled.clone(), homes: cx.view.homes.len() as u32 });
         }
@@ -313,8 +313,14 @@ impl Leader {
     }
 
     /// Ends a round. Returns the entries to append.
-    pub fn advance(&mut self, seat: &Seat, tick: bool, state: &mut State, cx: &mut Host) -> Vec<Bytes> {
-        self.seat.clone_from(seat);
+    pub fn advance(
+        &mut self,
+        leadership: &Leadership,
+        tick: bool,
+        state: &mut State,
+        cx: &mut Host,
+    ) -> Vec<Bytes> {
+        self.leadership.clone_from(leadership);
         self.empty_inbox(state, cx);
         if tick {
             self.tick(state, cx);
@@ -334,7 +340,7 @@ impl Leader {
         self.serve_calls(cx);
         self.serve_executors(state, cx);
         self.clock.extend_ceiling(&mut self.log, state, cx);
-        self.gathering.take_entries(&mut self.log, self.tries.count(), &self.seat, cx)
+        self.gathering.take_entries(&mut self.log, self.tries.count(), &self.leadership, cx)
     }
 
     fn tick(&mut self, state: &mut State, cx: &mut Host) {
@@ -425,7 +431,7 @@ impl Leader {
 
     pub fn next_wake(&self) -> Option<Now> {
         let fetches = self.interests.executors.is_behind().then_some(Now::ZERO);
-        [self.gathering.next_wake(&self.log, &self.seat), self.moves.next_part_at(), fetches]
+        [self.gathering.next_wake(&self.log, &self.leadership), self.moves.next_part_at(), fetches]
             .into_iter()
             .flatten()
             .min()

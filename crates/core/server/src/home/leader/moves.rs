@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_replication::{Pace, Seat, StreamId};
+use holdfast_replication::{Leadership, Pace, StreamId};
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, Peer, SlotId, Term};
 use holdfast_wire::message::{HomeRequest, Led, Message, Readers, RootReply, Shipment, SlotPart};
@@ -346,13 +346,13 @@ impl Moves {
     }
 
     /// Logs the part only if the root has ordered that very move. Its place within the move is checked when it is applied.
-    pub fn handle_load(&self, part: SlotPart, seat: &Seat, log: &mut Unapplied, cx: &mut Host) {
+    pub fn handle_load(&self, part: SlotPart, leadership: &Leadership, log: &mut Unapplied, cx: &mut Host) {
         let claimed = Move { number: part.shipment.by_move, from: part.shipment.from, home: self.home };
         let is_trusted = planted(Bug::AnyHomeShips) || planted(Bug::ShipperTrusted);
         if cx.view.moves.get(&part.slot) != Some(&claimed) && !is_trusted {
             // The sender may have heard of the move first, and will send the part again.
             cx.awaiting_view |= claimed.number > cx.view.version;
-        } else if !seat.out_of_room {
+        } else if !leadership.out_of_room {
             log.push(Command::Load(part));
         }
     }

@@ -38,7 +38,7 @@ impl Bench {
     /// Returns the entries that it has logged.
     fn advance(&mut self, by: Duration) -> Vec<Bytes> {
         self.cx.clock.now += by;
-        self.leader.advance(&Seat::default(), true, &mut self.state, &mut self.cx)
+        self.leader.advance(&Leadership::default(), true, &mut self.state, &mut self.cx)
     }
 
     fn advance_and_apply(&mut self, by: Duration) {

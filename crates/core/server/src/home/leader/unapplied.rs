@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use holdfast_replication::{Batch, Seat};
+use holdfast_replication::{CommandBatch, Leadership};
 
 use crate::home::state::Command;
 
 /// Bounded as the uncommitted log is: by the tries that are open, until a leader without a majority steps down.
 #[derive(Default)]
 pub(super) struct Unapplied {
-    batch: Batch,
+    batch: CommandBatch,
     commands: VecDeque<Command>,
     /// How many of the commands each entry holds, and how many are in none yet.
     counts: VecDeque<usize>,
@@ -50,9 +50,9 @@ impl Unapplied {
     }
 
     /// The entries to append.
-    pub fn take(&mut self, seat: &Seat) -> Vec<Bytes> {
-        assert!(!(self.has_reports && seat.changing_voters), "a report names the former voters");
-        let entries = self.batch.take(seat);
+    pub fn take(&mut self, leadership: &Leadership) -> Vec<Bytes> {
+        assert!(!(self.has_reports && leadership.changing_voters), "a report names the former voters");
+        let entries = self.batch.take(leadership);
         if !entries.is_empty() && self.open_count > 0 {
             self.counts.push_back(std::mem::take(&mut self.open_count));
         }
@@ -90,9 +90,11 @@ mod tests {
         for round in [vec![small(), large(), small()], vec![large()], vec![], vec![small(), small()]] {
             for command in round {
                 unapplied.push(command);
-                assert!(unapplied.take(&Seat { handing_over: true, ..Seat::default() }).is_empty());
+                assert!(
+                    unapplied.take(&Leadership { handing_over: true, ..Leadership::default() }).is_empty()
+                );
             }
-            entries.extend(unapplied.take(&Seat::default()));
+            entries.extend(unapplied.take(&Leadership::default()));
         }
         let counts: Vec<_> = entries.iter().map(|entry| unapplied.of_entry(entry).count()).collect();
         assert_eq!(counts, [2, 1, 1, 2]);
@@ -104,7 +106,7 @@ mod tests {
     fn a_report_does_not_wait_for_more_commands() {
         let mut unapplied = Unapplied::default();
         unapplied.push(Command::Ceiling(Time::ZERO));
-        unapplied.take(&Seat::default());
+        unapplied.take(&Leadership::default());
         unapplied.push(Command::Ceiling(Time::ZERO));
         assert!(unapplied.may_gather());
         unapplied.mark_reports();
