@@ -13,7 +13,7 @@ use holdfast_wire::message::Return;
 use holdfast_wire::serials::Serials;
 use serde::{Deserialize, Serialize};
 
-use super::outcomes::STEPS_TO_FORGET;
+use super::outcomes::{Bounds, STEPS_TO_FORGET};
 
 /// How a call ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,16 +55,32 @@ struct Account {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CallLedger {
     by_epoch: BTreeMap<Epoch, Account>,
+    /// For the epochs that ended over a day ago with nothing in doubt, how many calls they acknowledged. A program that is put
+    /// back to a snapshot may ask about one of those, and would send it again if it were told that it had never run.
+    spent: Bounds,
 }
 
 impl CallLedger {
     /// None: the call has neither committed nor been closed.
     pub fn find(&self, epoch: Epoch, serial: u64) -> Option<Known<'_>> {
-        let account = self.by_epoch.get(&epoch)?;
+        let Some(account) = self.by_epoch.get(&epoch) else {
+            return (serial < self.spent.get(epoch)).then_some(Known::Acknowledged);
+        };
         if account.acknowledged.contains(serial) && !planted(Bug::CallForgottenWithItsRecord) {
             return Some(Known::Acknowledged);
         }
         account.records.get(&serial).map(Known::Record)
+    }
+
+    pub fn has_account(&self, epoch: Epoch) -> bool {
+        self.by_epoch.contains_key(&epoch)
+    }
+
+    fn account(&mut self, epoch: Epoch) -> &mut Account {
+        self.by_epoch.entry(epoch).or_insert_with(|| Account {
+            acknowledged: Serials::below(self.spent.get(epoch)),
+            ..Account::default()
+        })
     }
 
     pub fn commit(&mut self, Return { call, succeeded, result }: Return) {
@@ -77,14 +93,14 @@ impl CallLedger {
 
     /// A leader answers as soon as it knows a decision. If it then fails, its successor may log the acknowledgement first.
     fn record(&mut self, epoch: Epoch, serial: u64, record: Record) {
-        let account = self.by_epoch.entry(epoch).or_default();
+        let account = self.account(epoch);
         if !account.acknowledged.contains(serial) {
             account.records.entry(serial).or_insert(record);
         }
     }
 
     pub fn acknowledge(&mut self, epoch: Epoch, ended: &Serials) {
-        let Account { acknowledged, records, .. } = self.by_epoch.entry(epoch).or_default();
+        let Account { acknowledged, records, .. } = self.account(epoch);
         acknowledged.insert_all(ended);
         let mut kept = records.split_off(&acknowledged.bound());
         kept.extend(acknowledged.gaps().iter().filter_map(|serial| records.remove_entry(serial)));
@@ -92,19 +108,28 @@ impl CallLedger {
     }
 
     pub fn has_acknowledged(&self, epoch: Epoch, ended: &Serials) -> bool {
-        let none = Serials::default();
-        self.by_epoch.get(&epoch).map_or(&none, |account| &account.acknowledged).contains_all(ended)
+        match self.by_epoch.get(&epoch) {
+            Some(account) => account.acknowledged.contains_all(ended),
+            None => Serials::below(self.spent.get(epoch)).contains_all(ended),
+        }
     }
 
-    /// Every epoch below `next_epoch` that is not `live` has ended. Its fence refuses its calls, so after a day only the
-    /// results that its program has never fetched are of any use.
+    /// Every epoch below `next_epoch` that is not `live` has ended. Its fence refuses its calls, so after a day
+    /// the records of closed ones go. Whoever still asks has them closed again.
     pub fn age(&mut self, live: &[Epoch], next_epoch: Epoch) {
         self.by_epoch.retain(|&epoch, account| {
             if epoch < next_epoch && !live.contains(&epoch) {
                 account.steps_since_end = account.steps_since_end.saturating_add(1);
             }
-            account.steps_since_end <= STEPS_TO_FORGET
-                || account.records.values().any(|record| matches!(record, Record::Returned { .. }))
+            if account.steps_since_end <= STEPS_TO_FORGET {
+                return true;
+            }
+            account.records.retain(|_, record| matches!(record, Record::Returned { .. }));
+            let is_spent = account.records.is_empty() && account.acknowledged.gaps().is_empty();
+            if is_spent {
+                self.spent.set(epoch, account.acknowledged.bound());
+            }
+            !is_spent
         });
     }
 
@@ -155,5 +180,9 @@ mod tests {
         ledger.age(&[live], 5);
         assert_eq!(Vec::from_iter(ledger.by_epoch.keys().copied()), [live, in_doubt]);
         assert!(has_record(&ledger, in_doubt, 0));
+        assert!(ledger.has_acknowledged(fetched, &Serials::below(1)));
+        assert_eq!([0, 1].map(|serial| ledger.find(fetched, serial)), [Some(Known::Acknowledged), None]);
+        ledger.close(fetched, 1, Closure::Withdrawn);
+        assert_eq!(ledger.find(fetched, 0), Some(Known::Acknowledged), "a spent account is opened as it was");
     }
 }

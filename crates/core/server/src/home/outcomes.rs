@@ -95,7 +95,7 @@ impl Ledger {
 /// None may ever be dropped. A program that is cut off may still ask about a try that never got here, and only the bound tells
 /// that one from its forgotten commits. So they are packed, in two or three bytes each.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Bounds(BTreeMap<u64, Vec<u8>>);
+pub struct Bounds(BTreeMap<u64, Vec<u8>>);
 
 impl Bounds {
     /// Its block, and its place there.
@@ -107,12 +107,12 @@ impl Bounds {
         self.0.get(&block).map(|packed| decode(packed).expect("it was encoded here").0).unwrap_or_default()
     }
 
-    fn get(&self, epoch: Epoch) -> u64 {
+    pub fn get(&self, epoch: Epoch) -> u64 {
         let (block, place) = Bounds::locate(epoch);
         self.unpack(block).get(&place).copied().unwrap_or(0)
     }
 
-    fn set(&mut self, epoch: Epoch, bound: u64) {
+    pub fn set(&mut self, epoch: Epoch, bound: u64) {
         let (block, place) = Bounds::locate(epoch);
         let mut bounds = self.unpack(block);
         bounds.insert(place, bound);

@@ -276,3 +276,22 @@ fn calls_that_wait_long_are_sent_only_once() {
     assert_eq!(values, Vec::from_iter(1..=3000), "the oldest runs first");
     assert_eq!(sends.get(), 3000);
 }
+
+/// They weigh more than a session is handed at once, and their results more than a batch takes.
+#[test]
+fn thousands_of_large_calls_each_get_their_own_result() {
+    let (mut world, a, b) = stage();
+    let jobs = Vec::from_iter((0..5000_u16).map(|number| {
+        world.spawn(b, async move |mut program| {
+            let (shared, input) = (program.shared(), Bytes::from(number.to_le_bytes().repeat(2048)));
+            let sent =
+                send_call(&mut program, &shared, BUMP, X, input.clone(), Vec::new(), || {}).await.unwrap();
+            assert!(matches!(&sent, Sent::Returned { result, .. } if result[8..] == input));
+            value_of(sent).unwrap()
+        })
+    }));
+    world.run_for(100 * MILLI);
+    start_executor(&mut world, a);
+    let values = Vec::from_iter(jobs.into_iter().map(|job| world.finish(job)));
+    assert_eq!(values, Vec::from_iter(1..=5000));
+}

@@ -1,6 +1,6 @@
 //! Calls, with the real executor: the words in which their scenarios are written.
 //!
-//! The usual procedure adds 1 to [`X`] and to [`Y`], and returns the new value. Its calls are about [`X`], so home 0 is their
+//! The usual procedure adds 1 to [`X`] and to [`Y`], and returns the new value, then its input. Its calls are about [`X`], so home 0 is their
 //! witness, and home 1 only takes part. The values that calls return show how often each took effect, and in what order.
 
 mod busy;
@@ -77,7 +77,7 @@ impl Procedures for Bumper {
         }
         let Ok(value) = bump(workspace) else { return Ran::Failed(Bytes::new()) };
         self.runs.set(self.runs.get() + 1);
-        Ran::Succeeded(Bytes::copy_from_slice(&value.to_le_bytes()))
+        Ran::Succeeded([&value.to_le_bytes()[..], &call.input].concat().into())
     }
 
     fn is_dismissed(&self) -> bool {
@@ -151,7 +151,7 @@ async fn send_bump(mut program: Program, volunteer: impl FnMut()) -> Answer {
 fn value_of(sent: Sent) -> Option<u64> {
     let Sent::Returned { succeeded, result, .. } = sent else { return None };
     assert!(succeeded);
-    Some(u64::from_le_bytes(result[..].try_into().expect("the procedure returns a word")))
+    Some(u64::from_le_bytes(result[..8].try_into().expect("the procedure returns a word")))
 }
 
 /// Sends a call from a process that never starts an executor.

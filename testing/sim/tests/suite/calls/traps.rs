@@ -53,6 +53,13 @@ fn await_vote(world: &mut World) -> Vote {
     }
 }
 
+fn await_outcome(world: &mut World) -> CallOutcome {
+    match world.run_until_sent(SECOND, is_answer).expect("the witness answers").message {
+        Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, outcome))) => outcome,
+        _ => unreachable!(),
+    }
+}
+
 #[test]
 fn a_call_that_finds_no_executor_fails_after_its_timeout_and_never_runs() {
     let (mut world, a, b) = stage();
@@ -141,10 +148,11 @@ pub fn a_repeat_is_refused_after_the_record_is_gone() {
     // Its echo is still young, so only the ledger can keep it out.
     world.run_for(400 * MILLI);
     world.deliver(&repeat);
-    let answer = world.run_until_sent(SECOND, is_answer).unwrap().message;
-    let is_forgotten =
-        matches!(answer, Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, CallOutcome::Forgotten))));
-    assert!(is_forgotten, "the record is still there, or the call has run again: {answer:?}");
+    assert_eq!(
+        await_outcome(&mut world),
+        CallOutcome::Forgotten,
+        "the record is kept, or the call has run again"
+    );
     fail_over(&mut world, 0);
     world.nodes().for_each(|node| world.deliver(&Envelope { to: Peer::Node(node), ..repeat.clone() }));
     world.run_for(P3_BOUND);
@@ -174,9 +182,46 @@ fn a_result_waits_for_a_caller_that_is_away_and_is_dropped_when_that_has_it() {
     world.run_for(SECOND);
     let witness = Peer::Node(world.leader(GroupId::Home(0)).unwrap());
     world.deliver(&Envelope { to: witness, ..repeat });
-    let answer = world.run_until_sent(SECOND, is_answer).unwrap().message;
-    let Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, outcome))) = answer else { unreachable!() };
-    assert!(!matches!(outcome, CallOutcome::Returned { .. }), "the result is still kept");
+    assert_eq!(await_outcome(&mut world), CallOutcome::Forgotten, "the result is still kept");
+}
+
+/// The snapshot has the call under way. Its original got the result and ended, days ago.
+#[test]
+fn a_program_that_is_put_back_to_a_snapshot_does_not_repeat_a_call() {
+    let (mut world, executor, _) = crate::doubts::stage_with_quick_days();
+    start_executor(&mut world, executor);
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let its_answers = answers.clone();
+    let original = world.attach_copyable(1, 1, async move |program, _| {
+        let answer = send_bump(program, || {}).await;
+        its_answers.borrow_mut().push(answer);
+    });
+    world.run_until_sent(SECOND, is_send).unwrap();
+    let snapshot = world.take_snapshot(original);
+    world.run_for(SECOND);
+    world.detach(original);
+    world.run_for(2 * crate::doubts::QUICK_DAY);
+    world.resume_copy(snapshot, 0);
+    assert!(world.run_until(P3_BOUND, |_| answers.borrow().len() == 2));
+    assert_eq!((answers.take(), count(&mut world)), (vec![Ok(Some(1)), Err(Failure::Forgotten)], 1));
+}
+
+/// Home 1, on nodes 3 to 5, cannot hear the root, and so has never heard of the caller's epoch.
+#[test]
+fn a_witness_that_cannot_hear_the_root_drops_results_all_the_same() {
+    let (mut world, executor, _) = stage_with(Setup::new(9, 3, 3).on_machines(3));
+    start_executor(&mut world, executor);
+    world.intercept(|it| matches!((it.to, &it.message), (Peer::Node(3..6), Message::FromRoot(_))));
+    let caller = attach(&mut world);
+    let job = world.spawn(caller, async |mut program| {
+        let shared = program.shared();
+        send_call(&mut program, &shared, BUMP, Y, Bytes::new(), Vec::new(), || {}).await.map(value_of)
+    });
+    let repeat = world.run_until_sent(SECOND, is_send).unwrap();
+    assert_eq!(world.finish(job), Ok(Some(1)));
+    world.run_for(400 * MILLI);
+    world.deliver(&repeat);
+    assert_eq!(await_outcome(&mut world), CallOutcome::Forgotten);
 }
 
 /// The witness says yes before the fence, and home 1 gets its prepare afterwards. Returns that, and a live process.

@@ -108,6 +108,7 @@ impl<T> Voting<T> {
     pub fn prepare(&mut self, ready: Ready<T>, voice: &Voice, clock: &Clock, router: &mut Router) -> TryKey {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
         let Commit { id, read_at, shares, ops, map_version, batch } = commit;
+        let result_bytes: usize = batch.iter().flat_map(|part| &part.returns).map(|it| it.result.len()).sum();
         let mut batch = batch.into_iter().map(Box::new);
         let read_at = read_at.unwrap_or(stamp);
         let after = read_at.max(stamp);
@@ -121,7 +122,7 @@ impl<T> Voting<T> {
         let key = self.next_key(caller.epoch, tag);
         let participants: Participants =
             shares.iter().map(|&(home, _)| Participant { home, term: router.term(home) }).collect();
-        let size_mib = (ops.len() >> 20) as u8;
+        let size_mib = ((ops.len() + result_bytes) >> 20) as u8;
         let lag_steps = clock.timeouts.steps_before_settling(self.settle_after);
         let direct = match self.direct {
             // Through cells, followers seldom know the way to a compute node.

@@ -100,8 +100,9 @@ impl<'a> Facts<'a> {
     }
 
     /// The ledger's account of an invented epoch would never age, so nothing is logged for an epoch that is not known.
+    /// One whose calls have committed is, or its results would pile up at a node that cannot hear the root.
     fn has_begun(&self, epoch: Epoch) -> bool {
-        epoch < self.view.next_epoch
+        epoch < self.view.next_epoch || self.ledger.has_account(epoch)
     }
 }
 
