@@ -1,9 +1,11 @@
 """Faults on a schedule. Each strikes under load, so its victim is in the middle of commits."""
 
 import signal
+import subprocess
 import time
 from collections import Counter
 
+from .linked import EXECUTOR_THREAD, busiest_executor, executor_ticks_command
 from .processes import say, sleep_until
 
 OUTAGE_S = 10
@@ -11,11 +13,11 @@ FAULT_PERIOD_S = 60
 
 
 class Faults:
-    """Strikes a cluster and the last of the benchmark's parts, and records when."""
+    """Strikes a cluster and the benchmark's parts, and records when."""
 
     def __init__(self, cluster, parts, start, seconds):
-        self.cluster, self.part, self.start, self.seconds = cluster, parts[-1], start, seconds
-        self.struck, self.record = Counter(), []
+        self.cluster, self.parts, self.start, self.seconds = cluster, parts, start, seconds
+        self.struck, self.record, self.executors_killed = Counter(), [], 0
 
     def note(self, what):
         self.record.append({"at_s": round(time.time() - self.start, 2), "what": what})
@@ -29,10 +31,22 @@ class Faults:
         self.struck[node] += 1
         return node
 
+    def compute_node(self):
+        """The part with the busiest executor or, if none has an executor, the last."""
+        def sample():
+            return [subprocess.getoutput(executor_ticks_command(part.child.pid)) for part in self.parts]
+        index = busiest_executor(sample)
+        if index is None:
+            return self.parts[-1]
+        say(f"{self.parts[index].name} has the busiest executor")
+        return self.parts[index]
+
     def kill(self, processes, outage):
         for process in processes:
+            was_executor = process in self.parts and process.has_thread(EXECUTOR_THREAD)
             process.kill()
-            self.note(f"kill -9 {process.name}")
+            self.executors_killed += was_executor
+            self.note(f"kill -9 {process.name}" + ", an executor" * was_executor)
         time.sleep(outage)
         for process in processes:
             process.start()
@@ -59,7 +73,12 @@ class Faults:
         """A leader, and then a compute node."""
         self.kill([self.cluster.nodes[self.leader_at(0.2 * self.seconds)]], min(OUTAGE_S, 0.2 * self.seconds))
         sleep_until(self.start + 0.6 * self.seconds)
-        self.kill([self.part], min(OUTAGE_S, 0.15 * self.seconds))
+        self.kill([self.compute_node()], min(OUTAGE_S, 0.15 * self.seconds))
+
+    def executor(self):
+        """The busiest executor's process, and nothing else."""
+        sleep_until(self.start + 0.4 * self.seconds)
+        self.kill([self.compute_node()], min(OUTAGE_S, 0.3 * self.seconds))
 
     def faulty(self):
         """A leader a minute: killed, cut off and paused in turn. Every other time a compute node goes with it."""
@@ -67,7 +86,7 @@ class Faults:
             sleep_until(self.start + second)
             self.cluster.await_health()
             node = self.leader_at(second)
-            victims = [self.cluster.nodes[node]] + [self.part] * (turn % 2 == 0)
+            victims = [self.cluster.nodes[node]] + ([self.compute_node()] if turn % 2 == 0 else [])
             if turn % 3 == 0:
                 self.kill(victims, OUTAGE_S)
             elif turn % 3 == 1:

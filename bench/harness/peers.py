@@ -1,4 +1,4 @@
-"""Starts the other systems: three flushed copies each, and a commit waits for two, as in Holdfast.
+"""Starts the other systems: three flushed copies each, and a commit waits for two, as in Holdfast. Not so Redis.
 
 Each function returns the client's flags. journal/bench-peers.md has the reasons for the settings.
 """
@@ -144,3 +144,21 @@ def etcd(workshop):
     for member in members:
         threading.Thread(target=keep_in_huge_pages, args=[member.child.pid], daemon=True).start()
     return ["--etcd", ",".join(clients)]
+
+
+def redis(workshop):
+    """Only the primary flushes before it answers. Its two replicas are not waited for."""
+    port = free_ports(3)
+    for copy in range(3):
+        folder = workshop.directory / f"copy{copy}"
+        folder.mkdir()
+        role = ["--replicaof", "127.0.0.1", port] if copy else ["--appendonly", "yes", "--appendfsync", "always"]
+        workshop.start(f"redis{copy}", [
+            "redis-server", "--bind", "127.0.0.1", "--port", port + copy, "--dir", folder, "--save", "",
+            "--auto-aof-rewrite-percentage", 0, "--repl-diskless-sync-delay", 0,
+            "--client-output-buffer-limit", "replica", 0, 0, 0, *role])
+
+    def replicas_online():
+        return subprocess.getoutput(f"redis-cli -p {port} info replication").count("state=online") == 2
+    wait_for("Redis", 60, replicas_online)
+    return ["--redis", port]

@@ -109,6 +109,13 @@ class Process:
                     self.this_life += cost_of(pid)
         return self.earlier_lives + self.this_life
 
+    def has_thread(self, name):
+        for thread in Path(f"/proc/{self.child.pid}/task").glob("*/comm"):
+            with contextlib.suppress(OSError):
+                if thread.read_text().strip() == name:
+                    return True
+        return False
+
     def peak_memory_mib(self):
         return proc_fields(self.child.pid, "status")["VmHWM"] // 1024 if self.is_running() else None
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "job.hpp"
@@ -80,17 +81,20 @@ Seat Team::take_seat() {
 
 Clock::time_point Team::agree_on_start() const {
   const Part part = options_.part;
+  const double lead_for_threads = options_.threads / 8000.0;
+  if (part.count == 1) return Clock::now() + from_seconds(lead_for_threads);
+
   const Ptr<double> start = run_.field(&Run::start_unix_time);
   const Clock::time_point give_up = Clock::now() + from_seconds(options_.gather);
   const auto may_start = [&](Section &section) {
-    std::map<u64, bool> parts;
-    for (const Seat &seat : taken_seats(section, run_)) parts[seat.part] = true;
+    std::set<u64> parts;
+    for (const Seat &seat : taken_seats(section, run_)) parts.insert(seat.part);
     return section.load(start) != 0 || parts.size() == part.count;
   };
   while (!space_.run_read_only(may_start) && Clock::now() < give_up) std::this_thread::sleep_for(poll_period(part));
 
-  // Time for every part to hear of the start, and to start its threads.
-  const double lead = (part.count > 1 ? 1 + poll_period(part).count() : 0.05) + options_.threads / 8000.0;
+  // Time for every part to hear of the start.
+  const double lead = 1 + poll_period(part).count() + lead_for_threads;
   const double agreed = space_.run([&](Section &section) {
     if (section.load(start) == 0) section.store(start, unix_time() + lead);
     return section.load(start);

@@ -1,9 +1,11 @@
 //! `rewrite` on another system, with Holdfast's own picks, records, runner and audit.
 //!
-//! It loads an empty store, runs, scans and prints the same JSON as `holdfast bench rewrite`.
+//! It loads an empty store, runs, scans and prints the same JSON as `holdfast bench rewrite`. Redis runs
+//! `queues --one` instead.
 
 mod etcd;
 mod postgres;
+mod redis_queue;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -45,11 +47,14 @@ trait Connection {
 #[derive(Parser)]
 struct Options {
     /// The port of a PostgreSQL primary on this machine
-    #[arg(long, required_unless_present = "etcd")]
+    #[arg(long, required_unless_present_any = ["etcd", "redis"])]
     postgres: Option<u16>,
     /// The URLs of etcd's members
     #[arg(long, value_delimiter = ',', conflicts_with = "postgres")]
     etcd: Vec<String>,
+    /// The port of a Redis primary on this machine
+    #[arg(long, conflicts_with_all = ["postgres", "etcd", "zipf"])]
+    redis: Option<u16>,
     #[arg(long, default_value = "1GiB")]
     data: ByteSize,
     /// Zipf skew inside the hot set
@@ -61,9 +66,10 @@ struct Options {
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    let report = match options.postgres {
-        Some(port) => run(&postgres::Postgres::create(port)?, &options)?,
-        None => run(&etcd::Etcd::new(&options.etcd)?, &options)?,
+    let report = match (options.postgres, options.redis) {
+        (Some(port), _) => run(&postgres::Postgres::create(port)?, &options)?,
+        (_, Some(port)) => redis_queue::run(port, options.data.as_u64(), &options.pace)?,
+        _ => run(&etcd::Etcd::new(&options.etcd)?, &options)?,
     };
     report.conclude(true)
 }

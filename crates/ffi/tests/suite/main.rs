@@ -7,5 +7,7 @@ mod collections;
 mod cpp;
 mod guides;
 #[cfg(target_arch = "x86_64")]
+mod linked;
+#[cfg(target_arch = "x86_64")]
 mod plain;
 mod tools;
