@@ -39,7 +39,7 @@ bool run(const Space &space, const Options &options, Workload &workload) {
   team.await_others();
 
   const Clock::time_point began = Clock::now();
-  const Verdict verdict = verify(space, options.part, workload, team, loaded_digest);
+  const Verdict verdict = verify(space, options, workload, team, loaded_digest);
   say_time("checked", began);
   return print_report(options, verdict);
 }

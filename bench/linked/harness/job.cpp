@@ -5,8 +5,6 @@
 #include <random>
 #include <thread>
 
-#include "clock.hpp"
-
 namespace bench {
 namespace {
 
@@ -44,7 +42,7 @@ u64 Job::tasks_done() const {
   return space_.run_read_only([&](Section &section) { return section.load(totals().field(&Totals::done)); });
 }
 
-Findings Job::share(Part part) const {
+Findings Job::share(Part part, Seconds timeout) const {
   if (tasks_done() < stage_.tasks) do_missing(part);
   u64 seen = 0;
   Clock::time_point seen_at = Clock::now();
@@ -53,7 +51,7 @@ Findings Job::share(Part part) const {
       seen = done;
       seen_at = Clock::now();
     }
-    if (Clock::now() - seen_at < SILENCE_LIMIT) std::this_thread::sleep_for(poll_period(part));
+    if (Clock::now() - seen_at < timeout) std::this_thread::sleep_for(poll_period(part));
     else do_missing(Part{0, 1});
   }
   const Totals sums = space_.run_read_only([&](Section &section) { return section.load(totals()); });

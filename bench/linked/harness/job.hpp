@@ -4,7 +4,7 @@
 // tasks itself. A task is marked as done in the section that adds its findings, so each counts exactly once.
 #pragma once
 
-#include "options.hpp"
+#include "clock.hpp"
 #include "workload.hpp"
 
 namespace bench {
@@ -17,8 +17,9 @@ class Job {
   // `record` is where the job's block is entered, by the first process that comes.
   Job(const Space &space, Ptr<hf_addr> record, Stage stage, holdfast::Mode mode);
 
-  // Returns when every task is done, with the sum of their findings.
-  Findings share(Part part) const;
+  // Returns when every task is done, with the sum of their findings. It takes over the others' tasks once none
+  // has been done for `timeout`.
+  Findings share(Part part, Seconds timeout = SILENCE_LIMIT) const;
 
  private:
   struct Totals;

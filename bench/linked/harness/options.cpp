@@ -47,6 +47,7 @@ Options::Options(Arguments &arguments) {
   part = parse_part(arguments.text("--part", "0/1", "be part I of N processes that print one merged result"));
   run = arguments.text("--run", "", "with --part: a name that no earlier run had");
   gather = arguments.number("--gather", "120", "with --part: seconds to wait for the other parts");
+  skips_leak_check = arguments.flag("--skip-leak-check", "do not list the space's blocks, which one part does alone");
   plant = parse_plant(arguments.text(
       "--plant", "", "spoil the run on purpose: lost, doubled, lost-data, doubled-data, wrong-result or leak"));
   arguments.flag("--json", "accepted for the sake of `holdfast bench`'s scripts: the report is always JSON");

@@ -22,6 +22,7 @@ struct Options {
   Part part;
   u64 threads;
   double seconds, warmup, think_ms, gather;
+  bool skips_leak_check;
   Plant plant;
 };
 

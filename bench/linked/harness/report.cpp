@@ -96,11 +96,12 @@ Json timeline_of(const Measurement &measured) {
 }
 
 Json verification_of(const Verdict &verdict) {
+  const char *why_not = verdict.why_leaks_are_unchecked;
   const Json exact = object({{"acknowledged", whole(verdict.acknowledged)}, {"recovered", whole(verdict.recovered)}});
   return object({
       {"updates", object({{"exact", verdict.problems.empty() ? exact : "null"}})},
       {"blocks", whole(verdict.blocks)},
-      {"leaks", quoted(verdict.is_leak_checked ? "checked" : "not checked: the space holds other data too")},
+      {"leaks", quoted(why_not ? std::string("not checked: ") + why_not : "checked")},
   });
 }
 

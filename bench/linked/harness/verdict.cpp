@@ -8,6 +8,8 @@ namespace {
 using holdfast::Mode;
 
 constexpr u64 MAX_PROBLEMS = 10;
+// A low estimate. The other parts should not all start on the list while one is still at it.
+constexpr u64 BLOCKS_LISTED_PER_S = 500'000;
 
 void complain(Verdict &verdict, const std::string &problem) {
   if (verdict.problems.size() < MAX_PROBLEMS) verdict.problems.push_back(problem);
@@ -64,9 +66,21 @@ Findings count_small_blocks(Section &section, u64) {
   return allocated;
 }
 
+void check_for_leaks(Verdict &verdict, const Space &space, const Options &options, Ptr<Run> run, const Findings &reached) {
+  if (options.skips_leak_check) verdict.why_leaks_are_unchecked = "--skip-leak-check";
+  else if (!space.run_read_only(is_only_data)) verdict.why_leaks_are_unchecked = "the space holds other data too";
+  if (verdict.why_leaks_are_unchecked) return;
+
+  const Job counting(space, run.field(&Run::counting_job), Stage{1, count_small_blocks}, Mode::read_only);
+  const Findings allocated = counting.share(options.part, SILENCE_LIMIT + Seconds(reached.blocks / BLOCKS_LISTED_PER_S));
+  if (allocated.blocks == reached.blocks && allocated.block_hashes == reached.block_hashes) return;
+  complain(verdict, "a block has leaked, or is used though free: " + std::to_string(allocated.blocks) + " are allocated, and " +
+                        std::to_string(reached.blocks) + " can be reached");
+}
+
 }  // namespace
 
-Verdict verify(const Space &space, Part part, Workload &workload, const Team &team, u64 loaded_digest) {
+Verdict verify(const Space &space, const Options &options, Workload &workload, const Team &team, u64 loaded_digest) {
   Verdict verdict;
   const auto effects_now = [&] { return space.run_read_only([&](Section &section) { return sum_of_effects(section, team.data()); }); };
   const u64 effects = effects_now();
@@ -84,20 +98,12 @@ Verdict verify(const Space &space, Part part, Workload &workload, const Team &te
   }
 
   const Job checking(space, team.run().field(&Run::checking_job), workload.checking(), Mode::read_only);
-  const Job counting(space, team.run().field(&Run::counting_job), Stage{1, count_small_blocks}, Mode::read_only);
-  verdict.is_leak_checked = space.run_read_only(is_only_data);
-  const Findings found = checking.share(part);
+  const Findings found = checking.share(options.part);
   verdict.blocks = found.blocks;
   if (!found.problem.empty()) complain(verdict, found.problem);
   if (found.imbalance != 0) complain(verdict, "an item is missing from the structure, or is in it twice");
   if (found.digest != loaded_digest + effects) complain(verdict, "the data is not what the updates made of it");
-  if (verdict.is_leak_checked) {
-    const Findings allocated = counting.share(part);
-    if (allocated.blocks != found.blocks || allocated.block_hashes != found.block_hashes) {
-      complain(verdict, "a block has leaked, or is used though free: " + std::to_string(allocated.blocks) +
-                            " are allocated, and " + std::to_string(found.blocks) + " can be reached");
-    }
-  }
+  check_for_leaks(verdict, space, options, team.run(), found);
   if (effects_now() != effects) complain(verdict, "a process still made updates while the data was verified");
   return verdict;
 }

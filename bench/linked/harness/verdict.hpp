@@ -17,12 +17,12 @@ struct Verdict {
   // Updates that are there exactly once: those that a thread reported, and those whose process died first.
   u64 acknowledged = 0, recovered = 0;
   u64 blocks = 0;
-  // Blocks cannot be told from those of other data in the same space.
-  bool is_leak_checked = false;
+  // Null if leaks were looked for.
+  const char *why_leaks_are_unchecked = nullptr;
   std::vector<std::string> problems;
 };
 
 // Every part calls this once the run is over. They share the scan, and come to the same verdict.
-Verdict verify(const Space &space, Part part, Workload &workload, const Team &team, u64 loaded_digest);
+Verdict verify(const Space &space, const Options &options, Workload &workload, const Team &team, u64 loaded_digest);
 
 }  // namespace bench
