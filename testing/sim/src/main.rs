@@ -64,6 +64,9 @@ struct Args {
     /// Clusters of any size that are grown, forced on, emptied and given old disks, while programs stay attached
     #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals", "restores", "copies", "nodes"])]
     histories: bool,
+    /// Slots that move, and groups that are lost and forced on from stale copies, repeatedly and in any order
+    #[arg(long, conflicts_with_all = ["regime", "replaced", "wide", "upheavals", "restores", "copies", "nodes", "histories"])]
+    forces: bool,
 }
 
 fn main() -> ExitCode {
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
         restores: args.restores,
         copies: args.copies,
         histories: args.histories,
+        forces: args.forces,
     };
     let passed = match args.replay {
         Some(seed) => replay(seed, options),
@@ -130,6 +134,7 @@ fn search(args: &Args, options: Options) -> bool {
         && !args.restores
         && !args.copies
         && !args.histories
+        && !args.forces
         && args.regime.is_none()
     {
         summary.coverage.never_seen()

@@ -6,6 +6,7 @@
 
 mod batch;
 mod copies;
+mod forces;
 mod histories;
 mod nemesis;
 mod restores;
@@ -57,6 +58,8 @@ pub struct Options {
     pub copies: bool,
     /// See `histories`.
     pub histories: bool,
+    /// See `forces`.
+    pub forces: bool,
 }
 
 /// What one seed came to.
@@ -98,6 +101,9 @@ pub fn run(seed: u64, options: Options) -> Run {
     if options.histories {
         setup = histories::draw_setup(&mut rng);
     }
+    if options.forces {
+        setup = forces::draw_setup(&mut rng);
+    }
     setup.draw_cells(seed, options.cells);
     if regime == Regime::OneAtATime {
         load.dawdling = load.dawdling.min(200 * MILLI);
@@ -112,11 +118,12 @@ pub fn run(seed: u64, options: Options) -> Run {
     }
     world.trace.text = options.trace.then(|| format!("seed {seed}: {regime:?}\n{setup:?}\n{load:?}\n"));
     let result = catch_unwind(AssertUnwindSafe(|| {
-        if options.histories {
+        if options.histories || options.forces {
             world.mover = None;
             world.operator = None;
             world.dismiss_oracle();
-            histories::run(&mut world);
+            let script = if options.forces { forces::run } else { histories::run };
+            script(&mut world);
             return BTreeMap::new();
         }
         if options.restores {

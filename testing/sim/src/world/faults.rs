@@ -118,8 +118,13 @@ impl World {
 
     /// Does what `holdfast force` does, from the replicas on the nodes that are up.
     pub fn force(&mut self, group: GroupId) {
+        self.force_among(group, &Vec::from_iter(self.nodes()));
+    }
+
+    /// As [`World::force`], for an operator who reaches only these nodes.
+    pub fn force_among(&mut self, group: GroupId, reached: &[NodeId]) {
         let statuses: Vec<_> =
-            self.nodes().filter_map(|id| self.node(id)).map(|node| node.status(true)).collect();
+            reached.iter().filter_map(|&id| self.node(id)).map(|node| node.status(true)).collect();
         let views = statuses.iter().filter_map(|status| status.view.as_deref());
         let Some(mut view) = views.max_by_key(|view| (view.version, view.nodes.len())).cloned() else {
             return;

@@ -1,0 +1,480 @@
+//! Runs in which slots move, groups lose their majority, and an operator forces them on, again and again and in any order.
+//!
+//! The hard cases need a move that the survivors of several groups have all missed. So replicas are taken down before
+//! slots move, and are then the ones whose disks survive. Whole homes stay away, leaders and twins sleep through a
+//! `force`, and the next disaster often strikes while the last order is still taking effect. Sections run throughout,
+//! and the [`ledger`] judges every value that they read.
+
+mod ledger;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_server::node::Ending;
+use holdfast_storage::MemoryDisk;
+use holdfast_wire::identity::{History, Kinship, generation};
+use holdfast_wire::ids::SlotId;
+use holdfast_wire::space::{PAGES_PER_RUN, RUN_BYTES};
+use holdfast_wire::status::Standing;
+use holdfast_wire::view::forcing::Forcing;
+use holdfast_wire::{GroupId, HomeId, NodeId, Peer, View};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use self::ledger::Ledger;
+use super::RECOVERY_LIMIT;
+use crate::world::{Death, Job, Program};
+use crate::{MILLI, Micros, SECOND, Setup, World, spread};
+
+/// How many slots are used, each for one word.
+const SLOTS: usize = 12;
+const MACHINES: u32 = 3;
+/// How often the ledger is told where the slots are.
+const LOOK_PERIOD: Micros = 20 * MILLI;
+
+/// Mostly each home has three nodes to itself, so that homes are lost one by one.
+pub fn draw_setup(rng: &mut SmallRng) -> Setup {
+    let homes = [2, 3, 3, 4][rng.random_range(0..4)];
+    let nodes = MACHINES * if rng.random_ratio(1, 6) { 2 } else { homes };
+    let mut setup = Setup::new(nodes, homes, 3).on_machines(MACHINES as usize);
+    setup.disk_latency = spread(rng, 100, 8 * MILLI);
+    setup
+}
+
+struct Script<'a> {
+    world: &'a mut World,
+    ledger: Rc<RefCell<Ledger>>,
+    /// The one that the operator goes by.
+    history: History,
+    /// For each home, the last that a view has shown.
+    generations: Vec<u64>,
+    /// The section that uses each slot's word. It ends with whether it succeeded.
+    sections: BTreeMap<usize, Job<bool>>,
+    paused: BTreeSet<NodeId>,
+    /// As the trace last told it.
+    told_map: String,
+    /// The share of sections that write. A slot that is seldom written keeps a wrong value long enough to show it.
+    write_share: f64,
+    /// The share of groups that a disaster leaves with one disk.
+    loss_share: f64,
+}
+
+pub fn run(world: &mut World) {
+    assert!(world.run_until(RECOVERY_LIMIT, World::is_whole), "no progress: not founded");
+    // A forced root may have forgotten which of two twins came first.
+    world.expected_ending = Some(Ending::Replaced);
+    let mut script = Script {
+        ledger: Rc::new(RefCell::new(Ledger::new(SLOTS))),
+        history: world.note(0).history.clone(),
+        generations: vec![0; world.setup.layout.homes as usize],
+        sections: BTreeMap::new(),
+        paused: BTreeSet::new(),
+        told_map: String::new(),
+        write_share: world.rng.random_range(0.05..0.5),
+        loss_share: world.rng.random_range(0.4..1.0),
+        world,
+    };
+    for _ in 0..script.world.rng.random_range(1..=3) {
+        script.move_slots();
+        script.strike();
+        for _ in 0..script.world.rng.random_range(2..14) {
+            script.step();
+        }
+    }
+    script.end();
+}
+
+impl Script<'_> {
+    fn step(&mut self) {
+        match self.world.rng.random_range(0..20) {
+            0..12 => self.force_one(),
+            12..14 => self.bring_some_back(),
+            14 => self.send_a_group_away(),
+            15 => self.move_slots(),
+            16 => self.strike(),
+            17 => self.make_or_wake_a_twin(),
+            _ => self.bring_back(self.world.nodes().collect()),
+        }
+        self.use_the_space();
+        self.pass_up_to(SECOND);
+    }
+
+    fn chance(&mut self, share: f64) -> bool {
+        self.world.rng.random_bool(share)
+    }
+
+    fn is_running(&self, node: NodeId) -> bool {
+        self.world.is_up(Peer::Node(node)) && !self.paused.contains(&node)
+    }
+
+    fn running(&self) -> Vec<NodeId> {
+        self.world.nodes().filter(|&node| self.is_running(node)).collect()
+    }
+
+    fn kinship(&self, node: NodeId) -> Kinship {
+        self.history.kinship(&self.world.note(node).history)
+    }
+
+    /// A node on each machine. The first crew begins with the root and home 0.
+    fn crews(&self) -> Vec<Vec<NodeId>> {
+        Vec::from_iter(self.world.nodes()).chunks(MACHINES as usize).map(<[_]>::to_vec).collect()
+    }
+
+    fn kill(&mut self, node: NodeId) {
+        self.paused.remove(&node);
+        self.world.kill(Peer::Node(node), Death::PowerLoss);
+    }
+
+    /// Some node always remembers the history, or the others would found a new cluster.
+    fn wipe(&mut self, node: NodeId) {
+        if self.world.nodes().any(|other| other != node && self.kinship(other) == Kinship::Same) {
+            self.kill(node);
+            self.world.say(format_args!("*** n{node} loses its disk"));
+            self.world.drive(node).disk = MemoryDisk::new(self.world.rng.random());
+            self.world.lose_note(node);
+        }
+    }
+
+    fn take_away(&mut self, node: NodeId, pauses: bool) {
+        if !pauses {
+            self.kill(node);
+        } else if self.is_running(node) {
+            self.paused.insert(node);
+            self.world.pause(Peer::Node(node));
+        }
+    }
+
+    fn bring_back(&mut self, nodes: Vec<NodeId>) {
+        for node in nodes {
+            if self.paused.remove(&node) {
+                self.world.resume(Peer::Node(node));
+            }
+            if !self.world.is_up(Peer::Node(node)) {
+                self.world.start(node);
+            }
+        }
+    }
+
+    fn bring_some_back(&mut self) {
+        for crew in self.crews() {
+            if self.chance(0.5) {
+                self.bring_back(crew);
+            }
+        }
+    }
+
+    fn send_a_group_away(&mut self) {
+        let crew = self.crews().choose(&mut self.world.rng).expect("there are nodes").clone();
+        let pauses = self.chance(0.5);
+        crew.into_iter().for_each(|node| self.take_away(node, pauses));
+    }
+
+    /// Most crews have one node down meanwhile, which stays down.
+    fn move_slots(&mut self) {
+        if self.chance(0.7) {
+            self.bring_back(self.world.nodes().collect());
+            self.pass_until(3 * SECOND, |script| script.world.is_whole());
+        }
+        for crew in self.crews() {
+            if crew.iter().all(|&node| self.is_running(node)) && self.chance(0.8) {
+                let straggler = *crew.choose(&mut self.world.rng).expect("a crew has nodes");
+                self.kill(straggler);
+            }
+        }
+        self.pass(SECOND);
+        for _ in 0..self.world.rng.random_range(1..=3) {
+            self.use_the_space();
+            for _ in 0..self.world.rng.random_range(1..=4) {
+                let slot = self.world.rng.random_range(0..SLOTS);
+                let home = self.world.rng.random_range(0..self.world.setup.layout.homes);
+                self.ledger.borrow_mut().note_home(slot, home);
+                self.world.order_move(slot as SlotId, home);
+            }
+            self.pass_up_to(2 * SECOND);
+            if self.chance(0.7) {
+                self.pass_until(2 * SECOND, |script| {
+                    script.world.view().is_some_and(|it| it.moves.is_empty())
+                });
+            }
+        }
+        self.use_the_space();
+        self.pass_up_to(SECOND);
+    }
+
+    /// A disaster. A crew that loses its majority keeps a node that was down, if it has one, since that is the stalest.
+    fn strike(&mut self) {
+        let is_blackout = self.chance(0.5);
+        for crew in self.crews() {
+            let stale = crew.iter().copied().find(|&node| !self.is_running(node));
+            let survivor = stale.unwrap_or(crew[self.world.rng.random_range(0..crew.len())]);
+            if is_blackout {
+                crew.iter().for_each(|&node| self.kill(node));
+            }
+            let mut returning = crew.clone();
+            if self.chance(self.loss_share) {
+                let others = crew.iter().copied().filter(|&node| node != survivor);
+                if self.chance(0.75) {
+                    others.for_each(|node| self.wipe(node));
+                } else {
+                    others.for_each(|node| self.take_away(node, !is_blackout));
+                    returning = vec![survivor];
+                }
+            }
+            if crew[0] == 0 || self.chance(0.75) {
+                self.bring_back(returning);
+            } else {
+                crew.iter().for_each(|&node| self.take_away(node, false));
+            }
+        }
+    }
+
+    /// There is one twin at a time. It sleeps until it is woken, and then runs for a while in its successor's stead.
+    fn make_or_wake_a_twin(&mut self) {
+        if let Some(&node) = self.world.twinned().first() {
+            if self.is_running(node) {
+                self.world.swap_twins(node);
+                self.use_the_space();
+                self.pass_up_to(2 * SECOND);
+                self.world.swap_twins(node);
+            }
+        } else if self.paused.is_empty() && self.world.is_whole() {
+            let node = self.world.rng.random_range(self.world.nodes());
+            let disk = MemoryDisk::new(self.world.rng.random());
+            self.world.replace_hung(node, disk);
+            self.world.start(node);
+            self.pass_until(5 * SECOND, |script| script.world.is_whole());
+        }
+    }
+
+    /// Each group's standings on the nodes that answer.
+    fn standings(&self) -> BTreeMap<GroupId, Vec<Standing>> {
+        let groups = self.world.replicas().into_iter().map(|(group, replicas)| {
+            let answering = replicas.into_iter().filter(|&(node, _)| self.is_running(node));
+            (group, answering.map(|(_, it)| it.standing).collect::<Vec<_>>())
+        });
+        groups.filter(|(_, standings)| !standings.is_empty()).collect()
+    }
+
+    fn leaderless(&self) -> BTreeSet<GroupId> {
+        let leads = |standing: &Standing| matches!(standing, Standing::Leading | Standing::Elected);
+        self.standings()
+            .into_iter()
+            .filter(|(_, all)| !all.iter().any(leads))
+            .map(|(group, _)| group)
+            .collect()
+    }
+
+    /// As the command does: the root first, and only a group that stays without a leader.
+    fn force_one(&mut self) {
+        let mut stuck = self.leaderless();
+        if stuck.is_empty() {
+            return;
+        }
+        self.pass(3 * SECOND / 2);
+        stuck = &stuck & &self.leaderless();
+        let reached = self.running();
+        if !reached.iter().any(|&node| self.kinship(node) == Kinship::Same) {
+            return;
+        }
+        if stuck.contains(&GroupId::Root) {
+            self.force_root(&reached);
+        } else if let Some(&GroupId::Home(home)) = stuck.iter().choose(&mut self.world.rng) {
+            self.force_home(home, &reached);
+        } else {
+            return;
+        }
+        if self.chance(0.25) {
+            self.pass_up_to(200 * MILLI);
+            self.strike();
+        }
+    }
+
+    fn force_root(&mut self, reached: &[NodeId]) {
+        self.stop_programs();
+        self.world.say(format_args!("*** the operator forces the root"));
+        self.world.force_among(GroupId::Root, reached);
+        let branch = |script: &Script| {
+            let node = script.running().into_iter().find(|&node| script.kinship(node) == Kinship::Later)?;
+            Some(script.world.note(node).history.clone())
+        };
+        self.pass_until(2 * SECOND, |script| branch(script).is_some());
+        let Some(branch) = branch(self) else { return };
+        self.history = branch;
+        self.ledger.borrow_mut().note_forced_root();
+        // A forced root that nobody has heard of is beyond any rule.
+        self.pass_until(SECOND, Script::is_of_one_history);
+    }
+
+    /// Returns as soon as the survivor has obeyed, which is before the root has heard of it.
+    fn force_home(&mut self, home: HomeId, reached: &[NodeId]) {
+        self.stop_programs();
+        let newest = |world: &World| {
+            let replicas = world.replicas().remove(&GroupId::Home(home)).unwrap_or_default();
+            replicas.iter().map(|(_, it)| generation(it.term)).max()
+        };
+        let before = newest(self.world);
+        self.world.force_among(GroupId::Home(home), reached);
+        for _ in 0..200 {
+            if newest(self.world) == before {
+                self.pass(MILLI);
+            }
+        }
+    }
+
+    fn stop_programs(&mut self) {
+        self.world.computes().into_iter().for_each(|program| self.world.kill(program, Death::Killed));
+        self.sections.clear();
+    }
+
+    fn pass_up_to(&mut self, longest: Micros) {
+        let duration = spread(&mut self.world.rng, longest / 256, longest);
+        self.pass(duration);
+    }
+
+    fn pass(&mut self, duration: Micros) {
+        self.pass_until(duration, |_| false);
+    }
+
+    fn pass_until(&mut self, limit: Micros, is_done: impl Fn(&Self) -> bool) {
+        let end = self.world.now() + limit;
+        while self.world.now() < end && !is_done(self) {
+            self.world.run_for(LOOK_PERIOD.min(end - self.world.now()));
+            self.look();
+        }
+    }
+
+    /// Tells the ledger where the slots are, and which homes are lost or have been forced on.
+    fn look(&mut self) {
+        for (group, standings) in self.standings() {
+            if let (GroupId::Home(home), true) = (group, standings.contains(&Standing::Lost)) {
+                self.ledger.borrow_mut().note_lost_home(home);
+            }
+        }
+        let Some(view) = self.world.view() else { return };
+        let mut ledger = self.ledger.borrow_mut();
+        for slot in 0..SLOTS {
+            ledger.note_home(slot, view.slots[slot]);
+            view.moves.get(&(slot as SlotId)).into_iter().for_each(|to| ledger.note_home(slot, to.home));
+        }
+        let mut was_any_forced = false;
+        for (home, (place, known)) in (0..).zip(view.homes.iter().zip(&mut self.generations)) {
+            let shown = place.leader.map_or(0, |(_, term)| generation(term));
+            if shown > *known {
+                *known = shown;
+                ledger.note_forced_home(home);
+                was_any_forced = true;
+            }
+        }
+        ledger.judge();
+        drop(ledger);
+        let map = self.world.trace.text.is_some().then(|| describe_map(view));
+        if let Some(map) = map.filter(|map| *map != self.told_map) {
+            self.world.say(format_args!("*** {map}"));
+            self.told_map = map;
+        }
+        if was_any_forced {
+            self.stop_programs();
+        }
+    }
+
+    /// Nodes that the operator has declared dead may be a cluster of their own, until they meet one that knows better.
+    fn is_of_one_history(&self) -> bool {
+        self.running().into_iter().all(|node| self.kinship(node) == Kinship::Same)
+    }
+
+    /// Begins a section on each word that has none, and does not wait for it.
+    fn use_the_space(&mut self) {
+        self.pass_until(200 * MILLI, Script::is_of_one_history);
+        if !self.is_of_one_history() {
+            return;
+        }
+        let old = self.world.computes().choose(&mut self.world.rng).copied();
+        let program = old.filter(|_| self.chance(0.7)).unwrap_or_else(|| self.world.attach());
+        self.sections.retain(|_, section| !section.is_done());
+        for slot in 0..SLOTS {
+            if self.sections.contains_key(&slot) {
+                continue;
+            }
+            let value = if self.chance(0.25) { 0 } else { self.ledger.borrow_mut().new_value() };
+            let value = self.chance(self.write_share).then_some(value);
+            let section = self.begin_section(program, slot, value);
+            self.sections.insert(slot, section);
+        }
+        self.look();
+    }
+
+    fn begin_section(&mut self, program: Peer, slot: usize, value: Option<u64>) -> Job<bool> {
+        self.world.say(format_args!("*** {program:?} reads slot {slot}, and writes {value:?}"));
+        self.ledger.borrow_mut().begin_section(slot);
+        let ledger = self.ledger.clone();
+        self.world.spawn(program, async move |program| {
+            let mut attempt = program.begin(if value.is_some() { Mode::Writing } else { Mode::ReadOnly });
+            loop {
+                match access(&mut attempt, slot, value, &ledger).await {
+                    Err(Failure::Conflict(_) | Failure::Fenced) if attempt.retry().await.is_ok() => {}
+                    result => return result.is_ok(),
+                }
+            }
+        })
+    }
+
+    /// With every node back, a few more orders must get the cluster going, and every word must be read.
+    fn end(&mut self) {
+        for _ in 0..12 {
+            self.bring_back(self.world.nodes().collect());
+            self.use_the_space();
+            self.pass_until(2 * SECOND, |script| script.world.is_whole());
+            self.loss_share = 0.0;
+            self.force_one();
+        }
+        self.bring_back(self.world.nodes().collect());
+        self.pass(3 * SECOND);
+        self.stop_programs();
+        let program = self.world.attach();
+        for slot in 0..SLOTS {
+            let section = self.begin_section(program, slot, None);
+            let has_read = self.world.finish(section);
+            self.ledger.borrow().judge();
+            assert!(has_read, "no progress: slot {slot} is not served\n{}", self.world.describe());
+        }
+    }
+}
+
+fn describe_map(view: &View) -> String {
+    let Forcing { map_doubted_since, contested, losses, .. } = &view.forcing;
+    let moves = Vec::from_iter(view.moves.iter().map(|(slot, to)| (slot, to.home)));
+    let slots = &view.slots[..SLOTS];
+    format!(
+        "map {slots:?}, moving {moves:?}, doubted since {map_doubted_since:?}, contested {contested:?}, {losses} losses"
+    )
+}
+
+/// One try. A writer reads first, so one whose outcome is unknown cannot commit after a later write. It writes 0 by zeroing the page.
+async fn access(
+    attempt: &mut Try<Program>,
+    slot: usize,
+    value: Option<u64>,
+    ledger: &RefCell<Ledger>,
+) -> Result<(), Failure> {
+    let at = slot as u64 * RUN_BYTES;
+    let mut word = [0; 8];
+    attempt.read(at, &mut word).await?;
+    let found = u64::from_le_bytes(word);
+    let Some(value) = value else {
+        attempt.commit().await?;
+        ledger.borrow_mut().note_read(slot, found);
+        return Ok(());
+    };
+    match value {
+        0 => attempt.zero(slot as u64 * PAGES_PER_RUN, 1)?,
+        _ => attempt.write(at, &value.to_le_bytes())?,
+    }
+    ledger.borrow_mut().begin_write(slot, value);
+    attempt.commit().await?;
+    ledger.borrow_mut().note_read(slot, found);
+    ledger.borrow_mut().acknowledge(slot, value);
+    Ok(())
+}
