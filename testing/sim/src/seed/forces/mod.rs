@@ -58,9 +58,27 @@ struct Script<'a> {
     told_map: String,
     /// The share of sections that write. A slot that is seldom written keeps a wrong value long enough to show it.
     write_share: f64,
-    /// The share of groups that a disaster leaves with one disk.
-    loss_share: f64,
+    /// The share of orders that an aftershock follows.
+    aftershock_share: f64,
 }
+
+/// The chance of each thing that a disaster may do.
+#[derive(Clone, Copy)]
+struct Disaster {
+    /// All nodes lose power, and with it their views.
+    blackout: f64,
+    root_lost: f64,
+    home_lost: f64,
+    /// A home's nodes do not come back yet.
+    away: f64,
+}
+
+/// Takes the root and most homes at once, so that their survivors have missed the same moves.
+const EARTHQUAKE: Disaster = Disaster { blackout: 0.8, root_lost: 0.9, home_lost: 0.8, away: 0.1 };
+/// Takes homes, and leaves the root's stale replica as it is.
+const TREMOR: Disaster = Disaster { blackout: 0.0, root_lost: 0.1, home_lost: 0.6, away: 0.1 };
+/// Takes the root while it is dealing with an order, and keeps homes from telling the next one what they know.
+const AFTERSHOCK: Disaster = Disaster { blackout: 0.8, root_lost: 0.9, home_lost: 0.1, away: 0.4 };
 
 pub fn run(world: &mut World) {
     assert!(world.run_until(RECOVERY_LIMIT, World::is_whole), "no progress: not founded");
@@ -73,13 +91,17 @@ pub fn run(world: &mut World) {
         sections: BTreeMap::new(),
         paused: BTreeSet::new(),
         told_map: String::new(),
-        write_share: world.rng.random_range(0.05..0.5),
-        loss_share: world.rng.random_range(0.4..1.0),
+        write_share: world.rng.random_range(0.05..0.7),
+        aftershock_share: world.rng.random_range(0.0..0.5),
         world,
     };
     for _ in 0..script.world.rng.random_range(1..=3) {
+        if script.chance(0.25) {
+            script.make_or_wake_a_twin();
+        }
         script.move_slots();
-        script.strike();
+        let disaster = if script.chance(0.6) { EARTHQUAKE } else { TREMOR };
+        script.strike(disaster);
         for _ in 0..script.world.rng.random_range(2..14) {
             script.step();
         }
@@ -90,16 +112,21 @@ pub fn run(world: &mut World) {
 impl Script<'_> {
     fn step(&mut self) {
         match self.world.rng.random_range(0..20) {
-            0..12 => self.force_one(),
-            12..14 => self.bring_some_back(),
-            14 => self.send_a_group_away(),
-            15 => self.move_slots(),
-            16 => self.strike(),
-            17 => self.make_or_wake_a_twin(),
+            0..13 => self.force_one(),
+            13..15 => self.bring_some_back(),
+            15 => self.send_a_group_away(),
+            16 => self.move_slots(),
+            17 => {
+                let disaster = [EARTHQUAKE, TREMOR, AFTERSHOCK][self.world.rng.random_range(0..3)];
+                self.strike(disaster);
+            }
+            18 => self.make_or_wake_a_twin(),
             _ => self.bring_back(self.world.nodes().collect()),
         }
-        self.use_the_space();
-        self.pass_up_to(SECOND);
+        for _ in 0..self.world.rng.random_range(1..=3) {
+            self.use_the_space();
+            self.pass_up_to(SECOND);
+        }
     }
 
     fn chance(&mut self, share: f64) -> bool {
@@ -187,7 +214,7 @@ impl Script<'_> {
         self.pass(SECOND);
         for _ in 0..self.world.rng.random_range(1..=3) {
             self.use_the_space();
-            for _ in 0..self.world.rng.random_range(1..=4) {
+            for _ in 0..self.world.rng.random_range(1..=6) {
                 let slot = self.world.rng.random_range(0..SLOTS);
                 let home = self.world.rng.random_range(0..self.world.setup.layout.homes);
                 self.ledger.borrow_mut().note_home(slot, home);
@@ -204,31 +231,40 @@ impl Script<'_> {
         self.pass_up_to(SECOND);
     }
 
-    /// A disaster. A crew that loses its majority keeps a node that was down, if it has one, since that is the stalest.
-    fn strike(&mut self) {
-        let is_blackout = self.chance(0.5);
+    /// Each crew may lose its majority, or go away whole. The first never stays away, since nothing happens without the root.
+    fn strike(&mut self, disaster: Disaster) {
+        let is_blackout = self.chance(disaster.blackout);
         for crew in self.crews() {
-            let stale = crew.iter().copied().find(|&node| !self.is_running(node));
-            let survivor = stale.unwrap_or(crew[self.world.rng.random_range(0..crew.len())]);
+            let has_root = crew[0] == 0;
+            let (running, down): (Vec<_>, Vec<_>) = crew.iter().partition(|&&node| self.is_running(node));
             if is_blackout {
                 crew.iter().for_each(|&node| self.kill(node));
             }
-            let mut returning = crew.clone();
-            if self.chance(self.loss_share) {
-                let others = crew.iter().copied().filter(|&node| node != survivor);
-                if self.chance(0.75) {
-                    others.for_each(|node| self.wipe(node));
-                } else {
-                    others.for_each(|node| self.take_away(node, !is_blackout));
-                    returning = vec![survivor];
-                }
-            }
-            if crew[0] == 0 || self.chance(0.75) {
-                self.bring_back(returning);
+            let returning = if self.chance(if has_root { disaster.root_lost } else { disaster.home_lost }) {
+                let stalest = down.first().or_else(|| crew.choose(&mut self.world.rng));
+                self.leave_only(*stalest.expect("a crew has nodes"), &crew)
+            } else if down.len() == 1 && !is_blackout {
+                running
             } else {
-                crew.iter().for_each(|&node| self.take_away(node, false));
+                crew.clone()
+            };
+            if !has_root && self.chance(disaster.away) {
+                crew.iter().for_each(|&node| self.kill(node));
+            } else {
+                self.bring_back(returning);
             }
         }
+    }
+
+    /// The others lose their disks, or are only gone for now. Returns the nodes that can come back at once.
+    fn leave_only(&mut self, survivor: NodeId, crew: &[NodeId]) -> Vec<NodeId> {
+        let others = crew.iter().copied().filter(|&node| node != survivor);
+        if self.chance(0.75) {
+            others.for_each(|node| self.wipe(node));
+            return crew.to_vec();
+        }
+        others.for_each(|node| self.take_away(node, true));
+        vec![survivor]
     }
 
     /// There is one twin at a time. It sleeps until it is woken, and then runs for a while in its successor's stead.
@@ -283,13 +319,20 @@ impl Script<'_> {
             self.force_root(&reached);
         } else if let Some(&GroupId::Home(home)) = stuck.iter().choose(&mut self.world.rng) {
             self.force_home(home, &reached);
-        } else {
-            return;
+            if self.chance(self.aftershock_share) {
+                self.cut_the_order_short();
+            }
         }
-        if self.chance(0.25) {
-            self.pass_up_to(200 * MILLI);
-            self.strike();
+    }
+
+    /// The root may stop first, so that the survivor has obeyed on its disk and has heard nothing since.
+    fn cut_the_order_short(&mut self) {
+        if self.chance(0.6) {
+            self.crews().swap_remove(0).into_iter().for_each(|node| self.world.pause(Peer::Node(node)));
         }
+        self.pass_up_to(400 * MILLI);
+        self.crews().swap_remove(0).into_iter().for_each(|node| self.world.resume(Peer::Node(node)));
+        self.strike(AFTERSHOCK);
     }
 
     fn force_root(&mut self, reached: &[NodeId]) {
@@ -423,11 +466,11 @@ impl Script<'_> {
 
     /// With every node back, a few more orders must get the cluster going, and every word must be read.
     fn end(&mut self) {
-        for _ in 0..12 {
+        self.aftershock_share = 0.0;
+        for _ in 0..self.generations.len() + 2 {
             self.bring_back(self.world.nodes().collect());
             self.use_the_space();
             self.pass_until(2 * SECOND, |script| script.world.is_whole());
-            self.loss_share = 0.0;
             self.force_one();
         }
         self.bring_back(self.world.nodes().collect());
