@@ -539,3 +539,24 @@ fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_written_in_between
 fn a_root_that_is_forced_on_again_brings_back_a_slot_that_nobody_has_written() {
     assert_eq!(read_y_once_home_2_is_back(stage_a_second_forced_root(|_| {})), 2);
 }
+
+/// [`Y`] went to home 2, and had begun to come back. The root and home 2 lose both moves, so the map names a home that has only
+/// the start of a shipment, and no other knows of the slot.
+#[test]
+fn a_slot_that_was_on_its_way_back_is_served_once_all_who_had_it_are_forced_on() {
+    let (mut world, a) = stage_three_homes();
+    [2, 8].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    world.intercept(|it| matches!(&it.message, Message::ToHome(_, HomeRequest::Load(part)) if part.part > 0));
+    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 1, to: 1 });
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    assert!(!world.stop_intercepting().is_empty());
+    [6, 7].into_iter().for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    force_home_from(&mut world, 2, 8);
+    world.run_for(3 * SECOND);
+    assert_y_settles_and_moves(&mut world, 0);
+}

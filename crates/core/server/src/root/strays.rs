@@ -2,7 +2,7 @@
 //!
 //! The homes still know of those moves. Once all have said what they know, the slot goes to the home that had it last:
 //! the one that holds it by the latest move, or else the one that gave it up in that move and has kept its pages, or else
-//! the one that it was given to.
+//! the one that it was given to. If none of those is left, it stays where the map has it.
 //!
 //! A home that is lost cannot say, and a forced home that lacks the same move serves the slot meanwhile. When the first is back,
 //! one of two copies must go. Forcing gives up writes from before it and none from after, so a copy that has any of those stays.
@@ -64,13 +64,13 @@ impl Strays {
         if !(0..view.homes.len() as HomeId).all(is_known) {
             return None;
         }
-        let all = self.heard.iter().flat_map(|(&home, strays)| strays.iter().map(move |stray| (home, stray)));
         let is_whole = |stray: &Stray| {
             let purged = Stray { claim: StrayClaim::Purged, ..*stray };
             stray.claim != StrayClaim::Arriving || self.heard.values().flatten().any(|other| *other == purged)
         };
         // A home's own view may have been behind.
-        let best = all
+        let best = self
+            .all()
             .filter(|(_, stray)| view.lacks_move(stray) && is_whole(stray))
             .max_by_key(|(_, stray)| (stray.by_move, stray.claim));
         match best {
@@ -84,8 +84,24 @@ impl Strays {
                     self.contest(stray.slot, home, lost_at, view, latest)
                 }
             }
-            None => view.forcing.is_map_in_doubt().then_some(Change::AllFound),
+            None if view.forcing.is_map_in_doubt() => Some(Change::AllFound),
+            None => self.unclaimed(view).map(|(slot, home)| Change::Found { slot, home, since: latest }),
         }
+    }
+
+    /// A slot that had left the home which the map names, and was on its way back. No home has a whole copy any more, so the
+    /// part that has arrived is the best there is. Until it is told so, that home waits for the rest.
+    fn unclaimed(&self, view: &View) -> Option<(SlotId, HomeId)> {
+        let has_heard_all = self.heard.len() == view.homes.len();
+        self.all()
+            .find(|&(home, stray)| {
+                has_heard_all && view.lacks_move(stray) && view.slots[stray.slot as usize] == home
+            })
+            .map(|(home, stray)| (stray.slot, home))
+    }
+
+    fn all(&self) -> impl Iterator<Item = (HomeId, &Stray)> {
+        self.heard.iter().flat_map(|(&home, strays)| strays.iter().map(move |stray| (home, stray)))
     }
 
     fn contest(
