@@ -41,6 +41,16 @@ fn has_y_moved(world: &World) -> bool {
     world.view().is_some_and(|view| view.slots[1] == 2)
 }
 
+fn reports_strays(envelope: &Envelope) -> bool {
+    let Message::ToRoot(RootRequest::Report(report)) = &envelope.message else { return false };
+    report.led.iter().any(|led| !led.strays.is_empty())
+}
+
+fn answers_contest(envelope: &Envelope) -> bool {
+    let Message::ToRoot(RootRequest::Report(report)) = &envelope.message else { return false };
+    report.led.iter().any(|led| led.contested.is_some())
+}
+
 fn fresh_read(world: &mut World, at: u64) -> u64 {
     let newcomer = world.attach();
     read(world, newcomer, [at]).expect("the home serves")[0]
@@ -356,10 +366,6 @@ fn forcing_a_lost_home_takes_back_no_written_slot_that_is_moving_on() {
     tell_root(&mut world, writer, RootRequest::MoveSlot { slot: 1, to: 0 });
     assert!(world.run_until(2 * SECOND, |world| !world.intercepted().is_empty()));
     force_home_from(&mut world, 2, 8);
-    let answers_contest = |envelope: &Envelope| match &envelope.message {
-        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| led.contested.is_some()),
-        _ => false,
-    };
     assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
     world.run_for(SECOND);
     world.stop_intercepting();
@@ -380,20 +386,13 @@ fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {
     force_home_0(&mut world);
     force_home_from(&mut world, 1, 5);
     world.run_for(3 * SECOND);
-    world.intercept(|envelope| match &envelope.message {
-        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.strays.is_empty()),
-        _ => false,
-    });
+    world.intercept(reports_strays);
     force_home_from(&mut world, 2, 8);
     world.run_for(300 * MILLI);
     let reader = world.attach();
     assert_eq!(read(&mut world, reader, [X, Z, Y]), Ok([0, 0, 1]));
     world.stop_intercepting();
 
-    let answers_contest = |envelope: &Envelope| match &envelope.message {
-        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| led.contested.is_some()),
-        _ => false,
-    };
     assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
     world.intercept(move |envelope| match envelope.message {
         Message::FromRoot(RootReply::Beaten { .. }) => envelope.to == reader,
@@ -482,9 +481,8 @@ fn a_home_that_was_forced_on_just_before_the_root_serves_no_slot_that_may_be_els
     }
 }
 
-/// Home 1 serves [`Y`] for the lost home 2, which is forced on, and goes away before the root has heard of its slot. Then the root
-/// is forced on a second time. It knows that home 1 was forced on, so that home does not wait for the others.
-fn stage_a_second_forced_root(before_it: impl FnOnce(&mut World)) -> World {
+/// Nodes 2 and 5 missed the move of [`Y`] to home 2, where it is 2. That home is lost, and the other groups are forced on.
+fn stage_y_served_for_a_lost_home() -> World {
     let (mut world, a) = stage_three_homes();
     [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
     order_y_moved(&mut world, a);
@@ -496,12 +494,16 @@ fn stage_a_second_forced_root(before_it: impl FnOnce(&mut World)) -> World {
     force_home_0(&mut world);
     force_home_from(&mut world, 1, 5);
     world.run_for(3 * SECOND);
+    world
+}
+
+/// Home 1 serves [`Y`] for the lost home 2, which is forced on, and goes away before the root has heard of its slot. Then the root
+/// is forced on a second time. It knows that home 1 was forced on, so that home does not wait for the others.
+fn stage_a_second_forced_root(before_it: impl FnOnce(&mut World)) -> World {
+    let mut world = stage_y_served_for_a_lost_home();
     before_it(&mut world);
 
-    world.intercept(|envelope| match &envelope.message {
-        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.strays.is_empty()),
-        _ => false,
-    });
+    world.intercept(reports_strays);
     force_home_from(&mut world, 2, 8);
     world.run_for(SECOND);
     lose_all_power(&mut world);
@@ -559,4 +561,76 @@ fn a_slot_that_was_on_its_way_back_is_served_once_all_who_had_it_are_forced_on()
     force_home_from(&mut world, 2, 8);
     world.run_for(3 * SECOND);
     assert_y_settles_and_moves(&mut world, 0);
+}
+
+/// The root's next copy is empty, so its log knows of no earlier forcing. The view that it salvages from home 1's nodes does.
+#[test]
+fn a_root_that_is_forced_on_again_from_nothing_takes_back_no_slot_that_was_written_since() {
+    let mut world = stage_y_served_for_a_lost_home();
+    world.intercept(reports_strays);
+    force_home_from(&mut world, 2, 8);
+    world.run_for(SECOND);
+    (0..3).chain(6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    (0..3).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    world.stop_intercepting();
+    start_all(&mut world, 0..3);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    force_home_0(&mut world);
+    write_y(&mut world);
+    assert_eq!(read_y_once_home_2_is_back(world), 20);
+}
+
+/// The slot went back to home 2, but neither home 1 nor the root's next copy heard. So home 1 serves it once more.
+#[test]
+fn a_root_that_has_forgotten_a_contest_takes_back_no_slot_that_was_written_since() {
+    let mut world = stage_y_served_for_a_lost_home();
+    world.kill(Peer::Node(2), Death::Killed);
+    world.run_for(SECOND);
+    force_home_from(&mut world, 2, 8);
+    assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
+    world.run_for(MILLI);
+    (3..6).for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    assert!(world.run_until(SECOND, has_y_moved));
+    world.run_for(SECOND);
+    lose_all_power(&mut world);
+    force_root_from_node_2(&mut world, 6);
+    force_home_0(&mut world);
+    write_y(&mut world);
+    assert_eq!(read_y_once_home_2_is_back(world), 20);
+}
+
+/// Homes 1 and 2 are never forced on. The root finds [`Y`] at home 2, which is the only one not to hear, and then forgets that again.
+#[test]
+fn a_root_that_has_forgotten_where_it_found_a_slot_finds_it_there_again() {
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    write(&mut world, a, Y, 2);
+    lose_all_power(&mut world);
+    force_root_from_node_2(&mut world, 6);
+    force_home_0(&mut world);
+
+    world.kill(Peer::Node(2), Death::Killed);
+    world.run_for(SECOND);
+    start_all(&mut world, 6..9);
+    assert!(
+        world
+            .run_until_sent(5 * SECOND, |it| matches!(it.from, Peer::Node(6..)) && reports_strays(it))
+            .is_some()
+    );
+    let mut is_found = false;
+    world.intercept(move |envelope| {
+        let Message::FromRoot(reply) = &envelope.message else { return false };
+        is_found |= format!("{reply:?}").contains("Found {");
+        is_found && matches!(envelope.to, Peer::Node(6..))
+    });
+    assert!(world.run_until(5 * SECOND, has_y_moved));
+    world.run_for(200 * MILLI);
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 2);
 }

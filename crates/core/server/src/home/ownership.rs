@@ -28,6 +28,8 @@ pub enum Ownership {
     /// It was held from `from` up to `since`. `kept`: the pages are still here, for readers of those times.
     Given {
         by_move: u64,
+        /// The home that got it. A root that was forced on may have forgotten, and that home may not have heard.
+        to: HomeId,
         from: Time,
         since: Time,
         kept: bool,
@@ -127,7 +129,7 @@ mod tests {
     fn only_the_next_part_or_the_start_of_a_later_shipment_is_admitted() {
         let shipment = |by_move, attempt| Shipment { by_move, from: 1, term: 1, attempt };
         let arriving = Ownership::Arriving { shipment: shipment(5, 2), parts: 3 };
-        let given = Ownership::Given { by_move: 5, from: Time::ZERO, since: Time(1), kept: true };
+        let given = Ownership::Given { by_move: 5, to: 1, from: Time::ZERO, since: Time(1), kept: true };
         let held = Ownership::Held { by_move: 5, since: Time(1) };
         let offers = [(5, 1, 0), (5, 2, 0), (5, 2, 3), (5, 2, 4), (5, 3, 0), (5, 3, 3), (6, 1, 0), (6, 1, 1)];
         let admitted = |ownership| {

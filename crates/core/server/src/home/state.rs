@@ -205,13 +205,13 @@ impl State {
             }
             Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
             Command::Purge { slot, by_move: number } => {
-                if let Ownership::Given { by_move, from, since, kept: true } =
+                if let Ownership::Given { by_move, to, from, since, kept: true } =
                     self.books.ownership_table.of_slot(slot)
                     && by_move == number
                 {
                     self.books
                         .ownership_table
-                        .set(slot, Ownership::Given { by_move, from, since, kept: false });
+                        .set(slot, Ownership::Given { by_move, to, from, since, kept: false });
                     self.clear(slot);
                 }
             }
@@ -414,7 +414,7 @@ mod tests {
         state
             .books
             .ownership_table
-            .set(0, Ownership::Given { by_move: 5, from: Time::ZERO, since: Time(2), kept: true });
+            .set(0, Ownership::Given { by_move: 5, to: 1, from: Time::ZERO, since: Time(2), kept: true });
         state
     }
 

@@ -208,7 +208,7 @@ impl Leader {
                 && state.view.is_of_this_history(view_version)
                 && settled_below >= state.forcings.last_at()
             {
-                self.strays.hear(home, strays);
+                self.strays.hear(home, term, strays);
                 if let Some((version, written_at)) = contested {
                     self.strays.hear_answer(version, written_at);
                 }

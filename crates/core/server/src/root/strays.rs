@@ -2,15 +2,16 @@
 //!
 //! The homes still know of those moves. Once all have said what they know, the slot goes to the home that had it last:
 //! the one that holds it by the latest move, or else the one that gave it up in that move and has kept its pages, or else
-//! the one that it was given to. If none of those is left, it stays where the map has it.
+//! the one that any home says it went to. If none of those is left, it stays where the map has it.
 //!
 //! A home that is lost cannot say, and a forced home that lacks the same move serves the slot meanwhile. When the first is back,
 //! one of two copies must go. Forcing gives up writes from before it and none from after, so a copy that has any of those stays.
-//! That goes by the forcing which lost the move, however often the root has been forced on since.
+//! So the home that the map names is asked first, whenever it may have served. That goes by the forcing which lost the move,
+//! however often the root has been forced on since.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_wire::ids::{HomeId, SlotId};
+use holdfast_wire::ids::{HomeId, SlotId, Term};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::forcing::FORCED_LEAP;
 use holdfast_wire::view::{Change, Stray, StrayClaim, View};
@@ -38,7 +39,8 @@ impl Forcings {
 
 #[derive(Debug, Default)]
 pub struct Strays {
-    heard: BTreeMap<HomeId, Vec<Stray>>,
+    /// Each home's last report, with the term of the leader that made it.
+    heard: BTreeMap<HomeId, (Term, Vec<Stray>)>,
     /// These say nothing until the operator accepts another loss, so the other forced homes do not wait for them.
     lost: BTreeSet<HomeId>,
     /// For the contest of this version, when the slot was last written.
@@ -47,8 +49,8 @@ pub struct Strays {
 
 impl Strays {
     /// From a home that is serving.
-    pub fn hear(&mut self, home: HomeId, strays: Vec<Stray>) {
-        self.heard.insert(home, strays);
+    pub fn hear(&mut self, home: HomeId, term: Term, strays: Vec<Stray>) {
+        self.heard.insert(home, (term, strays));
     }
 
     pub fn hear_answer(&mut self, contest: u64, written_at: Time) {
@@ -64,24 +66,26 @@ impl Strays {
         if !(0..view.homes.len() as HomeId).all(is_known) {
             return None;
         }
-        let is_whole = |stray: &Stray| {
-            let purged = Stray { claim: StrayClaim::Purged, ..*stray };
-            stray.claim != StrayClaim::Arriving || self.heard.values().flatten().any(|other| *other == purged)
-        };
         // A home's own view may have been behind.
         let best = self
             .all()
-            .filter(|(_, stray)| view.lacks_move(stray) && is_whole(stray))
+            .filter(|(_, stray)| view.lacks_move(stray) && stray.claim != StrayClaim::Arriving)
             .max_by_key(|(_, stray)| (stray.by_move, stray.claim));
         match best {
             Some(_) if self.heard.len() < view.homes.len() && view.forcing.contested.is_none() => None,
-            Some((home, stray)) => {
+            Some((reporter, stray)) => {
+                let slot = stray.slot;
+                let home = if let StrayClaim::WentTo(home) = stray.claim { home } else { reporter };
+                let present = view.slots[slot as usize];
                 let (lost_in, lost_at) = forcings.that_lost(stray);
-                // Nobody has served the slot in its home's stead only if the map has been in doubt ever since the move was lost.
-                if view.forcing.map_doubted_since.is_some_and(|since| since <= lost_in) {
-                    Some(Change::Found { slot: stray.slot, home, since: latest })
+                // The present home is asked, unless it cannot have served the slot since the move was lost.
+                if home == present
+                    || self.has_let_go(present, slot, view)
+                    || view.has_held_back(present, lost_in)
+                {
+                    Some(Change::Found { slot, home, since: latest })
                 } else {
-                    self.contest(stray.slot, home, lost_at, view, latest)
+                    self.contest(slot, home, lost_at, view, latest)
                 }
             }
             None if view.forcing.is_map_in_doubt() => Some(Change::AllFound),
@@ -100,8 +104,17 @@ impl Strays {
             .map(|(home, stray)| (stray.slot, home))
     }
 
+    /// Whether the home knows that it lost the slot, in a move which the view lacks. Only its present leader's word
+    /// counts, since it may have been forced on from a copy that does not know.
+    fn has_let_go(&self, home: HomeId, slot: SlotId, view: &View) -> bool {
+        let Some((term, strays)) = self.heard.get(&home) else { return false };
+        let is_given_up = |it: &Stray| it.slot == slot && it.claim != StrayClaim::Held && view.lacks_move(it);
+        view.homes[home as usize].leader.is_some_and(|(_, known)| known == *term)
+            && strays.iter().any(is_given_up)
+    }
+
     fn all(&self) -> impl Iterator<Item = (HomeId, &Stray)> {
-        self.heard.iter().flat_map(|(&home, strays)| strays.iter().map(move |stray| (home, stray)))
+        self.heard.iter().flat_map(|(&home, (_, strays))| strays.iter().map(move |stray| (home, stray)))
     }
 
     fn contest(

@@ -154,6 +154,13 @@ impl View {
             || self.contest_at(home).is_some()
     }
 
+    /// Whether the doubt keeps the home from serving, and has lasted since the forcing of that generation.
+    pub fn has_held_back(&self, home: HomeId, since: u64) -> bool {
+        let term = self.homes[home as usize].leader.map_or(0, |(_, term)| term);
+        let doubted_since = self.forcing.map_doubted_since;
+        doubted_since.is_some_and(|doubted| doubted <= since && self.is_forced_since(home, term, doubted))
+    }
+
     /// Whether the home's forcing is news to the root since that generation of the history began. The order itself may be older:
     /// a home can be forced on just before the root is lost, and lose power before it has logged what the map said.
     fn is_forced_since(&self, home: HomeId, term: Term, since: u64) -> bool {

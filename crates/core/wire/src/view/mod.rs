@@ -105,10 +105,10 @@ pub struct Stray {
 /// What a home has of a slot by one move. The better claim is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum StrayClaim {
-    /// It gave the slot, and has dropped its pages.
-    Purged,
-    /// It was sent pages. They are all there only if the other home gave the slot.
+    /// It was sent some of the pages, which says nothing of where the slot is.
     Arriving,
+    /// The slot went to that home. This one has dropped its pages, or only read of the move in the map.
+    WentTo(HomeId),
     /// It gave the slot, and still has its pages.
     Kept,
     /// The slot became its own, and it has not given it up since.

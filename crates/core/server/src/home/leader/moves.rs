@@ -319,7 +319,7 @@ impl Moves {
         let Ownership::Held { since: from, .. } = state.books.ownership_table.of_slot(it.slot) else {
             unreachable!("only this leader gives the slot away")
         };
-        let ownership = Ownership::Given { by_move: it.shipment.by_move, from, since, kept: true };
+        let ownership = Ownership::Given { by_move: it.shipment.by_move, to: it.to, from, since, kept: true };
         leader.log.push(Command::Ownership(it.slot, ownership));
         self.giving = Some((it.slot, ownership));
         state.pages.close_stream(SLOT_STREAM);
@@ -398,10 +398,11 @@ impl Moves {
             };
             let by_move = moved.number;
             let since = moved.since;
-            let ownership = if cx.view.slots[slot as usize] == self.home {
+            let to = cx.view.slots[slot as usize];
+            let ownership = if to == self.home {
                 Ownership::Held { by_move, since }
             } else {
-                Ownership::Given { by_move, from: since, since, kept: true }
+                Ownership::Given { by_move, to, from: since, since, kept: true }
             };
             if known < by_move
                 && self.departure.as_ref().is_none_or(|it| it.slot != slot)
@@ -479,10 +480,10 @@ fn strays(state: &State, cx: &Host) -> Vec<Stray> {
     let strays = state.books.ownership_table.changed().filter_map(|(slot, ownership)| match ownership {
         Ownership::Held { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Held }),
         // One that only caught up with the map held the slot at no time, and has kept nothing of worth.
-        Ownership::Given { by_move, from, since, kept: true } if from < since => {
+        Ownership::Given { by_move, from, since, kept: true, .. } if from < since => {
             Some(Stray { slot, by_move, claim: StrayClaim::Kept })
         }
-        Ownership::Given { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Purged }),
+        Ownership::Given { by_move, to, .. } => Some(Stray { slot, by_move, claim: StrayClaim::WentTo(to) }),
         Ownership::Arriving { shipment, .. } => {
             Some(Stray { slot, by_move: shipment.by_move, claim: StrayClaim::Arriving })
         }

@@ -120,7 +120,7 @@ fn the_pages_of_a_move_that_the_root_has_forgotten_are_kept() {
             .state
             .books
             .ownership_table
-            .set(0, Ownership::Given { by_move: 5, from: Time::ZERO, since: START, kept: true });
+            .set(0, Ownership::Given { by_move: 5, to: 1, from: Time::ZERO, since: START, kept: true });
         bench.map_to(1, 0, known_move, START);
         bench.leader.moves.purge_given(&NO_READERS, &mut bench.leader.log, &bench.state, &bench.cx);
         bench.round();

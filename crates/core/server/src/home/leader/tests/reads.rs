@@ -85,7 +85,7 @@ impl Bench {
         self.state
             .books
             .ownership_table
-            .set(0, Ownership::Given { by_move: 5, from: Time::ZERO, since: CUT, kept: true });
+            .set(0, Ownership::Given { by_move: 5, to: 1, from: Time::ZERO, since: CUT, kept: true });
         self.cx.view.slots[0] = 1;
     }
 
