@@ -80,6 +80,13 @@ fn histories_never_mix_and_force_loses_only_what_it_said() {
 }
 
 #[test]
+fn forces_among_moving_slots_lose_only_what_they_may() {
+    let summary = run_all(0..SEEDS / 2, threads(), 3, Options { forces: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--forces`: {:#?}", summary.failures);
+    assert!(summary.coverage[Seen::Forced] > SEEDS && summary.coverage[Seen::SlotShipped] > SEEDS);
+}
+
+#[test]
 fn data_survives_while_each_page_and_entry_is_intact_on_some_disk() {
     let summary = run_all(0..SEEDS, threads(), 3, Options { rot: true, ..Options::default() });
     assert!(summary.failures.is_empty(), "replay with `--rot`: {:#?}", summary.failures);

@@ -261,6 +261,9 @@ impl Script<'_> {
         let others = crew.iter().copied().filter(|&node| node != survivor);
         if self.chance(0.75) {
             others.for_each(|node| self.wipe(node));
+            if self.chance(0.15) {
+                self.wipe(survivor);
+            }
             return crew.to_vec();
         }
         others.for_each(|node| self.take_away(node, true));
@@ -321,6 +324,8 @@ impl Script<'_> {
             self.force_home(home, &reached);
             if self.chance(self.aftershock_share) {
                 self.cut_the_order_short();
+            } else if self.chance(self.aftershock_share) {
+                self.cut_the_repair_short();
             }
         }
     }
@@ -332,6 +337,23 @@ impl Script<'_> {
         }
         self.pass_up_to(400 * MILLI);
         self.crews().swap_remove(0).into_iter().for_each(|node| self.world.resume(Peer::Node(node)));
+        self.strike(AFTERSHOCK);
+    }
+
+    /// One of the root's replicas misses how the map is put right, and so does a home, which goes away meanwhile.
+    fn cut_the_repair_short(&mut self) {
+        let crews = self.crews();
+        if crews[0].iter().all(|&node| self.is_running(node)) {
+            self.kill(crews[0][2]);
+        }
+        let map =
+            |script: &Script| script.world.view().map(|view| (view.map_version, view.forcing.contested));
+        let before = map(self);
+        self.pass_until(SECOND, |script| map(script) != before);
+        self.pass_up_to(100 * MILLI);
+        let crew = crews[1..].choose(&mut self.world.rng).expect("there are two crews");
+        crew.iter().for_each(|&node| self.kill(node));
+        self.pass_up_to(SECOND);
         self.strike(AFTERSHOCK);
     }
 
