@@ -8,6 +8,7 @@
 //! | [`cache`] | every cached page is true | `commit`, `stamps` |
 //! | [`fences`] | what a fenced epoch commits comes before every try that begins after the fence | `commit`, `stamps` |
 //! | [`moves`] | a slot's new home has every committed write, and spans stay true across the move | `commit`, `stamps` |
+//! | [`calls`] | a call takes effect once, and every run of a procedure sees one state | `commit`, `fences` |
 //! | [`recovery`] | a group has one leader in a term and keeps what it committed, through old, empty and twin disks | |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
@@ -17,6 +18,7 @@
 #![deny(missing_docs)]
 
 pub mod cache;
+pub mod calls;
 pub mod cluster;
 pub mod commit;
 pub mod fences;

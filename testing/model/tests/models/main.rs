@@ -1,6 +1,7 @@
 //! Each model holds in every state of its scopes, and fails without any one of its rules.
 
 mod cache;
+mod calls;
 mod commit;
 mod fences;
 mod moves;
