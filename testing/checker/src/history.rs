@@ -88,6 +88,8 @@ pub enum Event {
         /// A time until which they surely had not got it back.
         to: Micros,
     },
+    /// What a call will write, written down before it is made. If it returns an output, an [`Event::Tried`] adds the reads.
+    Called(Try),
 }
 
 /// One run of a section's body, up to its commit.

@@ -17,4 +17,4 @@ pub use history::{
     Answer, ClientId, Ending, Event, Failure, Fault, Flaw, Micros, Outage, Try, TryId, Version,
 };
 pub use report::{Anomaly, Counts, FaultFigures, Promise, Report, Violation};
-pub use workload::{Client, Op, OpenTry, Plan, Shape, Step};
+pub use workload::{Call, Client, Op, OpenTry, Plan, Shape, Step};

@@ -127,6 +127,8 @@ pub struct Violation {
 pub struct Counts {
     /// All that were recorded, however they ended.
     pub tries: u64,
+    /// Those among them that were calls.
+    pub calls: u64,
     /// Tries that are known to have committed.
     pub committed: u64,
     /// Those of them that wrote or added.

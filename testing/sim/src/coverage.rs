@@ -144,6 +144,36 @@ pub enum Seen {
     WokenByChange,
     /// At the end, each home's replicas were found to hold the same.
     ReplicasCompared,
+    // Calls, which only some kinds of run make.
+    /// A call that ran in its caller's thread was turned away from a busy line.
+    CallMetBusyLine,
+    /// A program started an executor.
+    ExecutorStarted,
+    /// A procedure hung in an executor.
+    ProcedureHung,
+    /// A witness gave a caller the result of a run.
+    CallReturned,
+    /// A witness sent a call back to run in its caller's thread.
+    CallDeclined,
+    /// A witness closed a call that its caller had given up.
+    CallWithdrawn,
+    /// A witness took a call away from an executor.
+    CallCancelled,
+    /// A home refused a batch because one of its callers was fenced.
+    CallerFenced,
+    /// A home asked an executor for a line.
+    LineRecalled,
+    /// A home told an executor that somebody else may write a line.
+    LineRevoked,
+    /// An executor kept a line only to read it.
+    LineShared,
+}
+
+impl Seen {
+    /// Whether only a run that makes calls can reach it.
+    pub fn needs_calls(self) -> bool {
+        self as usize >= Seen::CallMetBusyLine as usize
+    }
 }
 
 /// How often each thing was [`Seen`]. Index it by the thing.
@@ -162,9 +192,14 @@ impl Coverage {
         self.0[seen as usize] += 1;
     }
 
-    /// What was never counted, and so was not tested.
+    /// What was never counted, and so was not tested. Calls are left out.
     pub fn never_seen(&self) -> Vec<Seen> {
-        Seen::iter().filter(|&seen| self[seen] == 0).collect()
+        Seen::iter().filter(|&seen| self[seen] == 0 && !seen.needs_calls()).collect()
+    }
+
+    /// The same, of calls.
+    pub fn never_seen_of_calls(&self) -> Vec<Seen> {
+        Seen::iter().filter(|&seen| self[seen] == 0 && seen.needs_calls()).collect()
     }
 }
 

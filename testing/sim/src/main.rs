@@ -52,6 +52,9 @@ struct Args {
     /// Storms with more homes, moves, caching and long readers, and with sleepers, resets and late links
     #[arg(long, conflicts_with_all = ["regime", "replaced"])]
     wide: bool,
+    /// Programs make calls as well, which executors run; goes with the modes above
+    #[arg(long, conflicts_with_all = ["restores", "copies", "histories"])]
+    calls: bool,
     /// Storms in which all disks rot or refuse reads at once, with each page and entry left intact on some replica
     #[arg(long, conflicts_with_all = ["regime", "replaced"])]
     rot: bool,
@@ -79,6 +82,7 @@ fn main() -> ExitCode {
         upheavals: args.upheavals,
         replaced: args.replaced,
         wide: args.wide,
+        calls: args.calls,
         rot: args.rot,
         restores: args.restores,
         copies: args.copies,
@@ -141,6 +145,9 @@ fn search(args: &Args, options: Options) -> bool {
     } else {
         Vec::new()
     };
+    if args.calls && args.regime.is_none() && summary.seeds >= SEEDS_FOR_FULL_COVERAGE {
+        missing.extend(summary.coverage.never_seen_of_calls());
+    }
     // Through cells, followers report to their leader only.
     missing.retain(|&seen| !args.cells || seen != Seen::DirectReport);
     if !missing.is_empty() {

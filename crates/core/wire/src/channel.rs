@@ -28,6 +28,11 @@ pub struct Segment<T> {
 }
 
 impl<T> Segment<T> {
+    /// Its place in the stream, by which those who only look on can tell a repeat.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
     /// The items, for those who only look on.
     pub fn items(&self) -> &[T] {
         &self.items

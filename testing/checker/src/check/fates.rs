@@ -26,6 +26,8 @@ pub enum Fate {
 
 pub struct Entry {
     pub record: Try,
+    /// It is a call, whose runs all share one name.
+    pub is_call: bool,
     pub ending: Ending,
     /// When its last call returned.
     pub ended: Option<Micros>,
@@ -39,6 +41,19 @@ pub struct Entry {
 }
 
 impl Entry {
+    fn new(record: Try) -> Entry {
+        Entry {
+            record,
+            is_call: false,
+            ending: Ending::Unknown,
+            ended: None,
+            learnt: None,
+            fate: Fate::Open,
+            earliest: 0,
+            latest: Micros::MAX,
+        }
+    }
+
     pub fn committed(&self) -> bool {
         self.fate == Fate::Committed
     }
@@ -93,17 +108,11 @@ impl History {
 pub fn gather(events: impl IntoIterator<Item = Event>, rules: &Rules, report: &mut Report) -> History {
     let mut history = History::default();
     let (mut endings, mut answers) = (Vec::new(), Vec::new());
+    let mut calls = FxHashMap::default();
     for event in events {
         match event {
-            Event::Tried(record) => history.tries.push(Entry {
-                record,
-                ending: Ending::Unknown,
-                ended: None,
-                learnt: None,
-                fate: Fate::Open,
-                earliest: 0,
-                latest: Micros::MAX,
-            }),
+            Event::Tried(record) => history.tries.push(Entry::new(record)),
+            Event::Called(record) => _ = calls.insert(record.id, record),
             Event::Ended { id, took, ending } => endings.push((id, took, ending)),
             Event::Answer { about, asker, at, answer } => answers.push((at, about, asker, answer)),
             Event::Fault(fault) => history.faults.push(fault),
@@ -111,6 +120,10 @@ pub fn gather(events: impl IntoIterator<Item = Event>, rules: &Rules, report: &m
             Event::Blocked { homes, from, to } => history.blocked.push((homes, from..to)),
         }
     }
+    for entry in &mut history.tries {
+        entry.is_call = calls.remove(&entry.record.id).is_some();
+    }
+    history.tries.extend(calls.into_values().map(|record| Entry { is_call: true, ..Entry::new(record) }));
     history.tries.sort_unstable_by_key(|entry| entry.record.id);
     history.origin = history.tries.iter().map(|entry| entry.record.began).min().unwrap_or(0);
     history.index = history.numbered().map(|(index, entry)| (entry.record.id, index)).collect();
@@ -137,6 +150,9 @@ pub fn gather(events: impl IntoIterator<Item = Event>, rules: &Rules, report: &m
         weigh_answer(&mut history, at, about, asker, answer, report);
     }
     weigh_reads(&mut history, report);
+    if rules.faults_recorded {
+        bound_orphaned_calls(&mut history);
+    }
     for entry in &mut history.tries {
         entry.earliest = if entry.committed() || entry.record.read_only { entry.record.began } else { 0 };
         entry.latest = entry.latest.saturating_add(rules.clock_error);
@@ -199,6 +215,21 @@ fn outcome_memory(history: &History, record: &Try) -> Micros {
     if fenced { FENCED_OUTCOME_MEMORY } else { OUTCOME_MEMORY }
 }
 
+/// The call of a process that died has taken effect within the bound, or never does (P3, P4).
+fn bound_orphaned_calls(history: &mut History) {
+    let History { tries, faults, outages, .. } = history;
+    for call in tries.iter_mut().filter(|entry| entry.is_call && entry.ended.is_none()) {
+        let struck = faults.iter().filter(|fault| fault.victims.contains(&call.record.id.client.process));
+        let Some((died, _)) = struck.max_by_key(|fault| fault.from).and_then(|fault| fault.silenced) else {
+            continue;
+        };
+        let deadline = died + Fault::SETTLING_BOUND;
+        if call.record.began < died && !outages.iter().any(|it| it.from <= deadline && died <= it.to) {
+            call.latest = deadline;
+        }
+    }
+}
+
 /// A write that was seen has committed, or else should not have been seen.
 fn weigh_reads(history: &mut History, report: &mut Report) {
     let mut seen = Vec::new();
@@ -237,6 +268,7 @@ fn weigh_reads(history: &mut History, report: &mut Report) {
 fn count(entry: &Entry, report: &mut Report) {
     let (counts, record) = (&mut report.counts, &entry.record);
     counts.tries += 1;
+    counts.calls += u64::from(entry.is_call);
     counts.reads += record.reads.len() as u64;
     counts.failed += u64::from(entry.fate == Fate::Failed);
     counts.fenced += u64::from(entry.ending == Ending::Failed(Failure::Fenced));

@@ -181,7 +181,9 @@ fn check_settling(history: &History, fault: &Fault, silent_from: Micros, report:
         if called && orphan.ended.is_none_or(|ended| ended > silent_from) {
             report.counts.orphans += 1;
             let rewritten = orphan.record.reads.iter().filter(|read| orphan.record.writes.contains(&read.0));
-            replaced.extend(rewritten.filter(|_| orphan.committed()).map(|&read| (read, orphan)));
+            // A call outlives its process's fence: it runs again once that has rejoined.
+            let is_replayed = orphan.committed() && !orphan.is_call;
+            replaced.extend(rewritten.filter(|_| is_replayed).map(|&read| (read, orphan)));
             first_reads
                 .extend(orphan.record.writes.iter().map(|&register| (register, (Micros::MAX, orphan))));
         }

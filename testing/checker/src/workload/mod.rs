@@ -7,12 +7,15 @@
 //!
 //! A [`Client`] draws [`Plan`]s and turns each try of one into byte-level [`Op`]s for any driver to carry out.
 
+mod call;
 mod open_try;
 mod shape;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 
+pub use call::Call;
 pub use open_try::{Op, OpenTry};
 pub use shape::Shape;
 
@@ -29,7 +32,7 @@ pub fn lane_delta(lane: u8) -> u64 {
 }
 
 /// One thing that a section does, to the register or counter with this number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     /// Reads a register, and notes who wrote it.
     Read(u32),
@@ -42,7 +45,7 @@ pub enum Step {
 }
 
 /// A section's body. A retry keeps the plan.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// The driver should begin a read-only section for it.
     pub read_only: bool,
@@ -127,6 +130,15 @@ impl Client {
             self.use_quiet(&mut plan);
         }
         plan
+    }
+
+    /// Draws the next section, to be made as a call. `now` must be taken before the call is.
+    pub fn call(&mut self, now: Micros) -> Call {
+        let mut plan = Plan { read_only: false, ..self.plan() };
+        plan.drop_at_end |= self.rng.random_ratio(1, 16);
+        self.tries += 1;
+        let id = TryId { client: self.id, number: self.tries };
+        Call { shape: self.shape, plan, id, lane: self.rng.random_range(0..LANES as u8), began: now }
     }
 
     /// Starts a try of `plan`. `now` must be taken before the system is told to begin it.

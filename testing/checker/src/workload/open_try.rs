@@ -169,6 +169,11 @@ impl OpenTry {
         self.record.take().map(|record| Event::Tried(Try { commit_called, ..record }))
     }
 
+    /// What a run of a [`Call`](super::Call) has seen and done.
+    pub fn into_record(self) -> Try {
+        self.record.expect("a run of a call does not call commit")
+    }
+
     /// Call when the try is over, however far it got.
     pub fn end(self, ending: Ending, now: Micros) -> impl Iterator<Item = Event> {
         let ended = Event::Ended { id: self.id, took: now.saturating_sub(self.began), ending };

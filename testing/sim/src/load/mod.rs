@@ -1,9 +1,13 @@
 //! The programs that run in the world.
 //!
 //! `sections` carries out the checker's workload, whose record is checked at the end. `slabs` covers what
-//! that workload leaves out (zeroing, whole pages, waiting for a change), and checks itself as it goes.
+//! that workload leaves out (zeroing, whole pages, waiting for a change), and checks itself as it goes. `calls` makes
+//! calls of the `procedures`, which `executors` run.
 
 mod bells;
+mod calls;
+mod executors;
+mod procedures;
 mod scribbles;
 mod sections;
 mod slabs;
@@ -16,6 +20,7 @@ use holdfast_wire::outcome::Outcome;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::calls::Calls;
 use crate::world::{Job, Program};
 use crate::{MILLI, Micros, SECOND, Seen, World, spread};
 
@@ -50,6 +55,8 @@ pub struct Load {
     pub bells: bool,
     /// The size of each compute node's slab, or 0.
     pub slab_pages: u64,
+    /// The threads that make calls, if there are any.
+    pub calls: Option<Calls>,
 }
 
 impl Load {
@@ -75,6 +82,7 @@ impl Load {
             scribblers: 0,
             bells: false,
             slab_pages: [0, 0, 2, 6][rng.random_range(0..4)],
+            calls: None,
         }
     }
 
@@ -108,6 +116,16 @@ impl Load {
         }
         if self.slab_pages > 0 && (self.backups || world.operator.is_some()) {
             world.spawn(peer, async move |program| slabs::back_up(program, self, copying).await);
+        }
+        if let Some(calls) = self.calls {
+            let Peer::Compute(process) = peer else { unreachable!("a compute node has attached") };
+            let library = calls::Library::new(calls, process as u16);
+            for thread in 0..calls.threads {
+                let rng = SmallRng::from_rng(&mut world.rng);
+                let library = library.clone();
+                world
+                    .spawn(peer, async move |program| calls::work(program, library, self, thread, rng).await);
+            }
         }
         peer
     }

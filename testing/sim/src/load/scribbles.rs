@@ -12,7 +12,7 @@ use crate::world::{Program, Scribble, Stroke};
 use crate::{Micros, spread};
 
 /// Mostly near a page's start, so that they meet.
-fn draw_extent(rng: &mut SmallRng) -> Extent {
+pub fn draw_extent(rng: &mut SmallRng) -> Extent {
     let page = Scribble::page(rng.random_range(0..Scribble::PAGES));
     let start = spread(rng, 1, 512) as u16 - 1;
     let most = if rng.random_ratio(1, 8) { PAGE_BYTES as u16 - start } else { 100 };

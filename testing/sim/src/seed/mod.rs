@@ -25,7 +25,7 @@ use strum::IntoEnumIterator;
 
 pub use self::batch::{Summary, run_all};
 use self::nemesis::{Fault, Nemesis, draw_weather};
-use crate::load::Load;
+use crate::load::{Calls, Load};
 pub use crate::setup::Regime;
 use crate::world::{Death, Mover, Operator, Weather};
 use crate::{Coverage, MILLI, Micros, SECOND, Seen, Setup, World, spread};
@@ -52,6 +52,8 @@ pub struct Options {
     pub rot: bool,
     /// See `wide`.
     pub wide: bool,
+    /// In every run, programs make calls beside their sections. Otherwise only one wide run in four has calls.
+    pub calls: bool,
     /// See `restores`.
     pub restores: bool,
     /// See `copies`.
@@ -107,6 +109,10 @@ pub fn run(seed: u64, options: Options) -> Run {
     setup.draw_cells(seed, options.cells);
     if regime == Regime::OneAtATime {
         load.dawdling = load.dawdling.min(200 * MILLI);
+    }
+    if options.calls || (options.wide && seed % 4 == 3) {
+        load.calls = Some(Calls::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime)));
+        load.scribblers = load.scribblers.max((seed / 4 % 2) as u16);
     }
     let mut world = World::new(setup.clone(), rng.random());
     world.mover = Mover::draw(seed, matches!(regime, Regime::Calm | Regime::OneAtATime));

@@ -86,6 +86,9 @@ impl Compute {
             pending
         });
         let mut desk = desk.borrow_mut();
+        for future in desk.spawned.drain(..) {
+            self.threads.insert(Thread { future, alarm: Some(true_now) });
+        }
         for errand in desk.errands.drain(..) {
             match errand {
                 Errand::Call(ticket, request) => self.coordinator.submit(now, ticket, request),

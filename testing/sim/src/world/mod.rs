@@ -7,6 +7,7 @@
 //! All chance comes from one seeded generator, so the same calls give the same run. Whoever holds the world
 //! alternates between letting it run and doing something to it; see `faults` and `script`.
 
+mod call;
 mod clock;
 mod compute;
 mod copies;
@@ -41,6 +42,7 @@ use holdfast_wire::{Message, NodeId, Peer, message};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::call::{Body, MadeCall, Place, ProcedureRun, place_in_books};
 use self::clock::Clock;
 use self::compute::Compute;
 pub use self::compute::Job;

@@ -3,6 +3,7 @@
 //! A thread is a future. It runs the real [`Try`], whose [`Port`] leads to its compute node's desk.
 
 use std::cell::RefCell;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
@@ -28,6 +29,10 @@ pub struct Books {
     pub ids: Vec<(holdfast_checker::TryId, TryId)>,
     /// The tries that the oracle judges byte by byte.
     pub scribbles: Vec<super::Scribble>,
+    /// Every call that was made.
+    pub calls: Vec<super::MadeCall>,
+    /// Every run of their procedures.
+    pub runs: Vec<super::ProcedureRun>,
     /// What the programs have seen.
     pub coverage: Coverage,
     /// How many threads were started to run a single section.
@@ -59,6 +64,8 @@ pub(super) struct Desk {
     /// 0, or the compute node that it has become since it resumed from a snapshot.
     pub copy: u64,
     pub errands: Vec<Errand>,
+    /// Threads that other threads have started in this round.
+    pub spawned: Vec<Pin<Box<dyn Future<Output = ()>>>>,
     pub completions: FxHashMap<Ticket, Completion>,
 }
 
@@ -84,6 +91,11 @@ impl Program {
     /// Begins a section's first try, on the real client code.
     pub fn begin(&self, mode: Mode) -> Try<Program> {
         Try::begin(self.clone(), self.shared.clone(), mode)
+    }
+
+    /// Starts another thread on this compute node.
+    pub fn spawn(&self, thread: impl Future<Output = ()> + 'static) {
+        self.desk.borrow_mut().spawned.push(Box::pin(thread));
     }
 
     /// None while the compute node is joining.

@@ -6,8 +6,8 @@
 use holdfast_wire::identity::Incarnation;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
-    Decision, HomeReply, HomeRequest, Refusal, RepairMessage, ReplicaBody, RequestId, StatePart, Testimony,
-    Vote,
+    CallOutcome, Decision, Event, FromExecutor, HomeReply, HomeRequest, Order, Refusal, RepairMessage,
+    ReplicaBody, RequestId, StatePart, Testimony, ToCaller, ToExecutor, Vote,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::{GroupId, HomeId, Message, Peer, Term, Time, View};
@@ -146,6 +146,11 @@ impl Wiretap {
                 }
                 Testimony::Decided(decision) => self.decided(key, decision),
             },
+            HomeRequest::Executor(FromExecutor::Orders(_, ref orders)) => {
+                let shares = orders.items().iter().filter(|order| matches!(order, Order::Share(_)));
+                shares.for_each(|_| coverage.note(Seen::LineShared));
+                Ok(())
+            }
             HomeRequest::AskOutcome(request, id) => {
                 agree(&mut self.questions, (from, request), id, "questions")
             }
@@ -170,6 +175,7 @@ impl Wiretap {
             HomeReply::Vote(key, Vote::No(refusal)) => {
                 match refusal {
                     Refusal::Fenced(_) => coverage.note(Seen::VoteFenced),
+                    Refusal::CallerFenced(_) => coverage.note(Seen::CallerFenced),
                     Refusal::NoSpace => coverage.note(Seen::VoteNoSpace),
                     _ => {}
                 }
@@ -191,6 +197,22 @@ impl Wiretap {
             HomeReply::Notice(_, ref notice) => {
                 let changed = notice.changed.as_ref().is_some_and(|pages| !pages.is_empty());
                 coverage.note(if changed { Seen::CachedPageChanged } else { Seen::CacheNotice });
+            }
+            HomeReply::Caller(ToCaller::Ended(_, ref outcome)) => match outcome {
+                CallOutcome::Returned { .. } => coverage.note(Seen::CallReturned),
+                CallOutcome::Declined => coverage.note(Seen::CallDeclined),
+                CallOutcome::Withdrawn => coverage.note(Seen::CallWithdrawn),
+                CallOutcome::Taken | CallOutcome::Forgotten => {}
+            },
+            HomeReply::Executor(ToExecutor::Events(_, ref events)) => {
+                for event in events.items() {
+                    match event {
+                        Event::Cancel(_) => coverage.note(Seen::CallCancelled),
+                        Event::Recall { .. } => coverage.note(Seen::LineRecalled),
+                        Event::Revoked(_) => coverage.note(Seen::LineRevoked),
+                        _ => {}
+                    }
+                }
             }
             HomeReply::Data { .. }
             | HomeReply::Listing { .. }

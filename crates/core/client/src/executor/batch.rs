@@ -8,9 +8,8 @@ use holdfast_wire::ops::{Op, OpsBuilder};
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::{Now, Time};
 
-use super::queue::Ticket;
 use super::sessions::Sessions;
-use super::store::{LINES_PER_PAGE, Line, RunNo, as_lines, line_at};
+use super::store::{LINES_PER_PAGE, Line, RunNo, Ticket, as_lines, line_at};
 use super::workspace::{Log, Workspace};
 use crate::port::{Caller, Commit, Shares};
 

@@ -33,14 +33,14 @@ use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
 use holdfast_wire::space::{Lines, OFFSET_LIMIT};
-use holdfast_wire::time::Now;
+use holdfast_wire::time::{Now, Time};
 
 use self::batch::{Open, Sealed};
 pub use self::crawl::Geometry;
 pub use self::driver::execute;
-use self::queue::{Awaited, Queue, Ticket};
+use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
-use self::store::{LINES_PER_PAGE, LineNo, RunNo, line_at, numbers};
+use self::store::{LINES_PER_PAGE, LineNo, RunNo, Ticket, line_at, numbers};
 use self::supply::{Parts, Supply};
 use self::workspace::Stop;
 pub use self::workspace::Workspace;
@@ -69,6 +69,17 @@ pub trait Procedures {
     fn poll_errands(&mut self, _context: &mut std::task::Context) {}
     /// Whether the executor is to end now.
     fn is_dismissed(&self) -> bool;
+    /// Comes before each run, for a checker that wants to know what the run should see.
+    fn note_vantage(&mut self, _vantage: Vantage) {}
+}
+
+/// The state that a run is shown: that at the executor's time, plus those of its earlier calls that were not saved by then.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vantage {
+    /// The executor's time.
+    pub time: Time,
+    /// How many of its runs have joined a batch and have not been undone. The latest are always undone first.
+    pub earlier_calls: usize,
 }
 
 /// How a run ended, as far as its procedure knows. It is ignored if the workspace stopped the run.
@@ -100,6 +111,8 @@ struct Executor {
     queue: Queue,
     open: Open,
     sealed: Option<Sealed>,
+    /// How many calls its batches have committed.
+    saved_calls: usize,
     progress: Progress,
     /// How many procedures the homes know of.
     offered: Vec<ProcedureId>,
@@ -131,6 +144,7 @@ impl Executor {
             queue: Queue::default(),
             open: Open::default(),
             sealed: None,
+            saved_calls: 0,
             progress: Progress::Running,
             offered: Vec::new(),
             last_busy_at: now,
@@ -289,6 +303,7 @@ impl Executor {
     fn keep_sealed(&mut self) {
         let sealed = self.sealed.take().expect("a batch that is out stays sealed");
         self.workspace.keep_sealed_batch(&sealed.log);
+        self.saved_calls += sealed.tickets.len();
         sealed.tickets.into_iter().for_each(|ticket| drop(self.queue.remove(ticket)));
     }
 
@@ -344,6 +359,10 @@ impl Executor {
         let (supply, mut parts) = self.supply();
         supply.answer_recalls(&mut parts);
         let is_crawling = supply.replenish(age, &mut parts);
+        let first_undecided = self.first_undecided();
+        let mut parts =
+            Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
+        self.supply.evict(&self.queue, &mut parts);
         self.wake_for_changed_lines();
         is_crawling || (self.queue.has_ready() && !self.is_batch_full())
     }
@@ -383,7 +402,14 @@ impl Executor {
         self.workspace.log.len() >= MAX_BATCH_LINES || self.open.result_bytes >= MAX_BATCH_RESULT_BYTES
     }
 
+    fn vantage(&self) -> Vantage {
+        let sealed_calls = self.sealed.as_ref().map_or(0, |sealed| sealed.tickets.len());
+        let earlier_calls = self.saved_calls + sealed_calls + self.open.tickets.len();
+        Vantage { time: self.sessions.time(), earlier_calls }
+    }
+
     fn run(&mut self, ticket: Ticket, procedures: &mut impl Procedures) {
+        procedures.note_vantage(self.vantage());
         let queued = self.queue.get_mut(ticket).expect("the queue has just named it");
         self.workspace.begin_run();
         let ran = procedures.run(&queued.call, &mut self.workspace);
@@ -425,6 +451,13 @@ impl Executor {
         let missing = std::mem::take(&mut self.workspace.missing);
         let (supply, mut parts) = self.supply();
         let demanded = missing.iter().try_for_each(|&line| supply.demand(line, age, &mut parts));
+        for &number in &missing {
+            if let Some(line) = self.workspace.store.get_mut(number)
+                && (ticket < line.missed_by || !self.queue.contains(line.missed_by))
+            {
+                line.missed_by = ticket;
+            }
+        }
         self.workspace.missing = missing;
         if let Err(home) = demanded {
             self.queue.park(ticket, Awaited::Home(home));

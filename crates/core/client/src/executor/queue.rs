@@ -7,10 +7,7 @@ use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
 use rustc_hash::FxHashMap;
 
-use super::store::LineNo;
-
-/// Counts the calls in the order of their arrival, which is the order in which they run.
-pub type Ticket = u64;
+use super::store::{LineNo, Ticket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Awaited {
@@ -66,6 +63,15 @@ impl Queue {
         self.calls.insert(self.last_ticket, Queued { call, age, stops: 0, losses: 0, is_in_batch: false });
         self.ready.push(Reverse(self.last_ticket));
         true
+    }
+
+    pub fn contains(&self, ticket: Ticket) -> bool {
+        self.calls.contains_key(&ticket)
+    }
+
+    /// Looks at every call.
+    pub fn oldest(&self) -> Option<Ticket> {
+        self.calls.keys().copied().min()
     }
 
     pub fn get_mut(&mut self, ticket: Ticket) -> Option<&mut Queued> {

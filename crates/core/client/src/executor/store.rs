@@ -6,6 +6,8 @@ use rustc_hash::FxHashMap;
 
 /// A line's offset divided by [`LINE_BYTES`].
 pub type LineNo = u64;
+/// Counts the calls in the order of their arrival, from 1. That is the order in which they run.
+pub type Ticket = u64;
 /// Counts an executor's runs of procedures, from 1.
 pub type RunNo = u64;
 
@@ -16,6 +18,7 @@ pub const UNREACHED: u8 = u8::MAX;
 pub const CREDIT_FOR_USE: u8 = 2;
 /// A line's share of the index, which is half full on average.
 const INDEX_BYTES: usize = 2 * size_of::<(LineNo, u32)>();
+pub const BYTES_PER_LINE: usize = size_of::<Line>() + INDEX_BYTES;
 
 pub fn line_at(offset: u64) -> LineNo {
     offset / LINE_BYTES as u64
@@ -61,6 +64,8 @@ pub struct Line {
     /// It was recalled before, and came back unchanged.
     pub is_read_mostly: bool,
     pub credit: u8,
+    /// The oldest call that missed it and may still wait, or 0.
+    pub missed_by: Ticket,
     /// How many pointers away from a busy line it is.
     pub distance: u8,
     /// It is part of an object of several lines.
@@ -103,7 +108,7 @@ impl Store {
     }
 
     pub fn len_bytes(&self) -> usize {
-        self.lines.len() * (size_of::<Line>() + INDEX_BYTES)
+        self.lines.len() * BYTES_PER_LINE
     }
 
     pub fn has_lines_of(&self, home: HomeId) -> bool {
@@ -139,6 +144,7 @@ impl Store {
             written_by: 0,
             is_read_mostly: false,
             credit: 0,
+            missed_by: 0,
             distance: UNREACHED,
             is_in_large_object: false,
         });

@@ -11,9 +11,12 @@ use holdfast_wire::time::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::crawl::{Crawler, Geometry, Wish};
+use super::queue::Queue;
 use super::sessions::Sessions;
-use super::store::{LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, as_lines, numbers};
-use super::workspace::Workspace;
+use super::store::{
+    BYTES_PER_LINE, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, as_lines, numbers,
+};
+use super::workspace::{MAX_LINES_PER_RUN, Workspace};
 
 /// Lines that may be on their way without a call needing them.
 const MAX_PREFETCHING: usize = 1 << 14;
@@ -100,7 +103,9 @@ impl Supply {
     pub fn prefetch(&mut self, number: LineNo, parts: &mut Parts) -> bool {
         let Parts { workspace, sessions, .. } = parts;
         let home = workspace.home_of(number);
-        let is_possible = workspace.store.get(number).is_none()
+        // What is on its way cannot be evicted, and callers' hints alone could ask for any amount.
+        let is_possible = self.prefetching * BYTES_PER_LINE < self.memory_bytes / 2
+            && workspace.store.get(number).is_none()
             && workspace.is_connected[home as usize]
             && !workspace.has_undecided_add(number);
         if is_possible {
@@ -290,7 +295,7 @@ impl Supply {
         }
     }
 
-    /// Sends the fetches that have become possible, crawls, and keeps to the bound on memory. Returns whether there is more to do.
+    /// Sends the fetches that have become possible, and crawls. Returns whether there is more to do.
     pub fn replenish(&mut self, age: Age, parts: &mut Parts) -> bool {
         for number in std::mem::take(&mut self.wanted) {
             let is_added_to = parts.workspace.has_undecided_add(number);
@@ -303,12 +308,12 @@ impl Supply {
                 None => {}
             }
         }
-        self.evict(parts);
         self.grant_wishes(parts);
         for _ in 0..MAX_CRAWL_STEPS {
             // The rest is for the lines that calls need.
             let has_room = parts.workspace.store.len_bytes() < self.memory_bytes / 4 * 3;
-            if self.prefetching >= MAX_PREFETCHING || !self.crawler.step(&mut parts.workspace.store, has_room)
+            if self.prefetching >= MAX_PREFETCHING.min(self.memory_bytes / BYTES_PER_LINE / 4)
+                || !self.crawler.step(&mut parts.workspace.store, has_room)
             {
                 return false;
             }
@@ -333,12 +338,21 @@ impl Supply {
         self.crawler.wishes = wishes;
     }
 
-    fn evict(&mut self, parts: &mut Parts) {
-        for _ in 0..MAX_EVICTION_STEPS {
+    /// Keeps to the bound on memory, but spares the lines that a waiting call has missed. A call gathers its lines one round
+    /// trip at a time, and would never have them all if each pushed out the one before. If those lines alone are too
+    /// many, it spares only the oldest call's, so the calls still end one after another.
+    pub fn evict(&mut self, queue: &Queue, parts: &mut Parts) {
+        let len_bytes = parts.workspace.store.len_bytes();
+        let is_far_over = len_bytes > self.memory_bytes.saturating_add(MAX_LINES_PER_RUN * BYTES_PER_LINE);
+        let only_spared = is_far_over.then(|| queue.oldest()).flatten();
+        let is_spared = |ticket| only_spared.map_or_else(|| queue.contains(ticket), |only| ticket == only);
+        let steps_to_see_all = len_bytes / BYTES_PER_LINE * usize::from(CREDIT_FOR_USE + 1);
+        for _ in 0..MAX_EVICTION_STEPS.min(steps_to_see_all) {
             if parts.workspace.store.len_bytes() <= self.memory_bytes {
                 return;
             }
-            if let Some(number) = parts.workspace.store.next_victim().map(|line| line.number) {
+            let victim = parts.workspace.store.next_victim().filter(|line| !is_spared(line.missed_by));
+            if let Some(number) = victim.map(|line| line.number) {
                 self.release(number, parts);
             }
         }

@@ -15,7 +15,7 @@ use crate::port::Failure;
 use crate::shared::SlotMap;
 
 /// A run that touches more than this would hold up the calls beside it, so it belongs in its caller's process.
-const MAX_LINES_PER_RUN: usize = 1 << 14;
+pub(super) const MAX_LINES_PER_RUN: usize = 1 << 14;
 /// What a stopped run is told. Its procedure returns that like any conflict, and is run again.
 const STOPPED: Failure = Failure::Conflict(None);
 

@@ -33,14 +33,19 @@ impl Claim {
     }
 
     pub fn judge(&self, history: &History) {
+        self.judge_but_for(|_| false, history);
+    }
+
+    /// The commits at the times that `is_own` accepts may change the bytes.
+    pub fn judge_but_for(&self, is_own: impl Fn(Time) -> bool, history: &History) {
         let Claim { kind, by, at, extent, span, bytes } = self;
         let words = || format!("false {kind}: {by:?} at {at} us has {extent:?} over {span:?}");
-        let truth = &history.page_at(extent.page, span.from)[extent.bytes()];
+        let mut truth = &history.page_at(extent.page, span.from)[extent.bytes()];
         assert!(bytes.as_ref().is_none_or(|bytes| bytes == truth), "{}, with the wrong bytes", words());
-        let mut within =
-            history.versions_after(extent.page, span.from).take_while(|&(time, _)| time <= span.until);
-        if let Some((time, _)) = within.find(|(_, page)| page[extent.bytes()] != *truth) {
-            panic!("{}, but it changed at {time:?}", words());
+        let within = history.versions_after(extent.page, span.from);
+        for (time, page) in within.take_while(|&(time, _)| time <= span.until) {
+            let before = std::mem::replace(&mut truth, &page[extent.bytes()]);
+            assert!(before == truth || is_own(time), "{}, but it changed at {time:?}", words());
         }
     }
 }

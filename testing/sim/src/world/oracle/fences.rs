@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use holdfast_wire::ids::TryKey;
 use holdfast_wire::message::Grant;
 use holdfast_wire::{Epoch, Time, View};
 
@@ -12,10 +13,12 @@ use super::history::Times;
 
 #[derive(Default)]
 pub struct Fences {
-    /// The epochs that have sent prepares, and that no node's view has shown to be fenced.
+    /// The epochs that have sent prepares or calls, and that no node's view has shown to be fenced.
     writers: BTreeSet<Epoch>,
     /// For the others, the version of the first view that did.
     fenced_by: BTreeMap<Epoch, u64>,
+    /// The batches that hold calls of each epoch. They are its writes too.
+    batches: BTreeSet<(Epoch, TryKey)>,
     newest_version: u64,
     /// The lowest stamp that was granted under each version of the view.
     stamps: BTreeMap<u64, Time>,
@@ -26,6 +29,10 @@ impl Fences {
         if !self.fenced_by.contains_key(&epoch) {
             self.writers.insert(epoch);
         }
+    }
+
+    pub fn note_call(&mut self, caller: Epoch, batch: TryKey) {
+        self.batches.insert((caller, batch));
     }
 
     pub fn note_grant(&mut self, grant: &Grant) {
@@ -47,11 +54,11 @@ impl Fences {
             let Some(first_stamp) = self.stamps.range(version..).map(|(_, &stamp)| stamp).min() else {
                 continue;
             };
-            if let Some((key, time)) =
-                times.iter().find(|(key, time)| key.epoch == epoch && **time > first_stamp)
+            let is_its = |key: TryKey| key.epoch == epoch || self.batches.contains(&(epoch, key));
+            if let Some((key, time)) = times.iter().find(|(key, time)| **time > first_stamp && is_its(**key))
             {
                 panic!(
-                    "late fenced write: {key:?} committed at {time:?}, and its fence came before stamp {first_stamp:?}"
+                    "late fenced write: {key:?} committed at {time:?}, and the fence of {epoch} came before stamp {first_stamp:?}"
                 );
             }
         }

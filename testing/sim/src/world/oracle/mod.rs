@@ -2,30 +2,38 @@
 //!
 //! The checker sees only what reaches a program, and a wrong span may lie in a cache for long before it does. The oracle
 //! collects the spans of reads, the confirmations, the [`notices`], the lines of backups, and all that each cache believes
-//! after each round. When the world ends it rebuilds the [`history`], and judges those, the [`fences`] and the [`scribbles`].
+//! after each round. When the world ends it rebuilds the [`history`], and judges those, the [`fences`], the [`scribbles`],
+//! executors' [`sessions`] and the [`calls`].
 //!
 //! It may judge at any moment: a commit that nobody has decided yet still holds its locks, and no claim reaches past those.
 
+mod calls;
 mod claims;
 mod fences;
 mod history;
 mod notices;
 mod scribbles;
+mod sessions;
 
 use holdfast_client::Cache;
 use holdfast_server::planted::take_commits;
 use holdfast_wire::ids::{TryId, TryKey};
-use holdfast_wire::message::{Decision, HomeReply, HomeRequest, Period, RequestId, RootReply, When};
+use holdfast_wire::message::{
+    Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, Period, RequestId, RootReply, ToExecutor,
+    When,
+};
 use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
 use holdfast_wire::time::Span;
 use holdfast_wire::view::SLOTS_PER_HOME;
 use holdfast_wire::{HomeId, Message, Peer, View};
 use rustc_hash::FxHashMap;
 
+use self::calls::{Batches, Judge};
 use self::claims::Claim;
 use self::fences::Fences;
 use self::history::{History, Prepares, Times, ZEROES};
 use self::notices::Notices;
+use self::sessions::Sessions;
 use super::{Envelope, World};
 use crate::Micros;
 
@@ -41,6 +49,8 @@ pub struct Oracle {
     cached: FxHashMap<usize, usize>,
     notices: Notices,
     fences: Fences,
+    sessions: Sessions,
+    batches: Batches,
     listings: Vec<(Period, HomeReply)>,
 }
 
@@ -55,6 +65,13 @@ impl World {
         oracle.judge_listings(&history, (self.setup.layout.homes * SLOTS_PER_HOME) as usize);
         oracle.fences.judge(&oracle.times);
         scribbles::judge(&self.books.borrow().scribbles, &oracle.keys, &oracle.times, &history);
+        oracle.sessions.judge(&oracle.times, &history);
+        let books = self.books.borrow();
+        // A staged test's procedures are its own, and keep no books.
+        if !books.calls.is_empty() {
+            let calls = Judge::new(&books, &oracle.batches, &oracle.keys, &oracle.times, &history);
+            calls.judge(&oracle.prepares, &oracle.times);
+        }
     }
 }
 
@@ -77,6 +94,9 @@ impl Oracle {
         match message {
             Message::ToHome(home, request) => self.hear_request(from, *home, request),
             Message::FromHome(home, HomeReply::Notice(_, notice)) => self.notices.hear(*home, notice, at),
+            Message::FromHome(home, HomeReply::Executor(ToExecutor::Events(session, events))) => {
+                self.sessions.hear_events(from, *home, *session, events, at);
+            }
             Message::FromHome(home, reply) => self.hear_reply(from, to, *home, reply, at),
             Message::FromRoot(RootReply::Stamp { grant: Some(grant), .. }) => self.fences.note_grant(grant),
             _ => {}
@@ -90,6 +110,17 @@ impl Oracle {
                 let id = |serial| TryId { epoch: prepare.key.epoch, witness: home, serial };
                 self.keys.extend(prepare.witness.map(|witness| (id(witness.serial), prepare.key)));
                 self.fences.note_writer(prepare.key.epoch);
+                if let Some(batch) = &prepare.batch {
+                    self.sessions.note_batch(home, batch.session, prepare.key);
+                    self.batches.entry(prepare.key).or_default().insert(home, batch.returns.clone());
+                    batch.returns.iter().for_each(|it| self.fences.note_call(it.call.id.epoch, prepare.key));
+                }
+            }
+            HomeRequest::Caller(FromCaller::Send { call, .. }) => {
+                self.fences.note_writer(call.id.id.epoch);
+            }
+            HomeRequest::Executor(FromExecutor::Orders(session, orders)) => {
+                self.sessions.hear_orders(home, *session, orders);
             }
             &HomeRequest::Decide(key, Decision::Commit(time)) => _ = self.times.insert(key, time),
             HomeRequest::Read(id, _)

@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 use super::history::{History, Page, Times, ZEROES, add_to};
 use crate::world::{Scribble, Stroke};
 
+pub type Pages = FxHashMap<PageNo, Page>;
+
 pub fn judge(scribbles: &[Scribble], keys: &FxHashMap<TryId, TryKey>, times: &Times, history: &History) {
     let time_of = |it: &Scribble| times.get(keys.get(&it.id?)?).copied();
     let changes = Scribble::pages().flat_map(|page| history.versions_after(page, Time::ZERO));
@@ -46,9 +48,14 @@ pub fn judge(scribbles: &[Scribble], keys: &FxHashMap<TryId, TryKey>, times: &Ti
 }
 
 /// The pages that the try leaves, if it would have seen at `time` what it saw.
-fn replay(scribble: &Scribble, history: &History, time: Time) -> Option<FxHashMap<PageNo, Page>> {
-    let mut pages = FxHashMap::default();
-    for stroke in &scribble.strokes {
+fn replay(scribble: &Scribble, history: &History, time: Time) -> Option<Pages> {
+    let mut pages = Pages::default();
+    replay_over(&scribble.strokes, &mut pages, history, time).then_some(pages)
+}
+
+/// Makes the strokes on `pages`, where any that is missing is as it was at `time`. Returns whether they saw what is there.
+pub fn replay_over(strokes: &[Stroke], pages: &mut Pages, history: &History, time: Time) -> bool {
+    for stroke in strokes {
         let extent = match stroke {
             Stroke::Saw(extent, _) | Stroke::Wrote(extent, _) | Stroke::Added(extent, _) => extent,
             Stroke::Zeroed(range) => {
@@ -61,11 +68,11 @@ fn replay(scribble: &Scribble, history: &History, time: Time) -> Option<FxHashMa
         let page = pages.entry(extent.page).or_insert_with(|| *history.page_at(extent.page, time));
         let target = &mut page[extent.bytes()];
         match stroke {
-            Stroke::Saw(_, bytes) if target != bytes => return None,
+            Stroke::Saw(_, bytes) if target != bytes => return false,
             Stroke::Wrote(_, bytes) => target.copy_from_slice(bytes),
             Stroke::Added(_, delta) => add_to(target, *delta),
             _ => {}
         }
     }
-    Some(pages)
+    true
 }
