@@ -136,6 +136,22 @@ bugs! {
     CallsNeverLapse,
     /// A copy of a program is given the result of the other copy's call.
     CopiesShareResults,
+    /// A foreign write does not revoke an executor's line.
+    ExecutorNotTold,
+    /// Nor does one by another executor's batch.
+    AnyBatchTakenForOwn,
+    /// Nor does the move of its slot.
+    ExecutorNotToldOfMove,
+    /// An executor goes on running calls although a batch that it has sent has lost a line.
+    ExecutorRunsOnAfterLosingALine,
+    /// An executor shows a line before its time has reached the line's last change.
+    EarlyLineAdmitted,
+    /// An executor sends a batch before its time has reached the commit of the one before.
+    BatchSentBeforeItsPredecessorsTime,
+    /// An executor fetches a line to which an undecided batch has added.
+    FetchOvertakesAnAdd,
+    /// What a failed run has read is not validated with its batch.
+    FailedRunNotValidated,
 }
 
 /// Whether the bug is on, which in this build it never is. The compiler removes the code that it guards.

@@ -358,9 +358,14 @@ pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
 
 /// Asks a try's witness for its outcome, which settles the try if it is open.
 pub async fn outcome(port: &mut impl Port, id: TryId) -> Result<Outcome, Failure> {
+    outcome_by(port, id, deadline(port)).await
+}
+
+/// [`outcome`], with a deadline of its own.
+pub(super) async fn outcome_by(port: &mut impl Port, id: TryId, deadline: Now) -> Result<Outcome, Failure> {
     let questions = vec![Question::new(id.witness, Query::Outcome(id))];
     let task = Task::Ask(None, Questions::new(questions));
-    let Done::Answers(mut answers) = call(port, deadline(port), task).await? else {
+    let Done::Answers(mut answers) = call(port, deadline, task).await? else {
         unreachable!("questions are answered with answers")
     };
     if answers.ends_doubt {

@@ -28,6 +28,14 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::ExecutorVouchesByOldView => {
             calls::traps::an_executor_does_not_vouch_for_a_caller_by_a_view_older_than_its_lease
         }
+        Bug::ExecutorNotTold
+        | Bug::AnyBatchTakenForOwn
+        | Bug::ExecutorNotToldOfMove
+        | Bug::ExecutorRunsOnAfterLosingALine
+        | Bug::EarlyLineAdmitted
+        | Bug::BatchSentBeforeItsPredecessorsTime
+        | Bug::FetchOvertakesAnAdd
+        | Bug::FailedRunNotValidated => seeds_with_calls_pass_on_this_thread,
         Bug::CallsNeverLapse => calls::traps::a_dead_callers_call_lapses_though_no_fence_comes,
         Bug::CopiesShareResults => calls::traps::a_copy_does_not_get_the_result_of_the_others_call,
         Bug::RestoreRejoins => crate::restores::a_fenced_restore_gets_no_second_epoch,
@@ -75,6 +83,14 @@ fn trap_for(bug: Bug) -> fn() {
     }
 }
 
+/// An executor's rules have no staged tests, and the oracle judges each of its runs. These are the seeds of
+/// [`crate::seeds::seeds_with_calls_pass`].
+fn seeds_with_calls_pass_on_this_thread() {
+    for seed in 0..crate::seeds::SEEDS {
+        assert_eq!(run(seed, Options { calls: true, ..Options::default() }).failure, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn every_planted_bug_is_caught() {
     let spring = |bug| {
@@ -115,6 +131,27 @@ fn how_many_seeds_catch_each_bug() {
                 let failing: Vec<_> = failing.take(20).collect();
                 let tried = failing.get(19).map_or(SEEDS, |last| last + 1);
                 println!("{bug:?}: {} of {tried} seeds", failing.len());
+            });
+        }
+    });
+}
+
+#[test]
+#[ignore = "a measurement, for journal/bugs-calls.md; takes minutes"]
+fn how_many_seeds_with_calls_catch_each_bug() {
+    const SEEDS: u64 = 1_000;
+    const ENOUGH: usize = 5;
+    std::panic::set_hook(Box::new(|_| {}));
+    std::thread::scope(|scope| {
+        for &bug in Bug::ALL.iter().skip_while(|&&bug| bug != Bug::BatchReturnsAnyCall) {
+            scope.spawn(move || {
+                plant(bug);
+                let options = Options { calls: true, ..Options::default() };
+                let failing = (0..SEEDS).filter_map(|seed| Some((seed, run(seed, options).failure?)));
+                let failing: Vec<_> = failing.take(ENOUGH).collect();
+                let tried = failing.get(ENOUGH - 1).map_or(SEEDS, |(last, _)| last + 1);
+                let words = failing.iter().map(|(seed, words)| format!("{seed} {words:.44}"));
+                println!("{bug:?}: {} of {tried} seeds: {:?}", failing.len(), Vec::from_iter(words));
             });
         }
     });

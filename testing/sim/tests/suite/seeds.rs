@@ -45,6 +45,13 @@ fn wide_seeds_pass() {
 }
 
 #[test]
+fn seeds_with_calls_pass() {
+    let summary = run_all(0..SEEDS, threads(), 3, Options { calls: true, ..Options::default() });
+    assert!(summary.failures.is_empty(), "replay with `--calls`: {:#?}", summary.failures);
+    assert_eq!(summary.coverage.never_seen_of_calls(), []);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let mut hashes = Vec::new();
     for seed in SEEDS..SEEDS + 20 {

@@ -22,6 +22,9 @@ enum Part<'a> {
     OnlyRead(Lines),
 }
 
+/// How long each question waits when a call's try must be settled: the usual timeout.
+const LEAST_SETTLING_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+
 impl<P: Port> Try<P> {
     /// Makes all of the try's writes visible and durable, or none. Only [`Failure::Unknown`] leaves open which, as does
     /// dropping the future. [`outcome`](crate::outcome) then tells.
@@ -44,8 +47,11 @@ impl<P: Port> Try<P> {
     pub async fn commit_and_settle(&mut self) -> Result<(), Failure> {
         let result = self.commit().await;
         let (Err(Failure::Unknown), Some(id)) = (result, self.this.id) else { return result };
+        // An answer that comes after its question's deadline is dropped, so a short timeout could miss every one.
+        let timeout = self.port.timeout().max(LEAST_SETTLING_TIMEOUT);
         let failure = loop {
-            match port::outcome(&mut self.port, id).await {
+            let deadline = self.port.now().saturating_add(timeout);
+            match port::outcome_by(&mut self.port, id, deadline).await {
                 Ok(Outcome::Committed) => {
                     self.note_committed();
                     return Ok(());

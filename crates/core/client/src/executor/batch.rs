@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, HomeId, TryId};
 use holdfast_wire::message::{BatchPart, Return};
 use holdfast_wire::ops::{Op, OpsBuilder};
@@ -99,7 +100,7 @@ impl Sealed {
     /// What to hand to the coordinator, once there is nothing more to wait for.
     pub fn take_commit(&mut self, sessions: &Sessions) -> Option<Commit> {
         let is_ready = |unsent: &mut Unsent| {
-            sessions.time() >= unsent.not_before
+            (sessions.time() >= unsent.not_before || planted(Bug::BatchSentBeforeItsPredecessorsTime))
                 && unsent.syncs.iter().all(|&(home, round)| sessions.has_answered(home, round))
         };
         let Unsent { commit, .. } = self.unsent.take_if(is_ready)?;

@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
@@ -56,6 +57,9 @@ const MAX_BATCH_RESULT_BYTES: usize = 8 << 20;
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
 const MAX_STOPS: u32 = 1024;
 const MAX_LOSSES: u32 = 8;
+/// A call gathers its lines one by one, and others may recall the first before it has the last. Two executors can do that
+/// to each other for ever, since neither's calls have a place in line.
+const MAX_SETBACKS: u32 = 8;
 /// An executor that has had no call for this long gives back its lines and ends.
 const IDLE_LIFE: Duration = Duration::from_secs(2);
 
@@ -256,6 +260,7 @@ impl Executor {
     fn distrust_sealed(&mut self) {
         match &self.sealed {
             Some(Sealed { unsent: Some(_), .. }) => self.undo_sealed(),
+            Some(_) if planted(Bug::ExecutorRunsOnAfterLosingALine) => {}
             Some(_) if self.progress == Progress::Running => self.progress = Progress::AwaitingDecision,
             _ => {}
         }
@@ -436,7 +441,13 @@ impl Executor {
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         queued.stops += 1;
         let about = queued.call.about;
-        match stop.filter(|_| queued.stops <= MAX_STOPS) {
+        if let Some(Stop::Miss(line)) = stop
+            && self.supply.was_recalled(line)
+        {
+            queued.setbacks += u32::from(queued.missed.contains(&line));
+            queued.missed.push(line);
+        }
+        match stop.filter(|_| queued.stops <= MAX_STOPS && queued.setbacks <= MAX_SETBACKS) {
             Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
             Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),
             Some(Stop::Later) => self.queue.park(ticket, Awaited::Moment),

@@ -22,6 +22,9 @@ pub struct Queued {
     /// How often it has been stopped, and how often its batch has lost.
     pub stops: u32,
     pub losses: u32,
+    /// The recalled lines on which it has been stopped, and how often it was stopped on one of them again.
+    pub missed: Vec<LineNo>,
+    pub setbacks: u32,
     pub is_in_batch: bool,
 }
 
@@ -60,7 +63,10 @@ impl Queue {
         }
         self.last_ticket += 1;
         self.tickets.insert(call.id, self.last_ticket);
-        self.calls.insert(self.last_ticket, Queued { call, age, stops: 0, losses: 0, is_in_batch: false });
+        self.calls.insert(
+            self.last_ticket,
+            Queued { call, age, stops: 0, losses: 0, missed: Vec::new(), setbacks: 0, is_in_batch: false },
+        );
         self.ready.push(Reverse(self.last_ticket));
         true
     }

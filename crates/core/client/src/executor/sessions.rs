@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::{Channel, HEARTBEAT};
 use holdfast_wire::ids::{Age, Epoch, HomeId};
 use holdfast_wire::message::{CLAIM_LAPSE, Event, FromExecutor, Order, SessionId, ToExecutor};
@@ -83,7 +84,8 @@ impl Sessions {
 
     /// Whether bytes that the home says hold `since` a time are part of the state at the executor's time.
     pub fn covers(&self, home: HomeId, since: Time) -> bool {
-        since <= self.time && self.session(home).is_some_and(|session| session.until >= self.time)
+        (since <= self.time || planted(Bug::EarlyLineAdmitted))
+            && self.session(home).is_some_and(|session| session.until >= self.time)
     }
 
     /// Without a session there is nothing left to order.

@@ -233,6 +233,11 @@ impl Supply {
         self.crawler.wishes.extend(self.lost.remove(&home).into_iter().flatten());
     }
 
+    /// Whether the line has lately been given back to somebody who wanted it.
+    pub fn was_recalled(&self, number: LineNo) -> bool {
+        self.recalled.contains_key(&number)
+    }
+
     pub fn note_recall(&mut self, home: HomeId, lines: Lines, is_busy: bool) {
         self.recalls.extend(numbers(lines).map(|line| (home, line, is_busy)));
     }

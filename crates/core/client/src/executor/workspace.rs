@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use rustc_hash::FxHashMap;
@@ -300,7 +301,7 @@ impl Workspace {
     }
 
     pub(super) fn has_undecided_add(&self, line: LineNo) -> bool {
-        self.added.contains_key(&line)
+        self.added.contains_key(&line) && !planted(Bug::FetchOvertakesAnAdd)
     }
 
     pub(super) fn begin_run(&mut self) {
@@ -320,6 +321,9 @@ impl Workspace {
 
     /// Takes back the run's writes. Its reads stay in the batch, since its failure is only true if they were current.
     pub(super) fn undo_writes_of_run(&mut self) {
+        if planted(Bug::FailedRunNotValidated) {
+            return self.undo_run();
+        }
         self.undo_to(Savepoint { reads: self.log.reads.len(), ..self.savepoint });
     }
 

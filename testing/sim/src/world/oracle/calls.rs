@@ -20,8 +20,24 @@ use super::scribbles::{Pages, replay_over};
 use crate::Micros;
 use crate::world::{Books, Place, ProcedureRun, Stroke, place_in_books};
 
-/// Each batch's results at each of its witnesses.
-pub type Batches = BTreeMap<TryKey, BTreeMap<HomeId, Vec<Return>>>;
+/// What a batch's prepares said.
+#[derive(Default)]
+pub struct Batch {
+    pub read_at: Time,
+    /// Its results, at each of its witnesses.
+    pub returns: BTreeMap<HomeId, Vec<Return>>,
+}
+
+impl Batch {
+    /// In order.
+    fn runs(&self) -> Vec<usize> {
+        let mut runs = Vec::from_iter(self.returns.values().flatten().map(|it| place_in_books(&it.result)));
+        runs.sort_unstable();
+        runs
+    }
+}
+
+pub type Batches = BTreeMap<TryKey, Batch>;
 
 pub struct Judge<'a> {
     books: &'a Books,
@@ -41,10 +57,8 @@ impl<'a> Judge<'a> {
         history: &'a History,
     ) -> Judge<'a> {
         let mut commits = BTreeMap::new();
-        for (key, parts) in batches {
-            let mut runs = Vec::from_iter(parts.values().flatten().map(|it| place_in_books(&it.result)));
-            runs.sort_unstable();
-            commits.extend(times.get(key).map(|&time| ((time, *key), runs)));
+        for (key, batch) in batches {
+            commits.extend(times.get(key).map(|&time| ((time, *key), batch.runs())));
         }
         for (number, run) in books.runs.iter().enumerate() {
             if let Place::Caller(Some(id)) = run.place
@@ -57,8 +71,9 @@ impl<'a> Judge<'a> {
         Judge { books, history, saved_at: saved_at.collect(), commits }
     }
 
-    pub fn judge(&self, prepares: &Prepares, times: &Times) {
+    pub fn judge(&self, batches: &Batches, prepares: &Prepares, times: &Times) {
         self.judge_calls();
+        batches.values().for_each(|batch| self.judge_succession(batch));
         let mut commits_at = FxHashMap::<Time, u32>::default();
         times.values().for_each(|&time| *commits_at.entry(time).or_default() += 1);
         for (&(time, key), runs) in &self.commits {
@@ -105,6 +120,29 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// A batch is sent only once the one that it ran on has committed, and is validated from after that commit.
+    fn judge_succession(&self, batch: &Batch) {
+        let Some(&first) = batch.runs().first() else { return };
+        let Some(previous) = self.previous(first) else { return };
+        let is_after = |&saved_at: &Time| saved_at <= batch.read_at;
+        // A batch that was cut off from some of its witnesses does not show its first run.
+        if self.saved_at.contains_key(&first) || self.saved_at.contains_key(&previous) {
+            assert!(
+                self.saved_at.get(&previous).is_some_and(is_after),
+                "hasty batch: that of {} did not wait for {}",
+                self.name(first),
+                self.name(previous)
+            );
+        }
+    }
+
+    fn previous(&self, run: usize) -> Option<usize> {
+        match self.books.runs[run].place {
+            Place::Executor { previous, .. } => previous,
+            Place::Caller(_) => None,
+        }
+    }
+
     fn judge_view(&self, run: usize) {
         let Place::Executor { time, .. } = self.books.runs[run].place else {
             return assert!(
@@ -113,10 +151,7 @@ impl<'a> Judge<'a> {
                 self.name(run)
             );
         };
-        let previous = |&run: &usize| match self.books.runs[run].place {
-            Place::Executor { previous, .. } => previous,
-            Place::Caller(_) => None,
-        };
+        let previous = |&run: &usize| self.previous(run);
         let is_unsaved = |run: &usize| self.saved_at.get(run).is_none_or(|&saved_at| saved_at > time);
         let unsaved =
             Vec::from_iter(std::iter::successors(Some(run), previous).skip(1).take_while(is_unsaved));

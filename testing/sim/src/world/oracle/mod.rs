@@ -70,7 +70,7 @@ impl World {
         // A staged test's procedures are its own, and keep no books.
         if !books.calls.is_empty() {
             let calls = Judge::new(&books, &oracle.batches, &oracle.keys, &oracle.times, &history);
-            calls.judge(&oracle.prepares, &oracle.times);
+            calls.judge(&oracle.batches, &oracle.prepares, &oracle.times);
         }
     }
 }
@@ -112,7 +112,9 @@ impl Oracle {
                 self.fences.note_writer(prepare.key.epoch);
                 if let Some(batch) = &prepare.batch {
                     self.sessions.note_batch(home, batch.session, prepare.key);
-                    self.batches.entry(prepare.key).or_default().insert(home, batch.returns.clone());
+                    let heard = self.batches.entry(prepare.key).or_default();
+                    heard.read_at = prepare.read_at;
+                    heard.returns.insert(home, batch.returns.clone());
                     batch.returns.iter().for_each(|it| self.fences.note_call(it.call.id.epoch, prepare.key));
                 }
             }

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::channel::Channel;
 use holdfast_wire::ids::{Age, Epoch, Peer, Term};
@@ -207,7 +208,11 @@ impl Executors {
     pub fn note_write(&mut self, lines: Lines, is_add: bool, writer: Option<SessionId>) {
         for session in self.sessions.values_mut() {
             if Some(session.id) != writer {
-                session.revoke(lines, &mut self.notices);
+                let is_spared =
+                    planted(Bug::ExecutorNotTold) || (writer.is_some() && planted(Bug::AnyBatchTakenForOwn));
+                if !is_spared {
+                    session.revoke(lines, &mut self.notices);
+                }
             } else if !is_add {
                 session.lines.hold_and_watch(lines);
             }
@@ -225,6 +230,9 @@ impl Executors {
 
     /// Another home may write these pages.
     pub fn note_departure(&mut self, leaves: impl Fn(PageNo) -> bool) {
+        if planted(Bug::ExecutorNotToldOfMove) {
+            return;
+        }
         for session in self.sessions.values_mut() {
             let pages: Vec<PageNo> = session.lines.pages().filter(|&page| leaves(page)).collect();
             for page in pages {
