@@ -211,6 +211,7 @@ fn a_stall_of_all_disks_costs_contended_sections_little_more_than_the_stall() {
         scribblers: 0,
         bells: false,
         slab_pages: 0,
+        calls: None,
     };
     for _ in 0..load.computes {
         load.attach(&mut world);

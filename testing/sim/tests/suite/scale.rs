@@ -217,6 +217,7 @@ fn lose_a_cell(machines: u32) {
         questions: 0.0,
         dawdling: 0,
         slab_pages: 0,
+        calls: None,
     };
     let mut world = World::new(setup, 1);
     await_whole(&mut world);
