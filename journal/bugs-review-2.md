@@ -137,6 +137,34 @@ and has dropped the commit. That one keeps silent, since "aborted" would leave h
 
 Read without a finding: the sixth reading's fix, with a root that has forgotten one process of a node or none; `may_hold_strays` across two forcings of a home or of the root.
 
+## Identity: an eighth reading
+Five readings had each found one more way to lose a write among moved slots and `force`, all by hand. So this one began with a simulator mode, `--forces`.
+Its seeds take replicas down, move slots, leave those replicas as the survivors, and force groups on in any order, while sections run. Homes stay away, leaders and twins
+sleep through orders, and the root is often lost again while it deals with one. A ledger judges every read. The staged tests are in `testing/sim/tests/suite/forced.rs`.
+
+| what | found by | fix |
+|---|---|---|
+| **A forced root gave a slot to a home that had never had it, and a home that was never forced on lost all its writes there.** After any `force`, every home logs each new entry of the map, and a bystander's record looked like "gave it away, and dropped the pages". If the root then lost that entry, and the real holder had not logged it yet, the bystander had the latest claim. | Reading, and one seed in 3,900. | The record names the home that the slot went to, and the slot goes there. That replaces the rule which paired an arriving slot with a purged one. |
+| **A root that was forced on again from an empty log took back a slot that was written after every order.** Its log knew of no earlier forcing, so it took the doubt to be as old as the lost move, and asked nobody. Its salvaged view did know, so the home had gone on serving. | Reading. | The present home is asked unless it cannot have served: the doubt holds that very home back, or it knows that the slot is gone. |
+| **The same if the second root had forgotten a contest,** whose result the losing home had not heard either. | Reading. | The same. |
+| A slot was never served again. It had left a home and was on its way back, when the root and the other home lost both moves. The first home waited for the rest of the shipment. | One seed in 800. | Once every home is heard and none knows better, the slot stays where the map has it. |
+
+The disk format is now 6, and the wire version 12. We weighed asking the present home always. That is one rule less, but an intact home would then stop for each move that the root has lost.
+
+With earlier fixes taken out, the mode failed as follows. It was made harsher in between, and the first version found only the zero.
+
+| without the fix for | seeds with a wrong answer |
+|---|---|
+| a zero that finds no page | 3 of 700, in the first version |
+| a home that was forced on just before the root | 11 of 900, in the second |
+| a second forced root | 6 of 2,000, in the second |
+| the three wrong answers above, together | 3 of 2,000, in the last |
+
+With all fixes, 4,000 seeds of the last version passed. The mode's first 40 failures were its own: it judged a read before it had looked whether a `force` had just taken effect.
+
+Left: the ledger lets a forced root lose any write to a slot that a forced home has had, so only the staged test guards a write from between two such orders. The mode adds and removes no nodes, puts back no old disks,
+and has groups of three only. It stops the programs at each `force`, as the operator is told to.
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 
