@@ -142,7 +142,8 @@ hf_status hf_finish(hf_section *section, hf_status body_status, int *again);
  * the same output_len, in the same build of the program. It must get all that it needs from `input`
  * and the space, and have no effect but through `section` and `output`: it may run many times, also
  * on a thread of the library's, until hf_detach returns. It returns as hf_run's body does. Input and
- * output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes. */
+ * output may each have 64 KiB, and are aligned to 16 bytes; output starts as zeroes.
+ * If it returns an HF_CONFLICT of its own on the library's thread, the call runs in its caller's. */
 typedef hf_status (*hf_procedure)(hf_section *section, const void *input, size_t input_len,
                                   void *output, void *arg);
 /* A name has 1 to 1,024 bytes. Defining one again is HF_INVALID, unless nothing differs. */

@@ -1,5 +1,5 @@
-// Holdfast for C++17: sections that end themselves, typed pointers, and exceptions. This header is all there
-// is on top of holdfast.h, whose comments give the promises. docs/guides/cpp.md shows how to use it.
+// Holdfast for C++17: sections that end themselves, typed pointers, and exceptions. It is all in headers,
+// on top of holdfast.h, whose comments give the promises. docs/guides/cpp.md shows how to use it.
 #ifndef HOLDFAST_HPP
 #define HOLDFAST_HPP
 
@@ -19,6 +19,7 @@
 #include <utility>
 
 #include "holdfast.h"
+#include "holdfast/procedures.hpp"
 
 namespace holdfast {
 
@@ -244,11 +245,18 @@ class Space;
 namespace plain {
 void use(const Space &space);
 }
+namespace detail {
+template <class Body>
+class Call;
+}
 
 // This process's membership of a cluster. Share it among threads, and let it outlive its sections.
 class Space {
  public:
-  explicit Space(const std::string &cluster_file) { check(hf_attach(cluster_file.c_str(), &handle_)); }
+  explicit Space(const std::string &cluster_file) {
+    check(hf_attach(cluster_file.c_str(), &handle_));
+    detail::Procedure::define_all(handle_);
+  }
   Space(Space &&other) noexcept : handle_(std::exchange(other.handle_, nullptr)), on_detach_(other.on_detach_) {}
   Space &operator=(Space other) noexcept {
     std::swap(handle_, other.handle_);
@@ -278,6 +286,17 @@ class Space {
   auto run(Body &&body, Mode mode = Mode::writing) const;
   template <class Body>
   auto run_read_only(Body &&body) const { return run(body, Mode::read_only); }
+
+  // Like `run`, for data that many threads fight over at `about`. While that is busy, the body is sent to the one process
+  // in which such calls gather. So it must get all that it needs from what it captures by value and from the space, and
+  // have no effect but through its section and its result. It never throws Unknown.
+  //
+  // A call runs in this thread, at the pace of `run`, if its body throws, or if it captures or returns a pointer into
+  // the process.
+  template <class Body>
+  auto call(hf_addr about, const Body &body) const;
+  template <class T, class Body>
+  auto call(Ptr<T> about, const Body &body) const { return call(about.addr(), body); }
 
  private:
   friend void plain::use(const Space &space);
@@ -358,9 +377,13 @@ class Section {
 
  private:
   friend class Space;
+  template <class Body>
+  friend class detail::Call;
+
+  explicit Section(hf_section *lent) noexcept : handle_(lent), lent_(true) {}
 
   hf_section *owned() const {
-    if (lent_) throw Invalid("Space::run commits and retries its section; its body must only return or throw");
+    if (lent_) throw Invalid("Space::run and Space::call commit and retry their sections; a body must only return or throw");
     return handle_;
   }
 
@@ -408,6 +431,85 @@ auto Space::run(Body &&body, Mode mode) const {
     run([&](Section &section) { value.emplace(body(section)); }, mode);
     return Value(std::move(*value));
   }
+}
+
+// ---- Calls ----
+
+namespace detail {
+
+// One Space::call: in its caller's thread from start to end, or in an executor for one run.
+template <class Body>
+class Call {
+ public:
+  static_assert(std::is_invocable_v<const Body &, Section &>,
+                "a call's body takes a holdfast::Section &, and cannot be mutable, since it may run many times");
+  using Value = std::decay_t<std::invoke_result_t<Body &, Section &>>;
+  static_assert(check_callable<Body, Value>());
+
+  explicit Call(const Body &body) : body_(body) {}
+
+  Value make(hf_space *space, hf_addr about) {
+    const Procedure &procedure = ProcedureOf<Call>::get();
+    Reply<Value> reply;
+    Call *const outer = std::exchange(of_this_thread_, this);
+    const hf_status status = procedure.call(space, about, body_, &reply);
+    of_this_thread_ = outer;
+    if (thrown_ && status == ended_) std::rethrow_exception(thrown_);
+    check(status);
+    if constexpr (!std::is_void_v<Value>) return reply.is_from_executor ? reply.result.value() : result_.value();
+  }
+
+  static hf_status serve(hf_section *section, const void *input, std::size_t input_len, void *output, void *) noexcept {
+    if (of_this_thread_) return of_this_thread_->run(section);
+    if (input_len != sizeof(Body)) return declined;
+    Room<Body> body;
+    std::memcpy(body.bytes, input, sizeof(Body));
+    Call call(body.value());
+    return call.run(section) == HF_OK ? reply_with<Value>(call.result_, output) : declined;
+  }
+
+ private:
+  hf_status run(hf_section *handle) {
+    ended_ = HF_OK;
+    thrown_ = nullptr;
+    Section section(handle);
+    try {
+      Using scope(section);
+      if constexpr (std::is_void_v<Value>) {
+        body_(section);
+        ::new (static_cast<void *>(result_.bytes)) Nothing;
+      } else {
+        ::new (static_cast<void *>(result_.bytes)) Value(body_(section));
+      }
+    } catch (const Error &error) {
+      // An Unknown that the body threw is not about this call.
+      const bool is_ours = error.status() != HF_OK && error.status() != HF_UNKNOWN;
+      ended_ = is_ours ? error.status() : HF_CANCELLED;
+      thrown_ = std::current_exception();
+    } catch (...) {
+      ended_ = HF_CANCELLED;
+      thrown_ = std::current_exception();
+    }
+    // The library ends it.
+    section.handle_ = nullptr;
+    return ended_;
+  }
+
+  // An executor's thread makes no calls.
+  static inline thread_local Call *of_this_thread_ = nullptr;
+
+  const Body &body_;
+  // Of the last run.
+  hf_status ended_ = HF_OK;
+  std::exception_ptr thrown_;
+  Room<Result<Value>> result_{};
+};
+
+}  // namespace detail
+
+template <class Body>
+auto Space::call(hf_addr about, const Body &body) const {
+  return detail::Call<Body>(body).make(handle_, about);
 }
 
 }  // namespace holdfast

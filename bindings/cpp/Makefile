@@ -9,7 +9,7 @@ OUT ?= $(BUILT)/plain
 
 CXXFLAGS ?= -O2 -g -Wall -Wextra
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../../Cargo.toml)
-HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) ../../include/holdfast.h ../../include/holdfast.hpp ../../include/holdfast/plain.hpp
+HEADERS := $(wildcard plain/*.hpp plain/*/*.hpp) $(wildcard ../../include/*.h* ../../include/holdfast/*.hpp)
 objects_in = $(patsubst plain/%.cpp,$(OUT)/%.o,$(wildcard plain/$(1)/*.cpp))
 # A plugin fits one build of GCC: this one. It is made again when that changes.
 GXX ?= g++

@@ -23,6 +23,14 @@ namespace holdfast::plain {
 namespace detail {
 extern "C" {
 void holdfast_plain_run(void (*body)(void *), void *argument, Mode mode);
+// Makes a call by `send`. Its runs in this thread are of `body`, and come through `holdfast_plain_run_own_call`.
+void holdfast_plain_call(void (*body)(void *), void *argument, hf_status (*send)(hf_space *, void *argument), const bool *is_from_executor);
+bool holdfast_plain_is_calling() noexcept;
+hf_status holdfast_plain_run_own_call(hf_section *section) noexcept;
+// One run of another thread's call. The body may write its result, and leaves no other trace in this process. If the run
+// may count, `reply` has the last word, while what the body allocated is still there.
+hf_status holdfast_plain_execute(hf_section *section, void (*body)(void *), void *argument, void *result, std::size_t result_len,
+                                 hf_status (*reply)(void *argument)) noexcept;
 void *holdfast_plain_allocate(std::size_t len, const void *near) noexcept;
 void holdfast_plain_deallocate(void *block) noexcept;
 void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept;
@@ -78,6 +86,66 @@ auto atomically(Body body, Mode mode = Mode::writing) {
     std::optional<Value> value;
     atomically([&] { value.emplace(body()); }, mode);
     return Value(std::move(*value));
+  }
+}
+
+namespace detail {
+
+// One plain::call: in its caller's thread from start to end, or in an executor for one run.
+template <class Body>
+struct Call {
+  static_assert(std::is_invocable_v<const Body &>, "a call's body takes no argument, and cannot be mutable");
+  using Value = std::decay_t<std::invoke_result_t<Body &>>;
+  static_assert(holdfast::detail::check_callable<Body, Value>());
+
+  // Only its twin runs.
+  static void run(void *self) {
+    Call &call = *static_cast<Call *>(self);
+    if constexpr (std::is_void_v<Value>) (*call.body)();
+    else ::new (static_cast<void *>(call.result.bytes)) Value((*call.body)());
+  }
+
+  static hf_status send(hf_space *space, void *self) {
+    Call &call = *static_cast<Call *>(self);
+    return holdfast::detail::ProcedureOf<Call>::get().call(space, reinterpret_cast<hf_addr>(call.about), *call.body, &call.reply);
+  }
+
+  static hf_status serve(hf_section *section, const void *input, std::size_t input_len, void *output, void *) noexcept {
+    if (holdfast_plain_is_calling()) return holdfast_plain_run_own_call(section);
+    if (input_len != sizeof(Body)) return holdfast::detail::declined;
+    holdfast::detail::Room<Body> body;
+    std::memcpy(body.bytes, input, sizeof(Body));
+    Call call{std::addressof(body.value()), nullptr, output};
+    return holdfast_plain_execute(section, run, &call, &call.result, sizeof call.result, [](void *self) {
+      Call &call = *static_cast<Call *>(self);
+      return holdfast::detail::reply_with<Value>(call.result, call.output);
+    });
+  }
+
+  const Body *body;
+  // In the caller's thread.
+  const void *about;
+  // In an executor.
+  void *output;
+  holdfast::detail::Room<holdfast::detail::Result<Value>> result{};
+  holdfast::detail::Reply<Value> reply{};
+};
+
+}  // namespace detail
+
+// Like `atomically`, for data that many threads fight over at `about`. While that is busy, the body is sent to the one
+// process in which such calls gather. So it must get all that it needs from what it captures by value and from the
+// space: a global variable is that process's. It never throws Unknown. Inside a section it becomes a part of that one.
+//
+// A call runs in this thread, at the pace of `atomically`, if its body throws, sleeps or changes the process's older
+// memory, or if it captures or returns a pointer into the process.
+template <class Body>
+auto call(const void *about, const Body &body) {
+  using Call = detail::Call<Body>;
+  Call call{std::addressof(body), about, nullptr};
+  detail::holdfast_plain_call(Call::run, &call, Call::send, &call.reply.is_from_executor);
+  if constexpr (!std::is_void_v<typename Call::Value>) {
+    return call.reply.is_from_executor ? call.reply.result.value() : call.result.value();
   }
 }
 

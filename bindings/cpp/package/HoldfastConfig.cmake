@@ -11,6 +11,7 @@ add_library(Holdfast::holdfast SHARED IMPORTED)
 set_target_properties(Holdfast::holdfast PROPERTIES
   IMPORTED_LOCATION "${_holdfast_prefix}/lib/libholdfast.so"
   IMPORTED_SONAME libholdfast.so
+  INTERFACE_LINK_LIBRARIES "${CMAKE_DL_LIBS}"
   INTERFACE_INCLUDE_DIRECTORIES "${_holdfast_prefix}/include")
 if(CMAKE_CXX_COMPILER_LOADED)
   set_property(TARGET Holdfast::holdfast PROPERTY INTERFACE_COMPILE_FEATURES cxx_std_17)

@@ -98,13 +98,13 @@ void holdfast_plain_before_dependent_initialiser() noexcept {
         "what a failed try saw, so run it before the section"});
 }
 
-void holdfast_plain_refuse(const char *what) noexcept { stop({"a section cannot undo ", what, advice}); }
+void holdfast_plain_refuse(const char *what) noexcept { Block::current().refuse({"a section cannot undo ", what, advice}); }
 
 void holdfast_plain_require_private(const void *at, const char *what) noexcept {
-  if (is_shared(at)) stop({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
   Block &block = Block::current();
+  if (is_shared(at)) block.refuse({what, " cannot be used on the space; in a section, ordinary reads and writes are atomic"});
   if (block.is_for_good()) return block.before_local_write(const_cast<void *>(at), nullptr, 1);
-  if (!block.is_private(at)) stop({"a section cannot undo ", what, " to memory that is older than it", advice});
+  if (!block.is_private(at)) block.refuse({"a section cannot undo ", what, " to memory that is older than it", advice});
 }
 
 void holdfast_plain_before_volatile(const void *at) noexcept {

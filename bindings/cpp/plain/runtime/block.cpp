@@ -36,8 +36,18 @@ Block::~Block() {
   pthread_setcancelstate(cancel_state_, nullptr);
 }
 
+hf_space *Block::space_in_use() {
+  hf_space *const space = the_space;
+  if (!space) stop({"a section has no space; call holdfast::plain::use(space) first, and let that Space outlive every section"});
+  return space;
+}
+
+void Block::require_none_open() {
+  if (open_ || calling_) stop({"a section cannot begin in a HOLDFAST_PURE function or a signal handler that runs inside another"});
+}
+
 void Block::run(Body body, void *argument, Mode mode) {
-  if (open_) stop({"a section cannot begin in a HOLDFAST_PURE function or a signal handler that runs inside another"});
+  require_none_open();
   Block(mode).run_tries(body, argument);
 }
 
@@ -50,23 +60,24 @@ void Block::run_tries(Body body, void *argument) {
 
     int again = false;
     const hf_status status = section_ ? hf_finish(section_, status_, &again) : status_;
-    if (again) {
-      log_.undo();
-      continue;
-    }
-    const bool stands = status == status_;
-    if (stands && (status == HF_OK || thrown_)) {
-      const std::exception_ptr thrown = thrown_ ? *thrown_ : nullptr;
-      hf_end(std::exchange(section_, nullptr));
-      log_.keep();
-      errno = last_errno;
-      if (thrown) std::rethrow_exception(thrown);
-      return;
-    }
-    const std::exception_ptr error = stands && error_ ? error_ : error_for(status);
+    if (!again) return conclude(status, last_errno);
     log_.undo();
-    std::rethrow_exception(error);
   }
+}
+
+void Block::conclude(hf_status status, int last_errno) {
+  const bool stands = status == status_;
+  if (stands && (status == HF_OK || thrown_)) {
+    const std::exception_ptr thrown = thrown_ ? *thrown_ : nullptr;
+    hf_end(std::exchange(section_, nullptr));
+    log_.keep();
+    errno = last_errno;
+    if (thrown) std::rethrow_exception(thrown);
+    return;
+  }
+  const std::exception_ptr error = stands && error_ ? error_ : error_for(status);
+  log_.undo();
+  std::rethrow_exception(error);
 }
 
 // Not inlined, so that no variable of the caller's lies below `first_frame_`.
@@ -134,14 +145,64 @@ void Block::restart_on_change() {
   leave(HF_CONFLICT);
 }
 
+// ---- Calls ----
+
+void Block::make_call(Body body, void *argument, Send send, const bool &is_from_executor) {
+  require_none_open();
+  Block block(Mode::writing);
+  block.own_call_ = {body, argument, errno, errno};
+  calling_ = &block;
+  const hf_status status = send(space_in_use(), argument);
+  calling_ = nullptr;
+  if (status != HF_OK || !is_from_executor) return block.conclude(status, block.own_call_.last_errno);
+  // A try here may have met the busy line only as it committed.
+  block.log_.undo();
+  errno = block.own_call_.first_errno;
+}
+
+hf_status Block::run_own_call(hf_section *lent) {
+  log_.undo();
+  errno = own_call_.first_errno;
+  run_lent_try(lent, own_call_.body, own_call_.argument);
+  own_call_.last_errno = errno;
+  return status_;
+}
+
+// A run that misses a line ends as any try with a conflict does, and the executor begins another once the line is there.
+hf_status Block::execute(hf_section *lent, Body body, void *argument, void *result, std::size_t result_len, Reply reply) {
+  Block block(Mode::writing);
+  block.result_ = result;
+  block.result_len_ = result_len;
+  block.run_lent_try(lent, body, argument);
+  hf_status status = holdfast::detail::declined;
+  try {
+    // Such a change is meant for the caller's process.
+    if (block.status_ == HF_OK && !block.log_.changed_older_memory()) status = reply(argument);
+  } catch (const std::bad_alloc &) {
+    // The caller may have more room.
+  }
+  block.log_.undo();
+  return status;
+}
+
+void Block::run_lent_try(hf_section *lent, Body body, void *argument) {
+  section_ = lent;
+  run_try(body, argument);
+  section_ = nullptr;
+}
+
+void Block::refuse(std::initializer_list<const char *> message) {
+  if (result_ && !is_for_good()) leave(holdfast::detail::declined);
+  stop(message);
+}
+
 // ---- Failing ----
 
 hf_section *Block::section() {
   if (is_for_good()) stop({"the initialiser of a static variable used the space; it would keep what a failed try saw"});
   has_used_space_ = true;
   if (section_) return section_;
-  if (!the_space) stop({"a section has no space; call holdfast::plain::use(space) first, and let that Space outlive every section"});
-  require(hf_begin(the_space, static_cast<unsigned>(mode_), &section_));
+  require(hf_begin(space_in_use(), static_cast<unsigned>(mode_), &section_));
   return section_;
 }
 
@@ -298,6 +359,7 @@ void Block::set_root(const char *name, const void *to, std::uint64_t tag) {
 // ---- The process's own memory ----
 
 void Block::log_local_write(void *to, const void *from, std::size_t len) {
+  if (address(to) - address(result_) < result_len_) return;
   with_memory([&] { is_for_good() ? check_write_for_good(to, from, len) : log_.remember(to, len); });
 }
 

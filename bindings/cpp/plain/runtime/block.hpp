@@ -1,4 +1,4 @@
-// One call of `atomically`, with the calls nested in it, run as a Holdfast section.
+// One `atomically` or `call`, with the blocks nested in it, run as a Holdfast section.
 //
 // Loads and stores in the space go to the section. Stores to the process's own memory happen in place, and a log
 // undoes them. When an access fails, the body is left by longjmp, at a point where the optimiser never expected it
@@ -31,6 +31,20 @@ class Block {
   // These two take a body's twin.
   static void run(Body body, void *argument, Mode mode);
   void run_nested(Body body, void *argument);
+
+  // ---- Calls ----
+  // The library begins and ends a call's tries, and lends each to a procedure. holdfast/plain.hpp has
+  // the other half. These take twins too.
+
+  using Send = hf_status (*)(hf_space *, void *argument);
+  static void make_call(Body body, void *argument, Send send, const bool &is_from_executor);
+  // The block of the call that this thread is making, if any.
+  static Block *calling() { return calling_; }
+  hf_status run_own_call(hf_section *lent);
+  using Reply = hf_status (*)(void *argument);
+  static hf_status execute(hf_section *lent, Body body, void *argument, void *result, std::size_t result_len, Reply reply);
+  // For a twin that has met what cannot be undone. It stops the call's own process, and not an executor.
+  [[noreturn]] void refuse(std::initializer_list<const char *> message);
 
   // This thread's. Only twins and stand-ins may ask.
   static Block &current() {
@@ -93,8 +107,13 @@ class Block {
   Block(const Block &) = delete;
   ~Block();
 
+  static hf_space *space_in_use();
+  static void require_none_open();
   void run_tries(Body body, void *argument);
   void run_try(Body body, void *argument);
+  void run_lent_try(hf_section *lent, Body body, void *argument);
+  // Keeps or undoes the last try, and throws unless the section has committed.
+  void conclude(hf_status status, int last_errno);
   std::exception_ptr error_for(hf_status status) const;
 
   hf_section *section();
@@ -118,6 +137,7 @@ class Block {
   const std::exception_ptr *hold_exception();
 
   static inline thread_local Block *open_ = nullptr;
+  static inline thread_local Block *calling_ = nullptr;
 
   const Mode mode_;
   // The thread's, from before the block.
@@ -126,6 +146,16 @@ class Block {
   hf_section *section_ = nullptr;
   UndoLog log_;
   std::vector<char> text_;
+
+  // What each run of this thread's own call needs.
+  struct OwnCall {
+    Body body;
+    void *argument;
+    int first_errno, last_errno;
+  } own_call_{};
+  // Set in an executor: where the body puts its result.
+  void *result_ = nullptr;
+  std::size_t result_len_ = 0;
 
   // ---- The present try ----
 

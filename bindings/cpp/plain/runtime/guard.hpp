@@ -1,15 +1,14 @@
 // Telling the space from the process's own memory, and stopping a program that has mixed them up.
 #pragma once
 
-#include <holdfast.h>
-
 #include <cstdint>
+#include <holdfast/procedures.hpp>
 #include <initializer_list>
 
 namespace holdfast::plain {
 
-// The largest space. Its addresses are reserved, so none of them is ever the process's own.
-inline constexpr std::uint64_t reserved_bytes = std::uint64_t{2} << 40;
+// These addresses are reserved, so none of them is ever the process's own.
+inline constexpr std::uint64_t reserved_bytes = holdfast::detail::largest_space_bytes;
 
 inline hf_addr address(const void *pointer) { return reinterpret_cast<hf_addr>(pointer); }
 inline bool is_shared(const void *pointer) { return address(pointer) - HF_SPACE_BASE < reserved_bytes; }

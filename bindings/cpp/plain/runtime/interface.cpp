@@ -26,6 +26,17 @@ void use(const Space &space) {
 extern "C" {
 
 void holdfast_plain_run(Body body, void *argument, Mode mode) { Block::run(twin_of(body), argument, mode); }
+
+void holdfast_plain_call(Body body, void *argument, Block::Send send, const bool *is_from_executor) {
+  Block::make_call(twin_of(body), argument, send, *is_from_executor);
+}
+bool holdfast_plain_is_calling() noexcept { return Block::calling(); }
+hf_status holdfast_plain_run_own_call(hf_section *section) noexcept { return Block::calling()->run_own_call(section); }
+hf_status holdfast_plain_execute(hf_section *section, Body body, void *argument, void *result, std::size_t result_len,
+                                 Block::Reply reply) noexcept {
+  return Block::execute(section, twin_of(body), argument, result, result_len, reply);
+}
+
 void *holdfast_plain_allocate(std::size_t, const void *) noexcept { stop_outside(); }
 void *holdfast_plain_root(const char *, std::uint64_t) noexcept { stop_outside(); }
 void holdfast_plain_set_root(const char *, const void *, std::uint64_t) noexcept { stop_outside(); }
@@ -49,6 +60,7 @@ void holdfast_plain_add(std::int64_t *counter, std::int64_t delta) noexcept {
 namespace inside {
 
 static void run(Body body, void *argument, Mode) { Block::current().run_nested(twin_of(body), argument); }
+static void call(Body body, void *argument, Block::Send, const bool *) { run(body, argument, Mode::writing); }
 static void *allocate(std::size_t len, const void *near) { return Block::current().allocate(len, near); }
 static void *root(const char *name, std::uint64_t tag) { return Block::current().root(name, tag); }
 static void set_root(const char *name, const void *to, std::uint64_t tag) { Block::current().set_root(name, to, tag); }
@@ -68,6 +80,7 @@ static void prefetch(const void *start, std::size_t len) {
 StandIns interface_stand_ins() {
   return {
       {"holdfast_plain_run", inside::run},
+      {"holdfast_plain_call", inside::call},
       {"holdfast_plain_allocate", inside::allocate},
       {"holdfast_plain_deallocate", inside::deallocate},
       {"holdfast_plain_root", inside::root},

@@ -3,6 +3,7 @@
 //! The programs are in `../programs` and check themselves. The tests here give them a cluster and its faults.
 
 mod c;
+mod calls;
 mod collections;
 mod cpp;
 mod guides;

@@ -1,0 +1,154 @@
+// Space::call, among separate processes. It is built with twin.cpp, and that once more as a library.
+#include <dlfcn.h>
+
+#include <array>
+
+#include "../../c/crowd.h"
+#include "../check.hpp"
+#include "twin.hpp"
+
+using holdfast::Ptr;
+using holdfast::Section;
+using Word = Ptr<std::int64_t>;
+
+static std::optional<holdfast::Space> attached;
+
+static void begin_work() { space = attached.emplace(cluster_file).handle(); }
+static void do_errand(int) {}
+static void end_work() { attached.reset(); }
+
+static ticket next(Word counter, Word seat) {
+  const ticket got{*counter, *seat, here()};
+  *counter = got.number + 1;
+  *seat = got.earlier_calls + 1;
+  return got;
+}
+
+static ticket take_ticket(hf_addr seat) {
+  const Word counter(board->counter);
+  return attached->call(counter, [=](Section &) { return next(counter, Word(seat)); });
+}
+
+// Calls `body` at the busy line. No worker ever makes such a call.
+template <class Body>
+static auto call(const Body &body) {
+  return attached->call(board->counter, [body](Section &section) {
+    section.load(Word(board->counter));
+    if (here().is_executor) BUMP(board->marks[0]);
+    return body(section);
+  });
+}
+
+// Does `work` a few times, and in a crowd until its call has begun in an executor that often.
+template <class Work>
+static void repeat(Work work) {
+  const std::int64_t enough = LOAD(board->marks[0]) + (board->worker_count > 0 ? 3 : 0);
+  AWAIT((work(), LOAD(board->marks[0]) >= enough));
+}
+
+struct FlatTyre {
+  std::string where;
+};
+
+static void exceptions_reach_the_caller_as_they_are() {
+  const Word counter(board->counter), seat(seat_at(OWN_SEAT));
+  repeat([&] {
+    try {
+      call([=](Section &) { next(counter, seat), throw FlatTyre{std::string(100, 'x')}; });
+      CHECK(false);
+    } catch (const FlatTyre &tyre) {
+      CHECK(tyre.where == std::string(100, 'x'));
+    }
+  });
+  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &section) { next(counter, seat), section.load(Word(8)); })); });
+  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &section) { next(counter, seat), section.commit(); })); });
+  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &) { take_ticket(seat.addr()); })); });
+  repeat([&] { THROWS(holdfast::Invalid, call([=](Section &) { attached->run([](Section &) {}); })); });
+}
+
+struct Reporter {
+  pid_t pid = getpid();
+  pid_t report() const {
+    return call([this](Section &) { return pid; });
+  }
+};
+
+struct __attribute__((packed)) Packed {
+  char letter;
+  const char *text;
+};
+
+static void pointers_into_the_process_stay_in_it() {
+  const auto on_the_heap = std::make_unique<pid_t>(getpid());
+  const Packed packed{'a', "a literal"};
+  for (int round = 0; round < 10; ++round) {
+    pid_t on_the_stack = 0;
+    CHECK(call([from = on_the_heap.get(), to = &on_the_stack](Section &) { return *to = *from; }) == getpid());
+    CHECK(on_the_stack == getpid());
+    CHECK(Reporter().report() == getpid());
+    CHECK(call([=](Section &) { return std::strlen(packed.text) + here().pid; }) == 9u + getpid());
+  }
+  repeat([] { CHECK(call([](Section &) { return &own_pid; }) == &own_pid); });
+  repeat([] { CHECK(call([](Section &) { return std::optional(&own_pid); }) == &own_pid); });
+}
+
+struct alignas(64) Wide {
+  explicit Wide(int number) : number(number) {}
+  int number;
+};
+
+static void plain_values_travel() {
+  const bool is_busy = board->worker_count > 0;
+  const Wide wide(7);
+  const std::optional<int> maybe = 5;
+  std::array<std::int64_t, 4000> many{};
+  many.back() = 3;
+  const auto travels = [&] {
+    const auto [sum, where] = call([=](Section &) { return std::pair(Wide(wide.number + *maybe + many.back()), here()); });
+    CHECK(sum.number == 15);
+    return where.pid != own_pid;
+  };
+  AWAIT(travels() == is_busy);
+  AWAIT((call([](Section &) { return std::optional(here()); })->pid != own_pid) == is_busy);
+  CHECK(!call([](Section &) { return std::optional<Word>(); }));
+  const Word made = call([](Section &section) { return section.make<std::int64_t>(42); });
+  CHECK(peek(made.addr()) == 42);
+  call([=](Section &section) { section.free(made); });
+  THROWS(holdfast::Invalid, call([=](Section &section) { section.free(made); }));
+}
+
+// twin.cpp has a function of the same name, with a lambda that the compiler names the same.
+static Answer answer(const holdfast::Space &space, hf_addr busy) {
+  return space.call(busy, [=](Section &section) { return section.load(Word(busy)), Answer{1, getpid()}; });
+}
+
+static void each_lambda_is_a_procedure_of_its_own() {
+  const auto check_answer = [](Answer got, int number) {
+    CHECK(got.number == number);
+    return board->worker_count == 0 || got.pid != own_pid;
+  };
+  AWAIT(check_answer(answer(*attached, board->counter), 1));
+  AWAIT(check_answer(twins_answer(*attached, board->counter), 2));
+
+  // Only this process loads it, and only after it has attached.
+  void *const library = dlopen("./libtwin.so", RTLD_NOW);
+  CHECK(library);
+  const auto late_answer = reinterpret_cast<decltype(&twins_answer)>(dlsym(library, "twins_answer"));
+  const Answer got = late_answer(*attached, board->counter);
+  CHECK(got.number == 3 && got.pid == own_pid);
+  dlclose(library);
+  const holdfast::Space another(cluster_file);
+}
+
+static void lambdas_in_the_caller_and_in_an_executor() {
+  for (const int workers : {0, 3}) {
+    start_crowd(workers);
+    plain_values_travel();
+    exceptions_reach_the_caller_as_they_are();
+    pointers_into_the_process_stay_in_it();
+    if (workers > 0) each_lambda_is_a_procedure_of_its_own();
+  }
+  await_progress();
+}
+
+CROWD_MAIN(CASE(lambdas_in_the_caller_and_in_an_executor))

@@ -1,0 +1,142 @@
+//! Calls in C and C++, among separate processes. `crowd.h` says how they are checked.
+
+use std::fs;
+use std::path::PathBuf;
+
+use holdfast_testbed::Cluster;
+
+use crate::tools::{Running, compile, program, run, shell};
+
+fn compile_c(cluster: &Cluster, options: &str) -> PathBuf {
+    compile(cluster, &format!("gcc -O1 -Wextra {options}"), &program("c/calls.c"), "holdfast")
+}
+
+fn run_case(case: &str) {
+    let cluster = Cluster::start(3, 3);
+    run(&cluster, &compile_c(&cluster, ""), &[case]);
+}
+
+fn start_case(case: &str) -> (Cluster, Running) {
+    let cluster = Cluster::start(3, 3);
+    let program = Running::start(&cluster, &compile_c(&cluster, ""), case);
+    (cluster, program)
+}
+
+/// Waits until fewer than `processes` are members.
+fn await_fence(cluster: &mut Cluster, program: &mut Running, processes: usize) {
+    program.on("wait for a fence", |_| {
+        cluster.wait_for("the fence", |status| status.computes.len() < processes);
+    });
+}
+
+#[test]
+fn the_rules_hold_in_the_caller_and_in_an_executor() {
+    run_case("the_rules_hold_in_the_caller_and_in_an_executor");
+}
+
+#[test]
+fn calls_take_effect_once_while_executors_and_callers_are_killed() {
+    run_case("executors_and_callers_are_killed");
+}
+
+#[test]
+fn calls_take_effect_once_while_executors_and_callers_are_paused() {
+    let (mut cluster, mut program) = start_case("executors_and_callers_are_paused");
+    for _ in 0..2 {
+        await_fence(&mut cluster, &mut program, 4);
+    }
+    program.finish();
+}
+
+#[test]
+fn calls_take_effect_once_while_leaders_are_killed() {
+    let (mut cluster, mut program) = start_case("leaders_are_killed");
+    for home in 0..3 {
+        let leader = cluster.leader_of(home);
+        program.on("kill a leader", |_| cluster.kill(leader));
+        program.on("start it again", |_| cluster.start_node(leader));
+        cluster.wait_healthy();
+    }
+    program.finish();
+}
+
+#[test]
+fn no_procedure_runs_after_its_process_has_detached() {
+    run_case("executors_detach");
+}
+
+#[test]
+fn a_crash_kills_at_most_two_executors_and_its_caller() {
+    let (mut cluster, mut program) = start_case("a_crash_kills_at_most_two_executors_and_its_caller");
+    await_fence(&mut cluster, &mut program, 6);
+    program.finish();
+}
+
+#[test]
+fn a_hung_procedure_holds_up_only_its_caller() {
+    run_case("a_hung_procedure_holds_up_only_its_caller");
+}
+
+#[test]
+fn a_forked_child_of_an_executor_or_a_caller_attaches_anew() {
+    run_case("executors_and_callers_fork");
+}
+
+#[test]
+fn two_builds_never_run_each_others_calls() {
+    let cluster = Cluster::start(3, 3);
+    for linking in ["-Wl,--build-id", "-Wl,--build-id=none"] {
+        let other = compile_c(&cluster, &format!("{linking} -DBUILD=2"));
+        fs::rename(other, cluster.folder().join("other-build")).unwrap();
+        run(&cluster, &compile_c(&cluster, linking), &["two_builds_never_run_each_others_calls"]);
+    }
+}
+
+#[test]
+fn lambdas_with_gcc_and_clang() {
+    let cluster = Cluster::start(1, 2);
+    let twin = program("cpp/calls/twin.cpp");
+    for compiler in
+        ["g++ -std=c++17 -O0 -no-pie -fno-pie", "g++ -std=c++17 -O2 -fno-rtti", "clang++ -std=c++20 -O2"]
+    {
+        let compiler = format!("{compiler} -Wextra -pedantic");
+        let library = compile(&cluster, &format!("{compiler} -shared -fPIC -DNUMBER=3"), &twin, "holdfast");
+        fs::rename(library, cluster.folder().join("libtwin.so")).unwrap();
+        let compiler = format!("{compiler} '{}'", twin.display());
+        let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
+        run(&cluster, &binary, &["lambdas_in_the_caller_and_in_an_executor"]);
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn blocks_with_plain_pointers() {
+    let cluster = Cluster::start(1, 2);
+    for level in ["-O0", "-O2", "-O3 -flto"] {
+        let compiler = format!("g++ -fchecking -Wextra {level}");
+        let binary = compile(&cluster, &compiler, &program("cpp/calls/plain.cpp"), "holdfast-plain");
+        run(&cluster, &binary, &["blocks_in_the_caller_and_in_an_executor"]);
+    }
+}
+
+#[test]
+fn a_lambda_that_cannot_be_sent_does_not_compile() {
+    let cluster = Cluster::create(1, 1, |_| ());
+    let source = program("cpp/calls/misuse.cpp");
+    let complaints = [
+        "it compiles",
+        "must capture by value",
+        "may capture only trivially copyable values",
+        "result is sent as bytes",
+        "cannot be mutable",
+        "may each have 64 KiB",
+    ];
+    for compiler in ["g++", "clang++"] {
+        for (case, complaint) in complaints.into_iter().enumerate() {
+            let flags = format!("-std=c++17 -fsyntax-only -DCASE={case} $(pkg-config --cflags holdfast)");
+            let line = format!("{compiler} {flags} '{}' 2>&1 && echo it compiles; true", source.display());
+            let said = shell(&cluster, &line);
+            assert!(said.contains(complaint), "{compiler}, case {case}: {said}");
+        }
+    }
+}

@@ -1,0 +1,219 @@
+// How a lambda becomes a procedure. This is the machinery behind Space::call and plain::call; programs use none of it.
+//
+// Each type of lambda gets a procedure of its own, whose input is the closure's bytes. Only a plain result can come back
+// from another process. Whenever a run there ends in another way, such as by an exception, the procedure declines the
+// call. It then runs in its caller's thread, where nothing has to be sent.
+#ifndef HOLDFAST_PROCEDURES_HPP
+#define HOLDFAST_PROCEDURES_HPP
+
+#include <dlfcn.h>
+#include <link.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <cstddef>
+#include <cstdint>
+#include <cstdio>
+#include <cstring>
+#include <new>
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+#include "../holdfast.h"
+
+namespace holdfast::detail {
+
+// ---- What may go to another process ----
+
+// The largest space. Its addresses are never a process's own.
+inline constexpr std::uint64_t largest_space_bytes = std::uint64_t{2} << 40;
+inline constexpr std::size_t largest_call_bytes = 64 << 10;
+
+template <class T>
+inline constexpr bool is_just_bytes = std::is_trivially_copy_constructible_v<T> && std::is_trivially_destructible_v<T>;
+
+// Room for a T, which needs no default constructor, and which may be a closure.
+template <class T>
+struct Room {
+  alignas(T) unsigned char bytes[sizeof(T)];
+  T &value() { return *std::launder(reinterpret_cast<T *>(bytes)); }
+};
+
+// Whether the compiler can tell that a T holds no pointer and no reference: only then can a constant be cast to it. It
+// cannot tell for a union, for one.
+template <class T, bool = std::is_trivially_copyable_v<T>, class = void>
+inline constexpr bool has_no_pointer = false;
+#if __has_builtin(__builtin_bit_cast)
+template <class T>
+inline constexpr bool has_no_pointer<T, true, std::enable_if_t<(static_cast<void>(__builtin_bit_cast(T, Room<T>{})), true)>> = true;
+#endif
+
+inline bool is_mapped(std::uintptr_t word) {
+  const auto page_bytes = static_cast<std::uintptr_t>(getpagesize());
+  const int programs_errno = errno;
+  unsigned char is_resident;
+  const bool is_hole = mincore(reinterpret_cast<void *>(word & -page_bytes), 1, &is_resident) != 0 && errno == ENOMEM;
+  errno = programs_errno;
+  return !is_hole;
+}
+
+// As a conservative garbage collector would, this takes a number that looks like a pointer for one. That costs only speed.
+inline bool has_word_that_is_mapped(const unsigned char *bytes, std::size_t len) {
+  // A packed struct may have a pointer at any offset. But most words between two fields are small numbers, and asking
+  // about each would be slow. A position-independent program has no memory that low, unless it has asked for some.
+  const std::uintptr_t low = std::uintptr_t{1} << 44;
+  const bool has_low_memory = _r_debug.r_map->l_addr < low;
+  for (std::size_t offset = 0; offset + sizeof(void *) <= len; ++offset) {
+    std::uintptr_t word;
+    std::memcpy(&word, bytes + offset, sizeof word);
+    const std::uintptr_t lowest = has_low_memory || offset % sizeof word == 0 ? 4096 : low;
+    const bool may_be_ours = word >= lowest && word >> 56 == 0 && word - HF_SPACE_BASE >= largest_space_bytes;
+    if (may_be_ours && is_mapped(word)) return true;
+  }
+  return false;
+}
+
+// Whether `value` would mean something else in another process. The unused bytes of these two may hold anything.
+template <class T>
+bool may_point_into_process(const std::optional<T> &value);
+template <class First, class Second>
+bool may_point_into_process(const std::pair<First, Second> &value);
+
+template <class T>
+bool may_point_into_process([[maybe_unused]] const T &value) {
+  if constexpr (has_no_pointer<T>) {
+    return false;
+  } else {
+    Room<T> copy;
+    std::memcpy(copy.bytes, static_cast<const void *>(&reinterpret_cast<const char &>(value)), sizeof(T));
+#if __has_builtin(__builtin_clear_padding)
+    // Padding often holds a pointer that was on the stack before.
+    if constexpr (std::is_trivially_copyable_v<T>) __builtin_clear_padding(&copy.value());
+#endif
+    return has_word_that_is_mapped(copy.bytes, sizeof(T));
+  }
+}
+
+template <class T>
+bool may_point_into_process(const std::optional<T> &value) {
+  return value && may_point_into_process(*value);
+}
+
+template <class First, class Second>
+bool may_point_into_process(const std::pair<First, Second> &value) {
+  if constexpr (std::is_reference_v<First> || std::is_reference_v<Second>) return true;
+  else return may_point_into_process(value.first) || may_point_into_process(value.second);
+}
+
+// What a body that returns void sends back.
+struct Nothing {};
+template <class Value>
+using Result = std::conditional_t<std::is_void_v<Value>, Nothing, Value>;
+
+// A procedure's output. A run in the caller's thread leaves it zero, and hands over its result directly.
+template <class Value>
+struct Reply {
+  bool is_from_executor;
+  Room<Result<Value>> result;
+};
+
+// Misuse stops the build here.
+template <class Body, class Value>
+constexpr bool check_callable() {
+  static_assert(is_just_bytes<Body>,
+                "a call's lambda is sent as bytes, so it may capture only trivially copyable values: no string, container "
+                "or smart pointer");
+  static_assert(!is_just_bytes<Body> || has_no_pointer<Body> || std::is_standard_layout_v<Body>,
+                "a call's lambda may run in another process, so it must capture by value, as with [=]; if it does, one of "
+                "the values has no standard layout, so capture its fields instead");
+  static_assert(is_just_bytes<Result<Value>>, "a call's result is sent as bytes, so it must be trivially copyable");
+  static_assert(sizeof(Body) <= largest_call_bytes && sizeof(Reply<Value>) <= largest_call_bytes,
+                "a call's captures and its result may each have 64 KiB; keep the rest in the space");
+  return true;
+}
+
+// What a procedure returns in an executor to send its call back to the caller.
+inline constexpr hf_status declined = HF_CONFLICT;
+
+// Ends a run that has succeeded in an executor.
+template <class Value>
+hf_status reply_with(Room<Result<Value>> &result, void *output) {
+  if (may_point_into_process(result.value())) return declined;
+  const Reply<Value> reply{true, result};
+  std::memcpy(output, &reply, sizeof reply);
+  return HF_OK;
+}
+
+// ---- Names and definitions ----
+
+// One type of lambda. It is a static variable, made as the program starts, so that a process can execute calls that it
+// has not made itself.
+class Procedure {
+ public:
+  Procedure(hf_procedure serve, std::size_t output_len) noexcept : serve_(serve), output_len_(output_len) {
+    take_name();
+    next_ = newest_.load();
+    while (!newest_.compare_exchange_weak(next_, this)) {}
+  }
+  Procedure(const Procedure &) = delete;
+
+  // A failure is reported to whoever makes that call.
+  static void define_all(hf_space *space) {
+    for (const Procedure *procedure = newest_.load(); procedure; procedure = procedure->next_) procedure->define(space);
+  }
+
+  // A closure that cannot leave this process is not sent. The call still goes to the executor, which declines it for
+  // its empty input. So it keeps a call's promise never to end in doubt.
+  template <class Body>
+  hf_status call(hf_space *space, hf_addr about, const Body &body, void *output) const {
+    const void *const input = &reinterpret_cast<const char &>(body);
+    const std::size_t input_len = may_point_into_process(body) ? 0 : sizeof(Body);
+    const hf_status status = hf_call(space, name_, about, input, input_len, output);
+    if (status != HF_INVALID) return status;
+    // It may be from a library that was loaded after the space was attached. A call that failed has had no effect.
+    const hf_status defined = define(space);
+    return defined == HF_OK ? hf_call(space, name_, about, input, input_len, output) : defined;
+  }
+
+ private:
+  hf_status define(hf_space *space) const { return hf_define(space, name_, serve_, output_len_, nullptr); }
+
+  // The compiler's names for lambdas repeat between files. This variable's place in its executable or library does not,
+  // and is the same in every process of one build. hf_define tells builds apart.
+  void take_name() {
+    Dl_info unused;
+    void *found = nullptr;
+    const auto *const module = dladdr1(this, &unused, &found, RTLD_DL_LINKMAP) ? static_cast<link_map *>(found) : _r_debug.r_map;
+    const char *const slash = std::strrchr(module->l_name, '/');
+    const std::size_t offset = reinterpret_cast<std::uintptr_t>(this) - module->l_addr;
+    std::snprintf(name_, sizeof name_, "lambda at %#zx in %.90s", offset, slash ? slash + 1 : module->l_name);
+    // A definition cannot be taken back, so its library must stay loaded.
+    if (*module->l_name && !dlopen(module->l_name, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE)) dlerror();
+  }
+
+  static inline std::atomic<const Procedure *> newest_{nullptr};
+
+  const hf_procedure serve_;
+  const std::size_t output_len_;
+  const Procedure *next_;
+  char name_[128];
+};
+
+// The procedure of `Server::serve`.
+template <class Server>
+struct ProcedureOf {
+  // A function, since another static variable's initialiser may make the call before `at_start` is made.
+  static const Procedure &get() {
+    static const Procedure procedure(Server::serve, sizeof(Reply<typename Server::Value>));
+    static_cast<void>(&at_start);
+    return procedure;
+  }
+  static inline const Procedure *const at_start = &get();
+};
+
+}  // namespace holdfast::detail
+
+#endif
