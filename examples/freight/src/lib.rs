@@ -2,12 +2,14 @@
 //!
 //! [`load`] puts the [`roads`] and the [`model`] into the space. Each [`worker`] process runs [`dispatch`]
 //! sections and [`search`]es while the [`feed`] changes travel times, and [`verify`] checks all of it.
+//! With an exact queue, dispatches are [`calls`].
 //! [`bench`](mod@bench) measures the two kinds of section, [`cvrp`] is a second solver, and [`demo`] shows the
 //! first one riding out crashes.
 
 #![deny(missing_docs)]
 
 pub mod bench;
+pub mod calls;
 pub mod cvrp;
 pub mod demo;
 pub mod dimacs;

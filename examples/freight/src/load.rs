@@ -45,7 +45,7 @@ pub struct Recipe {
     /// How many shipments there are to dispatch
     #[arg(long, default_value_t = 524_288, value_parser = clap::value_parser!(u32).range(1..))]
     pub shipments: u32,
-    /// Shards of the queue: about 16 for each thread that will dispatch
+    /// Shards of the queue: about 16 for each thread that will dispatch, or 1 for an exact queue and --calls
     #[arg(long, default_value_t = 16_384)]
     pub shards: u32,
     /// Draws the trucks and the shipments

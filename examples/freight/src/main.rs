@@ -38,6 +38,9 @@ enum Command {
         /// How often to print a line of progress
         #[arg(long, default_value_t = 1_000)]
         report_ms: u64,
+        /// Dispatch by calls, which a queue of one shard needs
+        #[arg(long)]
+        calls: bool,
     },
     /// Change travel times
     Feed {
@@ -105,9 +108,15 @@ fn run(Arguments { cluster, command }: Arguments) -> Result<()> {
                 shipments.len()
             );
         }
-        Command::Work { shift, report_ms } => {
+        Command::Work { shift, report_ms, calls } => {
             let report_every = Duration::from_millis(report_ms.max(1));
-            worker::work(&attach()?, shift.threads.into(), report_every, &*stop_after(shift.seconds)?)?;
+            worker::work(
+                &attach()?,
+                shift.threads.into(),
+                calls,
+                report_every,
+                &*stop_after(shift.seconds)?,
+            )?;
         }
         Command::Feed { rate, seconds } => {
             let space = attach()?;

@@ -114,6 +114,7 @@ impl Snapshot {
     pub fn problems(&self) -> Vec<String> {
         let checks = [
             self.check_queue(),
+            self.check_exact_order(),
             self.check_routes(),
             self.check_edges(),
             self.check_heap(),
@@ -146,6 +147,17 @@ impl Snapshot {
         problems
             .extend(wrong.map(|(index, times)| format!("shipment {index} is in the queue {times} times")));
         problems
+    }
+
+    /// Times only rise, so an exact queue has never given out a shipment that was due later than one that still waits.
+    fn check_exact_order(&self) -> Vec<String> {
+        let is_exact = self.world.due.shard_count() == 1;
+        let next_due = self.shipments.iter().map(|shipment| shipment.due).min().unwrap_or_default();
+        let went_early = |shipment: &Shipment| {
+            is_exact && shipment.dispatches > 0 && shipment.due.saturating_sub(shipment.period) > next_due
+        };
+        let early = self.shipments.iter().enumerate().filter(|(_, shipment)| went_early(shipment));
+        early.map(|(index, _)| format!("shipment {index} was dispatched before its turn")).collect()
     }
 
     fn check_routes(&self) -> Vec<String> {

@@ -10,10 +10,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use holdfast::Space;
-use holdfast_bench::runner::update;
+use holdfast::{Section, Space};
+use holdfast_bench::runner::{Lap, look, update};
 use serde::{Deserialize, Serialize};
 
+use crate::calls::{Dispatched, Dispatcher, Findings};
 use crate::dispatch::{dispatch, find_offers, sign_on};
 use crate::model::World;
 use crate::search::Searcher;
@@ -30,8 +31,15 @@ pub struct Progress {
 }
 
 /// Works until `stop` is set, printing its progress every `report_every` and at the end.
-pub fn work(space: &Space, threads: usize, report_every: Duration, stop: &AtomicBool) -> Result<()> {
+pub fn work(
+    space: &Space,
+    threads: usize,
+    uses_calls: bool,
+    report_every: Duration,
+    stop: &AtomicBool,
+) -> Result<()> {
     let world = World::open(space)?;
+    let dispatcher = uses_calls.then(|| Dispatcher::new(space, world)).transpose()?;
     let crew = rand::random();
     let tallies = sign_on(space, &world, crew, threads)?;
     let (dispatched, slowest_ms) = (AtomicU64::new(0), AtomicU64::new(0));
@@ -50,15 +58,25 @@ pub fn work(space: &Space, threads: usize, report_every: Duration, stop: &Atomic
             return Ok(());
         }
         let mut searcher = Searcher::new(world.roads.junctions.len());
+        let mut search = |reader: &mut Section, node| {
+            find_offers(&mut searcher, world.roads.live(reader), &world.trucks, node)
+        };
+        let tally = tallies.at(thread)?;
+        let mut findings = None;
         while !stop.load(Ordering::Relaxed) {
             let started = Instant::now();
-            update(space, |section| {
-                dispatch(section, &world, tallies.at(thread)?, |shipment| {
-                    space.run_read_only(|reader| {
-                        find_offers(&mut searcher, world.roads.live(reader), &world.trucks, shipment.node)
+            if let Some(dispatcher) = &dispatcher {
+                let Dispatched { shipment, node, .. } =
+                    dispatcher.dispatch(&mut Lap::untimed(), tally, findings)?;
+                let offers = look(space, |reader| search(reader, node))?;
+                findings = Some(Findings { shipment, offers });
+            } else {
+                update(space, |section| {
+                    dispatch(section, &world, tally, |shipment| {
+                        space.run_read_only(|reader| search(reader, shipment.node))
                     })
-                })
-            })?;
+                })?;
+            }
             dispatched.fetch_add(1, Ordering::Relaxed);
             slowest_ms.fetch_max(started.elapsed().as_millis() as u64, Ordering::Relaxed);
         }

@@ -1,5 +1,6 @@
 //! The `freight` command on real clusters.
 
+use std::collections::VecDeque;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -7,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use freight::cvrp::{Instance, Plan, Route};
 use freight::model::Stop;
 use freight::verify::Snapshot;
+use freight::worker::Progress;
 use holdfast::{Result, Section, Space};
 use holdfast_admin::local::tie_to_starter;
 use holdfast_testbed::Cluster;
@@ -35,7 +37,7 @@ fn freight(cluster: &Cluster, line: &str, paths: &[&Path]) -> Result<String, Str
 }
 
 /// A grid of one-way and two-way streets with no coordinates, and one node that nothing reaches.
-fn load_grid(cluster: &Cluster) -> PathBuf {
+fn load_grid(cluster: &Cluster, shards: u32) -> PathBuf {
     const SIDE: u32 = 30;
     let east = (1..=SIDE * SIDE)
         .filter(|node| node % SIDE != 0)
@@ -46,7 +48,8 @@ fn load_grid(cluster: &Cluster) -> PathBuf {
         east.chain(north).map(|(from, to)| format!("a {from} {to} {}\n", 50 + from * to % 50)).collect();
     let path = cluster.folder().join("grid.gr");
     std::fs::write(&path, format!("p sp {} {}\n{}", SIDE * SIDE + 1, arcs.len(), arcs.concat())).unwrap();
-    freight(cluster, "load --graph {} --trucks 60 --shipments 700 --shards 8", &[&path]).unwrap();
+    let line = format!("load --graph {{}} --trucks 60 --shipments 700 --shards {shards}");
+    freight(cluster, &line, &[&path]).unwrap();
     path
 }
 
@@ -86,7 +89,7 @@ fn the_demo_rides_out_its_faults() {
 #[test]
 fn both_benchmarks_run_in_two_parts_on_any_graph() {
     let cluster = Cluster::start(3, 4);
-    let graph = load_grid(&cluster);
+    let graph = load_grid(&cluster, 8);
     let error =
         freight(&cluster, "load --graph {} --trucks 61 --shipments 700 --shards 8", &[&graph]).unwrap_err();
     assert!(error.contains("other settings"), "{error}");
@@ -109,9 +112,45 @@ fn both_benchmarks_run_in_two_parts_on_any_graph() {
 }
 
 #[test]
+fn calls_dispatch_in_exact_order_while_workers_and_a_node_are_killed() {
+    let mut cluster = Cluster::start(3, 4);
+    load_grid(&cluster, 1);
+    let start_worker = |cluster: &Cluster| {
+        let line = "work --calls --threads 8 --report-ms 20 --seconds 240";
+        let mut child = command(cluster.cluster_file(), line, &[]).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        (child, lines.map(|line| serde_json::from_str::<Progress>(&line.unwrap()).unwrap()))
+    };
+    // Each worker is killed in its turn, so the executor is among them.
+    let mut workers = VecDeque::from([(); 3].map(|()| start_worker(&cluster)));
+    let mut last_words = Vec::new();
+    while let Some((mut child, mut reports)) = workers.pop_front() {
+        let enough = 400 * (last_words.len() as u64 + 1);
+        let progress = reports.find(|progress| progress.dispatched >= enough).expect("it dispatches");
+        child.kill().unwrap();
+        child.wait().unwrap();
+        last_words.push(reports.last().unwrap_or(progress));
+        if last_words.len() == 1 {
+            let leader = cluster.leader_of(0);
+            cluster.kill(leader);
+        }
+    }
+    let line = "bench dispatch --calls --threads 16 --seconds 2 --feed 300 --json";
+    assert!(freight(&cluster, line, &[]).unwrap().contains(r#""verified":true"#));
+
+    let mut snapshot = Snapshot::take(&Space::attach(cluster.cluster_file()).unwrap()).unwrap();
+    assert_eq!(snapshot.problems(), [""; 0]);
+    for Progress { crew, dispatched, .. } in last_words {
+        assert!(snapshot.crews[&crew].iter().sum::<i64>() as u64 >= dispatched);
+    }
+    snapshot.shipments.iter_mut().max_by_key(|shipment| shipment.due).unwrap().period = 0;
+    assert!(snapshot.problems().concat().contains("before its turn"));
+}
+
+#[test]
 fn verify_finds_each_kind_of_damage() {
     let cluster = Cluster::start(1, 3);
-    load_grid(&cluster);
+    load_grid(&cluster, 8);
     let space = Space::attach(cluster.cluster_file()).unwrap();
     while Snapshot::take(&space).unwrap().stops.is_empty() {
         freight(&cluster, "work --seconds 1", &[]).unwrap();

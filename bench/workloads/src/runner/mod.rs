@@ -35,7 +35,7 @@ use smallvec::SmallVec;
 use activity::LiveActivity;
 pub use measurement::Measurement;
 pub use report::Report;
-pub use section::{commit_once, look, update};
+pub use section::{call_once, commit_once, look, update};
 
 /// Lets the threads start before the clock does.
 pub const LEAD: Duration = Duration::from_millis(300);

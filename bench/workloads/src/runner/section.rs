@@ -25,14 +25,32 @@ pub fn commit_once<T>(
     persist(space, Space::begin, lap, body)
 }
 
+/// [`commit_once`] for a call. One that has failed has had no effect, so it can be made again.
+pub fn call_once<T>(lap: &mut Lap, mut call: impl FnMut() -> holdfast::Result<T>) -> Result<T> {
+    loop {
+        lap.tries += 1;
+        match call() {
+            Ok(value) => return Ok(value),
+            Err(error) => excuse(error, lap)?,
+        }
+    }
+}
+
+impl Lap {
+    /// For a section that is not measured.
+    pub fn untimed() -> Lap {
+        Lap::new(Instant::now() + TIMEOUT)
+    }
+}
+
 /// [`commit_once`] for a section that is not measured.
 pub fn update<T>(space: &Space, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
-    commit_once(space, &mut Lap::new(Instant::now() + TIMEOUT), body)
+    commit_once(space, &mut Lap::untimed(), body)
 }
 
 /// [`update`] for a read-only section.
 pub fn look<T>(space: &Space, body: impl FnMut(&mut Section) -> holdfast::Result<T>) -> Result<T> {
-    persist(space, Space::begin_read_only, &mut Lap::new(Instant::now() + TIMEOUT), body)
+    persist(space, Space::begin_read_only, &mut Lap::untimed(), body)
 }
 
 fn persist<T>(

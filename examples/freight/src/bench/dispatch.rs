@@ -6,6 +6,7 @@ use anyhow::Result;
 use holdfast_bench::runner::{Lap, Report, commit_once};
 
 use super::{Bench, Footprints};
+use crate::calls::Dispatcher;
 use crate::dispatch::{dispatch, sign_on};
 use crate::verify::Snapshot;
 
@@ -15,18 +16,24 @@ pub(super) fn run(bench: &Bench) -> Result<Report> {
     let tallies = sign_on(space, world, crew_of(member.seat), options.pace.threads as usize)?;
     let acknowledged: Vec<AtomicU64> = (0..options.pace.threads).map(|_| 0.into()).collect();
     let footprints = &Footprints::default();
+    let dispatcher = &options.calls.then(|| Dispatcher::new(space, *world)).transpose()?;
 
     let progress = || acknowledged.iter().map(|count| count.load(Relaxed)).collect();
     let thread = |thread: u32| {
         let count = &acknowledged[thread as usize];
         move |lap: &mut Lap| {
-            let (shipment, footprint) = commit_once(space, lap, |section| {
-                let shipment =
-                    dispatch(section, world, tallies.at(thread as usize)?, |shipment| Ok(shipment.offers))?;
-                Ok((shipment, section.footprint()))
-            })?;
+            let tally = tallies.at(thread as usize)?;
+            let shipment = if let Some(dispatcher) = dispatcher {
+                dispatcher.dispatch(lap, tally, None)?.shipment
+            } else {
+                let (shipment, footprint) = commit_once(space, lap, |section| {
+                    let shipment = dispatch(section, world, tally, |shipment| Ok(shipment.offers))?;
+                    Ok((shipment, section.footprint()))
+                })?;
+                footprints.record(footprint);
+                shipment
+            };
             count.fetch_add(1, Relaxed);
-            footprints.record(footprint);
             lap.touch(space.home_of(shipment.addr()));
             Ok(())
         }
@@ -34,7 +41,10 @@ pub(super) fn run(bench: &Bench) -> Result<Report> {
     let ((), edges_per_s) = bench.while_feeding(|| member.measure(space.home_count(), progress, thread))?;
 
     member.report(|report| {
-        report.set("a_section_touches", footprints.means());
+        if !options.calls {
+            report.set("a_section_touches", footprints.means());
+        }
+        report.set("shards", world.due.shard_count() as u64);
         report.set("edges_changed_per_s", edges_per_s);
         // Read before the snapshot, so that even a part that still runs cannot be ahead of its tallies.
         let (seats, progress) = (member.run.seats()?, member.run.progress()?);

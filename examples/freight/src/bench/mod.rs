@@ -41,6 +41,9 @@ pub struct Options {
     /// Edges that change each second meanwhile, over all parts
     #[arg(long, default_value_t = 3_000)]
     pub feed: u32,
+    /// Dispatch by calls, which a queue of one shard needs
+    #[arg(long)]
+    pub calls: bool,
     /// Print one line of JSON
     #[arg(long)]
     pub json: bool,
