@@ -10,8 +10,9 @@ use holdfast_testbed::Cluster;
 
 use crate::tools::{in_repository, shell};
 
-/// Cargo builds a Rust program from its copy in the library's examples, which must be the same.
-fn follow(guide: &str, example: Option<&str>) {
+/// Cargo builds each Rust program from its copy in the library's examples, which must be the same.
+fn follow(guide: &str, examples: &[&str]) {
+    let mut examples = examples.iter().copied();
     let cluster = Cluster::start(3, 3);
     // The guides use the cluster that `holdfast up` makes.
     symlink(".", cluster.folder().join("holdfast-local")).unwrap();
@@ -30,9 +31,9 @@ fn follow(guide: &str, example: Option<&str>) {
             }
             ("rust", lines) => code += &format!("\n{lines}"),
             ("sh", lines) if lines.starts_with("cargo build") => {
-                let name = example.expect("the guide has a Rust program");
+                let name = examples.next().expect("the guide's Rust programs are listed");
                 let copy = in_repository(&format!("crates/holdfast/examples/{name}.rs"));
-                assert_eq!(code.trim(), fs::read_to_string(copy).unwrap().trim());
+                assert_eq!(std::mem::take(&mut code).trim(), fs::read_to_string(copy).unwrap().trim());
                 let built = holdfast_testbed::build(&["--package", "holdfast", "--example", name]);
                 symlink(built.join("examples").join(name), cluster.folder().join(name)).unwrap();
             }
@@ -51,21 +52,21 @@ fn follow(guide: &str, example: Option<&str>) {
 
 #[test]
 fn the_readme() {
-    follow("README.md", Some("first"));
+    follow("README.md", &["first"]);
 }
 
 #[test]
 fn the_rust_guide() {
-    follow("docs/guides/rust.md", Some("shop"));
+    follow("docs/guides/rust.md", &["shop", "tickets"]);
 }
 
 #[test]
 fn the_c_guide() {
-    follow("docs/guides/c.md", None);
+    follow("docs/guides/c.md", &[]);
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn the_cpp_guide() {
-    follow("docs/guides/cpp.md", None);
+    follow("docs/guides/cpp.md", &[]);
 }
