@@ -51,6 +51,8 @@ struct Bumper {
     /// The runs that came to their end, whatever became of them.
     runs: Rc<Cell<u64>>,
     declines: Rc<Cell<bool>>,
+    /// Its runs get nowhere, as if somebody kept taking its lines.
+    is_stuck: Rc<Cell<bool>>,
 }
 
 fn bump(workspace: &mut Workspace) -> Result<u64, Failure> {
@@ -71,6 +73,9 @@ impl Procedures for Bumper {
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
         if self.declines.get() {
             return Ran::Declined;
+        }
+        if self.is_stuck.get() {
+            workspace.postpone();
         }
         if call.procedure == BUMP_Y {
             return workspace.add(Y, 1).map_or(Ran::Failed(Bytes::new()), |()| Ran::Succeeded(Bytes::new()));

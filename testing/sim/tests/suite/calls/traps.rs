@@ -389,6 +389,23 @@ fn two_executors_at_once_cost_only_time() {
     assert_eq!((values.take(), count(&mut world)), (Vec::from_iter(1..=401), 401));
 }
 
+/// If both kept calls, they would take each other's lines until all those calls were declined.
+#[test]
+fn an_executor_gives_up_its_calls_when_an_older_one_appears() {
+    let (mut world, older, caller) = stage();
+    let younger = attach(&mut world);
+    let superseded = start_executor(&mut world, younger);
+    superseded.is_stuck.set(true);
+    let jobs = [(); 3].map(|()| send(&mut world, caller));
+    world.run_until_sent(SECOND, is_handing_out).unwrap();
+    start_executor(&mut world, older);
+    assert!(jobs.iter().all(Job::is_done));
+    superseded.is_stuck.set(false);
+    world.run_for(SECOND);
+    assert_eq!(jobs.map(|job| world.finish(job)), [1, 2, 3].map(|value| Ok(Some(value))));
+    assert_eq!((superseded.runs.get(), count(&mut world)), (0, 3));
+}
+
 #[test]
 fn a_replaced_executors_batch_is_refused() {
     let (mut world, executor, caller, _) = warm_stage();

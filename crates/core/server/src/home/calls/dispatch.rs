@@ -22,6 +22,8 @@ pub struct Dispatch {
     backlogs: BTreeMap<ProcedureId, Backlog>,
     /// The weight of the calls that each session has been handed. None is zero.
     handed_bytes: BTreeMap<SessionId, usize>,
+    /// The one session that may have calls of each procedure.
+    chosen: BTreeMap<ProcedureId, SessionId>,
     leader_since: Now,
 }
 
@@ -38,7 +40,12 @@ struct Backlog {
 
 impl Dispatch {
     pub fn new(now: Now) -> Dispatch {
-        Dispatch { backlogs: BTreeMap::new(), handed_bytes: BTreeMap::new(), leader_since: now }
+        Dispatch {
+            backlogs: BTreeMap::new(),
+            handed_bytes: BTreeMap::new(),
+            chosen: BTreeMap::new(),
+            leader_since: now,
+        }
     }
 
     pub(super) fn enqueue(&mut self, procedure: ProcedureId, key: Key) {
@@ -69,6 +76,14 @@ impl Calls {
     /// Call in every round. `choose` names the session that a procedure's calls go to.
     #[inline]
     pub fn hand_out(&mut self, choose: impl Fn(ProcedureId) -> Option<SessionId>, now: Now) {
+        let Dispatch { chosen, handed_bytes, .. } = &mut self.dispatch;
+        chosen.retain(|_, session| handed_bytes.contains_key(session));
+        let superseded = chosen.iter().filter(|&(&procedure, &session)| choose(procedure) != Some(session));
+        for (procedure, session) in
+            Vec::from_iter(superseded.map(|(&procedure, &session)| (procedure, session)))
+        {
+            self.take_calls_from(session, procedure);
+        }
         if self.dispatch.backlogs.is_empty() {
             return;
         }
@@ -83,7 +98,17 @@ impl Calls {
         self.dispatch.backlogs = backlogs;
     }
 
+    /// Two executors with calls about one line would only take it from each other.
+    fn take_calls_from(&mut self, session: SessionId, procedure: ProcedureId) {
+        self.dispatch.chosen.remove(&procedure);
+        for waiting in self.callers.handed_to(session).filter(|it| it.call.procedure == procedure) {
+            self.dispatch.requeue(waiting);
+            self.effects.events.push((session, Event::Cancel(waiting.call.id)));
+        }
+    }
+
     fn drain(&mut self, procedure: ProcedureId, backlog: &mut Backlog, session: SessionId) {
+        self.dispatch.chosen.insert(procedure, session);
         if std::mem::take(&mut backlog.is_unsorted) {
             let arrival = |&key: &Key| self.callers.get(key).map(|waiting| waiting.arrival);
             backlog.keys.make_contiguous().sort_by_cached_key(arrival);

@@ -146,6 +146,11 @@ struct Closing {
 struct Callers(BTreeMap<Epoch, Caller>);
 
 impl Callers {
+    fn handed_to(&mut self, session: SessionId) -> impl Iterator<Item = &mut Waiting> {
+        let all = self.0.values_mut().flat_map(|caller| caller.calls.values_mut());
+        all.filter(move |waiting| waiting.handed_to == Some(session))
+    }
+
     fn get(&self, (epoch, serial): Key) -> Option<&Waiting> {
         self.0.get(&epoch)?.calls.get(&serial)
     }
@@ -319,8 +324,7 @@ impl Calls {
     /// The session's calls go to another executor, or to their callers if they may have killed two.
     pub fn end_session(&mut self, session: SessionId, is_orderly: bool, facts: Facts) {
         let mut suspects = Vec::new();
-        let all = self.callers.0.values_mut().flat_map(|caller| caller.calls.values_mut());
-        for waiting in all.filter(|waiting| waiting.handed_to == Some(session)) {
+        for waiting in self.callers.handed_to(session) {
             self.dispatch.requeue(waiting);
             waiting.lost_executors += u8::from(!is_orderly);
             if waiting.lost_executors == MAX_LOST_EXECUTORS {
