@@ -535,6 +535,21 @@ A replica that stays set aside keeps its loose entries through restarts; that pa
 
 The disk format is now 3 and the wire version 7. Both encodings had changed under their old numbers, so format 2 names no one encoding, and is refused as format 1 is.
 
+## Damaged disks: a sixth reading
+It read the fifth one's fixes, and looked for other frames whose intact entries a start would not see. The tests are in the same two files.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A commit was lost in silence though it was intact behind a hole that no catalogue follows.** Two bad bits on that disk do it, or one on a node with so many groups that few frames have a catalogue; and one in the other disk's last frame. | An end can be unknown in two ways, and the search for loose entries knew only of refused blocks and missing files. No test of loose entries had a hole there. | A start searches behind either kind of end, and takes the entries of whole frames that no catalogue accounts for as loose. |
+| **So was a commit that shared a last frame with a repaired replica's new base,** with one bad bit in that frame and one in the leader's. The start saw a group that was still set aside, kept nothing for it, and overwrote the frame. | In the tests of repairs every node restarted, so the base's frame began a term and had another behind it. | A base, too, counts as flushed only once another frame is flushed behind it. |
+| One bad bit in a last frame with a base cost the replica its whole checkpoint. The start went back to the base before, whose file had been deleted. With no peer that is a lost group. | No test damaged a last frame that had a base. | The same. |
+
+The second fix costs one more flush for each checkpoint. We weighed keeping the entries of a group that is set aside as loose ones. That would not cover a group's first base, nor the third row.
+On real threads the keeper may still delete the old checkpoint between the two flushes. It then takes a power loss at that moment and a bad bit to meet the third row again.
+
+Both tests that the fifth reading changed are as strict as before. We found nothing by reading the comparison, mending, or the rule for a term's first entry
+(restarts between its two frames, entries that replace those of a later term, copies).
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 

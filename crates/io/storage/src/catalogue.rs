@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use holdfast_wire::GroupId;
-use holdfast_wire::disk::{FileId, Outline, Record, Remains};
+use holdfast_wire::disk::{Entry, FileId, Outline, Record, Remains};
 use serde::{Deserialize, Serialize};
 
 use crate::names::SegmentNumber;
@@ -122,10 +122,27 @@ impl Catalogue {
         None
     }
 
-    /// Whether the record is an entry of a later term than its group's log has.
-    pub fn begins_term(&self, record: &Record) -> bool {
-        let Record::Entry { group, entry } = record else { return false };
-        self.bases.get(group).is_some_and(|base| entry.at.term > base.outline.last.term)
+    /// Whether the record does more than continue its group's log: it is a base, or the first entry of a term.
+    pub fn is_beginning(&self, record: &Record) -> bool {
+        match record {
+            Record::Base { .. } => true,
+            Record::Entry { group, entry } => {
+                self.bases.get(group).is_some_and(|base| entry.at.term > base.outline.last.term)
+            }
+            _ => false,
+        }
+    }
+
+    /// The record's entry if it was written as a loose one, or lies in a frame that this catalogue could not take into account.
+    pub fn loose_entry<'a>(&self, place: Place, record: &'a Record) -> Option<&'a Entry> {
+        let base = self.bases.get(&record.group())?;
+        match record {
+            Record::Loose { entry, .. } if place > base.place => Some(entry),
+            Record::Entry { entry, .. } if place.spot > base.last_spot && entry.at > base.outline.last => {
+                Some(entry)
+            }
+            _ => None,
+        }
     }
 
     /// Forgets the group. Returns its checkpoint.

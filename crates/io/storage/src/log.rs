@@ -5,6 +5,7 @@
 //!
 //! A term's first entry is never reported from the last frame. If that frame were damaged, a start could not [keep](crate::rescue)
 //! the entry, since nothing says what it follows. Yet it may be all that protects earlier entries from a rival log.
+//! Nor is a base. The files that it replaces are about to go, and the entries behind it may continue no log that an earlier frame knows of.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -109,8 +110,8 @@ impl Frame {
 struct Written {
     /// The last one in it.
     batch: u64,
-    /// It holds the first entry of some group's term.
-    begins_term: bool,
+    /// It holds some group's base, or the first entry of its term.
+    has_beginning: bool,
 }
 
 /// The segment that is being filled. Its last block is kept for the frame that ends it.
@@ -231,7 +232,7 @@ impl Log {
         Duration::from_nanos(self.frame.len() as u64 * 1_000_000_000 / rate.max(1)).min(LONGEST_BRAKE)
     }
 
-    /// Makes one group flush, and another if a term begins in it. `None`: nothing is queued, or the batches must wait for the keeper or for room.
+    /// Makes one group flush, and another if that has a base or begins a term. `None`: nothing is queued, or the batches must wait for the keeper or for room.
     pub fn flush(&mut self) -> Result<Option<DiskEvent>> {
         while !self.is_idle() {
             if self.head.is_none() && !self.start_segment()? {
@@ -254,8 +255,8 @@ impl Log {
             }
             if batches > 0 {
                 self.begins_anew = false;
-                let Written { batch, begins_term } = self.account(batches, payload_end);
-                if !begins_term {
+                let Written { batch, has_beginning } = self.account(batches, payload_end);
+                if !has_beginning {
                     return Ok(Some(DiskEvent::Flushed { batch }));
                 }
                 // The batch ends with the next frame. A mark would not do, since a torn write can destroy it.
@@ -382,9 +383,9 @@ impl Log {
         };
 
         let mut ledger = self.ledger.lock();
-        let mut begins_term = false;
+        let mut has_beginning = false;
         for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {
-            begins_term |= ledger.catalogue.begins_term(record);
+            has_beginning |= ledger.catalogue.is_beginning(record);
             let obsolete = ledger.catalogue.note(place, record);
             ledger.obsolete.extend(obsolete);
             ledger.untended |= matches!(record, Record::Base { .. } | Record::Drop { .. });
@@ -400,6 +401,6 @@ impl Log {
         drop(ledger);
 
         let (batch, _) = self.queue.drain(..batches).next_back().expect("a frame has a batch");
-        Written { batch, begins_term }
+        Written { batch, has_beginning }
     }
 }

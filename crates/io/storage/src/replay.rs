@@ -63,10 +63,10 @@ pub(crate) fn replay(
     if let Some((_, oldest)) = catalogue.oldest() {
         let walked =
             scan::walk(directory, listing, oldest.place.spot.segment..SegmentNumber::MAX, |found| {
-                if let Found::Record(place, Record::Loose { group, entry }) = &found
-                    && catalogue.bases.get(group).is_some_and(|base| *place > base.place)
+                if let Found::Record(place, record) = &found
+                    && let Some(entry) = catalogue.loose_entry(*place, record)
                 {
-                    into.loose_entry(*group, entry.clone());
+                    into.loose_entry(record.group(), entry.clone());
                 }
                 match found {
                     Found::Catalogue(_) => {}
@@ -99,7 +99,8 @@ pub(crate) fn replay(
                 }
                 Ok(())
             })?;
-        if let Tail::Unknown(from) = walked {
+        // The frames' end may be in plain sight, and the log's still unknown: no catalogue tells what a hole before it held.
+        if let (Tail::Unknown(from), _) | (Tail::At(from), Tail::Unknown(_)) = (walked, tail) {
             skipped.push(from..Spot { segment: SegmentNumber::MAX, offset: 0 });
         }
     }

@@ -1322,3 +1322,77 @@ fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
         scene.assert_all_served();
     }
 }
+
+/// Node 0 cannot tell what its last frame but one held, since the catalogue behind it is bad too. So its log's end is unknown,
+/// although the disk refuses nothing.
+#[test]
+fn intact_entries_behind_a_hole_that_no_catalogue_follows_mend_another_last_frame() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip_in_the_last_frame(1, first + 2);
+    (0..2).for_each(|from_end| scene.flip_catalogue(0, from_end));
+    scene.restart_all();
+    scene.assert_all_served();
+}
+
+impl Scene {
+    /// Node 1's files are damaged, and node 2 is cut off. So a commit waits for node 1's new base, and shares a frame with it.
+    /// The power fails before either disk has written more. Returns the commit.
+    fn with_a_commit_beside_a_healing_base() -> (Scene, usize) {
+        let mut scene = Scene::new();
+        scene.commit_to_all();
+        // The leader stays, so the base's frame begins no term.
+        scene.world.run_for(250 * MILLI);
+        scene.world.kill(Peer::Node(1), Death::Killed);
+        scene.hide_log_end(1);
+        scene.world.start(1);
+        scene.world.drive(1).latency = 300 * MILLI;
+        let has_joined = |world: &World| {
+            let [leader, damaged] = [0, 1].map(|node| replica_of(world, node));
+            leader.standing == Standing::Leading && damaged.last == leader.last
+        };
+        assert!(scene.world.run_until(10 * SECOND, has_joined));
+        scene.commit(0);
+
+        scene.world.intercept(|envelope| {
+            envelope.to == Peer::Node(2) && is_of_home(envelope) && is_raft(envelope, "append")
+        });
+        let number = scene.commits.len();
+        scene.commits.push(0);
+        let job = scene.world.spawn(scene.peer, async move |program| {
+            let body = async |attempt: &mut Try<Program>| {
+                attempt.write(place(number, 0), &label(number))?;
+                attempt.add(COUNTER, 1)
+            };
+            run(&program, Mode::Writing, body).await
+        });
+        // Each disk stalls once it has the commit, and is copied as it is then.
+        let until = scene.world.now() + 20 * SECOND;
+        let copies = [(0, 50), (1, 20 * MILLI)].map(|(node, step)| {
+            assert!((0..500).any(|_| {
+                scene.world.run_for(step);
+                !scene.find(node, "log", number).is_empty()
+            }));
+            scene.world.drive(node).stalled_until = until;
+            scene.world.disk(node).copy()
+        });
+        assert!(scene.world.run_until(5 * SECOND, |_| job.is_done()));
+        assert_eq!(scene.world.finish(job), Ok(()));
+        lose_all_power(&mut scene.world);
+        scene.world.stop_intercepting();
+        (0..).zip(copies).for_each(|(node, copy)| scene.world.drive(node).disk = copy);
+        (0..2).for_each(|node| scene.world.drive(node).stalled_until = 0);
+        scene.world.drive(1).latency = scene.world.drive(0).latency;
+        (scene, number)
+    }
+}
+
+#[test]
+fn intact_entries_beside_a_healing_base_mend_another_last_frame() {
+    for from_end in 0..2 {
+        let (mut scene, commit) = Scene::with_a_commit_beside_a_healing_base();
+        scene.flip_in_the_last_frame(0, commit);
+        scene.flip_catalogue(1, from_end);
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}

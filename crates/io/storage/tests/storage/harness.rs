@@ -31,6 +31,7 @@ pub struct Collected {
     pub lost_pages: Vec<u64>,
     pub remains: BTreeMap<GroupId, Remains>,
     pub end_is_unknown: bool,
+    pub loose: Vec<(GroupId, Entry)>,
 }
 
 impl Collected {
@@ -46,6 +47,10 @@ impl Replay for Collected {
             assert!(self.contents.insert(group, Content::default()).is_none(), "two bases");
         }
         self.begun(record.group()).records.push(record);
+    }
+
+    fn loose_entry(&mut self, group: GroupId, entry: Entry) {
+        self.loose.push((group, entry));
     }
 
     fn chunk(&mut self, group: GroupId, bytes: Bytes) {

@@ -377,3 +377,71 @@ fn a_power_loss_during_the_rescue_of_the_last_frame_costs_no_entry() {
         }
     }
 }
+
+fn flip_in(disk: &MemoryDisk, name: &str, part: &[u8]) {
+    disk.tamper(name, |bytes| {
+        let at = bytes.windows(part.len()).position(|it| it == part).unwrap();
+        bytes[at] ^= 1;
+    });
+}
+
+/// With so many groups, few frames have a catalogue. So one bad bit leaves whole frames that none accounts for.
+#[test]
+fn whole_frames_behind_a_hole_that_no_catalogue_follows_give_loose_entries() {
+    let disk = MemoryDisk::new(0);
+    let config = Config { min_segment_bytes: 1 << 20, ..Config::default() };
+    let mut storage = Storage::open(disk.clone(), IDENTITY, config, &mut Collected::default()).unwrap();
+    let base = |home| Record::Base {
+        group: GroupId::Home(home),
+        file: None,
+        at: entry(3, 50).at,
+        members: Members { voters: (0..200).collect(), ..Members::default() },
+    };
+    storage.log.append(1, (0..200).map(base).collect());
+    storage.run(Default::default()).unwrap();
+    for index in 51..56 {
+        storage.log.append(index, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
+        storage.run(Default::default()).unwrap();
+    }
+    drop(storage);
+    flip_in(&disk, &names(&disk, "log")[0], &entry(3, 53).data);
+
+    // The second start finds a new log behind the old one.
+    for _ in 0..2 {
+        let mut found = Collected::default();
+        let mut storage = Storage::open(disk.clone(), IDENTITY, config, &mut found).unwrap();
+        assert!(found.end_is_unknown);
+        assert_eq!(found.remains[&GROUP].outline.last.index, 52);
+        assert_eq!(found.loose, [54, 55].map(|index| (GROUP, entry(3, index))));
+        storage.log.append(1, vec![base(1)]);
+        storage.run(Default::default()).unwrap();
+    }
+}
+
+/// Once a base is flushed, the checkpoint before it is deleted. So there is no going back to that one.
+#[test]
+fn a_base_that_was_reported_as_flushed_never_passes_for_torn() {
+    let original = MemoryDisk::new(0);
+    let (mut storage, _) = open(&original);
+    let mut before = BTreeMap::new();
+    for file in [1, 2, 3] {
+        before = all_files(&original);
+        storage.submit(DiskOp::Chunk { file, bytes: vec![file as u8; 100].into() }).unwrap();
+        storage.submit(DiskOp::Seal { file }).unwrap();
+        let at = entry(3, 50 + file).at;
+        let base = Record::Base { group: GROUP, file: Some(file), at, members: Members::default() };
+        storage.log.append(file, vec![base]);
+        assert!(storage.run(Default::default()).unwrap().contains(&DiskEvent::Flushed { batch: file }));
+    }
+    let mut flips = 0;
+    for (name, old) in before.iter().filter(|(name, _)| name.starts_with("log")) {
+        let bytes = original.peek(name);
+        for at in (0..old.len()).filter(|&at| bytes[at] != old[at]) {
+            let disk = original.copy();
+            disk.tamper(name, |bytes| bytes[at] ^= 1);
+            assert_eq!(open(&disk).1.contents[&GROUP].chunks, [vec![3; 100]], "{name} at {at}");
+            flips += 1;
+        }
+    }
+    assert!(flips > 50, "only {flips} flips hit the base's frame");
+}
