@@ -247,7 +247,7 @@ impl Report {
                 format!("{} answers; {} tries in doubt, {} left so", c.answers, c.in_doubt, c.never_resolved),
             ),
             Promise::Steady | Promise::Meaningful => {
-                (1, format!("{} of {} tries committed", c.committed, c.tries))
+                (1, format!("{} of {} tries committed; {} were calls", c.committed, c.tries, c.calls))
             }
         };
         (amount > 0, words)

@@ -276,6 +276,12 @@ impl<'a> Lab<'a> {
         self.machines[&host].process
     }
 
+    /// When the host's recorder last ran another process's call.
+    pub fn last_executed_at(&self, host: Host) -> Option<std::time::SystemTime> {
+        let path = crate::record::executor_path(&self.dir.join(RECORDS), self.process_on(host)?);
+        fs::metadata(path).and_then(|file| file.modified()).ok()
+    }
+
     pub fn shim(&self, host: Host) -> &Shim {
         &self.machines[&host].shim
     }

@@ -13,7 +13,7 @@ use super::{Data, Recorder};
 /// A plan with more steps than this always prefetches.
 const WIDE: usize = 32;
 /// Keeps a call that fails at once from filling the record.
-const AFTER_REFUSAL: Duration = Duration::from_millis(10);
+pub const AFTER_REFUSAL: Duration = Duration::from_millis(10);
 
 pub struct Driver<'a> {
     recorder: &'a Recorder<'a>,

@@ -1,9 +1,10 @@
 //! `holdfast chaos record`: one compute node under the checker's load.
 //!
-//! Besides the threads that run sections as fast as they can, there are two that dawdle in mid-try, one that
+//! Besides the threads that run sections as fast as they can, some make calls. There are two that dawdle in mid-try, one that
 //! reads everything every second, one for each home that touches only that home, and one that asks for the outcomes
 //! of other threads' and processes' tries, open ones included.
 
+mod calls;
 mod data;
 mod driver;
 mod ids;
@@ -22,6 +23,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::clock::Clock;
 use crate::history_file::{self, Writer};
+use calls::Caller;
+pub use calls::executor_path;
 pub use data::Data;
 use driver::Driver;
 
@@ -66,6 +69,9 @@ pub struct Load {
     /// Busy threads in each recorder
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(..=10_000))]
     threads: u16,
+    /// Threads in each recorder that make calls, most of them about two busy registers
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(..=10_000))]
+    pub callers: u16,
     /// How long each of those rests between sections
     #[arg(long, default_value_t = 0)]
     think_ms: u64,
@@ -82,9 +88,10 @@ impl Load {
         Shape::new(self.registers, self.registers.div_ceil(32), 64).with_quiet(16)
     }
 
-    pub fn to_arguments(&self) -> [String; 4] {
+    pub fn to_arguments(&self) -> [String; 5] {
         [
             format!("--threads={}", self.threads),
+            format!("--callers={}", self.callers),
             format!("--think-ms={}", self.think_ms),
             format!("--registers={}", self.registers),
             format!("--ballast-mib={}", self.ballast_mib),
@@ -99,7 +106,7 @@ struct Recorder<'a> {
     shape: Shape,
     data: Data,
     clock: Clock,
-    history: Writer,
+    history: Arc<Writer>,
     ids: ids::Slots,
     stop: Arc<AtomicBool>,
     deadline: Micros,
@@ -107,6 +114,7 @@ struct Recorder<'a> {
 
 pub fn main(args: &Args) -> Result<()> {
     let recorder = Recorder::start(args)?;
+    calls::define(&recorder)?;
     recorder.run_load();
     for (name, id) in ids::read_all(&args.dir)? {
         recorder.settle(name, id)?;
@@ -131,7 +139,7 @@ impl Recorder<'_> {
         let ids = ids::Slots::create(&args.dir, args.process).with_context(|| {
             format!("cannot record as process {}; has the number been used?", args.process)
         })?;
-        let history = Writer::create(&history_path(&args.dir, args.process), shape)?;
+        let history = Arc::new(Writer::create(&history_path(&args.dir, args.process), shape)?);
         let clock = if args.machine_clock { Clock::MACHINE } else { Clock::time_of_day() };
         let deadline = args.seconds.map_or(Micros::MAX, |seconds| clock.now() + seconds * 1_000_000);
         Ok(Recorder { args, space, shape, data, clock, history, ids, stop, deadline })
@@ -145,6 +153,10 @@ impl Recorder<'_> {
             for _ in 0..self.args.load.threads {
                 let mut busy = driver();
                 scope.spawn(move || self.repeat(think, || busy.random_section()));
+            }
+            for nth in 0..self.args.load.callers {
+                let mut caller = Caller::new(self, nth);
+                scope.spawn(move || self.repeat(think, || caller.random_call()));
             }
             let mut slow = driver().dawdling(DAWDLE);
             scope.spawn(move || self.repeat(think, || slow.random_section()));

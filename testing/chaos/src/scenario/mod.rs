@@ -1,5 +1,6 @@
 //! The faults. Each finds the cluster whole, hurts it, undoes the harm, and waits until it is whole again.
 
+mod calls;
 mod cells;
 mod disks;
 mod majorities;
@@ -138,6 +139,18 @@ pub enum Scenario {
     LateOrder,
     /// A backup is taken, and restored into the same cluster, at once and after a pause: it must be refused
     LateRestore,
+    /// kill -9 the process that executes the calls
+    KillExecutor,
+    /// Stop that process for 10 s
+    PauseExecutor,
+    /// Cut that process off, one way or both
+    CutExecutor,
+    /// kill -9 a process whose calls wait at another's executor
+    KillCaller,
+    /// Stop such a process for 10 s
+    PauseCaller,
+    /// Cut such a process off, one way or both
+    CutCaller,
 }
 
 impl Scenario {
@@ -159,6 +172,11 @@ impl Scenario {
         )
     }
 
+    fn needs_calls(self) -> bool {
+        use Scenario::*;
+        matches!(self, KillExecutor | PauseExecutor | CutExecutor | KillCaller | PauseCaller | CutCaller)
+    }
+
     pub fn fits(self, args: &Args) -> Result<()> {
         let least_nodes = match self {
             // The root's five replicas need somewhere to go, and must outlast the home.
@@ -170,6 +188,8 @@ impl Scenario {
             _ => 3,
         };
         ensure!(args.nodes >= least_nodes, "{self} needs --nodes {least_nodes}");
+        let has_calls = args.load.callers > 0 && args.computes > 1;
+        ensure!(!self.needs_calls() || has_calls, "{self} needs --callers, and two compute nodes");
         ensure!(!self.needs_cells() || args.cells > 0, "{self} needs cells: try --nodes 9 --cells 3");
         ensure!(
             self != Scenario::LatePackets || Path::new(tunnel::DEVICE).exists(),
@@ -251,6 +271,12 @@ impl Trial<'_, '_> {
             Scenario::UnmountedRoot => self.unmounted_root(),
             Scenario::LateOrder => self.late_order(any_leader),
             Scenario::LateRestore => self.late_restore(),
+            Scenario::KillExecutor => self.on_found(Self::executor, Self::kill_one),
+            Scenario::PauseExecutor => self.on_found(Self::executor, Self::pause),
+            Scenario::CutExecutor => self.on_found(Self::executor, Self::cut_any_way),
+            Scenario::KillCaller => self.on_found(Self::caller, Self::kill_one),
+            Scenario::PauseCaller => self.on_found(Self::caller, Self::pause),
+            Scenario::CutCaller => self.on_found(Self::caller, Self::cut_any_way),
             Scenario::KillGateway => self.on(Self::gateway, Self::kill_one),
             Scenario::PauseGateway => self.on(Self::gateway, Self::pause),
             Scenario::CutGateway => self.on(Self::gateway, Self::cut_any_way),

@@ -20,6 +20,11 @@ pub struct Call {
 }
 
 impl Call {
+    /// The name that all its runs share.
+    pub fn id(&self) -> TryId {
+        self.id
+    }
+
     /// The offset at which it expects to meet others.
     pub fn about(&self) -> u64 {
         match *self.plan.steps.first().unwrap_or(&Step::Read(0)) {

@@ -141,6 +141,16 @@ impl Client {
         Call { shape: self.shape, plan, id, lane: self.rng.random_range(0..LANES as u8), began: now }
     }
 
+    /// As [`Client::call`], but three calls in four first rewrite one of two registers. Those become busy in any shape.
+    pub fn busy_call(&mut self, now: Micros) -> Call {
+        let mut call = self.call(now);
+        if self.rng.random_ratio(3, 4) {
+            let register = self.rng.random_range(1..=2) % self.shape.registers;
+            call.plan.steps.splice(..0, [Step::Read(register), Step::Write(register)]);
+        }
+        call
+    }
+
     /// Starts a try of `plan`. `now` must be taken before the system is told to begin it.
     pub fn begin(&mut self, plan: &Plan, retry: bool, now: Micros) -> OpenTry {
         self.tries += 1;
