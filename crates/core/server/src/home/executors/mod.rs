@@ -149,7 +149,9 @@ impl Executors {
             return Some(session.id);
         }
         // A coordinator serves one executor at a time, which has one session here. So it has given up the earlier ones.
-        self.end_where(false, |session| session.peer == peer && session.attempt < attempt);
+        // Through another gateway it is another peer, and only its epoch shows that it is the same.
+        let is_same = |session: &Session| session.peer == peer || session.epoch == epoch;
+        self.end_where(false, |session| is_same(session) && session.attempt < attempt);
         if self.sessions.len() >= MAX_SESSIONS {
             return None;
         }
