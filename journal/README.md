@@ -69,6 +69,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 ## Bugs, by what found them
 - [bugs-simulator](bugs-simulator.md): the simulator, among them the ones that lost data
 - [bugs-members](bugs-members.md): restarts and old disks in the middle of a move of replicas
+- [bugs-calls](bugs-calls.md): calls and executors, in the model check, the simulator and fault runs
 - [bugs-chaos](bugs-chaos.md): fault runs on real processes
 - [operators-mistakes](operators-mistakes.md): twins, wrong starts and removed nodes, on real processes
 - [after-effects](after-effects.md): those that needed a removed node, or moved slots, to come first

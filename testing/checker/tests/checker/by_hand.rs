@@ -283,3 +283,39 @@ fn without_a_fault_only_writers_lose() {
     assert_eq!(found(&TIMED, &[lost.clone().fails(Failure::Fenced)], &[]), [FailureWithoutFault]);
     assert_eq!(found(&TIMED, &[lost.fails(Failure::Unexpected)], &[]), [UnexpectedError]);
 }
+
+/// What the caller records before it makes the call.
+fn announced(Sketch(record, ..): &Sketch) -> Event {
+    Event::Called(Try { reads: Vec::new(), sums: Vec::new(), first_read: None, ..record.clone() })
+}
+
+#[test]
+fn a_call_that_takes_effect_twice() {
+    let once = section(1, 10, 20).rewrites(X, ZERO).adds(0);
+    let with = |call: &Sketch, sum| {
+        found(&LAX, &[call.clone(), section(2, 30, 40).read_only().sums(sum)], &[announced(call)])
+    };
+    assert_eq!(with(&once, 1), []);
+    assert_eq!(with(&once, 2), [WrongSum]);
+    assert_eq!(with(&section(1, 10, 20).rewrites(X, 1).adds(0), 1), [Garbage]);
+}
+
+#[test]
+fn a_call_that_failed_and_took_effect() {
+    let call = announced(&section(1, 10, 20).writes(X));
+    let failed = Event::Ended { id: id(1), took: 10, ending: Ending::Failed(Failure::Unavailable) };
+    let reader = [section(2, 30, 40).reads(X, 1)];
+    assert_eq!(found(&LAX, &reader, std::slice::from_ref(&call)), []);
+    assert_eq!(found(&LAX, &reader, &[call, failed]), [AbortedRead]);
+}
+
+#[test]
+fn a_dead_callers_call_that_takes_effect_late() {
+    let others = [announced(&section(1, 10, 20).writes(X)), fault(&[1], SECOND, 9 * SECOND)];
+    let missed_at = |at: Micros| {
+        let early = section(2, at, at + 10).read_only().reads(X, ZERO);
+        found(&TIMED, &[early, section(3, 8 * SECOND, 8 * SECOND + 10).read_only().reads(X, 1)], &others)
+    };
+    assert_eq!(missed_at(5 * SECOND), []);
+    assert_eq!(missed_at(7 * SECOND), [Cycle]);
+}

@@ -43,8 +43,10 @@ pub enum Rule {
     WitnessChecksTheCaller,
     /// So does every other participant.
     EveryParticipantChecksTheCaller,
-    /// A participant proposes no time past its node's lease.
-    ProposalIsWithinTheNodesLease,
+    /// A participant proposes no time past both its node's lease and the one that the batch brings.
+    ProposalIsWithinALease,
+    /// An executor lends its callers a lease only if its view is as new as that, and fences none of them.
+    LentLeaseComesWithItsView,
 }
 
 /// How much one check covers.
@@ -109,6 +111,8 @@ struct Batch {
     votes: [Vote; 2],
     /// Some participant has proposed a time after the fence's stamps.
     is_late: bool,
+    /// It brings a lease that reaches past them.
+    has_late_lease: bool,
 }
 
 impl Batch {
@@ -244,12 +248,13 @@ impl World {
         }
     }
 
-    fn minds_the_fence(&self, home: Home, scope: &Scope) -> bool {
+    fn minds_the_fence(&self, batch: BatchNo, home: Home, scope: &Scope) -> bool {
         let heard = self.heard[home as usize];
         match (heard.is_fenced, home) {
             (true, Home::Witness) => scope.has(Rule::WitnessChecksTheCaller),
             (true, Home::Other) => scope.has(Rule::EveryParticipantChecksTheCaller),
-            (false, _) => heard.is_clock_past && scope.has(Rule::ProposalIsWithinTheNodesLease),
+            (false, _) if self.batches[usize::from(batch)].has_late_lease => false,
+            (false, _) => heard.is_clock_past && scope.has(Rule::ProposalIsWithinALease),
         }
     }
 
@@ -261,7 +266,7 @@ impl World {
 
     fn prepare(&mut self, batch: BatchNo, home: Home, scope: &Scope) {
         let vote = match home {
-            _ if self.minds_the_fence(home, scope) => Vote::No,
+            _ if self.minds_the_fence(batch, home, scope) => Vote::No,
             Home::Other => Vote::Yes,
             Home::Witness if self.may_return(batch, scope) => {
                 self.leader.prepared.push(batch);
@@ -405,7 +410,8 @@ impl Model for Scope {
             Step::Lapse => world.stop_waiting(),
             Step::Close => world.close(self),
             Step::Run(session) => {
-                world.batches.push(Batch { session, votes: [Vote::None; 2], is_late: false })
+                let has_late_lease = world.is_fenced && !self.has(Rule::LentLeaseComesWithItsView);
+                world.batches.push(Batch { session, votes: [Vote::None; 2], is_late: false, has_late_lease });
             }
             Step::Prepare(batch, home) => world.prepare(batch, home, self),
             Step::Conflict(batch) => world.batches[usize::from(batch)].votes[Home::Other as usize] = Vote::No,

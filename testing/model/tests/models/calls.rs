@@ -36,7 +36,8 @@ mod once {
             (Rule::ResultAwaitsTheDecision, CALLER_IS_TOLD_THE_TRUTH),
             (Rule::WitnessChecksTheCaller, FENCED_CALL_COMES_FIRST),
             (Rule::EveryParticipantChecksTheCaller, FENCED_CALL_COMES_FIRST),
-            (Rule::ProposalIsWithinTheNodesLease, FENCED_CALL_COMES_FIRST),
+            (Rule::ProposalIsWithinALease, FENCED_CALL_COMES_FIRST),
+            (Rule::LentLeaseComesWithItsView, FENCED_CALL_COMES_FIRST),
         ] {
             assert_eq!(fails(Scope { without: Some(rule), ..FENCE }).property, property, "{rule:?}");
         }
