@@ -313,8 +313,8 @@ fn a_call_that_failed_and_took_effect() {
 fn a_dead_callers_call_that_takes_effect_late() {
     let others = [announced(&section(1, 10, 20).writes(X)), fault(&[1], SECOND, 9 * SECOND)];
     let missed_at = |at: Micros| {
-        let early = section(2, at, at + 10).read_only().reads(X, ZERO);
-        found(&TIMED, &[early, section(3, 8 * SECOND, 8 * SECOND + 10).read_only().reads(X, 1)], &others)
+        let reader = |n, at: Micros, writer| section(n, at, at + 10).read_only().reads(X, writer);
+        found(&TIMED, &[reader(2, 2 * SECOND, ZERO), reader(3, at, ZERO), reader(4, 8 * SECOND, 1)], &others)
     };
     assert_eq!(missed_at(5 * SECOND), []);
     assert_eq!(missed_at(7 * SECOND), [Cycle]);
