@@ -64,6 +64,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [checker](checker.md): checking millions of sections for one order
 - [checks](checks.md): earlier checks of the promises, what they found, and the fault tests that were changed
 - [bench-verification](bench-verification.md): showing that each update is there exactly once
+- [bench-linked](bench-linked.md): trees and queues as a user writes them, and receipts that verify them
 - [bench-peers](bench-peers.md): making the peers fast
 
 ## Bugs, by what found them

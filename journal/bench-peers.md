@@ -70,3 +70,8 @@ One run of 10 s each, on 16 cores of a busy machine:
 The client takes 460 to 630 us of that, and is not the limit. The CPU now agrees with the first measurement, but **the rate is still a third to a half lower**,
 and we have no good run on a quiet machine: there the disk slowed down after 12 GB, and both of etcd's runs failed (512 and 192 clients), and PostgreSQL
 needed 145 s to set up and run. So we quote no ratio against etcd.
+
+## Redis 7, 625 clients, one queue
+It runs `queues --one`: a sorted set of 100,000 shipments, and as many trucks as Holdfast has. One script pops, rewrites two strings of 256 bytes
+and pushes, so an update is one round trip. Much is left in its favour. Only the primary flushes (`appendfsync always`), and nobody waits for the two
+replicas. It never rewrites its log or takes a snapshot, and the clients make the new filler. It writes no receipts, since no process is killed.

@@ -100,7 +100,12 @@ Verdict verify(const Space &space, const Options &options, Workload &workload, c
   const Job checking(space, team.run().field(&Run::checking_job), workload.checking(), Mode::read_only);
   const Findings found = checking.share(options.part);
   verdict.blocks = found.blocks;
-  if (!found.problem.empty()) complain(verdict, found.problem);
+  if (!found.problem.empty()) {
+    // The task stopped there, so the sums would be wrong too, and say nothing.
+    verdict.why_leaks_are_unchecked = "an invariant is broken";
+    complain(verdict, found.problem);
+    return verdict;
+  }
   if (found.imbalance != 0) complain(verdict, "an item is missing from the structure, or is in it twice");
   if (found.digest != loaded_digest + effects) complain(verdict, "the data is not what the updates made of it");
   check_for_leaks(verdict, space, options, team.run(), found);
