@@ -82,6 +82,26 @@ bugs! {
     CacheNotTold,
     /// A notice vouches for a changed page beyond the ceiling, and the cache believes it.
     NoticePastCeiling,
+    /// A home remembers only the last cache that subscribed lines of a page.
+    SubscriberDisplaced,
+    /// A line is subscribed while a write to it is prepared.
+    LockedLineSubscribed,
+    /// A home does not subscribe the lines that a writer's cache will keep.
+    KeptLineNotSubscribed,
+    /// A cache takes in a line that arrives after the notice of its next change.
+    LateLineCached,
+    /// A cache keeps its lines when its home's feed has a gap, or a new leader.
+    LinesOutliveFeed,
+    /// A cache keeps the lines of a page that has left its home.
+    LinesOutliveMove,
+    /// A cache keeps a line that a commit wrote in part, and did not read.
+    PartlyKnownLineCached,
+    /// A cache keeps a line that a commit added to, as if nobody else had.
+    AddedLineCached,
+    /// A try moves up on the word of a cached line that is newer than the one that it read.
+    MovesUpOnNewerLine,
+    /// A commit leaves the older copies of what it wrote in its own process's cache.
+    OwnCommitUnseen,
     /// A home ships a slot for a move that does not start from it.
     AnyHomeShips,
     /// A home takes a slot's pages without checking the move against its view.

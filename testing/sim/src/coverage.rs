@@ -119,6 +119,8 @@ pub enum Seen {
     CacheNotice,
     /// A cache got a notice that listed some.
     CachedPageChanged,
+    /// A home sent lines that no try was waiting for.
+    LinesFetchedAhead,
     /// A home confirmed that lines had not changed.
     ReadsConfirmed,
     // What programs saw.

@@ -269,6 +269,8 @@ pub(super) struct Commit {
     pub map_version: u64,
     /// For an executor's batch, one for each share. Otherwise empty.
     pub batch: Box<[BatchPart]>,
+    /// Lines that it writes, and that the cache will keep.
+    pub kept: Vec<(HomeId, Lines)>,
 }
 
 pub(super) type Shares = SmallVec<[(HomeId, u32); 12]>;
@@ -289,8 +291,8 @@ pub(super) enum Done {
     Nothing,
     Stamp(Time),
     Answers(Questions),
-    /// With the buffer that the ops came in.
-    Committed(Vec<u8>),
+    /// At this time, with the buffer that the ops came in.
+    Committed(Time, Vec<u8>),
     /// For an executor.
     Events(Vec<(HomeId, ToExecutor)>),
     Call(CallNews),
@@ -316,6 +318,15 @@ pub(super) enum News {
     },
     /// The try goes on, without the claims that it has.
     StandsAside(TryNo),
+    /// Cached lines are in use, and want a notice that is asked for at or after `since`, and that reaches `at`. With no
+    /// home, all homes' do.
+    WantsNotice {
+        home: Option<HomeId>,
+        since: Now,
+        at: Time,
+    },
+    /// These lines are worth having in the cache.
+    FetchAhead(HomeId, Lines),
     /// From an executor, to be sent to the homes' leaders once.
     Orders(Vec<(HomeId, FromExecutor)>),
 }

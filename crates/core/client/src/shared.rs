@@ -11,6 +11,7 @@ use holdfast_wire::space::{PageNo, slot_of};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::{Moved, View};
 
+use crate::cache::Freshness;
 use crate::port::TryNo;
 use crate::{Cache, Totals};
 
@@ -36,6 +37,7 @@ pub struct Shared {
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
     pub(super) cache: Arc<Cache>,
+    pub(super) freshness: Freshness,
     pub(super) tally: Tally,
     /// For the program. The `tally` is for the operator.
     pub totals: Totals,
@@ -102,6 +104,7 @@ impl Shared {
             shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             cache,
+            freshness: Freshness::new(view.homes.len()),
             tally: Tally::default(),
             totals: Totals::default(),
         }
@@ -151,6 +154,7 @@ impl Shared {
 
     pub(super) fn begin_epoch(&self, epoch: Epoch, view: &View) {
         self.epochs().insert(epoch);
+        self.cache.note_epoch(epoch);
         *self.slot_map.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(SlotMap::new(epoch, view));
         self.copy_slots(view);
         self.epoch.store(epoch, Release);

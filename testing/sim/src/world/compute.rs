@@ -21,6 +21,8 @@ const JOB_TIMEOUT: Micros = 60 * SECOND;
 pub(super) struct Compute {
     pub coordinator: Coordinator<Ticket>,
     pub cache: Arc<Cache>,
+    /// For each home, how far the oracle has followed its cached lines.
+    pub revisions_seen: Vec<u64>,
     pub program: Program,
     threads: slab::Slab<Thread>,
     /// They have the same threads and get the same inputs, and nothing that they send leaves. See [`super::copies`].
@@ -147,7 +149,14 @@ impl World {
         let (shared, books) = (coordinator.shared(), self.books.clone());
         let program =
             Program { desk: Rc::default(), shared, books, process: number as u16, timeout: TIMEOUT };
-        Compute { coordinator, cache, program, threads: slab::Slab::new(), mirrors: Vec::new() }
+        Compute {
+            coordinator,
+            cache,
+            revisions_seen: vec![0; self.setup.layout.homes as usize],
+            program,
+            threads: slab::Slab::new(),
+            mirrors: Vec::new(),
+        }
     }
 
     /// The compute node says that it leaves, and ends with whatever its threads were doing.

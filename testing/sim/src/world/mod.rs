@@ -346,7 +346,9 @@ impl World {
             Peer::Compute(compute) => {
                 let compute = self.computes[compute as usize].1.as_mut().expect("it is up");
                 let result = compute.round(now, clock, inbox);
-                self.oracle.iter_mut().for_each(|oracle| oracle.look_into(peer, &compute.cache, now));
+                if let Some(oracle) = &mut self.oracle {
+                    oracle.look_into(peer, &compute.cache, &mut compute.revisions_seen, now);
+                }
                 result
             }
         };

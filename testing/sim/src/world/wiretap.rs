@@ -214,6 +214,7 @@ impl Wiretap {
                     }
                 }
             }
+            HomeReply::Ahead(_) => coverage.note(Seen::LinesFetchedAhead),
             HomeReply::Data { .. }
             | HomeReply::Listing { .. }
             | HomeReply::Changes { .. }

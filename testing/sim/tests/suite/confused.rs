@@ -50,7 +50,19 @@ fn no_home_stays_ahead_of_the_root_for_a_time_that_was_never_issued() {
     for at in [WILD, Time::of_stamp(5_000), Time::of_stamp(1 << 30)] {
         let (mut world, a, b) = stage();
         let cursor = FeedCursor { term: 1, sequence: u64::MAX };
-        tell_all(&mut world, a, &Message::ToHome(0, HomeRequest::AskChanges { request: 1, cursor, at }));
+        tell_all(
+            &mut world,
+            a,
+            &Message::ToHome(
+                0,
+                HomeRequest::AskChanges {
+                    request: 1,
+                    cursor,
+                    at,
+                    subscriber: holdfast_wire::message::Subscriber::of(1),
+                },
+            ),
+        );
         assert_serves(&mut world, b);
     }
 }

@@ -1,12 +1,9 @@
-//! A try's use of the [`Cache`](crate::Cache).
+//! A read-only try's use of the [`Cache`](crate::Cache).
 //!
 //! A read-only try takes whole pages as of its stamp, and fetches and subscribes those that are missing. The more often
 //! it has had to wait, the more it fetches besides: pages that have changed under earlier readers, and the neighbours
 //! of those that it reads. So a small section pays for nothing but its own pages, and a search through a large
 //! structure that is changing waits a handful of times.
-//!
-//! A writing try adds nothing to the cache, but takes from it as of its stamp, which is as fresh as a read from the
-//! home. A retry does not, since it needs the claims.
 
 use bytes::Bytes;
 use holdfast_wire::message::{Read, When};
@@ -21,8 +18,6 @@ use crate::port::{Failure, Port, Query, Question, Task};
 
 /// After this many round trips a try counts as wide: it will read more, and use a page more than once.
 const WIDE_AFTER: u32 = 3;
-/// Using the cache costs a writing try a round trip, which pays only if it then saves some.
-const CACHEABLE_FETCHES_BEFORE_USE: u32 = 2;
 
 impl<P: Port> Try<P> {
     /// A long read may be part of a scan, so it may fill the cache but pushes nothing out.
@@ -65,7 +60,7 @@ impl<P: Port> Try<P> {
         let mut needed = Vec::new();
         extents.retain(|extent| {
             match found.next() {
-                Some(Lookup::Hit(bytes, _)) => drop(self.this.pinned.insert(extent.page, bytes)),
+                Some(Lookup::Hit(bytes)) => drop(self.this.pinned.insert(extent.page, bytes)),
                 Some(Lookup::Hot) if !is_wide && self.this.reads.fetched(extent.page).1 == 0 => return true,
                 _ if !cacheable => return true,
                 _ => needed.push(extent.page),
@@ -82,7 +77,7 @@ impl<P: Port> Try<P> {
             let read = Read {
                 when: When::Snapshot(stamp),
                 extents: [Extent::whole(page)][..].into(),
-                subscribe: true,
+                subscriber: self.shared.cache.subscriber(),
             };
             Question { optional, ..Question::new(self.this.slot_map.home_of(page), Query::Read(read)) }
         });
@@ -121,29 +116,5 @@ impl<P: Port> Try<P> {
         }
         let used = !optional && self.this.round_trips > WIDE_AFTER;
         self.shared.cache.insert(data.home, page, (bytes, data.span), data.cursor, used);
-    }
-
-    /// For a writing try: takes from the cache what it can, and leaves the rest in `extents`.
-    pub(super) async fn borrow_from_cache(&mut self, extents: &mut Extents) -> Result<(), Failure> {
-        // A page that is fetched a second time has changed since the stamp.
-        let is_cached = |extent: &Extent| {
-            self.shared.cache.is_subscribed(self.this.slot_map.home_of(extent.page), extent.page)
-                && self.this.reads.fetched(extent.page).1 == 0
-        };
-        if self.history.failed_tries > 0 || !extents.iter().all(is_cached) {
-            return Ok(());
-        }
-        self.this.cacheable_fetches += 1;
-        if self.this.cacheable_fetches > CACHEABLE_FETCHES_BEFORE_USE {
-            let stamp = self.stamp(false).await?;
-            let mut found = self.look_up(extents, stamp).await?.into_iter();
-            extents.retain(|extent| {
-                let Some(Lookup::Hit(bytes, span)) = found.next() else { return true };
-                let held = self.this.reads.hold(bytes);
-                self.this.reads.insert(Extent::whole(extent.page), held, span);
-                false
-            });
-        }
-        Ok(())
     }
 }

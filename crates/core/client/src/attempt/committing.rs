@@ -101,6 +101,7 @@ impl<P: Port> Try<P> {
         if self.this.writes.zeroed().next().is_some() {
             self.this.slot_map = self.this.slot_map.as_of(Time::MAX, &self.shared.slot_map());
         }
+        let kept = self.lines_to_keep();
         // Nothing more will be read, and that memory is warm.
         self.this.reads.drop_pieces();
         let buffer = self.this.reads.lend_buffer();
@@ -131,15 +132,21 @@ impl<P: Port> Try<P> {
                     ops,
                     map_version: self.this.slot_map.map_version,
                     batch: Box::default(),
+                    kept: kept.lines(),
                 },
             ))
             .await;
         self.port.tell(Note(News::Received(id)));
         // The coordinator ends a try that it has begun to commit.
         (self.this.state, self.this.known) = (State::Open, matches!(result, Err(Failure::Overloaded)));
-        if let Done::Committed(mut buffer) = result? {
-            buffer.clear();
-            self.this.reads.hold_gathered(buffer, 0);
+        match result? {
+            Done::Committed(time, mut buffer) => {
+                self.update_cache(&kept, time);
+                buffer.clear();
+                self.this.reads.hold_gathered(buffer, 0);
+            }
+            // Somebody else settled it, at a time that is not known here.
+            _ => self.shared.cache.doubt(),
         }
         Ok(())
     }

@@ -1,7 +1,8 @@
 //! Asking whether what a try has read still holds.
 //!
 //! When a new piece's span does not meet the try's, the try moves up to the later of the two: the homes confirm that what
-//! it has read still holds then, or it fails before the program sees the new bytes. The same round trip moves up the
+//! it has read still holds then, or it fails before the program sees the new bytes. No home is asked about lines
+//! for which the cache's notices vouch. The same round trip moves up the
 //! pieces that were prefetched and are still unread, and those that have changed are dropped. If the program then reads one
 //! of those, all are fetched again together.
 
@@ -23,6 +24,7 @@ impl<P: Port> Try<P> {
     /// Brings everything that is at hand up to the start of the newest piece.
     pub(super) async fn move_up(&mut self) -> Result<(), Failure> {
         let target = self.this.reads.newest;
+        self.move_up_by_cache(target);
         let at = target.max(self.shared.latest_seen());
         let mut unread = BTreeMap::<(HomeId, Time), Vec<Lines>>::new();
         for (lines, until) in self.this.reads.unread_until(target.previous()) {
@@ -35,11 +37,15 @@ impl<P: Port> Try<P> {
                 lines.chunks(MAX_LINES_PER_QUESTION).map(|lines| Question::optional(home, confirm(lines))),
             );
         }
+        if !questions.is_empty() {
+            self.want_notices_up_to(target);
+        }
         self.confirm(questions).await
     }
 
     /// Fails unless everything that was read still holds at `time`.
     pub(super) async fn confirm_up_to(&mut self, time: Time) -> Result<(), Failure> {
+        self.move_up_by_cache(time);
         self.confirm(self.confirmations(time, time)).await
     }
 

@@ -23,6 +23,11 @@ const LOSSES_BEFORE_ADDS_ARE_CLAIMED: u32 = 24;
 const LOSSES_BEFORE_CLAIMS_IN_A_CROWD: u32 = 3;
 /// Where tries are slow, a few more of them would take seconds.
 const LONGEST_CHANCES: Duration = Duration::from_millis(150);
+/// Until then a section that the cache serves claims only the lines that it writes or has lost on.
+const LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED: u32 = 2;
+/// A try that needed lines this often was following pointers.
+const DEPENDENT_STEPS: u32 = 3;
+const MAX_REFETCHED_PAGES: usize = 1024;
 const MAX_LOST_LINES: usize = 256;
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
 
@@ -35,6 +40,11 @@ pub struct History {
     uses: FxHashMap<PageNo, Use>,
     /// The lines on which tries lost.
     lost: Vec<Lines>,
+    /// What the last try read, until the next has asked for it. Empty unless that can save round trips.
+    last_reads: Vec<Lines>,
+    /// The cache served most of the last try's reads.
+    was_cached: bool,
+    follows_pointers: bool,
     lost_on_blind_write: bool,
     losses_on_adds: u32,
     /// Losses in a row that no claim would have prevented.
@@ -76,6 +86,34 @@ impl History {
         }
     }
 
+    /// The try that failed needed lines so many times, and the cache had them so many.
+    pub fn remember_reads(&mut self, reads: &ReadSet, steps: u32, saved_trips: u32) {
+        self.was_cached = saved_trips > steps / 2;
+        // A try that has fetched its forerunner's reads takes few steps.
+        self.follows_pointers |= steps >= DEPENDENT_STEPS;
+        self.last_reads.clear();
+        if self.follows_pointers {
+            self.last_reads.extend(reads.read().take(MAX_REFETCHED_PAGES));
+        }
+    }
+
+    pub fn take_last_reads(&mut self) -> Vec<Lines> {
+        std::mem::take(&mut self.last_reads)
+    }
+
+    /// Whether the lines must come from their home, since only that can grant a claim.
+    #[inline]
+    pub fn needs_claim(&self, lines: Lines) -> bool {
+        let spares_cached_lines =
+            self.was_cached && self.failed_tries < LOSSES_BEFORE_CACHED_LINES_ARE_CLAIMED;
+        self.claims
+            && (!spares_cached_lines || self.has_lost_on(lines) || self.claim(lines) == Claim::Exclusive)
+    }
+
+    fn has_lost_on(&self, Lines { page, mask }: Lines) -> bool {
+        self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0)
+    }
+
     /// After a loss. `holds_back`: many of this compute node's tries lose, or this one lost to no other section.
     pub fn consider_claims(&mut self, holds_back: bool, now: Now) {
         let has_lost_long = now >= *self.first_lost_at.get_or_insert(now) + LONGEST_CHANCES;
@@ -95,8 +133,7 @@ impl History {
             return Claim::IfContended;
         }
         let known = self.uses.get(&page).copied().unwrap_or_default();
-        let lost_here = self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0);
-        let may_write = lost_here && mask & !known.only_read != 0;
+        let may_write = self.has_lost_on(Lines { page, mask }) && mask & !known.only_read != 0;
         if mask & known.written != 0 || may_write { Claim::Exclusive } else { Claim::Shared }
     }
 

@@ -1,9 +1,10 @@
 //! A try: one attempt at a section, on the program's own thread.
 //!
-//! It reads through [`reading`] and [`caching`], while [`confirming`] keeps what it has seen consistent; it writes into a
+//! It reads through [`reading`], with [`caching`] or [`cached_lines`], while [`confirming`] keeps what it has seen consistent; it writes into a
 //! private buffer; and [`committing`] splits both by home for the coordinator. Its first failure sticks. A retry
 //! starts with nothing but the section's age, and what [`history`] has learnt about the lines to claim.
 
+mod cached_lines;
 mod caching;
 mod committing;
 mod confirming;
@@ -25,6 +26,7 @@ use holdfast_wire::space::{Extent, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
+use self::cached_lines::LineUse;
 use self::history::History;
 pub use self::scanning::{Changes, Copied, Copier};
 use crate::buffers::read_set::ReadSet;
@@ -103,8 +105,12 @@ struct Progress {
     dropped: Vec<Lines>,
     /// A read-only try has let go of some of what it read.
     forgot_reads: bool,
-    /// Fetches by a writing try that the cache could have served.
-    cacheable_fetches: u32,
+    lines: LineUse,
+    began: Now,
+    /// The cache's count of doubts when it began.
+    doubts: u64,
+    /// It follows a try that failed, or that waited for a change.
+    is_sequel: bool,
     /// How often the try has had the cache extended.
     extensions: u32,
     round_trips: u32,
@@ -134,6 +140,7 @@ impl Progress {
         shared: &Shared,
         mode: Mode,
         age: Option<Age>,
+        began: Now,
         Scratch { reads, writes, questions }: Scratch,
     ) -> Progress {
         let (slot_map, number) = (shared.slot_map(), shared.new_try());
@@ -157,7 +164,10 @@ impl Progress {
             pinned: FxHashMap::default(),
             dropped: Vec::new(),
             forgot_reads: false,
-            cacheable_fetches: 0,
+            lines: LineUse::default(),
+            began,
+            doubts: shared.cache.doubts(),
+            is_sequel: false,
             extensions: 0,
             round_trips: 0,
             stats,
@@ -183,9 +193,10 @@ impl Progress {
 impl<P: Port> Try<P> {
     /// Never waits. A try that begins while the compute node has no epoch fails as fenced.
     pub fn begin(mut port: P, shared: Arc<Shared>, mode: Mode) -> Try<P> {
+        let began = port.now();
         Try {
-            began: port.now(),
-            this: Progress::new(&shared, mode, None, port.take_scratch()),
+            began,
+            this: Progress::new(&shared, mode, None, began, port.take_scratch()),
             port,
             shared,
             history: History::default(),
@@ -249,6 +260,9 @@ impl<P: Port> Try<P> {
         if self.this.state == State::Open {
             self.this.state = State::Failed(failure);
             self.this.pinned.clear();
+            if let Failure::Conflict(Some(offset)) | Failure::Busy(offset) = failure {
+                self.note_loss(offset / PAGE_BYTES as u64);
+            }
             // An invalid try's reads may yet be confirmed, and keep their claims for that.
             if !matches!(failure, Failure::Invalid(_)) {
                 self.end();
@@ -268,6 +282,7 @@ impl<P: Port> Try<P> {
     fn let_go(&mut self) {
         self.shared.totals.add(take(&mut self.this.stats));
         self.end();
+        self.report_gains();
         if self.this.state == State::Failed(Failure::Unknown)
             && !self.this.is_named
             && let Some(id) = self.this.id
@@ -371,6 +386,7 @@ impl<P: Port> Try<P> {
     pub async fn retry(&mut self) -> Result<(), Failure> {
         let (age, mode) = (self.this.caller.age, self.mode());
         let mut was_beaten = false;
+        let is_sequel = !self.has_committed();
         if self.has_committed() || self.this.woken {
             (self.history, self.began) = (History::default(), self.port.now());
         } else {
@@ -378,6 +394,7 @@ impl<P: Port> Try<P> {
             let lost_at =
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
+            self.history.remember_reads(&self.this.reads, self.this.lines.steps, self.this.lines.saved_trips);
             was_beaten = lost_at.is_some();
             self.history.consider_claims(self.shared.is_crowded() || !was_beaten, self.port.now());
         }
@@ -393,7 +410,8 @@ impl<P: Port> Try<P> {
         let is_call = age.is_of_call();
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
-        self.this = Progress::new(&self.shared, mode, age, self.this.take_scratch());
+        self.this = Progress::new(&self.shared, mode, age, self.port.now(), self.this.take_scratch());
+        self.this.is_sequel = is_sequel;
         self.this.caller.was_beaten = was_beaten;
         if is_call {
             self.mark_as_call();

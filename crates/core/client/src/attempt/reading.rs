@@ -79,7 +79,7 @@ impl<P: Port> Try<P> {
         true
     }
 
-    fn read_extent(&mut self, extent: Extent, into: &mut [u8]) -> bool {
+    pub(super) fn read_extent(&mut self, extent: Extent, into: &mut [u8]) -> bool {
         if self.read_pinned(extent.offset(), into) {
             return true;
         }
@@ -145,7 +145,9 @@ impl<P: Port> Try<P> {
             self.find_missing(offset, len.min(room), &mut missing);
             room = room.saturating_sub(len);
         }
-        self.fetch(&mut missing, true).await
+        // A section that knows at its start what it will read waits once, with or without a cache.
+        let cacheable = self.mode() == Mode::ReadOnly || self.this.lines.steps > 0;
+        self.fetch(&mut missing, cacheable).await
     }
 
     fn limit_memory(&mut self) {
@@ -163,7 +165,7 @@ impl<P: Port> Try<P> {
     }
 
     /// Adds, for each page of the range, the run of lines to fetch before it can be read.
-    fn find_missing(&self, offset: u64, len: usize, missing: &mut Extents) {
+    pub(super) fn find_missing(&self, offset: u64, len: usize, missing: &mut Extents) {
         for extent in Extent::split(offset, len as u64) {
             let (fetched, fetches) = self.this.reads.fetched(extent.page);
             let mask = self.this.writes.unsettled(extent) & !fetched;
@@ -190,6 +192,7 @@ impl<P: Port> Try<P> {
 
     async fn fetch(&mut self, missing: &mut Extents, cacheable: bool) -> Result<(), Failure> {
         const MAX_PAGES: usize = MAX_FETCH_BYTES / PAGE_BYTES;
+        self.add_last_reads(missing);
         let later: Vec<Extent> = missing.drain(missing.len().min(MAX_PAGES)..).collect();
         let mut later = later.chunks(MAX_PAGES);
         loop {
@@ -207,11 +210,14 @@ impl<P: Port> Try<P> {
         if self.mode() == Mode::ReadOnly {
             return self.fetch_snapshot(extents, cacheable).await;
         }
-        warm(&self.this.questions, 0..extents.len());
         let wanted = count_lines(extents);
-        self.borrow_from_cache(extents).await?;
+        let subscriber = self.take_cached_lines(extents, cacheable);
         self.this.stats.cache_hits += wanted - count_lines(extents);
         self.this.stats.cache_misses += count_lines(extents);
+        if extents.is_empty() {
+            return Ok(());
+        }
+        warm(&self.this.questions, 0..extents.len());
         let skips_turns = extents.len() > MAX_TURNS_IN_A_CROWD && self.shared.is_crowded();
         let questions = std::mem::take(&mut self.this.questions);
         let when = |lines| {
@@ -220,7 +226,11 @@ impl<P: Port> Try<P> {
                 claim => claim,
             })
         };
-        self.fetch_and_keep(self.reads_of(extents, when, questions), extents).await
+        let mut questions = self.reads_of(extents, when, questions);
+        if let Some(subscriber) = subscriber {
+            self.subscribe(&mut questions, subscriber);
+        }
+        self.fetch_and_keep(questions, extents).await
     }
 
     async fn fetch_snapshot(&mut self, wanted: &[Extent], cacheable: bool) -> Result<(), Failure> {
@@ -312,7 +322,7 @@ impl<P: Port> Try<P> {
         for group in alike.flat_map(|alike| alike.chunks(MAX_EXTENTS_PER_READ)) {
             let extents: SmallVec<[Extent; 3]> =
                 group.iter().map(|&(.., place)| extents[place as usize]).collect();
-            let read = Read { when: when(extents[0].into()), extents, subscribe: false };
+            let read = Read { when: when(extents[0].into()), extents, subscriber: None };
             questions.push(Question::new(group[0].0, Query::Read(read)));
         }
         questions
@@ -327,7 +337,7 @@ impl<P: Port> Try<P> {
             When::Snapshot(stamp) if !(data.span.from..=data.span.until).contains(&stamp) => {
                 return Err(GARBLED);
             }
-            When::Snapshot(_) if data.read.subscribe => {
+            When::Snapshot(_) if data.read.subscriber.is_some() => {
                 self.keep_page(data, optional);
                 return Ok(());
             }
@@ -338,6 +348,10 @@ impl<P: Port> Try<P> {
         let mut held = gathered.unwrap_or_else(|| self.this.reads.hold(data.bytes));
         for &extent in &data.read.extents {
             self.this.reads.insert(extent, held, span);
+            if let Some(cursor) = data.cursor.filter(|_| data.read.subscriber.is_some()) {
+                let bytes = self.this.reads.bytes(held, extent.len.into());
+                self.shared.cache.insert_lines(data.home, extent.into(), bytes, span, cursor);
+            }
             held = held.skip(extent.len.into());
         }
         Ok(())

@@ -153,10 +153,29 @@ impl ReadSet {
 
     /// `extent` is whole lines.
     pub fn insert(&mut self, extent: Extent, held: Held, span: Span) {
+        self.insert_piece(extent, held, span, 1);
+    }
+
+    /// Has `copy` append the bytes of `extent`, which is whole lines, and keeps them if it returns their span.
+    #[inline]
+    pub fn insert_copy(&mut self, extent: Extent, copy: impl FnOnce(&mut Vec<u8>) -> Option<Span>) -> bool {
+        let held = Held { large: None, at: self.gathered.len() as u32 };
+        let Some(span) = copy(&mut self.gathered) else { return false };
+        self.held_bytes += usize::from(extent.len);
+        self.insert_piece(extent, held, span, 0);
+        true
+    }
+
+    pub fn bytes(&self, held: Held, len: usize) -> &[u8] {
+        let bytes = held.large.map_or(&self.gathered[..], |large| &self.large[large as usize]);
+        &bytes[held.at as usize..][..len]
+    }
+
+    fn insert_piece(&mut self, extent: Extent, held: Held, span: Span, fetches: u8) {
         let new = || Page { read: 0, until: Time::MAX, fetches: 0, pieces: SmallVec::new() };
         let page = self.pages.get_or_insert_with(extent.page, new);
         let lines = extent.lines() & !page.fetched();
-        page.fetches = page.fetches.saturating_add(1);
+        page.fetches = page.fetches.saturating_add(fetches);
         if lines != 0 {
             self.held_bytes += size_of::<Page>();
             self.newest = self.newest.max(span.from);
@@ -206,6 +225,24 @@ impl ReadSet {
                 page.until = page.until.max(until);
             }
         }
+    }
+
+    /// Extends whatever is not known to hold at `target`. Given lines and a time at which they are known to hold,
+    /// `holds_until` may tell a later one.
+    pub fn extend(&mut self, target: Time, holds_until: impl Fn(Lines, Time) -> Option<Time>) {
+        for (number, page) in self.pages.iter_mut() {
+            let extend = |mask, until: &mut Time| {
+                if mask != 0 && *until < target {
+                    let later = holds_until(Lines { page: number, mask }, *until);
+                    *until = later.unwrap_or_default().max(*until);
+                }
+            };
+            extend(page.read, &mut page.until);
+            for piece in page.pieces.iter_mut().filter(|piece| piece.lines != piece.joined) {
+                extend(piece.lines, &mut piece.span.until);
+            }
+        }
+        self.widen();
     }
 
     pub fn widen(&mut self) {

@@ -1,4 +1,6 @@
-//! The page cache that a process's threads share.
+//! The cache that a process's threads share. Read-only tries keep whole pages in it, and writing tries keep [`lines`].
+//! Both follow the same feeds and share one bound. [`policy`] learns which lines are worth keeping, and [`freshness`]
+//! says when a notice is recent enough to bet a try on.
 //!
 //! Each cached version of a page carries the span over which it is known to hold, so the cache is never wrong,
 //! only out of date. The newest version may be subscribed at its home. Then it also holds up to the home's last
@@ -8,24 +10,31 @@
 //! The cache is only as right as the homes' answers, and it keeps them for good. So that one wrong answer cannot last, it
 //! compares any two versions whose spans meet. If they differ, it drops all that it has from that home.
 
+mod freshness;
+mod lines;
+mod policy;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
-use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
-use holdfast_planted::Bug;
-use holdfast_wire::ceiling::Promised;
-use holdfast_wire::ids::HomeId;
-use holdfast_wire::message::{FeedCursor, Notice};
-use holdfast_wire::space::{PAGE_BYTES, PageNo};
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::{Epoch, HomeId};
+use holdfast_wire::message::{Change, FeedCursor, Notice, Subscriber};
+use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Span, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+pub(crate) use self::freshness::Freshness;
+use self::lines::LineStore;
+use self::policy::Policy;
+pub(crate) use self::writers::LineLookup;
 use crate::attached_history::AttachedHistory;
 
 const MAX_VERSIONS: usize = 3;
@@ -36,27 +45,40 @@ const HOT_AFTER_WASTED: u8 = 2;
 /// One miss in this many fetches a write-hot page whole, to see whether it has cooled.
 const HOT_RETRY_EVERY: u8 = 16;
 
-/// A process's multi-version cache of pages, which all its coordinators and tries share.
+/// A process's cache of pages and lines, which all its coordinators and tries share.
 #[derive(Debug)]
 pub struct Cache {
     homes: Box<[RwLock<HomeCache>]>,
-    versions_per_home: usize,
-    in_use: AtomicBool,
+    bytes_per_home: usize,
+    /// How many entries each home's table of the latest writes has.
+    write_table_len: usize,
+    /// Set when the first coordinator joins, which is before any try reads.
+    subscriber: OnceLock<Subscriber>,
+    pub(super) policy: Policy,
+    doubts: AtomicU64,
     /// Whose pages these are. It is here because the cache is what all of a program's coordinators share.
     pub(super) history: AttachedHistory,
     /// The count of the latest stamp that any of them, or any of their tries, has met.
     pub(super) stamps_seen: AtomicU64,
 }
 
-/// One home's pages.
+/// One home's pages and lines.
 #[derive(Debug, Default)]
 struct HomeCache {
     /// The feed is applied up to here.
     cursor: Option<FeedCursor>,
-    /// Every subscribed page holds until this time.
+    /// Every subscribed page and line holds until this time.
     until: Time,
-    /// The feed's last entries, ending at the cursor.
-    recent: VecDeque<PageNo>,
+    /// The feed's entries from `recent_from` on, each with its sequence.
+    recent: VecDeque<(u64, PageNo)>,
+    recent_from: u64,
+    lines: LineStore,
+    /// `lines` has seen, as a write, every entry of the feed from this sequence on.
+    lines_known_from: u64,
+    /// Something has had to be evicted, and not much room has come free since.
+    is_full: bool,
+    /// Counts the times that it was locked for a change.
+    revision: u64,
     pages: FxHashMap<PageNo, Entry>,
     /// Every page once, in the order in which eviction looks at them.
     ring: VecDeque<PageNo>,
@@ -80,7 +102,7 @@ struct Entry {
 }
 
 pub(super) enum Lookup {
-    Hit(Bytes, Span),
+    Hit(Bytes),
     /// Subscribed, but the home's last notice is too old to tell.
     Behind,
     Miss,
@@ -88,13 +110,23 @@ pub(super) enum Lookup {
     Hot,
 }
 
+/// Spreads pages evenly, and keeps a page's lines side by side.
+#[inline]
+fn line_hash(page: PageNo, line: usize) -> usize {
+    (page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize + line
+}
+
 impl Cache {
     /// The capacity is split evenly among the cluster's homes.
     pub fn new(homes: u32, capacity_bytes: usize) -> Cache {
+        let bytes_per_home = (capacity_bytes / PAGE_BYTES).div_ceil(homes as usize) * PAGE_BYTES;
         Cache {
             homes: (0..homes).map(|_| RwLock::default()).collect(),
-            versions_per_home: (capacity_bytes / PAGE_BYTES).div_ceil(homes as usize),
-            in_use: AtomicBool::new(false),
+            bytes_per_home,
+            write_table_len: (bytes_per_home >> 10).clamp(256, 1 << 14),
+            subscriber: OnceLock::new(),
+            policy: Policy::new(capacity_bytes),
+            doubts: AtomicU64::new(1),
             history: AttachedHistory::default(),
             stamps_seen: AtomicU64::new(0),
         }
@@ -102,7 +134,21 @@ impl Cache {
 
     /// Whether `len` bytes that are striped over the homes would fit, to judge by this one.
     pub(super) fn has_room(&self, home: HomeId, len: usize) -> bool {
-        self.of_home(home).versions + (len / PAGE_BYTES).div_ceil(self.homes.len()) <= self.versions_per_home
+        let share = (len / PAGE_BYTES).div_ceil(self.homes.len()) * PAGE_BYTES;
+        self.of_home(home).held_bytes() + share <= self.bytes_per_home
+    }
+
+    pub(super) fn is_enabled(&self) -> bool {
+        self.bytes_per_home > 0
+    }
+
+    pub(super) fn note_epoch(&self, epoch: Epoch) {
+        self.subscriber.get_or_init(|| Subscriber::of(epoch));
+    }
+
+    /// None before any coordinator has joined.
+    pub(super) fn subscriber(&self) -> Option<Subscriber> {
+        self.subscriber.get().copied()
     }
 
     fn of_home(&self, home: HomeId) -> RwLockReadGuard<'_, HomeCache> {
@@ -110,7 +156,9 @@ impl Cache {
     }
 
     fn of_home_mut(&self, home: HomeId) -> RwLockWriteGuard<'_, HomeCache> {
-        self.homes[home as usize].write().unwrap_or_else(PoisonError::into_inner)
+        let mut cached = self.homes[home as usize].write().unwrap_or_else(PoisonError::into_inner);
+        cached.revision += 1;
+        cached
     }
 
     /// Shows every version with the span that the cache believes, for the simulator's oracle.
@@ -123,9 +171,12 @@ impl Cache {
         }
     }
 
-    pub(super) fn is_subscribed(&self, home: HomeId, page: PageNo) -> bool {
-        self.in_use.load(Relaxed)
-            && self.of_home(home).pages.get(&page).is_some_and(|entry| entry.subscribed_at.is_some())
+    /// Likewise for one home's lines, unless nothing has changed since the `revision` that was last shown.
+    pub fn show_lines(&self, home: HomeId, revision: &mut u64, look: impl FnMut(Lines, &[u8], Span)) {
+        let cached = self.of_home(home);
+        if std::mem::replace(revision, cached.revision) != cached.revision {
+            cached.lines.show(cached.until, look);
+        }
     }
 
     /// The page as of `at`.
@@ -133,9 +184,9 @@ impl Cache {
         let cached = self.of_home(home);
         let Some(entry) = cached.pages.get(&page) else { return Lookup::Miss };
         entry.touched.store(true, Relaxed);
-        if let Some((bytes, span)) = entry.version_at(at, cached.until) {
+        if let Some((bytes, _)) = entry.version_at(at, cached.until) {
             entry.used.store(true, Relaxed);
-            Lookup::Hit(bytes.clone(), span)
+            Lookup::Hit(bytes.clone())
         } else if entry.subscribed_at.is_some() && entry.newest().from <= at {
             Lookup::Behind
         } else if entry.is_hot()
@@ -184,23 +235,13 @@ impl Cache {
         cursor: Option<FeedCursor>,
         used: bool,
     ) {
-        self.in_use.store(true, Relaxed);
         let mut cached = self.of_home_mut(home);
         if cached.contradicts(page, &version) {
-            tracing::error!(
-                home,
-                page,
-                "two answers of a home contradict each other; dropping its cached pages"
-            );
-            // There is no telling which of the two is wrong, or what else came with it.
-            *cached = HomeCache::default();
-            return;
+            return cached.distrust(page);
         }
-        let subscribed_at = cursor.and_then(|cursor| cached.follow(page, cursor));
+        let subscribed_at = cursor.and_then(|cursor| cached.follow_page(page, cursor));
         cached.insert(page, version, subscribed_at, used);
-        while cached.versions > self.versions_per_home {
-            cached.evict_one();
-        }
+        cached.shrink_to(self.bytes_per_home);
     }
 
     /// The cursor to ask the home's changes from, if its pages need a notice to reach `at`.
@@ -209,31 +250,88 @@ impl Cache {
         cached.cursor.filter(|_| cached.until < at && !cached.pages.is_empty())
     }
 
-    pub(super) fn apply(&self, home: HomeId, notice: &Notice) {
-        self.of_home_mut(home).apply(notice);
+    /// The cursor to ask the home's changes from if it has lines here, and whether those have been extended to `at`.
+    pub(super) fn cursor_of_lines(&self, home: HomeId, at: Time) -> Option<(FeedCursor, bool)> {
+        let cached = self.of_home(home);
+        Some((cached.cursor.filter(|_| !cached.lines.is_empty())?, cached.until >= at))
+    }
+
+    /// Returns the lines that tries had been using, and that have changed. Notices may come twice or out of order,
+    /// since each of a process's coordinators asks for its own.
+    pub(super) fn apply(&self, home: HomeId, notice: &Notice) -> Vec<Lines> {
+        let mut cached = self.of_home_mut(home);
+        let mut missed = Vec::new();
+        let Some(changes) = cached.unseen_changes(notice) else { return missed };
+        for change in changes {
+            cached.end_page_subscription(change, notice);
+            let Some(proposal) = change.proposal else {
+                cached.note_departure(change);
+                continue;
+            };
+            let (dropped, used) = cached.lines.note_write(change.lines, proposal, self.write_table_len);
+            self.policy.note_change(Lines { mask: dropped, ..change.lines });
+            let used = match *REFETCH {
+                0 => 0,
+                1 => used,
+                _ => dropped,
+            };
+            missed.extend((used != 0).then_some(Lines { mask: used, ..change.lines }));
+        }
+        cached.cursor = cached.cursor.max(Some(notice.cursor));
+        cached.until = cached.until.max(notice.until.time());
+        missed
     }
 }
 
+static REFETCH: std::sync::LazyLock<u8> =
+    std::sync::LazyLock::new(|| std::env::var("X_REFETCH").map_or(1, |it| it.parse().unwrap()));
+
 impl HomeCache {
+    fn held_bytes(&self) -> usize {
+        self.versions * PAGE_BYTES + self.lines.held_bytes()
+    }
+
+    /// Pages and lines each give way while they have the larger part.
+    fn shrink_to(&mut self, capacity_bytes: usize) {
+        self.is_full &= self.held_bytes() > capacity_bytes / 4 * 3;
+        while self.held_bytes() > capacity_bytes {
+            self.is_full = true;
+            if self.versions * PAGE_BYTES > self.lines.held_bytes() {
+                self.evict_one();
+            } else {
+                self.lines.evict_some();
+            }
+        }
+    }
+
+    /// There is no telling which of two answers that differ is wrong, or what else came with it.
+    fn distrust(&mut self, page: PageNo) {
+        tracing::error!(
+            page,
+            "two answers of a home contradict each other; dropping all that is cached of it"
+        );
+        *self = HomeCache { revision: self.revision, ..HomeCache::default() };
+    }
+
     /// Whether the page is believed to have held other bytes at some time within the span.
     fn contradicts(&self, page: PageNo, (bytes, span): &(Bytes, Span)) -> bool {
         self.pages.get(&page).is_some_and(|entry| entry.contradicts(bytes, *span, self.until))
     }
 
+    /// Whether a subscription belongs to the feed that is followed. One of a later term begins a new feed.
+    fn follow(&mut self, subscribed: FeedCursor) -> bool {
+        if self.cursor.is_none_or(|cursor| cursor.term < subscribed.term) {
+            self.restart(subscribed);
+        }
+        self.cursor.is_some_and(|cursor| cursor.term == subscribed.term)
+    }
+
     /// Where a page's new subscription stands in the feed, unless it has ended already or may have.
-    fn follow(&mut self, page: PageNo, subscribed: FeedCursor) -> Option<u64> {
-        let cursor = match self.cursor {
-            Some(cursor) if cursor.term > subscribed.term => return None,
-            Some(cursor) if cursor.term == subscribed.term => cursor,
-            _ => {
-                self.restart(subscribed);
-                subscribed
-            }
-        };
-        let missed = usize::try_from(cursor.sequence.saturating_sub(subscribed.sequence)).ok()?;
-        let unchanged =
-            missed <= self.recent.len() && !self.recent.iter().rev().take(missed).any(|&p| p == page);
-        unchanged.then_some(subscribed.sequence)
+    fn follow_page(&mut self, page: PageNo, subscribed: FeedCursor) -> Option<u64> {
+        let is_known = self.follow(subscribed) && subscribed.sequence >= self.recent_from;
+        let mut missed =
+            self.recent.iter().rev().take_while(|&&(sequence, _)| sequence >= subscribed.sequence);
+        (is_known && missed.all(|&(_, changed)| changed != page)).then_some(subscribed.sequence)
     }
 
     /// Voids every subscription, and follows the feed from `cursor`.
@@ -243,45 +341,54 @@ impl HomeCache {
                 self.stale.insert(page);
             }
         }
-        (self.cursor, self.until) = (Some(cursor), Time::ZERO);
+        if !planted(Bug::LinesOutliveFeed) {
+            self.lines.clear();
+        }
+        self.cursor = Some(cursor);
+        self.until = Time::ZERO;
         self.recent.clear();
+        self.recent_from = cursor.sequence;
+        self.lines_known_from = cursor.sequence;
     }
 
-    /// Notices may come twice or out of order, since each of a process's coordinators asks for its own.
-    fn apply(&mut self, notice: &Notice) {
-        let Some(cursor) = self.cursor.filter(|cursor| cursor.term <= notice.cursor.term) else { return };
-        let follows_on = |changed: &&Vec<(PageNo, Promised)>| {
-            cursor.term == notice.cursor.term
-                && notice
-                    .cursor
-                    .sequence
-                    .checked_sub(changed.len() as u64)
-                    .is_some_and(|from| from <= cursor.sequence)
-        };
-        let Some(changed) = notice.changed.as_ref().filter(follows_on) else {
+    /// None if the notice does not follow on from the cursor. If it lies ahead, the feed is followed afresh from there.
+    fn unseen_changes<'a>(&mut self, notice: &'a Notice) -> Option<&'a [Change]> {
+        let cursor = self.cursor?;
+        let follows_on = cursor.term == notice.cursor.term && notice.since <= cursor.sequence;
+        let Some(changed) = notice.changed.as_ref().filter(|_| follows_on) else {
             if notice.cursor > cursor {
                 self.restart(notice.cursor);
             }
-            return;
+            return None;
         };
-        let unseen = notice.cursor.sequence.saturating_sub(cursor.sequence) as usize;
-        for (sequence, &(page, held_until)) in (cursor.sequence..).zip(&changed[changed.len() - unseen..]) {
-            let held_until =
-                notice.until.at_most(held_until.time()).or_planted(Bug::NoticePastCeiling, held_until.time());
-            if self.recent.len() == MAX_RECENT_CHANGES {
-                self.recent.pop_front();
-            }
-            self.recent.push_back(page);
-            if let Some(entry) = self.pages.get_mut(&page)
-                && entry.subscribed_at.is_some_and(|since| since <= sequence)
-                && entry.unsubscribe(held_until.time())
-                && !entry.is_hot()
-            {
-                self.stale.insert(page);
-            }
+        Some(&changed[changed.partition_point(|change| change.sequence < cursor.sequence)..])
+    }
+
+    fn end_page_subscription(&mut self, change: &Change, notice: &Notice) {
+        let page = change.lines.page;
+        let held_until = change.held_until.time();
+        let held_until = notice.until.at_most(held_until).or_planted(Bug::NoticePastCeiling, held_until);
+        if self.recent.len() == MAX_RECENT_CHANGES
+            && let Some((sequence, _)) = self.recent.pop_front()
+        {
+            self.recent_from = sequence + 1;
         }
-        self.cursor = Some(cursor.max(notice.cursor));
-        self.until = self.until.max(notice.until.time());
+        self.recent.push_back((change.sequence, page));
+        if let Some(entry) = self.pages.get_mut(&page)
+            && entry.subscribed_at.is_some_and(|since| since <= change.sequence)
+            && entry.unsubscribe(held_until.time())
+            && !entry.is_hot()
+        {
+            self.stale.insert(page);
+        }
+    }
+
+    /// A departure has no time by which to tell a late copy, so none that was subscribed before it is taken in.
+    fn note_departure(&mut self, change: &Change) {
+        if !planted(Bug::LinesOutliveMove) {
+            self.lines.invalidate(change.lines);
+            self.lines_known_from = change.sequence + 1;
+        }
     }
 
     fn insert(&mut self, page: PageNo, (bytes, span): (Bytes, Span), subscribed_at: Option<u64>, used: bool) {

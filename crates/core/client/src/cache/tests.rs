@@ -1,6 +1,8 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use holdfast_wire::ceiling::Promised;
+
 use super::*;
 use crate::forged_promise;
 
@@ -18,6 +20,10 @@ struct Home {
 enum Reply {
     Page(PageNo, (Bytes, Span), Option<FeedCursor>),
     Notice(Notice),
+}
+
+fn change((sequence, &(page, held_until)): (u64, &(PageNo, Promised))) -> Change {
+    Change { sequence, lines: Lines { page, mask: 1 }, held_until, proposal: held_until.time().next() }
 }
 
 impl Home {
@@ -49,9 +55,10 @@ impl Home {
         let changed =
             self.feed.get(asked.sequence as usize..).filter(|rest| asked.term == self.term && rest.len() < 5);
         Reply::Notice(Notice {
+            since: asked.sequence,
             cursor: self.cursor(),
             until: forged_promise(Time(self.clock)),
-            changed: changed.map(<[_]>::to_vec),
+            changed: changed.map(|changed| (asked.sequence..).zip(changed).map(change).collect()),
         })
     }
 }
@@ -81,11 +88,16 @@ fn a_hit_is_right_in_whatever_order_pages_and_notices_arrive() {
                 _ if on_the_way.is_empty() => {}
                 _ => match on_the_way.swap_remove(random.random_range(0..on_the_way.len())) {
                     Reply::Page(page, version, cursor) => cache.insert(0, page, version, cursor, false),
-                    Reply::Notice(notice) => cache.apply(0, &notice),
+                    Reply::Notice(notice) => drop(cache.apply(0, &notice)),
                 },
             }
             for at in home.clock.saturating_sub(8)..=home.clock {
-                if let Lookup::Hit(bytes, span) = cache.look_up(0, page, Time(at)) {
+                if let Lookup::Hit(bytes) = cache.look_up(0, page, Time(at)) {
+                    let until = cache.of_home(0).until;
+                    let (_, span) = cache.of_home(0).pages[&page]
+                        .version_at(Time(at), until)
+                        .map(|it| ((), it.1))
+                        .unwrap();
                     for time in [span.from.0, at, span.until.0] {
                         assert_eq!(bytes[..], home.content(page, time).to_le_bytes(), "seed {seed}");
                     }
@@ -106,7 +118,7 @@ fn version(content: u8, from: u64, until: u64) -> (Bytes, Span) {
 
 fn content_at(cache: &Cache, page: PageNo, at: u64) -> Option<u8> {
     match cache.look_up(0, page, Time(at)) {
-        Lookup::Hit(bytes, _) => Some(bytes[0]),
+        Lookup::Hit(bytes) => Some(bytes[0]),
         _ => None,
     }
 }
@@ -122,7 +134,7 @@ fn a_wrong_answer_does_not_outlast_the_next_right_one() {
     assert_eq!([0, 1].map(|page| content_at(&cache, page, 18)), [None, None]);
 
     cache.insert(0, 0, version(2, 15, 40), Some(cursor), false);
-    cache.apply(0, &Notice { cursor, until: forged_promise(Time(90)), changed: Some(Vec::new()) });
+    cache.apply(0, &Notice { since: 0, cursor, until: forged_promise(Time(90)), changed: Some(Vec::new()) });
     assert_eq!(content_at(&cache, 0, 90), Some(2));
 }
 
@@ -130,8 +142,8 @@ fn a_wrong_answer_does_not_outlast_the_next_right_one() {
 fn no_page_is_believed_to_hold_past_the_notice_that_lists_it() {
     let cache = Cache::new(1, 8 * PAGE_BYTES);
     cache.insert(0, 0, version(1, 0, 10), Some(FeedCursor { term: 1, sequence: 0 }), false);
-    let changed = Some(vec![(0, forged_promise(Time(50)))]);
+    let changed = Some(vec![change((0, &(0, forged_promise(Time(50)))))]);
     let cursor = FeedCursor { term: 1, sequence: 1 };
-    cache.apply(0, &Notice { cursor, until: forged_promise(Time(20)), changed });
+    cache.apply(0, &Notice { since: 0, cursor, until: forged_promise(Time(20)), changed });
     assert_eq!([20, 21].map(|at| content_at(&cache, 0, at)), [Some(1), None]);
 }

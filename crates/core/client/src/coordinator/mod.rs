@@ -51,6 +51,7 @@ use holdfast_wire::ids::{Epoch, GroupId, HomeId, NodeId, Peer, TryId, TryKey};
 use holdfast_wire::message::{
     Contents, HomeReply, HomeRequest, Message, MessageBatch, Refusal, RequestId, RootReply, Vote,
 };
+use holdfast_wire::outcome::Outcome;
 use holdfast_wire::time::{Now, Reading};
 use holdfast_wire::view::{View, ViewUpdate};
 use rustc_hash::FxBuildHasher;
@@ -102,7 +103,7 @@ impl<T> Coordinator<T> {
         let view = View::knowing(&config.layout, &config.added);
         let lot = FxBuildHasher.hash_one(&config.name);
         let outbox = Outbox::new(Uplink::new(&config.layout, &view, config.local_node, lot, now));
-        let shared = Arc::new(Shared::new(&view, cache.clone()));
+        let shared = Arc::new(Shared::new(&view, cache));
         Coordinator {
             clock: Clock::new(now),
             router: Router::new(view, outbox, shared.clone()),
@@ -113,7 +114,7 @@ impl<T> Coordinator<T> {
             tries: OpenTries::new(config.tries_in_flight),
             admission: Admission::new(),
             rounds: Rounds::new(),
-            notices: Notices::new(cache),
+            notices: Notices::new(shared.clone()),
             listener: Listener::new(),
             calls: SentCalls::new(),
             waiting: Waiting::new(),
@@ -168,6 +169,12 @@ impl<T> Coordinator<T> {
                     }
                     self.router.send(home, HomeRequest::Executor(order), &self.clock);
                 }
+            }
+            News::WantsNotice { home, since, at } => {
+                self.notices.refresh(home, since, at, &self.clock, &mut self.router)
+            }
+            News::FetchAhead(home, lines) => {
+                self.notices.fetch_ahead(home, vec![lines], &self.clock, &mut self.router)
             }
             News::StandsAside(number) => self.tries.stand_aside(number, &self.clock, &mut self.router),
         }
@@ -236,6 +243,7 @@ impl<T> Coordinator<T> {
         {
             self.start(ticket, request);
         }
+        self.shared.freshness.set_load(self.tries.in_flight(), !self.admission.is_idle());
         self.notices.send(&self.clock, &mut self.router, &mut self.completions);
         if let Some(epoch) = self.membership.epoch()
             && self.stamper.is_wanted()
@@ -510,8 +518,9 @@ impl<T> Coordinator<T> {
                 }
             }
             HomeReply::Notice(request, notice) => {
-                self.notices.handle_notice(home, request, &notice, &mut self.completions)
+                self.notices.handle_notice(home, request, &notice, &self.clock, &mut self.completions)
             }
+            HomeReply::Ahead(ahead) => self.shared.cache.insert_ahead(home, &ahead),
             HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
             HomeReply::Executor(message) => self.listener.receive(home, message, self.clock.now()),
             HomeReply::Caller(message) => {
@@ -538,6 +547,10 @@ impl<T> Coordinator<T> {
         {
             let progress = || progress_of(id, &self.tries, &self.waiting, &self.voting);
             (*outcome, ends_doubt) = self.outcomes.handle_answer(id, *outcome, *tag, progress, &self.clock);
+            if *outcome == Outcome::Committed {
+                // The program is about to count on writes that its cache may not have heard of.
+                self.shared.cache.doubt();
+            }
         }
         self.rounds.handle_answer(home, request, answer, ends_doubt, &mut self.completions);
     }
@@ -638,6 +651,7 @@ impl<T> Coordinator<T> {
         self.joiners.sweep(&self.membership, &self.clock, &mut self.completions);
         self.serve_stamp_waiters();
         self.shared.set_crowded(self.tries.is_crowded());
+        self.shared.freshness.set_lag(self.clock.timeouts.lag());
         self.tries.end_lapsed_turns(&self.clock);
         self.admission.sweep(&self.clock, &mut self.completions);
         self.rounds.sweep(live, &mut self.tries, &self.clock, &mut self.router, &mut self.completions);

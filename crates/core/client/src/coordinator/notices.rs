@@ -1,4 +1,4 @@
-//! Keeping the cache coherent, by asking homes which cached pages have changed.
+//! Keeping the cache coherent, by asking homes what has changed.
 //!
 //! A cached page is known to be good only up to some time. To read at a later stamp, a try needs the home's *notice*: the
 //! list of pages that were written in between, which extends all the others. This is invalidation by pull, so a writer
@@ -6,25 +6,34 @@
 //!
 //! One ask to a home serves all the tries of a round, and later ones whose stamps it reaches. A notice only saves
 //! fetching, so none is asked for twice: a try that does not get one in time fetches its pages instead.
+//!
+//! A writing try never waits for a notice. It says that it wants one, and meanwhile uses the last or goes to the home.
+//! So notices flow from the homes whose lines are in use, for as long as they are, beside traffic that goes there anyway.
+//! Lines that were in use and have changed are fetched again in the same way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::message::{HomeRequest, Notice, RequestId};
+use holdfast_wire::message::{HomeRequest, Notice, RequestId, Subscription};
+use holdfast_wire::space::Lines;
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 
 use super::clock::Clock;
 use super::completions::Completions;
 use super::router::Router;
-use crate::Cache;
+use crate::Shared;
 use crate::port::Done;
 
 const TIMEOUT: Duration = Duration::from_millis(250);
 /// In a cluster with no more homes than this, asking all at once costs less than a second round trip.
 const FEW_HOMES: usize = 32;
+/// The most pieces of changed lines that wait to be fetched again, over all homes.
+const MAX_REFETCHES: usize = 1 << 14;
+/// A notice lists a write when it is prepared. After so many commits' time, its locks are probably gone.
+const LAGS_BEFORE_REFETCH: u32 = 2;
 
 pub struct Notices<T> {
     /// At most one for each home is unsent.
@@ -32,7 +41,9 @@ pub struct Notices<T> {
     /// The keys of the asks that have not been sent.
     unsent: Vec<(HomeId, RequestId)>,
     waiters: FxHashMap<RequestId, Waiter<T>>,
-    cache: Arc<Cache>,
+    /// For each home, lines to fetch again and when, soonest first.
+    refetches: FxHashMap<HomeId, VecDeque<(Now, Lines)>>,
+    shared: Arc<Shared>,
 }
 
 struct Ask {
@@ -40,6 +51,10 @@ struct Ask {
     at: Time,
     /// When it was sent, and the generation of its route.
     sent: Option<(Now, Option<u32>)>,
+    /// The cache's count of doubts when it was sent.
+    doubts: u64,
+    /// Writing tries want it even if the cache has reached `at`.
+    is_for_lines: bool,
     waiters: Vec<RequestId>,
 }
 
@@ -60,8 +75,14 @@ pub struct Extension<T> {
 }
 
 impl<T> Notices<T> {
-    pub fn new(cache: Arc<Cache>) -> Notices<T> {
-        Notices { asks: BTreeMap::new(), unsent: Vec::new(), waiters: FxHashMap::default(), cache }
+    pub fn new(shared: Arc<Shared>) -> Notices<T> {
+        Notices {
+            asks: BTreeMap::new(),
+            unsent: Vec::new(),
+            waiters: FxHashMap::default(),
+            refetches: FxHashMap::default(),
+            shared,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -91,9 +112,23 @@ impl<T> Notices<T> {
 
     /// The ask that will extend the home's pages to `at`, if they need one.
     fn ask_reaching(&mut self, home: HomeId, at: Time, router: &mut Router) -> Option<&mut Ask> {
-        self.cache.cursor_if_behind(home, at)?;
-        let mut asks = self.asks.range((home, 0)..=(home, RequestId::MAX));
-        let key = match asks.find(|(_, ask)| ask.sent.is_none() || ask.at >= at) {
+        self.shared.cache.cursor_if_behind(home, at)?;
+        Some(self.find_or_add_ask(home, at, Now::ZERO, 0, router))
+    }
+
+    /// An ask that reaches `at`, and is sent at or after `since` and after so many `doubts`.
+    fn find_or_add_ask(
+        &mut self,
+        home: HomeId,
+        at: Time,
+        since: Now,
+        doubts: u64,
+        router: &mut Router,
+    ) -> &mut Ask {
+        let will_do = |ask: &Ask| {
+            ask.sent.is_none_or(|(sent_at, _)| ask.at >= at && sent_at >= since && ask.doubts >= doubts)
+        };
+        let key = match self.asks.range((home, 0)..=(home, RequestId::MAX)).find(|(_, ask)| will_do(ask)) {
             Some((&key, _)) => key,
             None => {
                 let key = (home, router.outbox.new_request());
@@ -101,22 +136,69 @@ impl<T> Notices<T> {
                 key
             }
         };
-        let ask = self.asks.entry(key).or_insert(Ask { at, sent: None, waiters: Vec::new() });
+        let new = || Ask { at, sent: None, doubts: 0, is_for_lines: false, waiters: Vec::new() };
+        let ask = self.asks.entry(key).or_insert_with(new);
         ask.at = ask.at.max(at);
-        Some(ask)
+        ask
     }
 
-    /// Sends the round's asks, each for the latest stamp that any try needs.
-    #[inline]
+    /// See [`WantsNotice`](crate::port::News::WantsNotice).
+    pub fn refresh(
+        &mut self,
+        home: Option<HomeId>,
+        since: Now,
+        at: Time,
+        clock: &Clock,
+        router: &mut Router,
+    ) {
+        let doubts = self.shared.cache.doubts();
+        for home in home.map_or(0..router.view().homes.len() as HomeId, |home| home..home + 1) {
+            let Some((_, has_reached)) = self.shared.cache.cursor_of_lines(home, at) else { continue };
+            let is_needless = has_reached && self.shared.freshness.is_fresh(home, since, doubts, clock.now());
+            if !is_needless && self.shared.is_reachable(home) {
+                self.find_or_add_ask(home, at, since, doubts, router).is_for_lines = true;
+            }
+        }
+    }
+
+    /// Nobody waits for the answer, so it is asked for once.
+    pub fn fetch_ahead(&mut self, home: HomeId, lines: Vec<Lines>, clock: &Clock, router: &mut Router) {
+        if let Some(subscriber) = self.shared.cache.subscriber().filter(|_| !lines.is_empty()) {
+            router.send(home, HomeRequest::FetchAhead(Subscription { subscriber, lines }), clock);
+        }
+    }
+
+    fn refetch(&mut self, home: HomeId, clock: &Clock, router: &mut Router) {
+        let Some(queue) = self.refetches.get_mut(&home) else { return };
+        let due = queue.iter().take_while(|&&(at, _)| clock.has_passed(at)).count();
+        let mut lines = queue.drain(..due).map(|(_, lines)| lines).collect();
+        self.shared.cache.retain_changed(home, &mut lines);
+        self.fetch_ahead(home, lines, clock, router);
+    }
+
+    /// Sends the round's asks, each for the latest time that any try needs.
     pub fn send(&mut self, clock: &Clock, router: &mut Router, completions: &mut Completions<T>) {
         while let Some(key @ (home, request)) = self.unsent.pop() {
-            let Some(at) = self.asks.get(&key).map(|ask| ask.at) else { continue };
-            let cursor = self.cache.cursor_if_behind(home, at);
-            let sent_on = cursor
-                .and_then(|cursor| router.send(home, HomeRequest::AskChanges { request, cursor, at }, clock));
-            match self.asks.get_mut(&key) {
-                Some(ask) if sent_on.is_some() => ask.sent = Some((clock.now(), sent_on)),
-                _ => self.end_ask(key, completions),
+            let Some(ask) = self.asks.get_mut(&key) else { continue };
+            let cache = &self.shared.cache;
+            let mut cursor = cache.cursor_if_behind(home, ask.at);
+            if ask.is_for_lines {
+                ask.at = ask.at.max(self.shared.latest_seen());
+                cursor = cache.cursor(home);
+            }
+            ask.doubts = cache.doubts();
+            let at = ask.at;
+            let sent_on = cursor.zip(cache.subscriber()).and_then(|(cursor, subscriber)| {
+                router.send(home, HomeRequest::AskChanges { request, cursor, at, subscriber }, clock)
+            });
+            if sent_on.is_none() {
+                self.end_ask(key, completions);
+                continue;
+            }
+            ask.sent = Some((clock.now(), sent_on));
+            if ask.is_for_lines {
+                self.shared.freshness.note_ask(home, clock.now());
+                self.refetch(home, clock, router);
             }
         }
     }
@@ -126,9 +208,19 @@ impl<T> Notices<T> {
         home: HomeId,
         request: RequestId,
         notice: &Notice,
+        clock: &Clock,
         completions: &mut Completions<T>,
     ) {
-        self.cache.apply(home, notice);
+        let missed = self.shared.cache.apply(home, notice);
+        if !missed.is_empty() {
+            let due_at = clock.now() + clock.timeouts.lag() * LAGS_BEFORE_REFETCH;
+            let queue = self.refetches.entry(home).or_default();
+            let room = MAX_REFETCHES.div_ceil(self.shared.home_count()) - queue.len();
+            queue.extend(missed.into_iter().take(room).map(|lines| (due_at, lines)));
+        }
+        if let Some(&Ask { sent: Some((sent_at, _)), doubts, .. }) = self.asks.get(&(home, request)) {
+            self.shared.freshness.note_notice(home, sent_at, doubts, clock.now());
+        }
         self.end_ask((home, request), completions);
     }
 

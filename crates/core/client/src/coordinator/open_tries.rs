@@ -114,6 +114,11 @@ impl OpenTries {
         self.turns.has_room()
     }
 
+    /// How many writing tries have a turn.
+    pub fn in_flight(&self) -> usize {
+        self.turns.in_flight()
+    }
+
     /// Whether many of the recent tries were retries.
     pub fn is_crowded(&self) -> bool {
         self.turns.limit.is_crowded

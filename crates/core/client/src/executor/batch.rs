@@ -88,8 +88,15 @@ impl Sealed {
         let syncs = shares.iter().map(|&(home, _)| (home, sessions.sync(home, now))).collect();
         let map = workspace.map();
         let id = map.new_id(shares[caller.number as usize % shares.len()].0);
-        let commit =
-            Commit { id, read_at: None, shares, ops, map_version: map.map_version, batch: parts.into() };
+        let commit = Commit {
+            id,
+            read_at: None,
+            shares,
+            ops,
+            map_version: map.map_version,
+            batch: parts.into(),
+            kept: Vec::new(),
+        };
         Sealed { tickets: open.tickets, log, caller, id, unsent: Some(Unsent { commit, not_before, syncs }) }
     }
 

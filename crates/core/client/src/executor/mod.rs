@@ -294,7 +294,7 @@ impl Executor {
         self.notes.push(Note(News::Unasked(id)));
         self.progress = Progress::Running;
         match result {
-            Ok(Done::Committed(_)) => self.keep_sealed(),
+            Ok(Done::Committed(..)) => self.keep_sealed(),
             Ok(_) => {
                 self.keep_sealed();
                 self.progress = Progress::NeedingStamp;

@@ -66,6 +66,10 @@ impl BusyLines {
         }
     }
 
+    pub fn of_page(&self, page: PageNo) -> LineMask {
+        self.busy.get(&page).copied().unwrap_or(0)
+    }
+
     /// The offset of the first of the lines that is busy.
     #[inline]
     pub fn first_among(&self, lines: Lines) -> Option<u64> {

@@ -85,6 +85,13 @@ impl Claims {
         self.queues.get(&lines.page).into_iter().flatten().filter(move |place| place.mask & lines.mask != 0)
     }
 
+    /// The page's lines on which some other section has a turn or an exclusive claim, or waits for one.
+    pub fn contended_lines(&self, page: PageNo, except: Option<Age>) -> LineMask {
+        let places = self.queues.get(&page).into_iter().flatten();
+        let rivals = places.filter(|place| place.claim != Claim::Shared && Some(place.age) != except);
+        rivals.fold(0, |mask, place| mask | place.mask)
+    }
+
     pub fn has_holder(&self, age: Age) -> bool {
         self.holders.contains_key(&age)
     }

@@ -1,7 +1,9 @@
-//! The feed of changed pages that keeps caches current.
+//! The feed of changed lines that keeps caches current.
 //!
-//! A home remembers that a page is cached, not by whom. The first prepare that writes it adds one entry to one
-//! feed, and compute nodes ask for the feed when they need it. So a commit costs the same however many cache.
+//! A home remembers which lines of a page are cached, and roughly by whom. The first prepare that writes one adds one
+//! entry to one feed, and ends the subscription. Compute nodes ask for the feed when they need it, and get the entries
+//! about pages that they have subscribed. So a commit costs the same however many cache, and a line that is written over
+//! and over costs nothing until somebody fetches it again.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,8 +11,8 @@ use std::ops::Range;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::Term;
-use holdfast_wire::message::{FeedCursor, Notice};
-use holdfast_wire::space::PageNo;
+use holdfast_wire::message::{Change, FeedCursor, Notice, Subscriber, Subscribers};
+use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
@@ -20,65 +22,168 @@ const MAX_SUBSCRIBED_PAGES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub struct Feed {
-    subscribed: FxHashMap<PageNo, ()>,
-    /// Each page with the last time at which it still held; the last entry is at `cursor`.
-    changes: VecDeque<(PageNo, Time)>,
-    max_changes: usize,
+    subscribed: FxHashMap<PageNo, Subscriptions>,
+    /// The last entry ends at `cursor`.
+    entries: VecDeque<Entry>,
+    max_entries: usize,
     cursor: FeedCursor,
 }
 
+/// Who caches what of one page.
+#[derive(Debug, Default)]
+struct Subscriptions {
+    /// The caches that keep the page in one piece, and lose it with any write.
+    of_page: Subscribers,
+    /// Those that keep some of `lines`.
+    of_lines: Subscribers,
+    lines: LineMask,
+}
+
+#[derive(Debug)]
+struct Entry {
+    lines: Lines,
+    /// The earliest time at which they may change.
+    at: Time,
+    is_departure: bool,
+    subscribers: Subscribers,
+}
+
 impl Feed {
-    pub fn new(term: Term, max_changes: usize) -> Feed {
+    pub fn new(term: Term, max_entries: usize) -> Feed {
         let cursor = FeedCursor { term, sequence: 0 };
-        Feed { subscribed: FxHashMap::default(), changes: VecDeque::new(), max_changes, cursor }
+        Feed { subscribed: FxHashMap::default(), entries: VecDeque::new(), max_entries, cursor }
     }
 
-    pub fn subscribe(&mut self, pages: impl Iterator<Item = PageNo>) -> FeedCursor {
-        if self.subscribed.len() >= MAX_SUBSCRIBED_PAGES {
-            // A gap in the feed voids every subscription.
-            self.subscribed.clear();
-            self.changes.clear();
-            self.cursor.sequence += 1;
+    pub fn subscribe_pages(&mut self, by: Subscriber, pages: impl Iterator<Item = PageNo>) -> FeedCursor {
+        self.make_room();
+        for page in pages {
+            let it = self.subscribed.entry(page).or_default();
+            it.of_page = it.of_page.union(by.into());
         }
-        self.subscribed.extend(pages.map(|page| (page, ())));
         self.cursor
     }
 
-    /// A try that writes the page is prepared at `proposal`.
-    pub fn note_write(&mut self, page: PageNo, proposal: Time) {
-        if !self.subscribed.is_empty()
-            && self.subscribed.remove(&page).is_some()
-            && !planted(Bug::CacheNotTold)
-        {
-            if self.changes.len() >= self.max_changes {
-                self.changes.pop_front();
+    pub fn subscribe_lines(&mut self, by: Subscriber, all_lines: impl Iterator<Item = Lines>) -> FeedCursor {
+        self.make_room();
+        for lines in all_lines.filter(|lines| lines.mask != 0) {
+            let it = self.subscribed.entry(lines.page).or_default();
+            if planted(Bug::SubscriberDisplaced) {
+                it.of_lines = Subscribers::default();
             }
-            self.changes.push_back((page, proposal.previous()));
+            it.of_lines = it.of_lines.union(by.into());
+            it.lines |= lines.mask;
+        }
+        self.cursor
+    }
+
+    fn make_room(&mut self) {
+        if self.subscribed.len() >= MAX_SUBSCRIBED_PAGES {
+            // A gap in the feed voids every subscription.
+            self.subscribed.clear();
+            self.entries.clear();
             self.cursor.sequence += 1;
+        }
+    }
+
+    /// A try that writes the lines is prepared at `proposal`.
+    #[inline]
+    pub fn note_write(&mut self, lines: Lines, proposal: Time) {
+        if !self.subscribed.is_empty() {
+            self.end_subscriptions(lines, proposal, false);
         }
     }
 
     pub fn note_zero(&mut self, range: Range<PageNo>, proposal: Time) {
-        keys_in(&self.subscribed, range).into_iter().for_each(|page| self.note_write(page, proposal));
+        for page in keys_in(&self.subscribed, range) {
+            self.end_subscriptions(Lines { page, mask: LineMask::MAX }, proposal, false);
+        }
     }
 
     /// Another home may write these pages from `since` on.
     pub fn note_departure(&mut self, leaves: impl Fn(PageNo) -> bool, since: Time) {
         let leaving: Vec<PageNo> = self.subscribed.keys().copied().filter(|&page| leaves(page)).collect();
-        leaving.into_iter().for_each(|page| self.note_write(page, since));
+        for page in leaving {
+            self.end_subscriptions(Lines { page, mask: LineMask::MAX }, since, true);
+        }
     }
 
-    /// A page's change may lie past `until`, and may never happen: a successor could then write the page sooner.
-    pub fn notice(&self, since: FeedCursor, until: Promised) -> Notice {
-        let promise = |&(page, held_until): &(PageNo, Time)| {
-            (page, until.at_most(held_until).or_planted(Bug::NoticePastCeiling, held_until))
+    fn end_subscriptions(&mut self, lines: Lines, at: Time, is_departure: bool) {
+        let Some(it) = self.subscribed.get_mut(&lines.page) else { return };
+        let mut subscribers = std::mem::take(&mut it.of_page);
+        if it.lines & lines.mask != 0 {
+            subscribers = subscribers.union(it.of_lines);
+        }
+        it.lines &= !lines.mask;
+        if it.lines == 0 {
+            self.subscribed.remove(&lines.page);
+        }
+        if subscribers.is_empty() || planted(Bug::CacheNotTold) {
+            return;
+        }
+        if self.entries.len() >= self.max_entries {
+            self.entries.pop_front();
+        }
+        self.entries.push_back(Entry { lines, at, is_departure, subscribers });
+        self.cursor.sequence += 1;
+    }
+
+    /// A change may lie past `until`, and may never happen: a successor could then write the page sooner.
+    pub fn notice(&self, to: Subscriber, since: FeedCursor, until: Promised) -> Notice {
+        let change = |(sequence, entry): (u64, &Entry)| {
+            let held_until = entry.at.previous();
+            Change {
+                sequence,
+                lines: entry.lines,
+                held_until: until.at_most(held_until).or_planted(Bug::NoticePastCeiling, held_until),
+                proposal: (!entry.is_departure).then_some(entry.at),
+            }
         };
         let new = self.cursor.sequence.checked_sub(since.sequence).filter(|_| since.term == self.cursor.term);
-        let first = new.and_then(|new| self.changes.len().checked_sub(usize::try_from(new).ok()?));
-        Notice {
-            cursor: self.cursor,
-            until,
-            changed: first.map(|first| self.changes.range(first..).map(promise).collect()),
+        let first = new.and_then(|new| self.entries.len().checked_sub(usize::try_from(new).ok()?));
+        let changed = first.map(|first| {
+            let entries = (since.sequence..).zip(self.entries.range(first..));
+            entries.filter(|(_, entry)| entry.subscribers.contains(to)).map(change).collect()
+        });
+        Notice { since: since.sequence, cursor: self.cursor, until, changed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn line(page: PageNo, line: u32) -> Lines {
+        Lines { page, mask: 1 << line }
+    }
+
+    fn listed(feed: &Feed, to: Subscriber) -> Vec<Lines> {
+        let notice = feed.notice(to, FeedCursor { term: 1, sequence: 0 }, Promised::NOTHING);
+        notice.changed.unwrap().iter().map(|change| change.lines).collect()
+    }
+
+    #[test]
+    fn a_thousand_caches_hear_only_of_their_own_pages() {
+        let mut feed = Feed::new(1, 1 << 16);
+        for epoch in 0..1000 {
+            feed.subscribe_lines(Subscriber::of(epoch), [line(epoch, 3)].into_iter());
+            feed.note_write(line(epoch, 3), Time(1));
         }
+        for epoch in 0..1000 {
+            assert_eq!(listed(&feed, Subscriber::of(epoch)), [line(epoch, 3)]);
+        }
+    }
+
+    #[test]
+    fn only_the_first_write_to_what_is_cached_makes_an_entry() {
+        let mut feed = Feed::new(1, 16);
+        let [of_line, of_page] = [1, 2].map(Subscriber::of);
+        feed.subscribe_lines(of_line, [line(7, 3)].into_iter());
+        feed.subscribe_pages(of_page, [7].into_iter());
+        for written in [0, 1, 3, 3, 3] {
+            feed.note_write(line(7, written), Time(1));
+        }
+        assert_eq!(listed(&feed, of_line), [line(7, 3)]);
+        assert_eq!(listed(&feed, of_page), [line(7, 0)]);
+        assert!(feed.subscribed.is_empty());
     }
 }

@@ -94,6 +94,15 @@ impl Locks {
         self.overlapping(lines).filter(|(mode, _)| *mode != Mode::Read).map(|(_, proposal)| proposal).min()
     }
 
+    /// The page's lines that a prepared try may change.
+    pub fn written_lines(&self, page: PageNo) -> LineMask {
+        if self.zeroes.iter().any(|(range, _)| range.contains(&page)) {
+            return LineMask::MAX;
+        }
+        let holds = self.holds.get(&page).into_iter().flatten();
+        holds.filter(|hold| hold.mode != Mode::Read).fold(0, |mask, hold| mask | hold.mask)
+    }
+
     fn overlapping(&self, lines: Lines) -> impl Iterator<Item = (Mode, Time)> {
         let holds = self.holds.get(&lines.page).into_iter().flatten();
         let holds =

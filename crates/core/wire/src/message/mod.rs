@@ -3,6 +3,7 @@
 //! A message may be lost, repeated, delayed or reordered: that costs time, never a right answer. In
 //! practice each pair of processes shares one ordered connection, and a round's messages travel together.
 
+mod caching;
 mod calls;
 mod control;
 mod message_batch;
@@ -17,6 +18,7 @@ use crate::status::NodeStatus;
 use crate::time::Reading;
 use crate::view::View;
 use crate::view::forcing::Survivor;
+pub use caching::*;
 pub use calls::*;
 pub use control::*;
 pub use message_batch::*;

@@ -5,6 +5,7 @@ use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::caching::{FeedCursor, LinesAhead, Notice, Subscriber, Subscription};
 use super::{BatchPart, FromCaller, FromExecutor, ToCaller, ToExecutor};
 use crate::ceiling::Promised;
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
@@ -48,7 +49,7 @@ pub enum HomeRequest {
         /// What the try has read from this home.
         lines: Vec<Lines>,
     },
-    /// Which cached pages have changed since `cursor`? Answered by `Notice` at once, with `until >= at`.
+    /// Which cached lines have changed since `cursor`? Answered by `Notice` at once, with `until >= at`.
     AskChanges {
         /// Echoed in the answer.
         request: RequestId,
@@ -56,7 +57,11 @@ pub enum HomeRequest {
         cursor: FeedCursor,
         /// The time up to which the asker wants to trust its cache.
         at: Time,
+        /// Only the changes that concern this cache are listed.
+        subscriber: Subscriber,
     },
+    /// Asks for lines that nobody waits for. Answered by `Ahead` at once, with those that are not in use.
+    FetchAhead(Subscription),
     /// Answered by `Vote`. Sent at most once.
     Prepare(Prepare),
     /// From the coordinator or from a participant that settled the try. Not answered.
@@ -185,7 +190,7 @@ impl Shipment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HomeReply {
     /// `bytes` holds the extents one after another, and all of them hold over `span`. `cursor` is set if the
-    /// read asked to subscribe and every page is now subscribed: each holds until a notice after `cursor`
+    /// read asked to subscribe and all of it is now subscribed: it holds until a notice after `cursor`
     /// lists it.
     Data {
         /// The id of the request that this answers.
@@ -208,6 +213,8 @@ pub enum HomeReply {
     Failed(RequestId, Refusal),
     /// Answers an `AskChanges`.
     Notice(RequestId, Notice),
+    /// Answers a `FetchAhead`.
+    Ahead(Box<LinesAhead>),
     /// Answers a `Prepare`. The try commits if, and only if, every participant votes yes.
     Vote(TryKey, Vote),
     /// For a prepare that asked for them: this voter, in the term that the prepare named, has flushed the
@@ -269,8 +276,8 @@ pub struct Read {
     pub when: When,
     /// At most [`MAX_READ_BYTES`] in all.
     pub extents: SmallVec<[Extent; 3]>,
-    /// Subscribe these pages, for a cache.
-    pub subscribe: bool,
+    /// The cache that will keep the answer. A snapshot subscribes whole pages, and any other read its lines.
+    pub subscriber: Option<Subscriber>,
 }
 
 /// Which version of the bytes a [`Read`] wants.
@@ -311,27 +318,6 @@ pub enum Claim {
     Exclusive,
     /// Waits for prepared writes alone, unless they keep coming: then it is `IfContended`.
     IfStarved,
-}
-
-/// A place in one leader's feed of changed pages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FeedCursor {
-    /// The leader's term. A feed does not outlive its leader.
-    pub term: Term,
-    /// How far that leader's feed has got.
-    pub sequence: u64,
-}
-
-/// Tells a cache which of its pages have changed, and how long the rest hold.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Notice {
-    /// Where the feed stands now.
-    pub cursor: FeedCursor,
-    /// Every page subscribed at or after the asked cursor, and not listed, holds until this time.
-    pub until: Promised,
-    /// The feed's last entries, up to `cursor`: each page is no longer subscribed, and held until the time
-    /// beside it. None if the asked cursor is from another term or too old: every subscription is void.
-    pub changed: Option<Vec<(PageNo, Promised)>>,
 }
 
 /// A home that takes part in a try, and the only term in which it may accept the prepare.
@@ -415,6 +401,8 @@ pub struct Prepare {
     pub map_version: u64,
     /// Set if the try is an executor's batch of calls.
     pub batch: Option<Box<BatchPart>>,
+    /// Lines that the try writes, and that its cache will keep if it commits.
+    pub kept: Option<Box<Subscription>>,
     /// What the try read and wrote at this home alone.
     pub ops: Ops,
 }

@@ -8,6 +8,7 @@ use holdfast_wire::{Peer, Time};
 use super::history::History;
 use crate::Micros;
 
+#[derive(Clone)]
 pub struct Claim {
     pub kind: &'static str,
     pub by: Peer,

@@ -15,24 +15,28 @@ mod notices;
 mod scribbles;
 mod sessions;
 
+use std::hash::BuildHasher;
+
+use bytes::Bytes;
 use holdfast_client::Cache;
 use holdfast_server::planted::take_commits;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
     Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, Period, RequestId, RootReply, ToExecutor,
     When,
+LinesAhead, Subscriber,
 };
 use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
-use holdfast_wire::time::Span;
+use holdfast_wire::time::{Span, Time};
 use holdfast_wire::view::SLOTS_PER_HOME;
 use holdfast_wire::{HomeId, Message, Peer, View};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::calls::{Batches, Judge};
 use self::claims::Claim;
 use self::fences::Fences;
 use self::history::{History, Prepares, Times, ZEROES};
-use self::notices::Notices;
+use self::notices::{LINE_NOTICE, Notices, PAGE_NOTICE};
 use self::sessions::Sessions;
 use super::{Envelope, World};
 use crate::Micros;
@@ -47,6 +51,10 @@ pub struct Oracle {
     claims: Vec<Claim>,
     /// Each cached version's claim, by the address of its bytes, which the claim keeps alive.
     cached: FxHashMap<usize, usize>,
+    /// Likewise for each stretch of cached lines, by its offset, its time and a hash of its bytes.
+    cached_lines: FxHashMap<(u64, Time, u64), usize>,
+    /// The name under which each compute node last fetched ahead.
+    subscribers: FxHashMap<Peer, Subscriber>,
     notices: Notices,
     fences: Fences,
     sessions: Sessions,
@@ -93,7 +101,9 @@ impl Oracle {
     pub(super) fn hear(&mut self, &Envelope { from, to, ref message }: &Envelope, at: Micros) {
         match message {
             Message::ToHome(home, request) => self.hear_request(from, *home, request),
-            Message::FromHome(home, HomeReply::Notice(_, notice)) => self.notices.hear(*home, notice, at),
+            Message::FromHome(home, HomeReply::Ahead(ahead)) => {
+                self.hear_lines_ahead(from, to, *home, ahead, at)
+}
             Message::FromHome(home, HomeReply::Executor(ToExecutor::Events(session, events))) => {
                 self.sessions.hear_events(from, *home, *session, events, at);
             }
@@ -125,8 +135,10 @@ impl Oracle {
                 self.sessions.hear_orders(home, *session, orders);
             }
             &HomeRequest::Decide(key, Decision::Commit(time)) => _ = self.times.insert(key, time),
+            HomeRequest::FetchAhead(wanted) => _ = self.subscribers.insert(from, wanted.subscriber),
             HomeRequest::Read(id, _)
             | HomeRequest::List(id, _)
+            | HomeRequest::AskChanges { request: id, .. }
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Scan { request: id, .. } => {
                 _ = self.questions.insert((from, *id), request.clone())
@@ -137,6 +149,7 @@ impl Oracle {
 
     fn hear_reply(&mut self, by: Peer, asker: Peer, home: HomeId, reply: &HomeReply, at: Micros) {
         let (HomeReply::Data { request, .. }
+        | HomeReply::Notice(request, _)
         | HomeReply::Listing { request, .. }
         | HomeReply::Confirmed { request, .. }
         | HomeReply::Changes { request, .. }) = reply
@@ -152,15 +165,20 @@ impl Oracle {
                 let (mut rest, span) = (bytes.clone(), Span::from(*span));
                 for &extent in &read.extents {
                     self.claims.push(claim("read", extent, span, Some(rest.split_to(extent.len.into()))));
-                    if let Some(cursor) = *cursor {
+                    if let (Some(cursor), Some(subscriber)) = (*cursor, read.subscriber) {
                         let current = Span { from: span.until, ..span };
-                        self.notices.subscribe(
-                            home,
-                            cursor,
-                            claim("notice", Extent::whole(extent.page), current, None),
-                        );
+                        let claim = match read.when {
+                            When::Snapshot(_) => {
+                                claim(PAGE_NOTICE, Extent::whole(extent.page), current, None)
+                            }
+                            _ => claim(LINE_NOTICE, extent, current, None),
+                        };
+                        self.notices.subscribe(home, subscriber, cursor, claim);
                     }
                 }
+            }
+            (HomeRequest::AskChanges { subscriber, .. }, HomeReply::Notice(_, notice)) => {
+                self.notices.hear(home, *subscriber, notice, at)
             }
             (HomeRequest::Confirm { read_at, lines, .. }, HomeReply::Confirmed { until, .. }) => {
                 let span = Span { from: *read_at, until: until.time() };
@@ -185,6 +203,29 @@ impl Oracle {
         }
     }
 
+    fn hear_lines_ahead(&mut self, by: Peer, asker: Peer, home: HomeId, ahead: &LinesAhead, at: Micros) {
+        let mut rest = ahead.bytes.clone();
+        let until = ahead.until.time();
+        for &(lines, from) in &ahead.pieces {
+            for extent in lines.extents() {
+                let bytes = Some(rest.split_to(extent.len.into()));
+                self.claims.push(Claim {
+                    kind: "lines ahead",
+                    by,
+                    at,
+                    extent,
+                    span: Span { from, until },
+                    bytes,
+                });
+                if let Some(&subscriber) = self.subscribers.get(&asker) {
+                    let span = Span { from: until, until };
+                    let claim = Claim { kind: LINE_NOTICE, by, at, extent, span, bytes: None };
+                    self.notices.subscribe(home, subscriber, ahead.cursor, claim);
+                }
+            }
+        }
+    }
+
     /// After each round of a node.
     pub(super) fn look_at_node(&mut self, view: &View) {
         self.times.extend(take_commits());
@@ -192,7 +233,19 @@ impl Oracle {
     }
 
     /// After each round of a compute node.
-    pub(super) fn look_into(&mut self, by: Peer, cache: &Cache, at: Micros) {
+    pub(super) fn look_into(&mut self, by: Peer, cache: &Cache, revisions: &mut [u64], at: Micros) {
+        for (home, revision) in (0..).zip(revisions) {
+            cache.show_lines(home, revision, |lines, bytes, span| {
+                let extent = lines.extents().next().expect("some lines are shown");
+                let key = (extent.offset(), span.from, FxBuildHasher.hash_one(bytes));
+                let index = *self.cached_lines.entry(key).or_insert_with(|| {
+                    let bytes = Some(Bytes::copy_from_slice(bytes));
+                    self.claims.push(Claim { kind: "cached line", by, at, extent, span, bytes });
+                    self.claims.len() - 1
+                });
+                self.claims[index].widen(span, at);
+            });
+        }
         cache.show(|page, bytes, span| {
             let extent = Extent::whole(page);
             let index = *self.cached.entry(bytes.as_ptr() as usize).or_insert_with(|| {

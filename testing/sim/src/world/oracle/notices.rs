@@ -1,9 +1,9 @@
-//! What notices say of the subscribed pages, whether or not any cache still has those.
+//! What notices say of the subscribed pages and lines, whether or not any cache still has those.
 
 use std::collections::BTreeMap;
 
-use holdfast_wire::message::{FeedCursor, Notice};
-use holdfast_wire::space::PageNo;
+use holdfast_wire::message::{Change, FeedCursor, Notice, Subscriber};
+use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::{HomeId, Term};
 use rustc_hash::FxHashMap;
 
@@ -17,36 +17,62 @@ struct Subscription {
     claim: Claim,
 }
 
-/// For each leader's feed, the subscriptions by their page and the place at which they began.
+/// A subscription's page, its lines, and the place at which it began.
+type Key = (PageNo, u64, u64);
+
 #[derive(Default)]
-pub struct Notices(FxHashMap<(HomeId, Term), BTreeMap<(PageNo, u64), Subscription>>);
+pub struct Notices {
+    /// For each leader's feed and each cache, the subscriptions that no notice has ended.
+    open: FxHashMap<(HomeId, Term, Subscriber), BTreeMap<Key, Subscription>>,
+    ended: Vec<Claim>,
+}
 
 impl Notices {
-    /// `claim` covers the whole page, at one time at which it was current.
-    pub fn subscribe(&mut self, home: HomeId, cursor: FeedCursor, claim: Claim) {
-        let feed = self.0.entry((home, cursor.term)).or_default();
-        let checked_to = cursor.sequence;
-        feed.entry((claim.extent.page, cursor.sequence)).or_insert(Subscription { checked_to, claim });
+    /// `claim` covers what was subscribed, at one time at which it was current.
+    pub fn subscribe(&mut self, home: HomeId, subscriber: Subscriber, cursor: FeedCursor, claim: Claim) {
+        let feed = self.open.entry((home, cursor.term, subscriber)).or_default();
+        let key = (claim.extent.page, claim.extent.lines(), cursor.sequence);
+        feed.entry(key).or_insert(Subscription { checked_to: cursor.sequence, claim });
     }
 
-    pub fn hear(&mut self, home: HomeId, notice: &Notice, at: Micros) {
-        let (Some(feed), Some(changed)) = (self.0.get_mut(&(home, notice.cursor.term)), &notice.changed)
-        else {
-            return;
-        };
-        let first = notice.cursor.sequence - changed.len() as u64;
-        for (&(page, _), it) in feed.iter_mut().filter(|(_, it)| it.checked_to >= first) {
-            let mut unchecked = (first..).zip(changed).skip((it.checked_to - first) as usize);
-            let (place, until) = match unchecked.find(|(_, (changed, _))| *changed == page) {
-                Some((place, &(_, held_until))) => (place, held_until),
-                None => (notice.cursor.sequence, notice.until),
+    pub fn hear(&mut self, home: HomeId, subscriber: Subscriber, notice: &Notice, at: Micros) {
+        let feed = self.open.get_mut(&(home, notice.cursor.term, subscriber));
+        let (Some(feed), Some(changed)) = (feed, &notice.changed) else { return };
+        let mut rests = Vec::new();
+        feed.retain(|&(page, mask, _), it| {
+            if it.checked_to < notice.since {
+                return true;
+            }
+            let ends_it = |change: &&Change| {
+                change.sequence >= it.checked_to && change.lines.page == page && change.lines.mask & mask != 0
             };
-            it.checked_to = place;
-            it.claim.extend(until.time(), at);
+            let Some(change) = changed.iter().find(ends_it) else {
+                it.checked_to = it.checked_to.max(notice.cursor.sequence);
+                it.claim.extend(notice.until.time(), at);
+                return true;
+            };
+            it.claim.extend(change.held_until.time(), at);
+            self.ended.push(it.claim.clone());
+            // A page is lost whole, but the other lines of a read stay subscribed.
+            if it.claim.kind != PAGE_NOTICE {
+                let rest = Lines { page, mask: mask & !change.lines.mask };
+                rests.extend(
+                    rest.extents().map(|extent| (change.sequence, Claim { extent, ..it.claim.clone() })),
+                );
+            }
+            false
+        });
+        for (sequence, claim) in rests {
+            self.subscribe(home, subscriber, FeedCursor { sequence, ..notice.cursor }, claim);
         }
     }
 
     pub fn judge(&self, history: &History) {
-        self.0.values().flat_map(BTreeMap::values).for_each(|it| it.claim.judge(history));
+        let open = self.open.values().flat_map(BTreeMap::values).map(|it| &it.claim);
+        open.chain(&self.ended).for_each(|claim| claim.judge(history));
     }
 }
+
+/// The kinds of claim that notices make.
+pub const PAGE_NOTICE: &str = "notice";
+pub const LINE_NOTICE: &str = "notice of lines";

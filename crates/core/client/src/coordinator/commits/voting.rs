@@ -14,10 +14,12 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::copies::{Voice, own_outcome, try_tag};
 use holdfast_wire::ids::{Epoch, HomeId, NodeId, TryId, TryKey};
 use holdfast_wire::message::{
-    Decision, HomeRequest, Participant, Participants, Prepare, Refusal, RequestId, SETTLE_DELAY_STEP, Witness,
+    Decision, HomeRequest, Participant, Participants, Prepare, Refusal, RequestId, SETTLE_DELAY_STEP,
+    Subscription, Witness,
 };
 use holdfast_wire::ops::Ops;
 use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::Lines;
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -107,7 +109,7 @@ impl<T> Voting<T> {
     /// The first phase: sends each participant its share.
     pub fn prepare(&mut self, ready: Ready<T>, voice: &Voice, clock: &Clock, router: &mut Router) -> TryKey {
         let Ready { unsent: Unsent { ticket, caller, commit, deadline, .. }, stamp, lease } = ready;
-        let Commit { id, read_at, shares, ops, map_version, batch } = commit;
+        let Commit { id, read_at, shares, ops, map_version, batch, kept } = commit;
         let result_bytes: usize = batch.iter().flat_map(|part| &part.returns).map(|it| it.result.len()).sum();
         let mut batch = batch.into_iter().map(Box::new);
         let read_at = read_at.unwrap_or(stamp);
@@ -146,6 +148,7 @@ impl<T> Voting<T> {
                 settle_delay: size_mib + lag_steps,
                 map_version,
                 batch: batch.next(),
+                kept: self.subscription(home, &kept),
                 ops: Ops::from_packed(ops),
             };
             let sent_on = router.send(home, HomeRequest::Prepare(prepare), clock);
@@ -172,6 +175,12 @@ impl<T> Voting<T> {
         let other = self.sent.insert(key, sent);
         assert!(other.is_none(), "two tries would count each other's votes");
         key
+    }
+
+    fn subscription(&self, home: HomeId, kept: &[(HomeId, Lines)]) -> Option<Box<Subscription>> {
+        let lines: Vec<Lines> = kept.iter().filter(|it| it.0 == home).map(|&(_, lines)| lines).collect();
+        let subscriber = || self.shared.cache.subscriber().expect("a try commits only in an epoch");
+        (!lines.is_empty()).then(|| Box::new(Subscription { subscriber: subscriber(), lines }))
     }
 
     fn next_key(&mut self, epoch: Epoch, tag: u32) -> TryKey {
@@ -209,7 +218,7 @@ impl<T> Voting<T> {
         let buffer = std::mem::take(&mut sent.buffer);
         clock.timeouts.note_commit(clock.since(sent.sent_at), clock.now());
         self.shared.learn_time(time);
-        self.decide(key, Decision::Commit(time), Ok(Done::Committed(buffer)), clock, router)
+        self.decide(key, Decision::Commit(time), Ok(Done::Committed(time, buffer)), clock, router)
     }
 
     /// Any no aborts it.

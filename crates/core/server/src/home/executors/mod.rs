@@ -190,6 +190,11 @@ impl Executors {
         self.end_where(false, |session| session.peer == peer);
     }
 
+    /// The page's lines that some executor holds.
+    pub fn held_lines(&self, page: PageNo) -> LineMask {
+        self.sessions.values().fold(0, |mask, session| mask | session.lines.of(page).held)
+    }
+
     /// Whether some executor other than `asker` holds any of the lines. If so they are recalled.
     #[inline]
     pub fn recall(&mut self, lines: Lines, asker: Option<SessionId>) -> bool {

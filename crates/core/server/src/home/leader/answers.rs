@@ -7,8 +7,10 @@
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::{Age, HomeId};
-use holdfast_wire::message::{Claim, HomeReply, MAX_READ_BYTES, Read, Refusal, RequestId, When};
-use holdfast_wire::space::{Lines, PageNo, each_line};
+use holdfast_wire::message::{
+    Claim, FeedCursor, HomeReply, LinesAhead, MAX_READ_BYTES, Read, Refusal, RequestId, Subscription, When,
+};
+use holdfast_wire::space::{Extent, LineMask, Lines, PageNo, each_line};
 use holdfast_wire::time::{Now, Span, Time};
 use smallvec::{SmallVec, smallvec};
 
@@ -161,11 +163,49 @@ impl Source<'_> {
             return Err(Blocked::Wait(PageList::new()));
         }
         assert!(span.until.time() <= self.clock.time(), "a later write could fall within the span");
-        let pages = || read.extents.iter().map(|extent| extent.page);
-        let is_quiet = |page| self.locks.earliest_write(Lines { page, mask: u64::MAX }).is_none();
-        let subscribes = read.subscribe && is_current && held.until == Time::MAX && pages().all(is_quiet);
-        let cursor = subscribes.then(|| self.interests.feed.subscribe(pages()));
+        let cursor = if is_current && held.until == Time::MAX { self.subscribe(read) } else { None };
         Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
+    }
+
+    /// Subscribes all of a read that has the newest bytes, or none of it. The feed would never list a write that is
+    /// prepared already.
+    fn subscribe(&mut self, read: &Read) -> Option<FeedCursor> {
+        let subscriber = read.subscriber?;
+        let mut all_lines = read.extents.iter().map(|&extent| Lines::from(extent));
+        if let When::Latest { age, .. } = read.when {
+            let is_quiet =
+                all_lines.clone().all(|lines| self.lines_in_use(lines.page, Some(age)) & lines.mask == 0);
+            return is_quiet.then(|| self.interests.feed.subscribe_lines(subscriber, all_lines));
+        }
+        let pages = read.extents.iter().map(|extent| extent.page);
+        let is_quiet = all_lines.all(|lines| self.locks.written_lines(lines.page) == 0);
+        is_quiet.then(|| self.interests.feed.subscribe_pages(subscriber, pages))
+    }
+
+    fn lines_in_use(&self, page: PageNo, except: Option<Age>) -> LineMask {
+        let written = if planted(Bug::LockedLineSubscribed) { 0 } else { self.locks.written_lines(page) };
+        written | self.interests.contended_lines(page, except)
+    }
+
+    /// Those of the lines that can be had without waiting for anybody, or making anybody wait. None if there are none.
+    pub fn fetch_ahead(&mut self, wanted: &Subscription, state: &State, cx: &Host) -> Option<LinesAhead> {
+        let until = self.clock.promised(state);
+        let mut pieces = Vec::new();
+        let mut bytes = Vec::new();
+        for &Lines { page, mask } in wanted.lines.iter().filter(|lines| Extent::whole(lines.page).is_valid())
+        {
+            let Ok(owned) = self.answers_for(page, true, state, cx) else { continue };
+            let lines = Lines { page, mask: mask & !self.lines_in_use(page, None) };
+            let page = state.pages.get(page);
+            let from = owned.from.max(page.changed_at(lines.mask, until.time().min(self.versions.horizon())));
+            if lines.mask != 0 && from <= until.time() && bytes.len() + lines.len_bytes() <= MAX_READ_BYTES {
+                lines.extents().for_each(|extent| bytes.extend_from_slice(page.read(extent)));
+                pieces.push((lines, from));
+            }
+        }
+        let cursor =
+            self.interests.feed.subscribe_lines(wanted.subscriber, pieces.iter().map(|&(lines, _)| lines));
+        (!pieces.is_empty()).then(|| LinesAhead { cursor, pieces, until, bytes: bytes.into() })
     }
 
     /// A call's read has begun to wait. It counts toward making each line busy that it waits for.

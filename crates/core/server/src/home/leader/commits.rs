@@ -204,7 +204,7 @@ impl Leader {
 // 3. Lock and log
 impl Leader {
     fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Host) {
-        let Prepare { key, participants, witness, direct, settle_delay, ops, batch, .. } = prepare;
+        let Prepare { key, participants, witness, direct, settle_delay, ops, batch, kept, .. } = prepare;
         let session = batch.as_ref().map(|batch| batch.session);
         let returns = batch.map(|batch| batch.returns).unwrap_or_default();
         assert!(proposal > self.clock.time(), "a write must not fall within a span that was promised");
@@ -230,6 +230,10 @@ impl Leader {
                 self.statistics.count_access(state.books.ownership_table.slot_of(lines.page));
             }
         });
+        // After its own writes have ended the subscriptions, and before its locks let anybody else write.
+        if let Some(kept) = kept.filter(|_| !planted(Bug::KeptLineNotSubscribed)) {
+            self.interests.feed.subscribe_lines(kept.subscriber, kept.lines.into_iter());
+        }
         self.witness.note_yes(&yes);
         self.calls.note_yes(key, &yes.returns);
         self.log.push(Command::Prepare(yes));

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use holdfast_wire::ids::{Age, Peer, SlotId, Term, TryKey};
 use holdfast_wire::message::{Prepare, SessionId};
-use holdfast_wire::space::{Lines, PageNo};
+use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::{Now, Time};
 
 use super::tries::Tries;
@@ -48,6 +48,12 @@ impl Interests {
             || (mode != Mode::Read && self.executors.recall(lines, session))
     }
 
+    /// The page's lines that sections are queueing for, that an executor holds, or that calls keep busy. A copy of
+    /// one would soon be stale.
+    pub fn contended_lines(&self, page: PageNo, except: Option<Age>) -> LineMask {
+        self.claims.contended_lines(page, except) | self.executors.held_lines(page) | self.busy.of_page(page)
+    }
+
     /// A page in the range on which it must.
     pub fn refuses_zero(&self, range: Range<PageNo>, age: Age) -> Option<PageNo> {
         self.claims.refuses_zero(range, age)
@@ -58,7 +64,7 @@ impl Interests {
         match access {
             Access::Lines { mode: Mode::Read, .. } => {}
             Access::Lines { lines, mode, .. } => {
-                self.feed.note_write(lines.page, proposal);
+                self.feed.note_write(*lines, proposal);
                 self.executors.note_write(*lines, *mode == Mode::Add, session);
             }
             Access::Zero(range) => {

@@ -176,6 +176,11 @@ impl Leader {
             | HomeRequest::Confirm { request: id, .. }
             | HomeRequest::Watch { request: id, .. }
             | HomeRequest::AskChanges { request: id, .. } => self.handle_read((from, id), request, state, cx),
+            HomeRequest::FetchAhead(wanted) => {
+                if let Some(ahead) = self.reading().1.fetch_ahead(&wanted, state, cx) {
+                    reply(self.home, from, HomeReply::Ahead(Box::new(ahead)), cx);
+                }
+            }
             HomeRequest::Prepare(prepare) => self.receive_prepare(from, prepare, state, cx),
             HomeRequest::Echo(echo, live) if is_young(echo, cx) => {
                 self.admit_latecomers(from, live, state, cx)

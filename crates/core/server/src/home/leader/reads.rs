@@ -168,9 +168,11 @@ impl Reads {
             HomeRequest::AskChanges { .. } if source.moves.awaits_map() => {
                 Err(Blocked::Wait(PageList::new()))
             }
-            HomeRequest::AskChanges { cursor, at, .. } => source
-                .reach(*at, state, cx)
-                .map(|until| HomeReply::Notice(id, source.interests.feed.notice(*cursor, until))),
+            HomeRequest::AskChanges { cursor, at, subscriber, .. } => {
+                source.reach(*at, state, cx).map(|until| {
+                    HomeReply::Notice(id, source.interests.feed.notice(*subscriber, *cursor, until))
+                })
+            }
             HomeRequest::List(_, period) => source.list(id, *period, state, cx),
             HomeRequest::Scan { period, pages, max_bytes, .. } => {
                 source.scan(waiter, *period, pages, *max_bytes, state, cx)

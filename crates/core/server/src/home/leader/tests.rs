@@ -91,12 +91,14 @@ fn a_forced_home_cuts_time_and_tells_caches_where_the_map_says() {
         // Another slot is on its way out, and stays so.
         bench.order_move(4, 4);
         bench.round();
-        let cursor = bench.leader.interests.feed.subscribe([0, 2 * PAGES_PER_RUN].into_iter());
+        let cache = holdfast_wire::message::Subscriber::of(1);
+        let cursor = bench.leader.interests.feed.subscribe_pages(cache, [0, 2 * PAGES_PER_RUN].into_iter());
         bench.map_to(1, 0, 5, since);
         bench.round();
         assert_eq!(bench.leader.clock.time(), since.max(START));
-        let notice = bench.leader.interests.feed.notice(cursor, bench.leader.clock.promised(&bench.state));
-        assert_eq!(notice.changed.unwrap().iter().map(|&(page, _)| page).collect::<Vec<_>>(), [0]);
+        let notice =
+            bench.leader.interests.feed.notice(cache, cursor, bench.leader.clock.promised(&bench.state));
+        assert_eq!(notice.changed.unwrap().iter().map(|change| change.lines.page).collect::<Vec<_>>(), [0]);
     }
 }
 

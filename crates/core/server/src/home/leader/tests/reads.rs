@@ -27,7 +27,7 @@ fn word(page: PageNo) -> Extent {
 }
 
 fn read(when: When, pages: &[PageNo]) -> HomeRequest {
-    HomeRequest::Read(1, Read { when, extents: pages.iter().copied().map(word).collect(), subscribe: false })
+    HomeRequest::Read(1, Read { when, extents: pages.iter().copied().map(word).collect(), subscriber: None })
 }
 
 fn latest(claim: Claim) -> When {
@@ -99,7 +99,7 @@ impl Bench {
 fn a_malformed_read_is_refused() {
     let mut bench = Bench::serving();
     let mut ask_for = |extents: Vec<Extent>| {
-        let read = Read { when: When::Snapshot(START), extents: extents.into(), subscribe: false };
+        let read = Read { when: When::Snapshot(START), extents: extents.into(), subscriber: None };
         bench.ask(HomeRequest::Read(1, read))
     };
     let most = vec![Extent::whole(P); MAX_READ_BYTES / PAGE_BYTES];
@@ -107,7 +107,7 @@ fn a_malformed_read_is_refused() {
     assert_eq!(ask_for([most, vec![word(P)]].concat()), refused(Refusal::Malformed));
     bench.state.pages.write(P, 0, &[1], START);
     let overhanging = Extent { page: P, start: PAGE_BYTES as u16, len: 200 };
-    let read = Read { when: When::Snapshot(START), extents: [overhanging][..].into(), subscribe: false };
+    let read = Read { when: When::Snapshot(START), extents: [overhanging][..].into(), subscriber: None };
     assert_eq!(bench.ask(HomeRequest::Read(1, read)), refused(Refusal::Malformed));
 }
 
@@ -351,7 +351,11 @@ fn the_claims_of_a_compute_node_go_with_its_connection() {
 #[test]
 fn no_page_is_subscribed_that_is_locked_or_gone() {
     let is_subscribed = |mut bench: Bench| {
-        let read = Read { when: When::Snapshot(START), extents: [word(P)][..].into(), subscribe: true };
+        let read = Read {
+            when: When::Snapshot(START),
+            extents: [word(P)][..].into(),
+            subscriber: Some(holdfast_wire::message::Subscriber::of(1)),
+        };
         let Some(HomeReply::Data { cursor, .. }) = bench.ask(HomeRequest::Read(1, read)) else {
             panic!("no data")
         };

@@ -1,0 +1,238 @@
+//! A writing try's use of the [`Cache`](crate::Cache).
+//!
+//! It takes a line from the cache, span and all, as if the home had sent it. It never waits for the cache: if the line
+//! is not there, or the home's last notice is too old, it goes to the home as it would have anyway, and has the cache
+//! brought up to date on the side. Its commit is validated in the usual way, and then updates the cache.
+
+use holdfast_planted::{Bug, planted};
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::message::{FeedCursor, Subscriber};
+use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo, RUN_BYTES, each_line};
+use holdfast_wire::time::{Now, Time};
+
+use super::Try;
+use super::reading::{Extents, covering};
+use crate::cache::LineLookup;
+use crate::port::{News, Note, Port, Query, Question};
+
+/// A try asks all homes for notices once it has been let down by two of them, and by one in so many.
+const HOMES_PER_LETDOWN: usize = 16;
+/// A commit that writes more pages than this is loading data, and none of it is kept.
+const MAX_KEPT_PAGES: usize = 128;
+/// The cache is told of a longer stretch of zeroed pages by its homes.
+const MAX_ZEROED_PAGES: u64 = 64;
+
+/// How a try has fared with the cache.
+#[derive(Default)]
+pub struct LineUse {
+    /// How often it has needed lines that were not at hand.
+    pub steps: u32,
+    /// How many of those the cache has served in full.
+    pub saved_trips: u32,
+    /// Lines that it found because they had been fetched ahead.
+    lines_ahead: u32,
+    /// How often a notice was too old for it.
+    letdowns: usize,
+    has_subscribed: bool,
+}
+
+/// The lines that a commit will leave in the cache.
+#[derive(Default)]
+pub struct Kept {
+    /// Each with where its home's feed stood before the prepare.
+    pieces: Vec<(HomeId, Lines, FeedCursor)>,
+    bytes: Vec<u8>,
+}
+
+impl Kept {
+    pub fn lines(&self) -> Vec<(HomeId, Lines)> {
+        self.pieces.iter().map(|&(home, lines, _)| (home, lines)).collect()
+    }
+}
+
+impl<P: Port> Try<P> {
+    /// Takes from the cache what it can, and leaves the rest in `extents`. Returns whom to subscribe those for, if anybody.
+    pub(super) fn take_cached_lines(&mut self, extents: &mut Extents, cacheable: bool) -> Option<Subscriber> {
+        self.this.lines.steps += 1;
+        // What it read before it queued for its turn would be that much staler when it commits.
+        let must_queue = self.this.round_trips == 0 && self.shared.freshness.is_queueing();
+        let mut is_any_hot = false;
+        extents.retain(|&mut extent| {
+            let policy = &self.shared.cache.policy;
+            if !policy.may_have(extent.page) {
+                return true;
+            }
+            let is_hot = policy.note_read(extent.into());
+            is_any_hot |= is_hot;
+            is_hot || must_queue || self.history.needs_claim(extent.into()) || !self.take_cached(extent)
+        });
+        if extents.is_empty() {
+            self.this.lines.saved_trips += 1;
+            return None;
+        }
+        let cache = &self.shared.cache;
+        let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;
+        let subscribes =
+            cacheable && is_small && !is_any_hot && cache.is_enabled() && cache.policy.may_subscribe();
+        cache.subscriber().filter(|_| subscribes)
+    }
+
+    /// A try that can expect no rival believes only a notice that was asked for after it began. So does one that
+    /// follows a loss or a wait, which the last notice may not show.
+    fn believes_notices_since(&self) -> Option<Now> {
+        (self.this.is_sequel || !self.shared.freshness.is_busy()).then_some(self.this.began)
+    }
+
+    fn take_cached(&mut self, extent: Extent) -> bool {
+        let home = self.this.slot_map.home_of(extent.page);
+        let now = self.port.now();
+        let since = self.believes_notices_since().unwrap_or_default();
+        let (cache, freshness) = (&self.shared.cache, &self.shared.freshness);
+        let is_fresh = freshness.is_fresh(home, since, self.this.doubts, now);
+        let at_least = self.this.reads.newest;
+        let mut is_behind = false;
+        let is_hit = self.this.reads.insert_copy(extent, |into| {
+            match cache.look_up_lines(home, extent.into(), is_fresh, at_least, into) {
+                LineLookup::Hit(span, were_ahead) => {
+                    self.this.lines.lines_ahead += were_ahead;
+                    return Some(span);
+                }
+                LineLookup::Behind => is_behind = true,
+                LineLookup::Miss => {}
+            }
+            None
+        });
+        if is_hit && freshness.take_due(home, now) {
+            self.port.tell(Note(News::WantsNotice { home: Some(home), since: now, at: Time::ZERO }));
+        } else if is_behind {
+            self.this.lines.letdowns += 1;
+            let is_wide = self.this.lines.letdowns > (self.shared.home_count() / HOMES_PER_LETDOWN).max(1);
+            self.want_notice((!is_wide).then_some(home), at_least);
+        }
+        is_hit
+    }
+
+    fn want_notice(&mut self, home: Option<HomeId>, at: Time) {
+        let lately = self.port.now().saturating_sub(self.shared.freshness.period());
+        let since = self.believes_notices_since().unwrap_or_default().max(lately);
+        self.port.tell(Note(News::WantsNotice { home, since, at }));
+    }
+
+    /// The try is about to ask homes to move it up. The lines that it reads next will have to reach as far.
+    pub(super) fn want_notices_up_to(&mut self, time: Time) {
+        if self.this.lines.saved_trips as usize > self.shared.home_count() {
+            self.want_notice(None, time);
+        }
+    }
+
+    pub(super) fn move_up_by_cache(&mut self, target: Time) {
+        let (cache, slot_map) = (&self.shared.cache, &self.this.slot_map);
+        self.this
+            .reads
+            .extend(target, |lines, time| cache.lines_hold_until(slot_map.home_of(lines.page), lines, time));
+    }
+
+    /// Has the reads subscribe their lines, and asks for what is worth fetching with them.
+    pub(super) fn subscribe(&mut self, questions: &mut [Question], subscriber: Subscriber) {
+        self.this.lines.has_subscribed = true;
+        for Question { home, query, .. } in questions {
+            let Query::Read(read) = query else { continue };
+            read.subscriber = Some(subscriber);
+            for &extent in &read.extents {
+                self.shared.cache.policy.expect(extent.page);
+                let mask = self.shared.cache.worth_fetching_ahead(*home, extent.into());
+                if mask != 0 {
+                    self.port.tell(Note(News::FetchAhead(*home, Lines { page: extent.page, mask })));
+                }
+            }
+        }
+    }
+
+    /// A retry will probably read what the last try did. Its first fetch brings all of that which the cache cannot
+    /// give it, with the claims.
+    pub(super) fn add_last_reads(&mut self, missing: &mut Extents) {
+        let last_reads = self.history.take_last_reads();
+        let wanted = if last_reads.is_empty() { return } else { missing.clone() };
+        for Lines { page, mask } in last_reads {
+            let asked = wanted.iter().filter(|it| it.page == page).fold(0, |asked, it| asked | it.lines());
+            for extent in (Lines { page, mask: mask & !asked }).extents() {
+                let home = self.this.slot_map.home_of(page);
+                let is_cached =
+                    || self.shared.cache.lines_hold_until(home, extent.into(), Time::MAX).is_some();
+                // It may not need them after all, and must not wait for a home that is down.
+                if self.shared.is_reachable(home) && (self.history.needs_claim(extent.into()) || !is_cached())
+                {
+                    self.find_missing(extent.offset(), extent.len.into(), missing);
+                }
+            }
+        }
+    }
+
+    /// Call once, when the try is over.
+    pub(super) fn report_gains(&self) {
+        self.shared.cache.policy.note_gains(self.this.lines.saved_trips, self.this.lines.lines_ahead);
+    }
+
+    /// A refusal names one line of an op, which need not be the one that changed. So all that was read of the page goes.
+    pub(super) fn note_loss(&self, page: PageNo) {
+        let lines = Lines { page, mask: self.this.reads.read_lines(page) };
+        self.shared.cache.note_loss(self.this.slot_map.home_of(page), lines);
+    }
+
+    /// What the lines that the try writes will hold if it commits, as far as it knows them whole and they are worth keeping.
+    pub(super) fn lines_to_keep(&mut self) -> Kept {
+        let mut kept = Kept::default();
+        let uses_cache = self.this.lines.saved_trips > 0 || self.this.lines.has_subscribed;
+        if !uses_cache || self.this.writes.pages().nth(MAX_KEPT_PAGES).is_some() {
+            return kept;
+        }
+        // Others add to a line at the same time, so the sum is known only to its home.
+        let written = self.this.writes.pages().map(|(page, writes)| match planted(Bug::AddedLineCached) {
+            true => (Lines { page, mask: writes.put_lines() | writes.added_lines() }, writes.added_lines()),
+            false => (Lines { page, mask: writes.put_lines() & !writes.added_lines() }, 0),
+        });
+        for (lines, guessed) in written.collect::<Vec<_>>() {
+            let home = self.this.slot_map.home_of(lines.page);
+            let Some(cursor) = self.shared.cache.cursor(home) else { continue };
+            let mut mask: LineMask = 0;
+            for line in each_line(lines.mask & !self.shared.cache.policy.hot_lines(lines)) {
+                let extent = covering(Lines { mask: 1 << line, ..lines });
+                let unknown = self.this.writes.unsettled(extent) & !self.this.reads.read_lines(lines.page);
+                let mut bytes = [0; LINE_BYTES];
+                let is_guessed =
+                    unknown != 0 && (planted(Bug::PartlyKnownLineCached) || unknown & guessed != 0);
+                if is_guessed || unknown == 0 && self.read_extent(extent, &mut bytes) {
+                    mask |= 1 << line;
+                    kept.bytes.extend_from_slice(&bytes);
+                }
+            }
+            if mask != 0 {
+                self.shared.cache.policy.expect(lines.page);
+                kept.pieces.push((home, Lines { mask, ..lines }, cursor));
+            }
+        }
+        kept
+    }
+
+    /// The try has committed at `time`. Whatever this process reads from now on must show that.
+    pub(super) fn update_cache(&self, kept: &Kept, time: Time) {
+        let (cache, slot_map) = (&self.shared.cache, &self.this.slot_map);
+        let note_write =
+            |page, mask| cache.note_own_write(slot_map.home_of(page), Lines { page, mask }, time);
+        for pages in self.this.writes.zeroed() {
+            if pages.end - pages.start > MAX_ZEROED_PAGES {
+                cache.doubt();
+            } else {
+                pages.for_each(|page| note_write(page, LineMask::MAX));
+            }
+        }
+        for (page, writes) in self.this.writes.pages() {
+            note_write(page, writes.put_lines() | writes.added_lines());
+        }
+        let mut rest = &kept.bytes[..];
+        for &(home, lines, cursor) in &kept.pieces {
+            let bytes = rest.split_off(..lines.len_bytes()).expect("each piece has its bytes");
+            cache.insert_own(home, lines, bytes, time, cursor);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! How lately one coordinator has heard of each home's changes, by its own clock.
+//!
+//! A cached line is true of some logical time, and a try that reads it is consistent. But if the line has changed since,
+//! the try will lose. A try that is one of many takes that chance for a moment, as it does with any line that it has
+//! read. A try that is alone takes none: it believes only notices that were asked for after it began.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use holdfast_wire::ids::HomeId;
+use holdfast_wire::time::Now;
+
+/// A home whose lines are in use is asked for a notice twice in the time of a commit, within these bounds.
+const SHORTEST_PERIOD: Duration = Duration::from_millis(1);
+const LONGEST_PERIOD: Duration = Duration::from_millis(30);
+/// A notice is believed for this many periods, so that the next one is usually there in time.
+const PERIODS_BELIEVED: u32 = 8;
+
+#[derive(Debug)]
+pub struct Freshness {
+    homes: Box<[Heard]>,
+    period: Instant,
+    /// Several writing tries are in flight.
+    is_busy: AtomicBool,
+    /// Some are waiting to be let in.
+    is_queueing: AtomicBool,
+}
+
+/// Of a home's last notice.
+#[derive(Debug, Default)]
+struct Heard {
+    asked_at: Instant,
+    heard_at: Instant,
+    /// The [cache's count](super::Cache::doubts) when it was asked for. 0 before the first.
+    doubts: AtomicU64,
+    /// When to ask for the next, if the home's lines are still in use.
+    due_at: Instant,
+}
+
+#[derive(Debug, Default)]
+struct Instant(AtomicU64);
+
+impl Instant {
+    #[inline]
+    fn get(&self) -> Now {
+        Now::from_nanos(self.0.load(Acquire))
+    }
+
+    fn set(&self, to: Now) {
+        self.0.store(to.as_nanos() as u64, Release);
+    }
+}
+
+impl Freshness {
+    pub fn new(homes: usize) -> Freshness {
+        let freshness = Freshness {
+            homes: (0..homes).map(|_| Heard::default()).collect(),
+            period: Instant::default(),
+            is_busy: AtomicBool::new(false),
+            is_queueing: AtomicBool::new(false),
+        };
+        freshness.set_lag(Duration::ZERO);
+        freshness
+    }
+
+    pub fn set_lag(&self, lag: Duration) {
+        self.period.set((lag / 2).clamp(SHORTEST_PERIOD, LONGEST_PERIOD));
+    }
+
+    pub fn set_load(&self, tries_in_flight: usize, is_queueing: bool) {
+        for (flag, value) in [(&self.is_busy, tries_in_flight > 1), (&self.is_queueing, is_queueing)] {
+            // Most calls change nothing, and a store would take the cache line from every thread.
+            if flag.load(Relaxed) != value {
+                flag.store(value, Relaxed);
+            }
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.load(Relaxed)
+    }
+
+    pub fn is_queueing(&self) -> bool {
+        self.is_queueing.load(Relaxed)
+    }
+
+    pub fn period(&self) -> Duration {
+        self.period.get()
+    }
+
+    pub fn note_ask(&self, home: HomeId, now: Now) {
+        self.homes[home as usize].due_at.set(now + self.period());
+    }
+
+    /// Call once the notice is applied.
+    pub fn note_notice(&self, home: HomeId, asked_at: Now, doubts: u64, now: Now) {
+        let heard = &self.homes[home as usize];
+        if asked_at >= heard.asked_at.get() {
+            heard.heard_at.set(now);
+            heard.asked_at.set(asked_at);
+            heard.doubts.fetch_max(doubts, Release);
+        }
+    }
+
+    /// Whether a notice has come lately that was asked for at or after `since`, and after so many `doubts`.
+    #[inline]
+    pub fn is_fresh(&self, home: HomeId, since: Now, doubts: u64, now: Now) -> bool {
+        let heard = &self.homes[home as usize];
+        heard.doubts.load(Acquire) >= doubts
+            && heard.asked_at.get() >= since
+            && now <= heard.heard_at.get() + self.period() * PERIODS_BELIEVED
+    }
+
+    /// Whether the next notice is due. It then says no for a period, so that few tries ask for the same one.
+    #[inline]
+    pub fn take_due(&self, home: HomeId, now: Now) -> bool {
+        let is_due = now >= self.homes[home as usize].due_at.get();
+        if is_due {
+            self.note_ask(home, now);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,197 @@
+//! What is worth caching. All of this is learnt as the program runs, and none of it bears on whether a line is right.
+//!
+//! A cached line pays by saving a round trip. It costs memory, a place in its home's feed and, if it is stale when it is
+//! read, a whole try. So a line that keeps changing is left alone for a while, and a process whose lines are never read
+//! again stops subscribing, but for a sample.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicI64, AtomicU8, AtomicU64};
+
+use holdfast_wire::space::{LineMask, Lines, PageNo, each_line};
+
+use super::line_hash;
+
+/// A line is write-hot from this much heat on. Each read of it takes away one.
+const HOT: u8 = 8;
+/// A line that has become hot gets this much more, so that it is not tried again at once.
+const HEAT_ON_IGNITION: u8 = 16;
+/// For a change that another process made.
+const HEAT_OF_CHANGE: u8 = 2;
+/// For a try that lost on the line.
+const HEAT_OF_LOSS: u8 = 4;
+/// A round trip that is saved pays for subscribing so many reads.
+const READS_PER_SAVED_TRIP: i64 = 8;
+/// A process that is out of credit still subscribes one read in so many, to see whether things have changed.
+const SAMPLE: i64 = 64;
+/// A line that was fetched ahead and then wanted pays for so many more.
+const LINES_PER_LINE_AHEAD: i64 = 4;
+/// The most credit that can be saved up, in reads or in lines.
+const MAX_CREDIT: i64 = 4096;
+
+#[derive(Debug)]
+pub struct Policy {
+    /// By a hash of the line.
+    heat: Box<[AtomicU8]>,
+    /// A Bloom filter of the pages of which a line was ever asked for. Others cost no lock.
+    pages: Box<[AtomicU64]>,
+    subscribing: Account,
+    fetching_ahead: Account,
+}
+
+/// Credit for doing something on speculation, in parts of 1/[`SAMPLE`].
+#[derive(Debug)]
+struct Account(AtomicI64);
+
+impl Account {
+    fn new() -> Account {
+        Account(AtomicI64::new(MAX_CREDIT * SAMPLE))
+    }
+
+    fn earn(&self, amount: i64) {
+        if amount > 0 && self.0.load(Relaxed) < MAX_CREDIT * SAMPLE {
+            self.0.fetch_add(amount.min(MAX_CREDIT) * SAMPLE, Relaxed);
+        }
+    }
+
+    /// Each refusal earns a little.
+    fn spend(&self, amount: i64) -> bool {
+        let has_credit = self.0.load(Relaxed) > 0;
+        self.0.fetch_add(if has_credit { -amount * SAMPLE } else { amount }, Relaxed);
+        has_credit
+    }
+}
+
+impl Policy {
+    /// The tables take under a hundredth of a large cache.
+    pub fn new(capacity_bytes: usize) -> Policy {
+        let len = (capacity_bytes >> 10).clamp(1 << 10, 1 << 18).next_power_of_two();
+        Policy {
+            heat: (0..len).map(|_| AtomicU8::new(0)).collect(),
+            pages: (0..len / 64).map(|_| AtomicU64::new(0)).collect(),
+            subscribing: Account::new(),
+            fetching_ahead: Account::new(),
+        }
+    }
+
+    #[inline]
+    fn bit_of(&self, page: PageNo) -> (&AtomicU64, u64) {
+        let hash = line_hash(page, 0);
+        (&self.pages[(hash / 64) & (self.pages.len() - 1)], 1 << (hash % 64))
+    }
+
+    /// Call before asking a home for lines of the page, so that a commit which comes before the answer sees it.
+    pub fn expect(&self, page: PageNo) {
+        if !self.may_have(page) {
+            let (word, bit) = self.bit_of(page);
+            word.fetch_or(bit, SeqCst);
+        }
+    }
+
+    #[inline]
+    pub fn may_have(&self, page: PageNo) -> bool {
+        let (word, bit) = self.bit_of(page);
+        word.load(SeqCst) & bit != 0
+    }
+
+    #[inline]
+    fn heat_of(&self, page: PageNo, line: usize) -> &AtomicU8 {
+        &self.heat[line_hash(page, line) & (self.heat.len() - 1)]
+    }
+
+    pub fn hot_lines(&self, Lines { page, mask }: Lines) -> LineMask {
+        let hot = each_line(mask).filter(|&line| self.heat_of(page, line).load(Relaxed) >= HOT);
+        hot.fold(0, |mask, line| mask | 1 << line)
+    }
+
+    /// A try wants the lines. Returns whether any of them is write-hot.
+    #[inline]
+    pub fn note_read(&self, lines: Lines) -> bool {
+        self.cool(lines, 1) >= HOT
+    }
+
+    pub fn note_change(&self, lines: Lines) {
+        self.warm(lines, HEAT_OF_CHANGE);
+    }
+
+    /// The change was this process's own after all, and the cache has the new bytes.
+    pub fn forgive_change(&self, lines: Lines) {
+        self.cool(lines, HEAT_OF_CHANGE);
+    }
+
+    pub fn note_loss(&self, lines: Lines) {
+        self.warm(lines, HEAT_OF_LOSS);
+    }
+
+    /// Returns the highest heat before. Updates that race may be lost.
+    #[inline]
+    fn cool(&self, lines: Lines, by: u8) -> u8 {
+        let cool = |heat: &AtomicU8| {
+            let before = heat.load(Relaxed);
+            if before > 0 {
+                heat.store(before.saturating_sub(by), Relaxed);
+            }
+            before
+        };
+        each_line(lines.mask).map(|line| cool(self.heat_of(lines.page, line))).max().unwrap_or(0)
+    }
+
+    fn warm(&self, lines: Lines, by: u8) {
+        for heat in each_line(lines.mask).map(|line| self.heat_of(lines.page, line)) {
+            let before = heat.load(Relaxed);
+            let ignites = before < HOT && before + by >= HOT;
+            heat.store(before.saturating_add(if ignites { by + HEAT_ON_IGNITION } else { by }), Relaxed);
+        }
+    }
+
+    pub fn may_subscribe(&self) -> bool {
+        self.subscribing.spend(1)
+    }
+
+    pub fn may_fetch_ahead(&self, lines: LineMask) -> bool {
+        self.fetching_ahead.spend(lines.count_ones().into())
+    }
+
+    /// What the cache has done for one try.
+    pub fn note_gains(&self, saved_trips: u32, lines_ahead: u32) {
+        self.subscribing.earn(i64::from(saved_trips) * READS_PER_SAVED_TRIP);
+        self.fetching_ahead.earn(i64::from(lines_ahead) * LINES_PER_LINE_AHEAD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINE: Lines = Lines { page: 9, mask: 4 };
+
+    /// How many of 1,000 reads go past the cache, if the line changes after every so many.
+    fn left_alone(reads_per_change: usize) -> usize {
+        let policy = Policy::new(1 << 20);
+        let mut is_cached = false;
+        let mut read = |nth: usize| {
+            let is_hot = policy.note_read(LINE);
+            is_cached |= !is_hot;
+            if nth.is_multiple_of(reads_per_change) && std::mem::take(&mut is_cached) {
+                policy.note_change(LINE);
+            }
+            is_hot
+        };
+        (0..1000).filter(|&nth| read(nth)).count()
+    }
+
+    #[test]
+    fn a_line_that_changes_as_often_as_it_is_read_is_left_alone() {
+        assert!(left_alone(1) > 900);
+        assert_eq!(left_alone(3), 0);
+    }
+
+    #[test]
+    fn a_process_that_never_reads_a_line_twice_subscribes_only_a_sample() {
+        let policy = Policy::new(1 << 20);
+        let subscribed = |reads| (0..reads).filter(|_| policy.may_subscribe()).count();
+        subscribed(MAX_CREDIT);
+        assert!((90..=110).contains(&subscribed(100 * SAMPLE)));
+        policy.note_gains(100, 0);
+        assert_eq!(subscribed(700), 700);
+    }
+}
