@@ -75,7 +75,14 @@ pub async fn scribble(program: Program, load: Load, mut rng: SmallRng) {
                 result = attempt.commit().await;
             }
             let ended = program.true_time();
-            program.books.borrow_mut().scribbles.push(Scribble { strokes, id, began, ended, result });
+            program.books.borrow_mut().scribbles.push(Scribble {
+                process: program.process,
+                strokes,
+                id,
+                began,
+                ended,
+                result,
+            });
             began = ended;
             if !matches!(result, Err(Failure::Conflict(_))) || attempt.retry().await.is_err() {
                 break;

@@ -24,6 +24,8 @@ pub enum Stroke {
 
 /// One try on the few pages whose every byte the oracle follows.
 pub struct Scribble {
+    /// The program that made it.
+    pub process: u16,
     /// In the order in which it made them.
     pub strokes: Vec<Stroke>,
     /// Set if it changed something and called commit.

@@ -13,6 +13,7 @@ mod golden;
 mod grey;
 mod identity;
 mod leaders;
+mod lines;
 mod members;
 mod moves;
 mod orders;

@@ -8,6 +8,7 @@ use crate::calls;
 use crate::deposed::*;
 use crate::fences::*;
 use crate::identity::*;
+use crate::lines;
 use crate::rules::*;
 use crate::traps::*;
 
@@ -69,6 +70,16 @@ fn trap_for(bug: Bug) -> fn() {
         Bug::ClockNotRaisedByCommit => a_write_comes_after_the_commit_that_read_what_it_overwrites,
         Bug::CacheNotTold => a_cache_learns_of_a_write,
         Bug::NoticePastCeiling => a_deposed_leader_cannot_poison_a_cache,
+        Bug::SubscriberDisplaced => lines::every_cache_of_a_line_hears_of_its_change,
+        Bug::LockedLineSubscribed => lines::a_line_is_not_fetched_ahead_under_a_prepared_write,
+        Bug::KeptLineNotSubscribed => lines::a_line_that_a_process_wrote_is_cached_until_another_does,
+        Bug::LateLineCached => lines::a_line_that_arrives_after_the_notice_of_its_change_is_not_kept,
+        Bug::LinesOutliveFeed => lines::lines_do_not_outlive_their_leader,
+        Bug::LinesOutliveMove => lines::a_home_does_not_extend_a_line_that_has_left_it,
+        Bug::PartlyKnownLineCached => lines::a_line_that_was_written_in_part_and_not_read_is_not_kept,
+        Bug::AddedLineCached => lines::a_line_that_was_added_to_is_not_kept,
+        Bug::MovesUpOnNewerLine => lines::a_try_does_not_move_up_on_a_version_that_it_did_not_read,
+        Bug::OwnCommitUnseen => lines::a_busy_process_sees_its_own_commit_before_any_notice,
         Bug::AnyHomeShips => a_deposed_leader_cannot_displace_a_later_move,
         Bug::ShipperTrusted => a_home_takes_a_slot_only_from_the_home_that_the_move_names,
         Bug::LeaseIgnored => a_word_that_was_read_unchanged_after_a_fence_stays_so,
@@ -115,6 +126,31 @@ fn wide_seeds_catch_deposed_leaders_and_fenced_programs() {
     let searches = bugs.map(|bug| (bug, std::thread::spawn(move || is_caught(bug))));
     for (bug, search) in searches {
         assert!(search.join().unwrap(), "{bug:?} is missed");
+    }
+}
+
+#[test]
+fn wide_seeds_catch_wrongly_cached_lines() {
+    const SEEDS: u64 = 2_000;
+    let first_to_catch = |bug| {
+        plant(bug);
+        (0..SEEDS).find(|&seed| run(seed, Options { wide: true, ..Options::default() }).failure.is_some())
+    };
+    let bugs = [
+        Bug::SubscriberDisplaced,
+        Bug::LockedLineSubscribed,
+        Bug::KeptLineNotSubscribed,
+        Bug::LateLineCached,
+        Bug::LinesOutliveFeed,
+        Bug::LinesOutliveMove,
+        Bug::PartlyKnownLineCached,
+        Bug::AddedLineCached,
+        Bug::MovesUpOnNewerLine,
+        Bug::OwnCommitUnseen,
+    ];
+    for (bug, search) in bugs.map(|bug| (bug, std::thread::spawn(move || first_to_catch(bug)))) {
+        let seed = search.join().unwrap().unwrap_or_else(|| panic!("{bug:?} is missed"));
+        println!("{bug:?} is caught by seed {seed}");
     }
 }
 

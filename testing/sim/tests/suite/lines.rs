@@ -1,0 +1,336 @@
+//! The cache of lines that writing tries use: that it is right, and that it saves what it should and costs nothing else.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_sim::world::{Envelope, Program};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_wire::message::{HomeReply, HomeRequest, RootRequest};
+use holdfast_wire::space::{LINE_BYTES, RUN_BYTES};
+use holdfast_wire::{GroupId, Message, Peer};
+
+use crate::stage::*;
+
+const LINE: u64 = LINE_BYTES as u64;
+/// Words on homes 0 and 1 that never change, in other slots than [`X`] and [`Y`].
+const QUIET: [u64; 2] = [2 * RUN_BYTES, 3 * RUN_BYTES];
+
+/// A writing try that has had a notice from each home since it began, once the quiet words are cached.
+async fn begin_informed(program: &Program) -> Try<Program> {
+    let mut attempt = program.begin(Mode::Writing);
+    for at in QUIET {
+        get(&mut attempt, at).await.expect("the read succeeds");
+    }
+    program.sleep(2 * MILLI).await;
+    attempt
+}
+
+/// What such a try sees at the word, and whether that took no round trip. It is then dropped, so nothing is validated.
+fn look(world: &mut World, peer: Peer, at: u64) -> (u64, bool) {
+    world.perform(peer, async move |program| {
+        let mut attempt = begin_informed(&program).await;
+        let before = attempt.footprint().round_trips;
+        let value = get(&mut attempt, at).await.expect("the read succeeds");
+        (value, attempt.footprint().round_trips == before)
+    })
+}
+
+fn warm(world: &mut World, peer: Peer, at: u64) {
+    let (value, _) = look(world, peer, at);
+    assert_eq!(look(world, peer, at), (value, true));
+}
+
+fn commit_informed(world: &mut World, peer: Peer, body: impl AsyncFnOnce(&mut Try<Program>) + 'static) {
+    let result = world.perform(peer, async move |program| {
+        let mut attempt = begin_informed(&program).await;
+        body(&mut attempt).await;
+        attempt.commit().await
+    });
+    assert_eq!(result, Ok(()));
+}
+
+async fn increment(attempt: &mut Try<Program>, at: u64) -> Result<(), Failure> {
+    let value = get(attempt, at).await?;
+    put(attempt, at, value + 1);
+    Ok(())
+}
+
+/// Counts the messages that are sent from now on, and lets them pass.
+fn count(world: &mut World, is_counted: impl Fn(&Message) -> bool + 'static) -> Rc<Cell<u32>> {
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    world.intercept(move |envelope| {
+        counter.set(counter.get() + u32::from(is_counted(&envelope.message)));
+        false
+    });
+    count
+}
+
+fn is_about_caching(message: &Message) -> bool {
+    match message {
+        Message::ToHome(_, HomeRequest::Read(_, read)) => read.subscriber.is_some(),
+        Message::ToHome(_, HomeRequest::Prepare(prepare)) => prepare.kept.is_some(),
+        Message::ToHome(_, HomeRequest::AskChanges { .. } | HomeRequest::FetchAhead(_)) => true,
+        _ => false,
+    }
+}
+
+fn is_notice(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Notice(..)))
+}
+
+/// Words that lie on both homes, each on a page of its own.
+fn chain(len: u64) -> impl Iterator<Item = u64> + Clone {
+    (0..len).map(|nth| (4 + nth) * RUN_BYTES)
+}
+
+async fn walk(attempt: &mut Try<Program>, len: u64) -> Result<(), Failure> {
+    for at in chain(len) {
+        get(attempt, at).await?;
+    }
+    Ok(())
+}
+
+#[test]
+pub fn every_cache_of_a_line_hears_of_its_change() {
+    let (mut world, a, b) = stage();
+    warm(&mut world, a, X);
+    warm(&mut world, b, X);
+    write(&mut world, b, X, 1);
+    assert_eq!(look(&mut world, a, X).0, 1);
+}
+
+#[test]
+fn a_change_leaves_the_rest_of_its_page_cached() {
+    let (mut world, a, b) = stage();
+    warm(&mut world, a, X);
+    warm(&mut world, a, X + 9 * LINE);
+    write(&mut world, b, X, 1);
+    assert_eq!(look(&mut world, a, X + 9 * LINE), (0, true));
+    // The second miss brought the whole page.
+    assert_eq!(look(&mut world, a, X + 40 * LINE), (0, true));
+}
+
+#[test]
+fn a_line_that_was_in_use_is_fetched_again_when_it_changes() {
+    let (mut world, a, b) = stage();
+    warm(&mut world, a, X);
+    write(&mut world, b, X, 1);
+    for _ in 0..3 {
+        look(&mut world, a, Z);
+    }
+    assert_eq!(look(&mut world, a, X), (1, true));
+}
+
+#[test]
+pub fn a_line_is_not_fetched_ahead_under_a_prepared_write() {
+    let (mut world, a, b) = stage();
+    world.intercept(|envelope| is_decision(envelope, 0));
+    let attempt = write_both(&mut world, b);
+    assert_eq!(commit(&mut world, b, attempt), Ok(()));
+    warm(&mut world, a, X + LINE);
+    assert_eq!(look(&mut world, a, X + 2 * LINE), (0, true));
+    world.stop_intercepting().iter().for_each(|decision| world.deliver(decision));
+    assert_eq!(look(&mut world, a, X).0, 1);
+}
+
+#[test]
+pub fn a_line_that_a_process_wrote_is_cached_until_another_does() {
+    let (mut world, a, b) = stage();
+    warm(&mut world, a, X);
+    commit_informed(&mut world, a, async |attempt| increment(attempt, X).await.unwrap());
+    assert_eq!(look(&mut world, a, X), (1, true));
+    write(&mut world, b, X, 2);
+    assert_eq!(look(&mut world, a, X).0, 2);
+}
+
+#[test]
+pub fn a_line_that_arrives_after_the_notice_of_its_change_is_not_kept() {
+    let (mut world, a, b) = stage();
+    world.intercept(|envelope| matches!(envelope.message, Message::FromHome(_, HomeReply::Ahead(_))));
+    warm(&mut world, a, X + LINE);
+    let late = world.stop_intercepting();
+    write(&mut world, b, X, 1);
+    look(&mut world, a, X + LINE);
+    late.iter().for_each(|lines| world.deliver(lines));
+    assert_eq!(look(&mut world, a, X + 2 * LINE), (0, true));
+    assert_eq!(look(&mut world, a, X).0, 1);
+}
+
+#[test]
+pub fn lines_do_not_outlive_their_leader() {
+    let (mut world, a, b) = stage();
+    warm(&mut world, a, X);
+    fail_over(&mut world, 0);
+    write(&mut world, b, X, 1);
+    for _ in 0..3 {
+        look(&mut world, a, Z);
+    }
+    assert_eq!(look(&mut world, a, X).0, 1);
+}
+
+/// No try looks for the line at its old home, so it is the oracle that would find it there.
+#[test]
+pub fn a_home_does_not_extend_a_line_that_has_left_it() {
+    let (mut world, a, b) = stage();
+    warm(&mut world, a, X);
+    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
+    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 });
+    world.deliver(&Envelope { from: b, to: root, message });
+    assert!(world.run_until(5 * SECOND, |world| world.view().unwrap().slots[0] == 1));
+    world.run_for(SECOND);
+    write(&mut world, b, X, 1);
+    for _ in 0..3 {
+        assert_eq!(look(&mut world, a, X).0, 1);
+    }
+}
+
+#[test]
+pub fn a_line_that_was_written_in_part_and_not_read_is_not_kept() {
+    let (mut world, a, b) = stage();
+    write(&mut world, b, X, 1);
+    warm(&mut world, a, Z);
+    commit_informed(&mut world, a, async |attempt| put(attempt, X + 8, 2));
+    assert_eq!(look(&mut world, a, X), (1, false));
+}
+
+#[test]
+pub fn a_line_that_was_added_to_is_not_kept() {
+    let (mut world, a, b) = stage();
+    write(&mut world, b, X, 1);
+    warm(&mut world, a, X);
+    commit_informed(&mut world, a, async |attempt| attempt.add(X, 10).unwrap());
+    assert_eq!(look(&mut world, a, X).0, 11);
+}
+
+#[test]
+pub fn a_try_does_not_move_up_on_a_version_that_it_did_not_read() {
+    let (mut world, a, b) = stage();
+    let (mut old, _) = open_and_get(&mut world, a, Mode::Writing, X);
+    let attempt = write_both(&mut world, b);
+    assert_eq!(commit(&mut world, b, attempt), Ok(()));
+    world.run_for(SECOND);
+    warm(&mut world, a, X);
+    assert_eq!(world.perform(a, async move |_| get(&mut old, Y).await), Err(Failure::Conflict(Some(X))));
+}
+
+#[test]
+fn a_try_moves_up_without_a_round_trip_where_notices_vouch_for_its_reads() {
+    let (mut world, a, b) = stage();
+    let (mut old, _) = open_and_get(&mut world, a, Mode::Writing, X);
+    write(&mut world, b, Y, 1);
+    world.run_for(SECOND);
+    look(&mut world, a, Z);
+    warm(&mut world, a, Y);
+    let confirmations = count(&mut world, |it| matches!(it, Message::ToHome(_, HomeRequest::Confirm { .. })));
+    assert_eq!(world.perform(a, async move |_| get(&mut old, Y).await), Ok(1));
+    assert_eq!(confirmations.get(), 0);
+}
+
+#[test]
+pub fn a_busy_process_sees_its_own_commit_before_any_notice() {
+    let (mut world, a, _) = stage();
+    let _others = [Z, Z + LINE].map(|at| open_and_get(&mut world, a, Mode::Writing, at));
+    warm(&mut world, a, X);
+    world.intercept(is_notice);
+    write(&mut world, a, X, 1);
+    assert_eq!(open_and_get(&mut world, a, Mode::Writing, X).1, 1);
+}
+
+/// They take turns as if through a pipe, so neither has a rival.
+#[test]
+fn programs_that_take_turns_never_lose_to_their_caches() {
+    let (mut world, a, b) = stage();
+    let mut round_trips = 0;
+    for turn in 0..60 {
+        let (result, footprint) = world.perform([a, b][turn % 2], async move |program| {
+            let mut attempt = program.begin(Mode::Writing);
+            walk(&mut attempt, 20).await.unwrap();
+            for at in chain(20).skip(turn / 2 % 10).step_by(10) {
+                increment(&mut attempt, at).await.unwrap();
+            }
+            (attempt.commit().await, attempt.footprint())
+        });
+        assert_eq!(result, Ok(()));
+        round_trips += footprint.round_trips;
+    }
+    assert!(round_trips < 60 * 10, "{round_trips}");
+}
+
+#[test]
+fn a_process_that_has_stopped_asks_for_no_notices() {
+    let (mut world, a, _) = stage();
+    warm(&mut world, a, X);
+    world.run_for(100 * MILLI);
+    let messages = count(&mut world, is_about_caching);
+    world.run_for(5 * SECOND);
+    assert_eq!(messages.get(), 0);
+}
+
+#[test]
+fn sections_that_prefetch_all_they_read_pay_nothing_for_the_cache() {
+    let (mut world, a, b) = stage();
+    let messages = count(&mut world, is_about_caching);
+    let jobs = [a, a, a, b, b, b].map(|peer| {
+        world.spawn(peer, async |program| {
+            let body = async |attempt: &mut Try<Program>| {
+                attempt.prefetch(&Vec::from_iter(chain(4).map(|at| (at, 8)))).await?;
+                for at in chain(4) {
+                    increment(attempt, at).await?;
+                }
+                Ok(())
+            };
+            for _ in 0..20 {
+                run(&program, Mode::Writing, body).await.unwrap();
+            }
+        })
+    });
+    jobs.into_iter().for_each(|job| world.finish(job));
+    assert_eq!(messages.get(), 0);
+}
+
+#[test]
+fn a_retry_fetches_in_one_round_what_the_last_try_read() {
+    let (mut world, a, b) = stage_with(Setup { cache_bytes: 0, ..Setup::new(5, 2, 3) });
+    let mut attempt = world.perform(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        walk(&mut attempt, 20).await.unwrap();
+        put(&mut attempt, X, 1);
+        attempt
+    });
+    write(&mut world, b, chain(20).last().unwrap(), 1);
+    let round_trips = world.perform(a, async move |_| {
+        assert!(matches!(attempt.commit().await, Err(Failure::Conflict(_))));
+        attempt.retry().await.unwrap();
+        walk(&mut attempt, 20).await.unwrap();
+        attempt.footprint().round_trips
+    });
+    // The second moves one home's lines up to the other's new one.
+    assert_eq!(round_trips, 2);
+}
+
+/// Each try is slow enough for the writer to change some line that it has read, and never the same one twice.
+#[test]
+fn a_section_that_keeps_losing_on_cached_lines_claims_them_all_and_wins() {
+    let (mut world, a, b) = stage();
+    chain(20).for_each(|at| warm(&mut world, a, at));
+    world.spawn(b, async |program| {
+        for at in chain(20).cycle() {
+            run(&program, Mode::Writing, async |attempt| increment(attempt, at).await).await.unwrap();
+            program.sleep(20 * MILLI).await;
+        }
+    });
+    let tries = world.perform(a, async |program| {
+        let mut tries = 0;
+        let body = async |attempt: &mut Try<Program>| {
+            tries += 1;
+            walk(attempt, 20).await?;
+            program.sleep(50 * MILLI).await;
+            attempt.write(X, &[1])
+        };
+        run(&program, Mode::Writing, body).await.unwrap();
+        tries
+    });
+    assert!((2..=4).contains(&tries), "{tries}");
+}
