@@ -44,6 +44,7 @@ pub struct Books {
 /// Names a call: the thread that waits, and a number.
 pub(super) type Ticket = (usize, u64);
 
+#[allow(clippy::large_enum_variant, reason = "most are calls")]
 pub(super) enum Errand {
     Call(Ticket, Request),
     Tell(Note),

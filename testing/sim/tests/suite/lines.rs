@@ -95,10 +95,10 @@ async fn walk(attempt: &mut Try<Program>, len: u64) -> Result<(), Failure> {
 #[test]
 pub fn every_cache_of_a_line_hears_of_its_change() {
     let (mut world, a, b) = stage();
-    warm(&mut world, a, X);
-    warm(&mut world, b, X);
-    write(&mut world, b, X, 1);
-    assert_eq!(look(&mut world, a, X).0, 1);
+    warm(&mut world, a, Z);
+    warm(&mut world, b, Z);
+    write(&mut world, b, Z, 1);
+    assert_eq!(look(&mut world, a, Z).0, 1);
 }
 
 #[test]
@@ -306,8 +306,8 @@ fn a_retry_fetches_in_one_round_what_the_last_try_read() {
         walk(&mut attempt, 20).await.unwrap();
         attempt.footprint().round_trips
     });
-    // The second moves one home's lines up to the other's new one.
-    assert_eq!(round_trips, 2);
+    // The line that it lost on is fetched only when it is needed, and the rest then move up to it.
+    assert_eq!(round_trips, 3);
 }
 
 /// Each try is slow enough for the writer to change some line that it has read, and never the same one twice.

@@ -8,11 +8,11 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{FeedCursor, Subscriber};
 use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo, RUN_BYTES, each_line};
-use holdfast_wire::time::{Now, Time};
+use holdfast_wire::time::{Now, Span, Time};
 
 use super::Try;
 use super::reading::{Extents, covering};
-use crate::cache::LineLookup;
+use crate::cache::{LineLookup, Subscribed};
 use crate::port::{News, Note, Port, Query, Question};
 
 /// A try asks all homes for notices once it has been let down by two of them, and by one in so many.
@@ -39,7 +39,7 @@ pub struct LineUse {
 /// The lines that a commit will leave in the cache.
 #[derive(Default)]
 pub struct Kept {
-    /// Each with where its home's feed stood before the prepare.
+    /// Each with a place in its home's feed that precedes the prepare.
     pieces: Vec<(HomeId, Lines, FeedCursor)>,
     bytes: Vec<u8>,
 }
@@ -58,7 +58,7 @@ impl<P: Port> Try<P> {
         let must_queue = self.this.round_trips == 0 && self.shared.freshness.is_queueing();
         let mut is_any_hot = false;
         extents.retain(|&mut extent| {
-            let policy = &self.shared.cache.policy;
+            let policy = &self.shared.cache.lines.policy;
             if !policy.may_have(extent.page) {
                 return true;
             }
@@ -73,7 +73,7 @@ impl<P: Port> Try<P> {
         let cache = &self.shared.cache;
         let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;
         let subscribes =
-            cacheable && is_small && !is_any_hot && cache.is_enabled() && cache.policy.may_subscribe();
+            cacheable && is_small && !is_any_hot && cache.is_enabled() && cache.lines.policy.may_subscribe();
         cache.subscriber().filter(|_| subscribes)
     }
 
@@ -92,7 +92,7 @@ impl<P: Port> Try<P> {
         let at_least = self.this.reads.newest;
         let mut is_behind = false;
         let is_hit = self.this.reads.insert_copy(extent, |into| {
-            match cache.look_up_lines(home, extent.into(), is_fresh, at_least, into) {
+            match cache.lines.look_up(home, extent.into(), is_fresh, at_least, into) {
                 LineLookup::Hit(span, were_ahead) => {
                     self.this.lines.lines_ahead += were_ahead;
                     return Some(span);
@@ -129,7 +129,7 @@ impl<P: Port> Try<P> {
         let (cache, slot_map) = (&self.shared.cache, &self.this.slot_map);
         self.this
             .reads
-            .extend(target, |lines, time| cache.lines_hold_until(slot_map.home_of(lines.page), lines, time));
+            .extend(target, |lines, time| cache.lines.holds_until(slot_map.home_of(lines.page), lines, time));
     }
 
     /// Has the reads subscribe their lines, and asks for what is worth fetching with them.
@@ -139,8 +139,8 @@ impl<P: Port> Try<P> {
             let Query::Read(read) = query else { continue };
             read.subscriber = Some(subscriber);
             for &extent in &read.extents {
-                self.shared.cache.policy.expect(extent.page);
-                let mask = self.shared.cache.worth_fetching_ahead(*home, extent.into());
+                self.shared.cache.lines.policy.expect(extent.page);
+                let mask = self.shared.cache.lines.worth_fetching_ahead(*home, extent.into());
                 if mask != 0 {
                     self.port.tell(Note(News::FetchAhead(*home, Lines { page: extent.page, mask })));
                 }
@@ -149,16 +149,22 @@ impl<P: Port> Try<P> {
     }
 
     /// A retry will probably read what the last try did. Its first fetch brings all of that which the cache cannot
-    /// give it, with the claims.
+    /// give it, with the claims. But it neither queues for a contended line before it needs it, nor claims the others
+    /// while it queues.
     pub(super) fn add_last_reads(&mut self, missing: &mut Extents) {
-        let last_reads = self.history.take_last_reads();
-        let wanted = if last_reads.is_empty() { return } else { missing.clone() };
-        for Lines { page, mask } in last_reads {
+        if !self.history.has_last_reads() || missing.iter().any(|&extent| self.is_contended(extent)) {
+            return;
+        }
+        let wanted = missing.clone();
+        for Lines { page, mask } in self.history.take_last_reads() {
             let asked = wanted.iter().filter(|it| it.page == page).fold(0, |asked, it| asked | it.lines());
             for extent in (Lines { page, mask: mask & !asked }).extents() {
+                if self.is_contended(extent) {
+                    continue;
+                }
                 let home = self.this.slot_map.home_of(page);
                 let is_cached =
-                    || self.shared.cache.lines_hold_until(home, extent.into(), Time::MAX).is_some();
+                    || self.shared.cache.lines.holds_until(home, extent.into(), Time::MAX).is_some();
                 // It may not need them after all, and must not wait for a home that is down.
                 if self.shared.is_reachable(home) && (self.history.needs_claim(extent.into()) || !is_cached())
                 {
@@ -168,15 +174,20 @@ impl<P: Port> Try<P> {
         }
     }
 
+    fn is_contended(&self, extent: Extent) -> bool {
+        self.history.has_lost_on(extent.into())
+            || self.shared.cache.lines.policy.hot_lines(extent.into()) != 0
+    }
+
     /// Call once, when the try is over.
     pub(super) fn report_gains(&self) {
-        self.shared.cache.policy.note_gains(self.this.lines.saved_trips, self.this.lines.lines_ahead);
+        self.shared.cache.lines.policy.note_gains(self.this.lines.saved_trips, self.this.lines.lines_ahead);
     }
 
     /// A refusal names one line of an op, which need not be the one that changed. So all that was read of the page goes.
     pub(super) fn note_loss(&self, page: PageNo) {
         let lines = Lines { page, mask: self.this.reads.read_lines(page) };
-        self.shared.cache.note_loss(self.this.slot_map.home_of(page), lines);
+        self.shared.cache.lines.note_loss(self.this.slot_map.home_of(page), lines);
     }
 
     /// What the lines that the try writes will hold if it commits, as far as it knows them whole and they are worth keeping.
@@ -193,9 +204,9 @@ impl<P: Port> Try<P> {
         });
         for (lines, guessed) in written.collect::<Vec<_>>() {
             let home = self.this.slot_map.home_of(lines.page);
-            let Some(cursor) = self.shared.cache.cursor(home) else { continue };
+            let Some(cursor) = self.shared.cache.lines.known_from(home, lines.page) else { continue };
             let mut mask: LineMask = 0;
-            for line in each_line(lines.mask & !self.shared.cache.policy.hot_lines(lines)) {
+            for line in each_line(lines.mask & !self.shared.cache.lines.policy.hot_lines(lines)) {
                 let extent = covering(Lines { mask: 1 << line, ..lines });
                 let unknown = self.this.writes.unsettled(extent) & !self.this.reads.read_lines(lines.page);
                 let mut bytes = [0; LINE_BYTES];
@@ -207,7 +218,7 @@ impl<P: Port> Try<P> {
                 }
             }
             if mask != 0 {
-                self.shared.cache.policy.expect(lines.page);
+                self.shared.cache.lines.policy.expect(lines.page);
                 kept.pieces.push((home, Lines { mask, ..lines }, cursor));
             }
         }
@@ -218,7 +229,7 @@ impl<P: Port> Try<P> {
     pub(super) fn update_cache(&self, kept: &Kept, time: Time) {
         let (cache, slot_map) = (&self.shared.cache, &self.this.slot_map);
         let note_write =
-            |page, mask| cache.note_own_write(slot_map.home_of(page), Lines { page, mask }, time);
+            |page, mask| cache.lines.note_own_write(slot_map.home_of(page), Lines { page, mask }, time);
         for pages in self.this.writes.zeroed() {
             if pages.end - pages.start > MAX_ZEROED_PAGES {
                 cache.doubt();
@@ -232,7 +243,11 @@ impl<P: Port> Try<P> {
         let mut rest = &kept.bytes[..];
         for &(home, lines, cursor) in &kept.pieces {
             let bytes = rest.split_off(..lines.len_bytes()).expect("each piece has its bytes");
-            cache.insert_own(home, lines, bytes, time, cursor);
+            cache.insert_lines(
+                home,
+                Subscribed { lines, bytes, span: Span { from: time, until: time }, cursor },
+            );
+            cache.lines.policy.forgive_change(lines);
         }
     }
 }

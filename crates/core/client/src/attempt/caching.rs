@@ -21,10 +21,8 @@ const WIDE_AFTER: u32 = 3;
 
 impl<P: Port> Try<P> {
     /// A long read may be part of a scan, so it may fill the cache but pushes nothing out.
-    pub(super) fn is_worth_caching(&self, offset: u64, len: usize) -> bool {
-        len as u64 <= RUN_BYTES
-            || self.mode() == Mode::ReadOnly
-                && self.shared.cache.has_room(self.this.slot_map.home_of(offset / PAGE_BYTES as u64), len)
+    pub(super) fn is_worth_caching(&self, len: usize) -> bool {
+        len as u64 <= RUN_BYTES || self.mode() == Mode::ReadOnly && self.shared.cache.has_room(len)
     }
 
     /// Looks the pages up as of `at`, after having the cache extended if that can help.

@@ -97,6 +97,10 @@ impl History {
         }
     }
 
+    pub fn has_last_reads(&self) -> bool {
+        !self.last_reads.is_empty()
+    }
+
     pub fn take_last_reads(&mut self) -> Vec<Lines> {
         std::mem::take(&mut self.last_reads)
     }
@@ -110,7 +114,7 @@ impl History {
             && (!spares_cached_lines || self.has_lost_on(lines) || self.claim(lines) == Claim::Exclusive)
     }
 
-    fn has_lost_on(&self, Lines { page, mask }: Lines) -> bool {
+    pub fn has_lost_on(&self, Lines { page, mask }: Lines) -> bool {
         self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0)
     }
 

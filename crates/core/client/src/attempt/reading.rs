@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::{Mode, Progress, Try};
 use crate::buffers::read_set::{ALWAYS, Held};
 use crate::buffers::recycle;
+use crate::cache::Subscribed;
 use crate::port::{self, Failure, Port, Query, Question, Questions, Task};
 
 /// The most that a try asks for at once.
@@ -112,7 +113,7 @@ impl<P: Port> Try<P> {
     /// Fills `into` with bytes that agree with all the try's earlier reads, and that show its own writes.
     pub async fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
         self.begin_call()?;
-        let cacheable = self.is_worth_caching(offset, into.len());
+        let cacheable = self.is_worth_caching(into.len());
         for (offset, into) in
             (offset..=u64::MAX).step_by(MAX_FETCH_BYTES).zip(into.chunks_mut(MAX_FETCH_BYTES))
         {
@@ -350,7 +351,9 @@ impl<P: Port> Try<P> {
             self.this.reads.insert(extent, held, span);
             if let Some(cursor) = data.cursor.filter(|_| data.read.subscriber.is_some()) {
                 let bytes = self.this.reads.bytes(held, extent.len.into());
-                self.shared.cache.insert_lines(data.home, extent.into(), bytes, span, cursor);
+                self.shared
+                    .cache
+                    .insert_lines(data.home, Subscribed { lines: extent.into(), bytes, span, cursor });
             }
             held = held.skip(extent.len.into());
         }

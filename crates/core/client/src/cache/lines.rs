@@ -1,284 +1,271 @@
-//! One home's cached lines, for writing tries.
+//! The cache's lines, which writing tries use.
 //!
-//! Only a line's newest version is kept, since a try that read an older one could not commit. Every line here is
-//! subscribed. It holds from its own time up to the home's last notice, or just at its own time if that is later.
-//!
-//! Lines and notices come by several ways, in any order. Two rules, both by logical time, make up for that:
-//! - A write that was proposed at time `p` drops the copies from before `p`. A later copy has that write in it, or
-//!   has outlived its abort.
-//! - A copy that arrives is refused if a write is known that was proposed after the copy's span.
+//! Hundreds of threads look lines up at once, and any of them may be descheduled while it has a lock. So each home's
+//! lines are spread over [`Shard`]s. A notice goes to the shards that it concerns first, and only then raises the
+//! home's time, which a look-up reads under its shard's lock. So no line is seen with a time that it has not lived to.
 
-use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
 use holdfast_planted::{Bug, planted};
-use holdfast_wire::space::{LINE_BYTES, LineMask, Lines, PageNo, each_line};
+use holdfast_wire::ids::{HomeId, Term};
+use holdfast_wire::message::{Change, FeedCursor};
+use holdfast_wire::space::{LineMask, Lines, MAX_SPACE_BYTES, PageNo};
 use holdfast_wire::time::{Span, Time};
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::line_hash;
+use super::policy::Policy;
+use super::shard::{Contradiction, Origin, Shard};
 
-/// What a page costs beside its lines: its record, with the hash table's slack, and its place in the ring.
-const PAGE_OVERHEAD_BYTES: usize = 2 * size_of::<(PageNo, Page)>();
+const BYTES_PER_SHARD: usize = 256 << 10;
+const MAX_SHARDS: usize = 1024;
+/// How far a miss in a full cache may reach to either side, in lines.
+const NEIGHBOURS: u32 = 2;
 
-#[derive(Debug, Default)]
-pub struct LineStore {
-    pages: FxHashMap<PageNo, Page>,
-    /// Every page once, in the order in which eviction looks at them.
-    ring: VecDeque<PageNo>,
-    held_bytes: usize,
-    /// By a hash of the line, the latest time proposed for a write to it. Lines that collide are refused more often.
-    /// Empty until the first write is known.
-    latest_writes: Vec<Time>,
+#[derive(Debug)]
+pub struct LineCache {
+    /// One home's after another's.
+    shards: Box<[Padded<RwLock<Shard>>]>,
+    shards_per_home: usize,
+    /// How many entries each shard's table of the latest writes has.
+    write_table_len: usize,
+    homes: Box<[Padded<Home>]>,
+    held_bytes: Padded<AtomicUsize>,
+    /// The shard that eviction looks at next.
+    hand: AtomicUsize,
+    /// Something has had to be evicted, and not much room has come free since.
+    pub is_full: AtomicBool,
+    pub policy: Policy,
 }
 
 #[derive(Debug, Default)]
-struct Page {
-    /// The lines that have room in `bytes`, in order.
-    slots: LineMask,
-    bytes: Box<[[u8; LINE_BYTES]]>,
-    /// Those of them that hold. The others have changed.
-    valid: LineMask,
-    /// The valid lines hold from this time, unless they are among the `young`. The notices have passed it.
-    from: Time,
-    /// Lines with times of their own. No line is in two.
-    young: SmallVec<[(LineMask, Time); 2]>,
-    /// The lines that some try has wanted since eviction last passed.
-    used: AtomicU64,
-    /// The lines that were fetched ahead, and that no try has wanted yet.
-    ahead: AtomicU64,
+struct Home {
+    /// The time of the last notice.
+    noticed: AtomicU64,
+    /// It has had lines here.
+    is_in_use: AtomicBool,
 }
 
-/// Why lines are put in.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Origin {
-    /// A try has read or written them.
-    Wanted,
-    Ahead,
+/// On processor cache lines of its own.
+#[derive(Debug, Default)]
+#[repr(align(64))]
+struct Padded<T>(T);
+
+pub enum LineLookup {
+    /// With how many of the lines were there because they were fetched ahead.
+    Hit(Span, u32),
+    /// The lines are there, but the home's last notice is too old to use them.
+    Behind,
+    Miss,
 }
 
-/// A home's two answers differ about one time.
-pub struct Contradiction;
-
-/// What the cache has of a page.
-#[derive(Clone, Copy, Default)]
-pub struct Holdings {
-    pub valid: LineMask,
-    /// It had these, and they have changed.
-    pub changed: LineMask,
+/// Lines as a home has subscribed them.
+#[derive(Clone, Copy)]
+pub struct Subscribed<'a> {
+    pub lines: Lines,
+    pub bytes: &'a [u8],
+    pub span: Span,
+    /// The subscription began here or later.
+    pub cursor: FeedCursor,
 }
 
-impl LineStore {
+impl LineCache {
+    pub fn new(homes: usize, capacity_bytes: usize) -> LineCache {
+        let shards_per_home = ((capacity_bytes / BYTES_PER_SHARD).min(MAX_SHARDS) / homes).max(1);
+        let shards = homes * shards_per_home;
+        LineCache {
+            shards: (0..shards).map(|_| Padded::default()).collect(),
+            shards_per_home,
+            write_table_len: ((capacity_bytes / shards) >> 10).clamp(256, 1 << 14),
+            homes: (0..homes).map(|_| Padded::default()).collect(),
+            held_bytes: Padded::default(),
+            hand: AtomicUsize::new(0),
+            is_full: AtomicBool::new(false),
+            policy: Policy::new(capacity_bytes),
+        }
+    }
+
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes
+        self.held_bytes.0.load(Relaxed)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.pages.is_empty()
+    pub fn is_in_use(&self, home: HomeId) -> bool {
+        self.homes[home as usize].0.is_in_use.load(Relaxed)
     }
 
-    pub fn holdings(&self, page: PageNo) -> Holdings {
-        let holdings = |page: &Page| Holdings { valid: page.valid, changed: page.slots & !page.valid };
-        self.pages.get(&page).map(holdings).unwrap_or_default()
-    }
-
-    /// A span over which all the lines hold, if all are here. It may be empty. `noticed`: the time of the last notice.
-    pub fn span_of(&self, lines: Lines, noticed: Time) -> Option<Span> {
-        self.pages.get(&lines.page)?.span_of(lines.mask, noticed)
-    }
-
-    /// Appends the lines, if all are here and `accept` takes their span. Also returns how many were fetched ahead for this.
     #[inline]
-    pub fn copy(
+    pub fn noticed(&self, home: HomeId) -> Time {
+        Time(self.homes[home as usize].0.noticed.load(Acquire))
+    }
+
+    #[inline]
+    fn shard_of(&self, home: HomeId, page: PageNo) -> usize {
+        // The low bits choose places in the shard's own tables.
+        home as usize * self.shards_per_home + (line_hash(page, 0) >> 12) % self.shards_per_home
+    }
+
+    fn shards_of(&self, home: HomeId) -> std::ops::Range<usize> {
+        home as usize * self.shards_per_home..(home as usize + 1) * self.shards_per_home
+    }
+
+    #[inline]
+    fn read(&self, shard: usize) -> RwLockReadGuard<'_, Shard> {
+        self.shards[shard].0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn change<T>(&self, shard: usize, change: impl FnOnce(&mut Shard) -> T) -> T {
+        let mut shard = self.shards[shard].0.write().unwrap_or_else(PoisonError::into_inner);
+        let before = shard.held_bytes();
+        shard.revision += 1;
+        let result = change(&mut shard);
+        if shard.held_bytes() != before {
+            self.held_bytes.0.fetch_add(shard.held_bytes().wrapping_sub(before), Relaxed);
+        }
+        result
+    }
+
+    /// Shows the home's lines, unless nothing has changed since the `revision` that was last shown.
+    pub fn show(&self, home: HomeId, revision: &mut u64, mut look: impl FnMut(Lines, &[u8], Span)) {
+        let changes: u64 = self.shards_of(home).map(|shard| self.read(shard).revision).sum();
+        let now = changes.wrapping_add(self.noticed(home).0);
+        if std::mem::replace(revision, now) != now {
+            self.shards_of(home).for_each(|shard| self.read(shard).show(self.noticed(home), &mut look));
+        }
+    }
+}
+
+/// What tries do.
+impl LineCache {
+    /// Appends the lines to `into`, if the home's last notice `is_fresh` and they hold at `at_least` or later.
+    #[inline]
+    pub fn look_up(
         &self,
+        home: HomeId,
         lines: Lines,
-        noticed: Time,
-        accept: impl FnOnce(Span) -> bool,
+        is_fresh: bool,
+        at_least: Time,
         into: &mut Vec<u8>,
-    ) -> Option<(Span, u32)> {
-        let page = self.pages.get(&lines.page)?;
-        let span = page.span_of(lines.mask, noticed).filter(|&span| accept(span))?;
-        each_line(lines.mask).for_each(|line| into.extend_from_slice(&page.bytes[page.rank(line)]));
-        let mut were_ahead = 0;
-        // Most hits change nothing, and a store would take the record from every other core.
-        if lines.mask & !page.used.load(Relaxed) != 0 {
-            page.used.fetch_or(lines.mask, Relaxed);
-            were_ahead = page.ahead.fetch_and(!lines.mask, Relaxed) & lines.mask;
-        }
-        Some((span, were_ahead.count_ones()))
-    }
-
-    pub fn show(&self, noticed: Time, mut look: impl FnMut(Lines, &[u8], Span)) {
-        for (&number, page) in &self.pages {
-            for (mask, from) in page.groups() {
-                for extent in (Lines { page: number, mask }).extents() {
-                    let bytes = &page.bytes[page.rank(extent.bytes().start / LINE_BYTES)..].as_flattened();
-                    look(extent.into(), &bytes[..extent.len.into()], Span { from, until: from.max(noticed) });
-                }
-            }
+    ) -> LineLookup {
+        let shard = self.read(self.shard_of(home, lines.page));
+        let mut is_there = false;
+        let accept = |span: Span| {
+            is_there = true;
+            is_fresh && span.from.max(at_least) <= span.until
+        };
+        match shard.copy(lines, self.noticed(home), accept, into) {
+            Some((span, were_ahead)) => LineLookup::Hit(span, were_ahead),
+            None if is_there => LineLookup::Behind,
+            None => LineLookup::Miss,
         }
     }
 
-    /// Puts in lines that were subscribed while they held over `span`, unless they may have changed since.
-    pub fn insert(
-        &mut self,
-        lines: Lines,
-        bytes: &[u8],
-        span: Span,
-        origin: Origin,
-        noticed: Time,
-    ) -> Result<(), Contradiction> {
-        assert_eq!(bytes.len(), lines.len_bytes(), "the bytes are those of the lines");
-        let is_late = |&line: &usize| self.latest_write(lines.page, line) > span.until;
-        let late = each_line(lines.mask).filter(is_late).fold(0, |mask, line| mask | 1 << line);
-        let mut new = lines.mask & if planted(Bug::LateLineCached) { LineMask::MAX } else { !late };
-        if new == 0 {
-            return Ok(());
+    /// Until when the lines are known to hold what they held at `time`.
+    pub fn holds_until(&self, home: HomeId, lines: Lines, time: Time) -> Option<Time> {
+        if !self.policy.may_have(lines.page) {
+            return None;
         }
-        let page = self.pages.entry(lines.page).or_insert_with(|| {
-            self.ring.push_back(lines.page);
-            self.held_bytes += PAGE_OVERHEAD_BYTES;
-            Page::default()
-        });
-        let bytes_of = |line: usize| &bytes[rank(lines.mask, line) * LINE_BYTES..][..LINE_BYTES];
-        for (mask, from) in page.groups() {
-            let meets = span.meets(Span { from, until: from.max(noticed) });
-            if meets && each_line(mask & lines.mask).any(|line| page.bytes[page.rank(line)] != bytes_of(line))
-            {
-                return Err(Contradiction);
-            }
-            if from >= span.from {
-                new &= !mask;
-            }
-        }
-        self.held_bytes += (new & !page.slots).count_ones() as usize * LINE_BYTES;
-        page.resize(page.slots | new);
-        for line in each_line(new) {
-            let place = page.rank(line);
-            page.bytes[place].copy_from_slice(bytes_of(line));
-        }
-        match origin {
-            Origin::Wanted => *page.used.get_mut() |= new,
-            Origin::Ahead => {
-                *page.used.get_mut() &= !new | page.valid;
-                *page.ahead.get_mut() |= new & !page.valid;
-            }
-        }
-        page.invalidate(new);
-        page.fold_times(noticed);
-        page.valid |= new;
-        page.young.extend((new != 0).then_some((new, span.from)));
-        Ok(())
+        let shard = self.read(self.shard_of(home, lines.page));
+        let span = shard.span_of(lines, self.noticed(home))?;
+        (span.from <= time || planted(Bug::MovesUpOnNewerLine)).then_some(span.until)
     }
 
-    /// A write to the lines was proposed for `time`. Returns the lines that this drops, and the used ones among them.
-    pub fn note_write(&mut self, lines: Lines, time: Time, table_len: usize) -> (LineMask, LineMask) {
-        self.latest_writes.resize(table_len, Time::ZERO);
-        for line in each_line(lines.mask) {
-            let latest = &mut self.latest_writes[line_hash(lines.page, line) % table_len];
-            *latest = time.max(*latest);
-        }
-        let Some(page) = self.pages.get_mut(&lines.page) else { return (0, 0) };
-        let older = page.groups().filter(|&(_, from)| from < time).fold(0, |all, (mask, _)| all | mask);
-        let dropped = older & lines.mask;
-        page.invalidate(dropped);
-        (dropped, dropped & *page.used.get_mut())
-    }
-
-    fn latest_write(&self, page: PageNo, line: usize) -> Time {
-        let place = line_hash(page, line).checked_rem(self.latest_writes.len());
-        place.map_or(Time::ZERO, |place| self.latest_writes[place])
-    }
-
-    /// Drops the lines, whatever their age.
-    pub fn invalidate(&mut self, lines: Lines) {
-        if let Some(page) = self.pages.get_mut(&lines.page) {
-            page.invalidate(lines.mask);
-        }
-    }
-
-    /// Drops every line. What is known of writes stays true.
-    pub fn clear(&mut self) {
-        *self = LineStore { latest_writes: std::mem::take(&mut self.latest_writes), ..LineStore::default() };
-    }
-
-    /// One step of the clock algorithm: the next page loses the lines that no try has wanted since the last.
-    pub fn evict_some(&mut self) {
-        let number = self.ring.pop_front().expect("every byte belongs to a page in the ring");
-        let page = self.pages.get_mut(&number).expect("the ring has only pages that are here");
-        let kept = page.slots & std::mem::take(page.used.get_mut());
-        self.held_bytes -= (page.slots & !kept).count_ones() as usize * LINE_BYTES;
-        if kept == 0 {
-            self.pages.remove(&number);
-            self.held_bytes -= PAGE_OVERHEAD_BYTES;
+    /// What to fetch along with lines that were missed.
+    ///
+    /// The page's lines that have changed, since they were cached for a reason. While there is room, all of a page of the
+    /// programs' data that has been missed twice. Otherwise the nearest lines, as long as those are then read often enough.
+    pub fn worth_fetching_ahead(&self, home: HomeId, missed: Lines) -> LineMask {
+        let had = self.read(self.shard_of(home, missed.page)).holdings(missed.page);
+        let absent = !(had.valid | had.changed | missed.mask);
+        let near = (1..=NEIGHBOURS).fold(0, |near, by| near | missed.mask << by | missed.mask >> by) & absent;
+        // One line of the heap's books describes several blocks, and is read only when one of them comes or goes.
+        let is_data = missed.offset() < MAX_SPACE_BYTES;
+        let new = if is_data && !self.is_full.load(Relaxed) && had.valid & !missed.mask != 0 {
+            absent
+        } else if is_data && near != 0 && self.policy.may_fetch_ahead(near) {
+            near
         } else {
-            page.invalidate(!kept);
-            page.resize(kept);
-            self.ring.push_back(number);
+            0
+        };
+        let mask = new | had.changed & !missed.mask;
+        mask & !self.policy.hot_lines(Lines { mask, ..missed })
+    }
+
+    /// Those of the lines that have changed since they were cached, and are not write-hot.
+    pub fn worth_fetching_again(&self, home: HomeId, lines: Lines) -> LineMask {
+        let changed = self.read(self.shard_of(home, lines.page)).holdings(lines.page).changed;
+        lines.mask & changed & !self.policy.hot_lines(lines)
+    }
+
+    /// See [`Shard::known_from`].
+    pub fn known_from(&self, home: HomeId, page: PageNo) -> Option<FeedCursor> {
+        self.read(self.shard_of(home, page)).known_from()
+    }
+
+    pub(super) fn insert(&self, home: HomeId, it: Subscribed, origin: Origin) -> Result<(), Contradiction> {
+        if !self.is_in_use(home) {
+            self.homes[home as usize].0.is_in_use.store(true, Relaxed);
         }
-    }
-}
-
-/// How many of the mask's lines come before this one.
-#[inline]
-fn rank(mask: LineMask, line: usize) -> usize {
-    (mask & !(LineMask::MAX << line)).count_ones() as usize
-}
-
-impl Page {
-    #[inline]
-    fn rank(&self, line: usize) -> usize {
-        rank(self.slots, line)
-    }
-
-    /// The valid lines, by the time from which they hold.
-    #[inline]
-    fn groups(&self) -> impl Iterator<Item = (LineMask, Time)> {
-        let old = self.young.iter().fold(self.valid, |old, (mask, _)| old & !mask);
-        self.young.iter().copied().chain([(old, self.from)])
-    }
-
-    #[inline]
-    fn span_of(&self, mask: LineMask, noticed: Time) -> Option<Span> {
-        (mask & !self.valid == 0).then(|| {
-            let groups = self.groups().filter(|(group, _)| group & mask != 0);
-            groups.fold(Span { from: Time::ZERO, until: Time::MAX }, |span, (_, from)| Span {
-                from: span.from.max(from),
-                until: span.until.min(from.max(noticed)),
-            })
+        self.change(self.shard_of(home, it.lines.page), |shard| match shard.has_followed(it.cursor) {
+            true => shard.insert(it.lines, it.bytes, it.span, origin, self.noticed(home)),
+            false => Ok(()),
         })
     }
 
-    fn invalidate(&mut self, mask: LineMask) {
-        self.valid &= !mask;
-        self.young.retain(|(young, _)| {
-            *young &= !mask;
-            *young != 0
-        });
+    /// A try of this process has committed a change to the lines at `time`.
+    pub fn note_own_write(&self, home: HomeId, lines: Lines, time: Time) {
+        if self.policy.may_have(lines.page) && !planted(Bug::OwnCommitUnseen) {
+            self.change(self.shard_of(home, lines.page), |shard| {
+                shard.note_write(lines, time, self.write_table_len)
+            });
+        }
     }
 
-    /// Lines can share the latest of their times once the notices have passed it, since all hold then.
-    fn fold_times(&mut self, noticed: Time) {
-        self.young.retain(|&mut (_, from)| {
-            if from <= noticed {
-                self.from = self.from.max(from);
+    /// A try has lost on one of these lines, so they have changed or are about to.
+    pub fn note_loss(&self, home: HomeId, lines: Lines) {
+        if self.policy.may_have(lines.page) {
+            self.policy.note_loss(lines);
+            self.change(self.shard_of(home, lines.page), |shard| shard.invalidate(lines));
+        }
+    }
+
+    /// One step of the clock algorithm, in the next shard, if that has its share or more.
+    pub(super) fn evict_some(&self) {
+        let share = self.held_bytes() / self.shards.len();
+        self.change(self.hand.fetch_add(1, Relaxed) % self.shards.len(), |shard| {
+            if shard.held_bytes() >= share.max(1) {
+                shard.evict_some();
             }
-            from > noticed
         });
-        self.young.shrink_to_fit();
+    }
+}
+
+/// What a home's feed does. The caller has the lock on the home's cursor, so these come one at a time and in order.
+impl LineCache {
+    /// Returns the lines that tries had been using, and that this drops.
+    pub(super) fn note_change(&self, home: HomeId, term: Term, change: &Change) -> LineMask {
+        let lines = change.lines;
+        let shard = self.shard_of(home, lines.page);
+        let Some(proposal) = change.proposal else {
+            let cursor = FeedCursor { term, sequence: change.sequence + 1 };
+            self.change(shard, |shard| shard.note_departure(lines.page, cursor));
+            return 0;
+        };
+        let (dropped, used) =
+            self.change(shard, |shard| shard.note_write(lines, proposal, self.write_table_len));
+        self.policy.note_change(Lines { mask: dropped, ..lines });
+        used
     }
 
-    fn resize(&mut self, slots: LineMask) {
-        if slots != self.slots {
-            let old = |line| {
-                if self.slots >> line & 1 == 1 { self.bytes[self.rank(line)] } else { [0; LINE_BYTES] }
-            };
-            let mut bytes = Vec::with_capacity(slots.count_ones() as usize);
-            bytes.extend(each_line(slots).map(old));
-            self.bytes = bytes.into();
-            self.slots = slots;
+    /// Call after the notice's changes.
+    pub(super) fn extend(&self, home: HomeId, until: Time) {
+        self.homes[home as usize].0.noticed.store(until.0, Release);
+    }
+
+    pub(super) fn restart(&self, home: HomeId, cursor: Option<FeedCursor>) {
+        self.extend(home, Time::ZERO);
+        for shard in self.shards_of(home) {
+            self.change(shard, |shard| shard.restart(cursor));
         }
     }
 }

@@ -1,7 +1,10 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use std::collections::BTreeSet;
+
 use holdfast_wire::ceiling::Promised;
+use holdfast_wire::message::Change;
 
 use super::*;
 use crate::forged_promise;
@@ -93,20 +96,16 @@ fn a_hit_is_right_in_whatever_order_pages_and_notices_arrive() {
             }
             for at in home.clock.saturating_sub(8)..=home.clock {
                 if let Lookup::Hit(bytes) = cache.look_up(0, page, Time(at)) {
-                    let until = cache.of_home(0).until;
-                    let (_, span) = cache.of_home(0).pages[&page]
-                        .version_at(Time(at), until)
-                        .map(|it| ((), it.1))
-                        .unwrap();
+                    let (span, as_sent) = cache.of_home(0).spans(page, Time(at));
                     for time in [span.from.0, at, span.until.0] {
                         assert_eq!(bytes[..], home.content(page, time).to_le_bytes(), "seed {seed}");
                     }
-                    hits_by_notice += usize::from(Time(at) > cache.of_home(0).pages[&page].newest().until);
+                    hits_by_notice += usize::from(Time(at) > as_sent);
                 }
             }
-            assert!(
-                cache.of_home(0).pages.values().map(|entry| entry.versions.len()).sum::<usize>() <= capacity
-            );
+            let mut versions = 0;
+            cache.show(|_, _, _| versions += 1);
+            assert!(versions <= capacity);
         }
     }
     assert!(hits_by_notice > 1000);

@@ -153,9 +153,10 @@ impl<T> Notices<T> {
     ) {
         let doubts = self.shared.cache.doubts();
         for home in home.map_or(0..router.view().homes.len() as HomeId, |home| home..home + 1) {
-            let Some((_, has_reached)) = self.shared.cache.cursor_of_lines(home, at) else { continue };
-            let is_needless = has_reached && self.shared.freshness.is_fresh(home, since, doubts, clock.now());
-            if !is_needless && self.shared.is_reachable(home) {
+            let lines = &self.shared.cache.lines;
+            let is_needless =
+                lines.noticed(home) >= at && self.shared.freshness.is_fresh(home, since, doubts, clock.now());
+            if lines.is_in_use(home) && !is_needless && self.shared.is_reachable(home) {
                 self.find_or_add_ask(home, at, since, doubts, router).is_for_lines = true;
             }
         }
@@ -171,8 +172,11 @@ impl<T> Notices<T> {
     fn refetch(&mut self, home: HomeId, clock: &Clock, router: &mut Router) {
         let Some(queue) = self.refetches.get_mut(&home) else { return };
         let due = queue.iter().take_while(|&&(at, _)| clock.has_passed(at)).count();
-        let mut lines = queue.drain(..due).map(|(_, lines)| lines).collect();
-        self.shared.cache.retain_changed(home, &mut lines);
+        let cached = &self.shared.cache.lines;
+        let lines = queue
+            .drain(..due)
+            .map(|(_, lines)| Lines { mask: cached.worth_fetching_again(home, lines), ..lines });
+        let lines = lines.filter(|lines| lines.mask != 0).collect();
         self.fetch_ahead(home, lines, clock, router);
     }
 
