@@ -170,7 +170,10 @@ pub fn read_envelopes(mut rest: &[u8]) -> impl Iterator<Item = (Label, &[u8])> {
 
 /// What an envelope brings to its address.
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "nearly every one is a message, and a box would cost each an allocation")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "nearly every one is a message, and a box would cost each an allocation"
+)]
 pub enum Contents {
     /// To be handled as if the sender had sent it directly.
     Message(Message),
