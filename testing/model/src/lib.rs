@@ -6,6 +6,7 @@
 //! | [`stamps`] | a believed stamp is above every time that was known when it was asked for | |
 //! | [`reads`] | spans are true, and tries fall in one serial order that respects real time | `commit`, `stamps` |
 //! | [`cache`] | every cached page is true | `commit`, `stamps` |
+//! | [`lines`] | every cached line is true, and a process sees its own commits | `commit`, `stamps` |
 //! | [`fences`] | what a fenced epoch commits comes before every try that begins after the fence | `commit`, `stamps` |
 //! | [`moves`] | a slot's new home has every committed write, and spans stay true across the move | `commit`, `stamps` |
 //! | [`calls`] | a call takes effect once, and every run of a procedure sees one state | `commit`, `fences` |
@@ -22,6 +23,7 @@ pub mod calls;
 pub mod cluster;
 pub mod commit;
 pub mod fences;
+pub mod lines;
 pub mod moves;
 pub mod reads;
 pub mod recovery;

@@ -295,7 +295,10 @@ impl Allocator {
                 }
                 (None, Some(_)) => None,
                 (None, None) => {
-                    self.heap.stripes[stripe as usize].scout(&books, stripe, memory, kind, len).await
+                    let patch =
+                        self.heap.stripes[stripe as usize].scout(&books, stripe, memory, kind, len).await;
+                    // The rest of its run is in stock now, and blocks there then wait for nothing.
+                    patch.inspect(|patch| memory.fetch_ahead(books.entries(&widen(&patch.data(), RUN_BYTES))))
                 }
             };
             let Some((data, patch)) = patch.and_then(|patch| Some((patch.suggest(len)?, patch))) else {

@@ -18,7 +18,7 @@ use holdfast_wire::view::SLOTS_PER_HOME;
 use super::memory::{Bytes, word};
 
 pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
-pub(super) const GRANULE: u64 = 16;
+pub(crate) const GRANULE: u64 = 16;
 pub(super) const ENTRY_BYTES: u64 = 2;
 pub(super) const CELL: u64 = LINE_BYTES as u64 / ENTRY_BYTES * GRANULE;
 /// Children of a node. Their counts and marks share a page, and are called a *family*.

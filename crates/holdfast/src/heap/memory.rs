@@ -23,6 +23,9 @@ pub(crate) trait Memory {
     /// Zeroes whole pages at no cost per byte.
     fn zero(&mut self, pages: Bytes) -> Result<()>;
 
+    /// A hint that the range will be read, perhaps by other tries. It does not wait.
+    fn fetch_ahead(&mut self, _range: Bytes) {}
+
     /// Ends a run in an executor, so that it is made again in a moment.
     fn postpone(&mut self) -> Error {
         Error::Conflict(None)

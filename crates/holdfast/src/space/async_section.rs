@@ -133,6 +133,7 @@ impl AsyncSection {
             return Ok(());
         }
         let offset = self.offset_of(addr, into.len())?;
+        self.foresee_free(offset);
         self.read_at(offset, into).await
     }
 

@@ -3,14 +3,18 @@
 use std::sync::{Arc, OnceLock};
 
 use crate::heap::allocator::{Allocator, Heap};
-use crate::heap::books::{Books, PAGE};
+use crate::heap::books::{Books, GRANULE, PAGE};
 use crate::heap::memory::{Bytes, Memory, len_of};
 use crate::heap::roots::{self, MAX_NAME_BYTES, RootValue};
 use crate::heap::survey;
 use crate::{Addr, AsyncSection, Error, Result, SPACE_BASE, Section, block_on};
 
 #[derive(Default)]
-pub(crate) struct SpaceState(OnceLock<Arc<Heap>>);
+pub(crate) struct SpaceState {
+    heap: OnceLock<Arc<Heap>>,
+    /// Set once the process has freed a block.
+    books_if_freeing: OnceLock<Books>,
+}
 
 #[derive(Default)]
 pub(crate) struct TryState(Option<Box<Allocator>>);
@@ -93,6 +97,7 @@ impl AsyncSection {
     /// Frees the block that starts at `addr`.
     pub async fn free(&mut self, addr: Addr) -> Result<()> {
         let mut allocator = self.take_allocator()?;
+        self.space().0.heap.books_if_freeing.get_or_init(|| allocator.books());
         let freed = allocator.free(self, offset_of(addr)).await;
         self.heap.0 = Some(allocator);
         self.require(freed?, || {
@@ -170,12 +175,21 @@ impl AsyncSection {
         Ok(roots.into_iter().map(|(name, value)| (name, Addr(value.addr))).collect())
     }
 
+    /// A block is usually read before it is freed, and its entries are on the same home. So they can come with it.
+    pub(crate) fn foresee_free(&mut self, offset: u64) {
+        if let Some(books) = self.space().0.heap.books_if_freeing.get()
+            && let Some(header) = survey::header_of(*books, offset / GRANULE * GRANULE)
+        {
+            self.attempt.bring_along(header.start);
+        }
+    }
+
     fn shared_heap(&self) -> &Arc<Heap> {
         if let Some(run) = &self.in_executor {
             return &run.heap;
         }
         let attachment = &self.space().0;
-        attachment.heap.0.get_or_init(|| Heap::new(Books::of(&attachment.layout)))
+        attachment.heap.heap.get_or_init(|| Heap::new(Books::of(&attachment.layout)))
     }
 
     fn books(&self) -> Books {
@@ -282,6 +296,10 @@ impl Memory for AsyncSection {
             return Memory::prefetch(self, ranges).await.map(|()| true);
         }
         self.attempt.reach(&with_lengths(ranges)).await.map_err(|failure| self.explain(failure))
+    }
+
+    fn fetch_ahead(&mut self, range: Bytes) {
+        self.attempt.fetch_ahead(range.start, len_of(&range));
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -1,4 +1,4 @@
-//! What a compute node keeps of one home's pages, after `HomeCache` in the client's `cache/mod.rs`.
+//! What a compute node keeps of one home's pages, after `HomeCache` in the client's `cache/pages.rs`.
 
 use smallvec::SmallVec;
 

@@ -76,7 +76,7 @@ pub enum Rule {
     /// The old home still serves the past of a slot, but no longer hears of its writes.
     GivenPageIsNotSubscribed,
 
-    // compute/cache/mod.rs
+    // client/cache/pages.rs
     /// A second defence beside [`Rule::NoticeStopsAtTheCeiling`]. Either is enough.
     CacheBelievesNoTimePastTheNotice,
     /// A new leader's feed knows nothing of the old one's subscribers.
@@ -89,6 +89,18 @@ pub enum Rule {
     LatePageIsCheckedAgainstTheFeed,
     /// A notice extends the cache's pages only if it lists all that changed since the cache's own cursor.
     NoticeMustFollowOn,
+
+    // client/cache/shard.rs
+    /// A line may reach the cache after the notice of its next write, or after the process's own.
+    LateLineIsRefused,
+    /// The cache has not seen the entries before a gap or a departure, and one of them may be about the line.
+    LineFromBeforeAGapIsRefused,
+    /// A write ends the subscription, so a writer that keeps the line needs a new one.
+    PrepareSubscribesWhatIsKept,
+    /// The next section may begin before the notice comes.
+    OwnCommitDropsOlderLines,
+    /// A line is known to hold at another line's time only if the notices have passed that.
+    OnlyNoticedTimesAreShared,
 
     // home/leader/moves.rs, home/ownership.rs and root/leader.rs
     /// A deposed leader still believes that it holds a slot which has long left its home.

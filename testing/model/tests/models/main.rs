@@ -4,6 +4,7 @@ mod cache;
 mod calls;
 mod commit;
 mod fences;
+mod lines;
 mod moves;
 mod reads;
 mod recovery;

@@ -7,12 +7,16 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_wire::message::{HomeReply, HomeRequest, RootRequest};
-use holdfast_wire::space::{LINE_BYTES, RUN_BYTES};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, Peer};
 
-use crate::stage::*;
+use crate::stage::{self, fail_over, get, is_decision, open_and_get, put, run, stage, stage_with, write};
 
 const LINE: u64 = LINE_BYTES as u64;
+/// Two words on home 0 and one on home 1, in pages that the stage has not read whole.
+const X: u64 = stage::X + 4 * PAGE_BYTES as u64;
+const Z: u64 = stage::Z + 4 * PAGE_BYTES as u64;
+const Y: u64 = stage::Y + 4 * PAGE_BYTES as u64;
 /// Words on homes 0 and 1 that never change, in other slots than [`X`] and [`Y`].
 const QUIET: [u64; 2] = [2 * RUN_BYTES, 3 * RUN_BYTES];
 
@@ -48,6 +52,12 @@ fn commit_informed(world: &mut World, peer: Peer, body: impl AsyncFnOnce(&mut Tr
         attempt.commit().await
     });
     assert_eq!(result, Ok(()));
+}
+
+fn write_both(world: &mut World, peer: Peer) {
+    let body =
+        async |attempt: &mut Try<Program>| [X, Y].into_iter().try_for_each(|at| attempt.write(at, &[1]));
+    assert_eq!(world.perform(peer, async move |program| run(&program, Mode::Writing, body).await), Ok(()));
 }
 
 async fn increment(attempt: &mut Try<Program>, at: u64) -> Result<(), Failure> {
@@ -127,8 +137,7 @@ fn a_line_that_was_in_use_is_fetched_again_when_it_changes() {
 pub fn a_line_is_not_fetched_ahead_under_a_prepared_write() {
     let (mut world, a, b) = stage();
     world.intercept(|envelope| is_decision(envelope, 0));
-    let attempt = write_both(&mut world, b);
-    assert_eq!(commit(&mut world, b, attempt), Ok(()));
+    write_both(&mut world, b);
     warm(&mut world, a, X + LINE);
     assert_eq!(look(&mut world, a, X + 2 * LINE), (0, true));
     world.stop_intercepting().iter().for_each(|decision| world.deliver(decision));
@@ -208,8 +217,7 @@ pub fn a_line_that_was_added_to_is_not_kept() {
 pub fn a_try_does_not_move_up_on_a_version_that_it_did_not_read() {
     let (mut world, a, b) = stage();
     let (mut old, _) = open_and_get(&mut world, a, Mode::Writing, X);
-    let attempt = write_both(&mut world, b);
-    assert_eq!(commit(&mut world, b, attempt), Ok(()));
+    write_both(&mut world, b);
     world.run_for(SECOND);
     warm(&mut world, a, X);
     assert_eq!(world.perform(a, async move |_| get(&mut old, Y).await), Err(Failure::Conflict(Some(X))));
@@ -231,11 +239,15 @@ fn a_try_moves_up_without_a_round_trip_where_notices_vouch_for_its_reads() {
 #[test]
 pub fn a_busy_process_sees_its_own_commit_before_any_notice() {
     let (mut world, a, _) = stage();
-    let _others = [Z, Z + LINE].map(|at| open_and_get(&mut world, a, Mode::Writing, at));
-    warm(&mut world, a, X);
-    world.intercept(is_notice);
-    write(&mut world, a, X, 1);
-    assert_eq!(open_and_get(&mut world, a, Mode::Writing, X).1, 1);
+    let _others = [Z + 9 * LINE, Z + 19 * LINE].map(|at| open_and_get(&mut world, a, Mode::Writing, at));
+    // The second is in a page that a read-only try has fetched.
+    for at in [X, stage::X] {
+        warm(&mut world, a, at);
+        world.intercept(is_notice);
+        write(&mut world, a, at, 1);
+        assert_eq!(open_and_get(&mut world, a, Mode::Writing, at).1, 1);
+        world.stop_intercepting();
+    }
 }
 
 /// They take turns as if through a pipe, so neither has a rival.

@@ -7,11 +7,11 @@
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::HomeId;
 use holdfast_wire::message::{FeedCursor, Subscriber};
-use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, Lines, PageNo, RUN_BYTES, each_line};
+use holdfast_wire::space::{Extent, LINE_BYTES, LineMask, Lines, OFFSET_LIMIT, PageNo, RUN_BYTES, each_line};
 use holdfast_wire::time::{Now, Span, Time};
 
-use super::Try;
 use super::reading::{Extents, covering};
+use super::{Mode, Try};
 use crate::cache::{LineLookup, Subscribed};
 use crate::port::{News, Note, Port, Query, Question};
 
@@ -29,8 +29,8 @@ pub struct LineUse {
     pub steps: u32,
     /// How many of those the cache has served in full.
     pub saved_trips: u32,
-    /// Lines that it found because they had been fetched ahead.
-    lines_ahead: u32,
+    /// A line to fetch ahead, if the read under way has to go to a home.
+    companion: Option<Lines>,
     /// How often a notice was too old for it.
     letdowns: usize,
     has_subscribed: bool,
@@ -66,9 +66,16 @@ impl<P: Port> Try<P> {
             is_any_hot |= is_hot;
             is_hot || must_queue || self.history.needs_claim(extent.into()) || !self.take_cached(extent)
         });
+        let companion = self.this.lines.companion.take();
         if extents.is_empty() {
             self.this.lines.saved_trips += 1;
             return None;
+        }
+        if let Some(lines) = companion.map(|lines| self.lacking(lines))
+            && lines.mask != 0
+            && self.shared.cache.lines.policy.may_fetch_ahead(lines)
+        {
+            self.ask_ahead(lines);
         }
         let cache = &self.shared.cache;
         let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;
@@ -83,26 +90,28 @@ impl<P: Port> Try<P> {
         (self.this.is_sequel || !self.shared.freshness.is_busy()).then_some(self.this.began)
     }
 
+    #[inline]
+    fn is_fresh(&self, home: HomeId, now: Now) -> bool {
+        let since = self.believes_notices_since().unwrap_or_default();
+        self.shared.freshness.is_fresh(home, since, self.this.doubts, now)
+    }
+
     fn take_cached(&mut self, extent: Extent) -> bool {
         let home = self.this.slot_map.home_of(extent.page);
         let now = self.port.now();
-        let since = self.believes_notices_since().unwrap_or_default();
-        let (cache, freshness) = (&self.shared.cache, &self.shared.freshness);
-        let is_fresh = freshness.is_fresh(home, since, self.this.doubts, now);
+        let is_fresh = self.is_fresh(home, now);
+        let cache = &self.shared.cache;
         let at_least = self.this.reads.newest;
         let mut is_behind = false;
         let is_hit = self.this.reads.insert_copy(extent, |into| {
-            match cache.lines.look_up(home, extent.into(), is_fresh, at_least, into) {
-                LineLookup::Hit(span, were_ahead) => {
-                    self.this.lines.lines_ahead += were_ahead;
-                    return Some(span);
-                }
+            match cache.look_up_lines(home, extent.into(), is_fresh, at_least, into) {
+                LineLookup::Hit(span) => return Some(span),
                 LineLookup::Behind => is_behind = true,
                 LineLookup::Miss => {}
             }
             None
         });
-        if is_hit && freshness.take_due(home, now) {
+        if is_hit && self.shared.freshness.take_due(home, now) {
             self.port.tell(Note(News::WantsNotice { home: Some(home), since: now, at: Time::ZERO }));
         } else if is_behind {
             self.this.lines.letdowns += 1;
@@ -141,10 +150,40 @@ impl<P: Port> Try<P> {
             for &extent in &read.extents {
                 self.shared.cache.lines.policy.expect(extent.page);
                 let mask = self.shared.cache.lines.worth_fetching_ahead(*home, extent.into());
-                if mask != 0 {
-                    self.port.tell(Note(News::FetchAhead(*home, Lines { page: extent.page, mask })));
-                }
+                self.ask_ahead(Lines { page: extent.page, mask });
             }
+        }
+    }
+
+    /// A hint: has the cache fetch the range, without waiting for it.
+    pub fn fetch_ahead(&mut self, offset: u64, len: u64) {
+        if self.mode() == Mode::Writing && offset.checked_add(len).is_some_and(|end| end <= OFFSET_LIMIT) {
+            Extent::split(offset, len).for_each(|extent| self.ask_ahead(self.lacking(extent.into())));
+        }
+    }
+
+    /// A hint: if the next read has to go to a home, the line at `offset` may be worth fetching at the same time.
+    pub fn bring_along(&mut self, offset: u64) {
+        self.this.lines.companion = Extent::split(offset.min(OFFSET_LIMIT - 1), 1).next().map(Lines::from);
+    }
+
+    fn lacking(&self, lines: Lines) -> Lines {
+        Lines {
+            mask: self.shared.cache.lines.lacking(self.this.slot_map.home_of(lines.page), lines),
+            ..lines
+        }
+    }
+
+    fn ask_ahead(&mut self, lines: Lines) {
+        if lines.mask == 0 || !self.shared.cache.is_enabled() {
+            return;
+        }
+        let home = self.this.slot_map.home_of(lines.page);
+        self.shared.cache.lines.policy.expect(lines.page);
+        self.port.tell(Note(News::FetchAhead(home, lines)));
+        // Without a fresh notice, the try could not use them.
+        if !self.is_fresh(home, self.port.now()) {
+            self.want_notice(Some(home), self.this.reads.newest);
         }
     }
 
@@ -181,7 +220,7 @@ impl<P: Port> Try<P> {
 
     /// Call once, when the try is over.
     pub(super) fn report_gains(&self) {
-        self.shared.cache.lines.policy.note_gains(self.this.lines.saved_trips, self.this.lines.lines_ahead);
+        self.shared.cache.lines.policy.note_saved_trips(self.this.lines.saved_trips);
     }
 
     /// A refusal names one line of an op, which need not be the one that changed. So all that was read of the page goes.

@@ -72,6 +72,7 @@ impl<P: Port> Try<P> {
             needed.iter().map(|&page| (page, false)).chain(besides.into_iter().map(|page| (page, true)));
         // One read for each page: a home subscribes all of a read's pages or none.
         let reads = pages.filter(|&(page, _)| asked.insert(page)).map(|(page, optional)| {
+            self.shared.cache.lines.policy.expect(page);
             let read = Read {
                 when: When::Snapshot(stamp),
                 extents: [Extent::whole(page)][..].into(),

@@ -135,10 +135,16 @@ impl<P: Port> Try<P> {
     /// Fetches the ranges side by side. They join the read set only if they are read.
     pub async fn prefetch(&mut self, ranges: &[(u64, usize)]) -> Result<(), Failure> {
         self.begin_call()?;
-        self.fetch_ranges(ranges).await.map_err(|failure| self.fail(failure))
+        // A section that knows at its start what it will read waits once, with or without a cache.
+        let cacheable = self.mode() == Mode::ReadOnly || self.this.lines.steps > 0;
+        self.fetch_ranges(ranges, cacheable).await.map_err(|failure| self.fail(failure))
     }
 
-    pub(super) async fn fetch_ranges(&mut self, ranges: &[(u64, usize)]) -> Result<(), Failure> {
+    pub(super) async fn fetch_ranges(
+        &mut self,
+        ranges: &[(u64, usize)],
+        cacheable: bool,
+    ) -> Result<(), Failure> {
         self.limit_memory();
         let (mut room, mut missing) = (MAX_HELD_BYTES / 2, Extents::new());
         for &(offset, len) in ranges {
@@ -146,8 +152,6 @@ impl<P: Port> Try<P> {
             self.find_missing(offset, len.min(room), &mut missing);
             room = room.saturating_sub(len);
         }
-        // A section that knows at its start what it will read waits once, with or without a cache.
-        let cacheable = self.mode() == Mode::ReadOnly || self.this.lines.steps > 0;
         self.fetch(&mut missing, cacheable).await
     }
 

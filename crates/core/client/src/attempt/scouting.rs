@@ -18,7 +18,7 @@ impl<P: Port> Try<P> {
         self.check()?;
         let (end, mut timeout) = (deadline(&self.port), FIRST_TIMEOUT);
         while self.renew_timeout(ranges, &mut timeout, end)? {
-            match self.fetch_ranges(ranges).await {
+            match self.fetch_ranges(ranges, true).await {
                 Ok(()) => return Ok(true),
                 Err(Failure::Unavailable(_) | Failure::Overloaded) => {}
                 Err(failure) => return Err(self.fail(failure)),

@@ -11,11 +11,11 @@ use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{HomeId, Term};
 use holdfast_wire::message::{Change, FeedCursor};
-use holdfast_wire::space::{LineMask, Lines, MAX_SPACE_BYTES, PageNo};
+use holdfast_wire::space::{LineMask, Lines, PageNo, each_line};
 use holdfast_wire::time::{Span, Time};
 
 use super::line_hash;
-use super::policy::Policy;
+use super::policy::{Policy, is_of_books};
 use super::shard::{Contradiction, Origin, Shard};
 
 const BYTES_PER_SHARD: usize = 256 << 10;
@@ -32,6 +32,8 @@ pub struct LineCache {
     write_table_len: usize,
     homes: Box<[Padded<Home>]>,
     held_bytes: Padded<AtomicUsize>,
+    /// Whole pages of the heap's books are fetched only while the lines take less than this.
+    room_for_books: usize,
     /// The shard that eviction looks at next.
     hand: AtomicUsize,
     /// Something has had to be evicted, and not much room has come free since.
@@ -43,7 +45,7 @@ pub struct LineCache {
 struct Home {
     /// The time of the last notice.
     noticed: AtomicU64,
-    /// It has had lines here.
+    /// Writing tries have had lines of it from the cache, or put some in.
     is_in_use: AtomicBool,
 }
 
@@ -53,8 +55,7 @@ struct Home {
 struct Padded<T>(T);
 
 pub enum LineLookup {
-    /// With how many of the lines were there because they were fetched ahead.
-    Hit(Span, u32),
+    Hit(Span),
     /// The lines are there, but the home's last notice is too old to use them.
     Behind,
     Miss,
@@ -80,6 +81,7 @@ impl LineCache {
             write_table_len: ((capacity_bytes / shards) >> 10).clamp(256, 1 << 14),
             homes: (0..homes).map(|_| Padded::default()).collect(),
             held_bytes: Padded::default(),
+            room_for_books: capacity_bytes / 2,
             hand: AtomicUsize::new(0),
             is_full: AtomicBool::new(false),
             policy: Policy::new(capacity_bytes),
@@ -92,6 +94,18 @@ impl LineCache {
 
     pub fn is_in_use(&self, home: HomeId) -> bool {
         self.homes[home as usize].0.is_in_use.load(Relaxed)
+    }
+
+    pub(super) fn note_use(&self, home: HomeId) {
+        if !self.is_in_use(home) {
+            self.homes[home as usize].0.is_in_use.store(true, Relaxed);
+        }
+    }
+
+    /// No write to the lines is known that was proposed for a later time.
+    pub(super) fn latest_write(&self, home: HomeId, lines: Lines) -> Time {
+        let shard = self.read(self.shard_of(home, lines.page));
+        each_line(lines.mask).map(|line| shard.latest_write(lines.page, line)).max().unwrap_or_default()
     }
 
     #[inline]
@@ -139,7 +153,7 @@ impl LineCache {
 impl LineCache {
     /// Appends the lines to `into`, if the home's last notice `is_fresh` and they hold at `at_least` or later.
     #[inline]
-    pub fn look_up(
+    pub(super) fn look_up(
         &self,
         home: HomeId,
         lines: Lines,
@@ -154,7 +168,10 @@ impl LineCache {
             is_fresh && span.from.max(at_least) <= span.until
         };
         match shard.copy(lines, self.noticed(home), accept, into) {
-            Some((span, were_ahead)) => LineLookup::Hit(span, were_ahead),
+            Some((span, were_ahead)) => {
+                self.policy.note_fetched_ahead(lines, were_ahead);
+                LineLookup::Hit(span)
+            }
             None if is_there => LineLookup::Behind,
             None => LineLookup::Miss,
         }
@@ -172,23 +189,29 @@ impl LineCache {
 
     /// What to fetch along with lines that were missed.
     ///
-    /// The page's lines that have changed, since they were cached for a reason. While there is room, all of a page of the
-    /// programs' data that has been missed twice. Otherwise the nearest lines, as long as those are then read often enough.
+    /// The page's lines that have changed, since they were cached for a reason. While there is room, all of a page that has
+    /// been missed twice. Otherwise the nearest lines, as long as those are then read often enough.
     pub fn worth_fetching_ahead(&self, home: HomeId, missed: Lines) -> LineMask {
         let had = self.read(self.shard_of(home, missed.page)).holdings(missed.page);
         let absent = !(had.valid | had.changed | missed.mask);
         let near = (1..=NEIGHBOURS).fold(0, |near, by| near | missed.mask << by | missed.mask >> by) & absent;
-        // One line of the heap's books describes several blocks, and is read only when one of them comes or goes.
-        let is_data = missed.offset() < MAX_SPACE_BYTES;
-        let new = if is_data && !self.is_full.load(Relaxed) && had.valid & !missed.mask != 0 {
+        let has_room =
+            !self.is_full.load(Relaxed) && (!is_of_books(missed) || self.held_bytes() < self.room_for_books);
+        let new = if has_room && had.valid & !missed.mask != 0 {
             absent
-        } else if is_data && near != 0 && self.policy.may_fetch_ahead(near) {
+        } else if near != 0 && self.policy.may_fetch_ahead(Lines { mask: near, ..missed }) {
             near
         } else {
             0
         };
         let mask = new | had.changed & !missed.mask;
         mask & !self.policy.hot_lines(Lines { mask, ..missed })
+    }
+
+    /// Those of the lines that are neither here nor write-hot.
+    pub fn lacking(&self, home: HomeId, lines: Lines) -> LineMask {
+        let valid = self.read(self.shard_of(home, lines.page)).holdings(lines.page).valid;
+        lines.mask & !valid & !self.policy.hot_lines(lines)
     }
 
     /// Those of the lines that have changed since they were cached, and are not write-hot.
@@ -203,9 +226,7 @@ impl LineCache {
     }
 
     pub(super) fn insert(&self, home: HomeId, it: Subscribed, origin: Origin) -> Result<(), Contradiction> {
-        if !self.is_in_use(home) {
-            self.homes[home as usize].0.is_in_use.store(true, Relaxed);
-        }
+        self.note_use(home);
         self.change(self.shard_of(home, it.lines.page), |shard| match shard.has_followed(it.cursor) {
             true => shard.insert(it.lines, it.bytes, it.span, origin, self.noticed(home)),
             false => Ok(()),

@@ -222,6 +222,32 @@ impl Cache {
 
 /// Lines.
 impl Cache {
+    /// Appends the lines to `into`, if the home's last notice `is_fresh` and they hold at `at_least` or later. They may
+    /// come from a page that a read-only try has fetched.
+    #[inline]
+    pub(super) fn look_up_lines(
+        &self,
+        home: HomeId,
+        lines: Lines,
+        is_fresh: bool,
+        at_least: Time,
+        into: &mut Vec<u8>,
+    ) -> LineLookup {
+        let found = self.lines.look_up(home, lines, is_fresh, at_least, into);
+        if !matches!(found, LineLookup::Miss) || self.versions.load(Relaxed) == 0 {
+            return found;
+        }
+        let cached = self.of_home(home);
+        let Some((page, span)) = cached.current(lines.page) else { return LineLookup::Miss };
+        self.lines.note_use(home);
+        // The process's own commits leave its pages as they are.
+        if !is_fresh || span.until < at_least.max(self.lines.latest_write(home, lines)) {
+            return LineLookup::Behind;
+        }
+        lines.extents().for_each(|extent| into.extend_from_slice(&page[extent.bytes()]));
+        LineLookup::Hit(span)
+    }
+
     /// Adds lines that a try has read or written.
     pub(super) fn insert_lines(&self, home: HomeId, subscribed: Subscribed) {
         self.insert_lines_from(home, subscribed, Origin::Wanted);

@@ -110,6 +110,15 @@ impl HomeCache {
         }
     }
 
+    /// The page's newest version, if it is subscribed.
+    pub fn current(&self, page: PageNo) -> Option<(&Bytes, Span)> {
+        let entry = self.pages.get(&page).filter(|entry| entry.subscribed_at.is_some())?;
+        entry.touched.store(true, Relaxed);
+        entry.used.store(true, Relaxed);
+        let newest = entry.versions.len() - 1;
+        Some((&entry.versions[newest].0, entry.span_of(newest, self.until)))
+    }
+
     /// Whether the page is known as of `at`, or may be after a notice.
     pub fn may_hold(&self, page: PageNo, at: Time) -> bool {
         self.pages.get(&page).is_some_and(|entry| entry.version_at(at, Time::MAX).is_some())

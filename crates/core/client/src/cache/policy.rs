@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI64, AtomicU8, AtomicU64};
 
-use holdfast_wire::space::{LineMask, Lines, PageNo, each_line};
+use holdfast_wire::space::{LineMask, Lines, MAX_SPACE_BYTES, PageNo, each_line};
 
 use super::line_hash;
 
@@ -35,7 +35,8 @@ pub struct Policy {
     /// A Bloom filter of the pages of which a line was ever asked for. Others cost no lock.
     pages: Box<[AtomicU64]>,
     subscribing: Account,
-    fetching_ahead: Account,
+    /// For the programs' data, and for the heap's books.
+    fetching_ahead: [Account; 2],
 }
 
 /// Credit for doing something on speculation, in parts of 1/[`SAMPLE`].
@@ -69,7 +70,7 @@ impl Policy {
             heat: (0..len).map(|_| AtomicU8::new(0)).collect(),
             pages: (0..len / 64).map(|_| AtomicU64::new(0)).collect(),
             subscribing: Account::new(),
-            fetching_ahead: Account::new(),
+            fetching_ahead: [Account::new(), Account::new()],
         }
     }
 
@@ -147,15 +148,24 @@ impl Policy {
         self.subscribing.spend(1)
     }
 
-    pub fn may_fetch_ahead(&self, lines: LineMask) -> bool {
-        self.fetching_ahead.spend(lines.count_ones().into())
+    pub fn may_fetch_ahead(&self, lines: Lines) -> bool {
+        self.fetching_ahead[usize::from(is_of_books(lines))].spend(lines.mask.count_ones().into())
     }
 
-    /// What the cache has done for one try.
-    pub fn note_gains(&self, saved_trips: u32, lines_ahead: u32) {
-        self.subscribing.earn(i64::from(saved_trips) * READS_PER_SAVED_TRIP);
-        self.fetching_ahead.earn(i64::from(lines_ahead) * LINES_PER_LINE_AHEAD);
+    /// A try has wanted these lines, and so many of them were there because they had been fetched ahead.
+    pub fn note_fetched_ahead(&self, lines: Lines, count: u32) {
+        self.fetching_ahead[usize::from(is_of_books(lines))].earn(i64::from(count) * LINES_PER_LINE_AHEAD);
     }
+
+    /// The cache has saved a try so many round trips.
+    pub fn note_saved_trips(&self, count: u32) {
+        self.subscribing.earn(i64::from(count) * READS_PER_SAVED_TRIP);
+    }
+}
+
+/// Whether the lines are the library's own. They are read far less often than the data that they describe.
+pub fn is_of_books(lines: Lines) -> bool {
+    lines.offset() >= MAX_SPACE_BYTES
 }
 
 #[cfg(test)]
@@ -191,7 +201,7 @@ mod tests {
         let subscribed = |reads| (0..reads).filter(|_| policy.may_subscribe()).count();
         subscribed(MAX_CREDIT);
         assert!((90..=110).contains(&subscribed(100 * SAMPLE)));
-        policy.note_gains(100, 0);
+        policy.note_saved_trips(100);
         assert_eq!(subscribed(700), 700);
     }
 }

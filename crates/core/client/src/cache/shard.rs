@@ -50,7 +50,7 @@ struct Page {
     from: Time,
     /// Lines with times of their own. No line is in two.
     young: SmallVec<[(LineMask, Time); 2]>,
-    /// The lines that some try has wanted since eviction last passed.
+    /// The lines that some try has found here since eviction last passed.
     used: AtomicU64,
     /// The lines that were fetched ahead, and that no try has wanted yet.
     ahead: AtomicU64,
@@ -114,7 +114,7 @@ impl Shard {
         each_line(lines.mask).for_each(|line| into.extend_from_slice(&page.bytes[page.rank(line)]));
         let mut were_ahead = 0;
         // Most hits change nothing, and a store would take the record from every other core.
-        if lines.mask & !page.used.load(Relaxed) != 0 {
+        if lines.mask & (!page.used.load(Relaxed) | page.ahead.load(Relaxed)) != 0 {
             page.used.fetch_or(lines.mask, Relaxed);
             were_ahead = page.ahead.fetch_and(!lines.mask, Relaxed) & lines.mask;
         }
@@ -171,11 +171,8 @@ impl Shard {
             page.bytes[place].copy_from_slice(bytes_of(line));
         }
         match origin {
-            Origin::Wanted => *page.used.get_mut() |= new,
-            Origin::Ahead => {
-                *page.used.get_mut() &= !new | page.valid;
-                *page.ahead.get_mut() |= new & !page.valid;
-            }
+            Origin::Wanted => *page.ahead.get_mut() &= !new,
+            Origin::Ahead => *page.ahead.get_mut() |= new & !page.valid,
         }
         page.invalidate(new);
         page.fold_times(noticed);
@@ -184,7 +181,7 @@ impl Shard {
         Ok(())
     }
 
-    /// A write to the lines was proposed for `time`. Returns the lines that this drops, and the used ones among them.
+    /// A write to the lines was proposed for `time`. Returns the lines that this drops, and those of them that some try had wanted.
     pub fn note_write(&mut self, lines: Lines, time: Time, table_len: usize) -> (LineMask, LineMask) {
         self.latest_writes.resize(table_len, Time::ZERO);
         for line in each_line(lines.mask) {
@@ -195,10 +192,10 @@ impl Shard {
         let older = page.groups().filter(|&(_, from)| from < time).fold(0, |all, (mask, _)| all | mask);
         let dropped = older & lines.mask;
         page.invalidate(dropped);
-        (dropped, dropped & *page.used.get_mut())
+        (dropped, dropped & !*page.ahead.get_mut())
     }
 
-    fn latest_write(&self, page: PageNo, line: usize) -> Time {
+    pub fn latest_write(&self, page: PageNo, line: usize) -> Time {
         let place = line_hash(page, line).checked_rem(self.latest_writes.len());
         place.map_or(Time::ZERO, |place| self.latest_writes[place])
     }
@@ -229,7 +226,7 @@ impl Shard {
         }
     }
 
-    /// One step of the clock algorithm: the next page loses the lines that no try has wanted since the last.
+    /// One step of the clock algorithm: the next page loses the lines that no try has found since the last.
     pub fn evict_some(&mut self) {
         let number = self.ring.pop_front().expect("every byte belongs to a page in the ring");
         let page = self.pages.get_mut(&number).expect("the ring has only pages that are here");
