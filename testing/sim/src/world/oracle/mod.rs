@@ -22,9 +22,8 @@ use holdfast_client::Cache;
 use holdfast_server::planted::take_commits;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
-    Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, Period, RequestId, RootReply, ToExecutor,
-    When,
-LinesAhead, Subscriber,
+    Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, LinesAhead, Period, RequestId, RootReply,
+    Subscriber, ToExecutor, When,
 };
 use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
 use holdfast_wire::time::{Span, Time};
@@ -103,7 +102,7 @@ impl Oracle {
             Message::ToHome(home, request) => self.hear_request(from, *home, request),
             Message::FromHome(home, HomeReply::Ahead(ahead)) => {
                 self.hear_lines_ahead(from, to, *home, ahead, at)
-}
+            }
             Message::FromHome(home, HomeReply::Executor(ToExecutor::Events(session, events))) => {
                 self.sessions.hear_events(from, *home, *session, events, at);
             }
