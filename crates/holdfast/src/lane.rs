@@ -66,6 +66,7 @@ struct Inbox {
     closed: bool,
 }
 
+#[allow(clippy::large_enum_variant, reason = "most are requests, and a box would cost each an allocation")]
 enum Submission {
     Request(Arc<Mailbox>, Request),
     Note(Note),
