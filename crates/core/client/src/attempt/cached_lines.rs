@@ -64,7 +64,10 @@ impl<P: Port> Try<P> {
             }
             let is_hot = policy.note_read(extent.into());
             is_any_hot |= is_hot;
-            is_hot || must_queue || self.history.needs_claim(extent.into()) || !self.take_cached(extent)
+            is_hot
+                || must_queue
+                || self.history.needs_claim(extent.into())
+                || !self.take_cached(extent, cacheable)
         });
         let companion = self.this.lines.companion.take();
         if extents.is_empty() {
@@ -96,7 +99,8 @@ impl<P: Port> Try<P> {
         self.shared.freshness.is_fresh(home, since, self.this.doubts, now)
     }
 
-    fn take_cached(&mut self, extent: Extent) -> bool {
+    /// Only a read that is `cacheable` has an old notice replaced.
+    fn take_cached(&mut self, extent: Extent, cacheable: bool) -> bool {
         let home = self.this.slot_map.home_of(extent.page);
         let now = self.port.now();
         let is_fresh = self.is_fresh(home, now);
@@ -113,7 +117,7 @@ impl<P: Port> Try<P> {
         });
         if is_hit && self.shared.freshness.take_due(home, now) {
             self.port.tell(Note(News::WantsNotice { home: Some(home), since: now, at: Time::ZERO }));
-        } else if is_behind {
+        } else if is_behind && cacheable {
             self.this.lines.letdowns += 1;
             let is_wide = self.this.lines.letdowns > (self.shared.home_count() / HOMES_PER_LETDOWN).max(1);
             self.want_notice((!is_wide).then_some(home), at_least);
