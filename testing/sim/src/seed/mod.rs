@@ -145,6 +145,9 @@ pub fn run(seed: u64, options: Options) -> Run {
             runner.faults.truncate(rng.random_range(0..4));
             runner.faults.extend((0..4).filter_map(|_| wide::FAULTS.choose(&mut rng)));
         }
+        if load.calls.is_some() && regime == Regime::Storm && seed % 4 == 3 {
+            runner.faults.push(Fault::CallerLeaves);
+        }
         if options.upheavals {
             runner.faults.extend(vec![Fault::Upheaval; runner.faults.len()]);
         }

@@ -7,7 +7,7 @@ mod upheaval;
 mod wakers;
 
 use holdfast_storage::{Disk, MemoryDisk};
-use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply};
+use holdfast_wire::message::{FromCaller, HomeReply, HomeRequest, ReplicaBody, RootReply};
 use holdfast_wire::{GroupId, Message, NodeId, Peer};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -79,6 +79,9 @@ pub enum Fault {
     UnheardFence,
     #[strum(disabled)]
     Wanderer,
+    /// A program detaches just after it has sent a call, and so is fenced while that is on its way. Only in runs with calls.
+    #[strum(disabled)]
+    CallerLeaves,
 }
 
 impl Fault {
@@ -368,6 +371,16 @@ impl Nemesis {
             Fault::Wanderer => {
                 self.wanderer(world);
                 None
+            }
+            Fault::CallerLeaves => {
+                let is_a_call = |Envelope { message, .. }: &Envelope| {
+                    matches!(message, Message::ToHome(_, HomeRequest::Caller(FromCaller::Send { .. })))
+                };
+                let caller = world.run_until_sent(SECOND, is_a_call).map(|envelope| envelope.from);
+                caller.filter(|&caller| world.is_up(caller)).map(|caller| {
+                    world.detach(caller);
+                    Remedy::Attach
+                })
             }
             Fault::LastWords => {
                 self.last_words(world, node);
