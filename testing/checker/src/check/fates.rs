@@ -215,10 +215,11 @@ fn outcome_memory(history: &History, record: &Try) -> Micros {
     if fenced { FENCED_OUTCOME_MEMORY } else { OUTCOME_MEMORY }
 }
 
-/// The call of a process that died has taken effect within the bound, or never does (P3, P4).
+/// The call of a process that died has taken effect within the bound, or never does (P3, P4). One whose writes nobody has seen
+/// may be of either kind, so its adds stay in flight.
 fn bound_orphaned_calls(history: &mut History) {
     let History { tries, faults, outages, .. } = history;
-    for call in tries.iter_mut().filter(|entry| entry.is_call && entry.ended.is_none()) {
+    for call in tries.iter_mut().filter(|entry| entry.is_call && entry.ended.is_none() && entry.committed()) {
         let struck = faults.iter().filter(|fault| fault.victims.contains(&call.record.id.client.process));
         let Some((died, _)) = struck.max_by_key(|fault| fault.from).and_then(|fault| fault.silenced) else {
             continue;

@@ -319,3 +319,10 @@ fn a_dead_callers_call_that_takes_effect_late() {
     assert_eq!(missed_at(5 * SECOND), []);
     assert_eq!(missed_at(7 * SECOND), [Cycle]);
 }
+
+#[test]
+fn a_dead_callers_add_may_be_there_or_not() {
+    let others = [announced(&section(1, 10, 20).adds(0)), fault(&[1], SECOND, 9 * SECOND)];
+    let with = |sum| found(&TIMED, &[section(2, 8 * SECOND, 8 * SECOND + 10).read_only().sums(sum)], &others);
+    assert_eq!([0, 1, 2].map(with), [vec![], vec![], vec![WrongSum]]);
+}
