@@ -327,6 +327,8 @@ pub(super) enum News {
     },
     /// These lines are worth having in the cache.
     FetchAhead(HomeId, Lines),
+    /// A home has said that a slot is no longer its own.
+    Misrouted,
     /// From an executor, to be sent to the homes' leaders once.
     Orders(Vec<(HomeId, FromExecutor)>),
 }

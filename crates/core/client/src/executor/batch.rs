@@ -6,13 +6,17 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, HomeId, TryId};
 use holdfast_wire::message::{BatchPart, Return};
 use holdfast_wire::ops::{Op, OpsBuilder};
+use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::{Now, Time};
 
 use super::sessions::Sessions;
-use super::store::{LINES_PER_PAGE, Line, RunNo, Ticket, as_lines, line_at};
+use super::store::{LINES_PER_PAGE, Line, LineNo, RunNo, Store, Ticket, as_lines, line_at};
 use super::workspace::{Log, Workspace};
 use crate::port::{Caller, Commit, Shares};
+
+/// How many lines ahead of its copying packing has the processor fetch.
+const PREFETCH_DISTANCE: usize = 12;
 
 /// The calls that have run since the last batch was sealed.
 #[derive(Default)]
@@ -41,24 +45,24 @@ pub struct Unsent {
     syncs: Vec<(HomeId, u64)>,
 }
 
-/// What a batch did to one line.
+/// What a batch did to one line. Of several for the same line, the first in this order says it all.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Access {
-    Read,
-    Updated,
     /// Written whole, without having been read.
     Created,
-    /// The offset and the sum.
+    Updated,
+    Read,
+    /// The offset and the amount.
     Added(u64, i64),
-    /// Stands for a home that takes part only as a witness of calls.
+    /// Stands for a home that takes part as a witness of calls.
     Nothing,
 }
 
-struct Item<'a> {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Item {
     home: HomeId,
-    number: u64,
+    number: LineNo,
     access: Access,
-    line: Option<&'a Line>,
 }
 
 impl Sealed {
@@ -71,7 +75,7 @@ impl Sealed {
         now: Now,
     ) -> Sealed {
         let log = workspace.seal();
-        let (shares, ops) = pack(&items(&log, &open.returns, workspace));
+        let (shares, ops) = pack(&items(&log, &open.returns), &workspace.store);
         let callers: BTreeSet<Epoch> = open.returns.iter().map(|it| it.call.id.epoch).collect();
         let part = |&(home, _): &(HomeId, u32)| BatchPart {
             session: sessions.id(home).expect("a batch ends with the sessions that it needs"),
@@ -115,66 +119,79 @@ impl Sealed {
     }
 }
 
-/// In the order of packing.
-fn items<'a>(log: &Log, returns: &[Return], workspace: &'a Workspace) -> Vec<Item<'a>> {
-    let of_line = |number, is_created| {
-        let line = workspace.store.get(number).expect("a batch ends with the lines that it touched");
-        let access = match (is_created, line.written_by >= log.first_run) {
-            (true, _) => Access::Created,
-            (false, true) => Access::Updated,
-            (false, false) => Access::Read,
-        };
-        Item { home: line.home, number, access, line: Some(line) }
-    };
+/// In the order of packing, and one for each line, but for adds.
+fn items(log: &Log, returns: &[Return]) -> Vec<Item> {
     let mut items = Vec::with_capacity(log.len());
-    items.extend(log.reads.iter().map(|&(number, _)| of_line(number, false)));
-    items.extend(log.writes.iter().filter(|undo| undo.before.is_none()).map(|undo| of_line(undo.line, true)));
-    let mut adds = log.adds.clone();
-    adds.sort_unstable_by_key(|add| (add.offset, add.home));
-    for alike in adds.chunk_by(|a, b| (a.offset, a.home) == (b.offset, b.home)) {
-        let sum = alike.iter().fold(0_i64, |sum, add| sum.wrapping_add(add.delta));
-        let (home, offset) = (alike[0].home, alike[0].offset);
-        items.push(Item { home, number: line_at(offset), access: Access::Added(offset, sum), line: None });
-    }
+    items.extend(log.reads.iter().map(|&(number, home, _)| Item { home, number, access: Access::Read }));
+    items.extend(log.writes.iter().filter_map(|undo| {
+        let access = match undo.before {
+            None => Access::Created,
+            Some((_, written_by)) if written_by < log.first_run => Access::Updated,
+            Some(_) => return None,
+        };
+        Some(Item { home: undo.home, number: undo.line, access })
+    }));
+    items.extend(log.adds.iter().map(|add| Item {
+        home: add.home,
+        number: line_at(add.offset),
+        access: Access::Added(add.offset, add.delta),
+    }));
     let witnesses: BTreeSet<HomeId> = returns.iter().map(|it| it.call.id.witness).collect();
     items.extend(witnesses.into_iter().map(|home| Item {
         home,
-        number: 0,
+        number: LineNo::MAX,
         access: Access::Nothing,
-        line: None,
     }));
-    items.sort_unstable_by_key(|item| (item.home, item.number / LINES_PER_PAGE, item.access, item.number));
+    items.sort_unstable();
+    items.dedup_by(|later, first| match (later.access, &mut first.access) {
+        _ if (later.home, later.number) != (first.home, first.number) => false,
+        (Access::Added(offset, delta), Access::Added(same, sum)) if offset == *same => {
+            *sum = sum.wrapping_add(delta);
+            true
+        }
+        (access, _) => access == Access::Read,
+    });
     items
 }
 
-fn pack(items: &[Item]) -> (Shares, Vec<u8>) {
+fn pack(items: &[Item], store: &Store) -> (Shares, Vec<u8>) {
+    // Looking all up first lets the processor fetch many at a time.
+    let written = items.iter().filter(|item| item.access <= Access::Updated);
+    let lines: Vec<&Line> =
+        written.map(|item| store.get(item.number).expect("a batch ends with a line that it loses")).collect();
+    let mut lines = lines.iter();
     let mut shares = Shares::new();
-    let mut ops = OpsBuilder::within(Vec::with_capacity(items.len() * LINE_BYTES));
+    let mut ops = OpsBuilder::within(Vec::with_capacity(items.len() * (LINE_BYTES + 16)));
     let mut bytes = Vec::with_capacity(PAGE_BYTES);
-    let go_together = |a: &Item, b: &Item| {
-        (a.access, a.number / LINES_PER_PAGE) == (b.access, b.number / LINES_PER_PAGE)
-            && (a.access == Access::Read || a.number + 1 == b.number)
-    };
     for share in items.chunk_by(|a, b| a.home == b.home) {
         let start = ops.len_bytes();
-        for group in share.chunk_by(go_together) {
-            let Item { number, access, .. } = group[0];
-            let page = number / LINES_PER_PAGE;
-            match access {
-                Access::Read => {
-                    let mask = group.iter().fold(0, |mask, item| mask | as_lines(item.number).mask);
-                    ops.push(Op::Read(Lines { page, mask }));
+        for of_page in share.chunk_by(|a, b| a.number / LINES_PER_PAGE == b.number / LINES_PER_PAGE) {
+            let page = of_page[0].number / LINES_PER_PAGE;
+            let mut only_read = 0;
+            for stretch in of_page.chunk_by(|a, b| a.access == b.access && a.number + 1 == b.number) {
+                match stretch[0].access {
+                    Access::Read => stretch.iter().for_each(|item| only_read |= as_lines(item.number).mask),
+                    access @ (Access::Created | Access::Updated) => {
+                        bytes.clear();
+                        for _ in stretch {
+                            lines
+                                .as_slice()
+                                .get(PREFETCH_DISTANCE)
+                                .into_iter()
+                                .for_each(|line| prefetch(&line.bytes));
+                            bytes.extend(&lines.next().expect("each has been looked up").bytes);
+                        }
+                        let start = (stretch[0].number % LINES_PER_PAGE) as u16 * LINE_BYTES as u16;
+                        ops.push(Op::Write { page, start, read: access == Access::Updated, bytes: &bytes });
+                    }
+                    Access::Added(offset, delta) => {
+                        ops.push(Op::Add { page, start: (offset % PAGE_BYTES as u64) as u16, delta });
+                    }
+                    Access::Nothing => {}
                 }
-                Access::Updated | Access::Created => {
-                    bytes.clear();
-                    group.iter().filter_map(|item| item.line).for_each(|line| bytes.extend(&line.bytes));
-                    let start = (number % LINES_PER_PAGE) as u16 * LINE_BYTES as u16;
-                    ops.push(Op::Write { page, start, read: access == Access::Updated, bytes: &bytes });
-                }
-                Access::Added(offset, delta) => {
-                    ops.push(Op::Add { page, start: (offset % PAGE_BYTES as u64) as u16, delta });
-                }
-                Access::Nothing => {}
+            }
+            if only_read != 0 {
+                ops.push(Op::Read(Lines { page, mask: only_read }));
             }
         }
         shares.push((share[0].home, (ops.len_bytes() - start) as u32));

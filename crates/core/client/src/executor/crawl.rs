@@ -7,7 +7,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use holdfast_wire::channel::HEARTBEAT;
+use holdfast_wire::message::{Call, ProcedureId};
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES};
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -21,6 +24,9 @@ const ASSUMED_OBJECT_BYTES: u64 = 256;
 const MAX_OBJECT_BYTES: u64 = 1024;
 /// Once this many pointers of a kind in a row have led to no block, only one in as many is looked up in the books.
 const ARRAY_STREAK: u32 = 16;
+const MAX_REFUSALS: u8 = 6;
+const FOLLOWED_BITS: u32 = 9;
+const INPUT_WORDS: usize = 16;
 const WORDS_PER_LINE: usize = LINE_BYTES / 8;
 
 /// What an executor must know of the addresses that programs store, and of the heap.
@@ -39,6 +45,8 @@ struct Pointer {
     distance: u8,
     /// Where in what size of object it was found. Pointers of a kind usually lead to objects of one type.
     kind: u8,
+    /// How often the books about its object have been withheld.
+    refusals: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +61,17 @@ pub struct Wish {
     pub line: LineNo,
     pub distance: u8,
     pub is_in_large_object: bool,
+    pub refusals: u8,
+}
+
+impl Wish {
+    fn new(line: LineNo, distance: u8, is_in_large_object: bool) -> Wish {
+        Wish { line, distance, is_in_large_object, refusals: 0 }
+    }
+
+    pub fn of(line: &Line) -> Wish {
+        Wish { refusals: line.refusals, ..Wish::new(line.number, line.distance, line.is_in_large_object) }
+    }
 }
 
 pub struct Crawler {
@@ -62,12 +81,23 @@ pub struct Crawler {
     /// By the line of the books that will tell their objects' lengths.
     unmeasured: FxHashMap<LineNo, SmallVec<[Pointer; 1]>>,
     kinds: [Kind; 2 * WORDS_PER_LINE],
+    refused: Vec<Wish>,
+    refused_pointers: Vec<Pointer>,
+    retry_at: Now,
+    /// Some pointers that have been followed, by their hash. Calls mostly move such pointers about.
+    followed: Box<[u64; 1 << FOLLOWED_BITS]>,
+    /// For each procedure and each of the first words of its input: how many lines its calls have missed where that points.
+    named: FxHashMap<ProcedureId, [u8; INPUT_WORDS]>,
     pub wishes: Vec<Wish>,
 }
 
 fn lines_of(offset: u64, len: u64) -> Range<LineNo> {
     let end = (offset + len).min((offset + 1).next_multiple_of(PAGE_BYTES as u64));
     line_at(offset)..line_at(end - 1) + 1
+}
+
+fn hash(word: u64) -> usize {
+    (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - FOLLOWED_BITS)) as usize
 }
 
 impl Crawler {
@@ -78,6 +108,11 @@ impl Crawler {
             far: VecDeque::new(),
             unmeasured: FxHashMap::default(),
             kinds: [Kind { last_len: 1, blockless_streak: 0 }; 2 * WORDS_PER_LINE],
+            refused: Vec::new(),
+            refused_pointers: Vec::new(),
+            retry_at: Now::ZERO,
+            followed: Box::new([0; 1 << FOLLOWED_BITS]),
+            named: FxHashMap::default(),
             wishes: Vec::new(),
         }
     }
@@ -89,9 +124,35 @@ impl Crawler {
         offsets.map(|offset| lines_of(offset, ASSUMED_OBJECT_BYTES))
     }
 
+    /// The lines that the first words of the call's input point to, by their place.
+    fn input_lines<'a>(&'a self, call: &'a Call) -> impl Iterator<Item = (usize, LineNo)> + 'a {
+        let words = call.input.as_chunks().0.iter().take(INPUT_WORDS).map(|word| u64::from_le_bytes(*word));
+        words.enumerate().filter_map(|(place, word)| Some((place, line_at(self.geometry.offset_of(word)?))))
+    }
+
+    /// What the call will probably read, to judge by its input. An address that calls only add to is better left at its home.
+    pub fn named_by(&self, call: &Call) -> SmallVec<[LineNo; 8]> {
+        let Some(counts) = self.named.get(&call.procedure) else { return SmallVec::new() };
+        self.input_lines(call).flat_map(|(place, first)| first..first + u64::from(counts[place])).collect()
+    }
+
+    pub fn note_misses(&mut self, call: &Call, missing: &[LineNo]) {
+        let Some(&first) = missing.first() else { return };
+        let Some((place, _)) = self.input_lines(call).find(|&(_, line)| line == first) else { return };
+        let count = missing.len().min(MAX_OBJECT_BYTES as usize / LINE_BYTES);
+        self.named.entry(call.procedure).or_default()[place] = count as u8;
+    }
+
+    /// A line that has been scanned held these bytes.
+    pub fn note_followed(&mut self, bytes: [u8; LINE_BYTES]) {
+        for word in words(bytes).filter(|&word| self.geometry.offset_of(word).is_some()) {
+            self.followed[hash(word)] = word;
+        }
+    }
+
     /// Calls gather at this line.
     pub fn start_at(&mut self, line: LineNo, store: &mut Store) {
-        self.reach(Wish { line, distance: 0, is_in_large_object: false }, store);
+        self.reach(Wish::new(line, 0, false), store);
     }
 
     /// The line has become visible.
@@ -104,9 +165,29 @@ impl Crawler {
         }
     }
 
-    /// The line will not arrive. Its pointers are given up, or they would ask for it again and again.
+    /// The line will not arrive.
     pub fn note_loss(&mut self, line: LineNo) {
-        self.unmeasured.remove(&line);
+        for pointer in self.unmeasured.remove(&line).into_iter().flatten() {
+            if pointer.refusals < MAX_REFUSALS {
+                self.refused_pointers.push(Pointer { refusals: pointer.refusals + 1, ..pointer });
+            }
+        }
+    }
+
+    /// All that lies behind a line would be lost with it, though its holder may be gone in a moment, or its slot's move over.
+    pub fn note_refusal(&mut self, wish: Wish) {
+        if wish.distance != UNREACHED && wish.refusals < MAX_REFUSALS {
+            self.refused.push(Wish { refusals: wish.refusals + 1, ..wish });
+        }
+    }
+
+    /// Asks again for what was refused, if it is time to.
+    pub fn retry(&mut self, now: Now) {
+        if now >= self.retry_at {
+            self.retry_at = now + HEARTBEAT;
+            self.wishes.append(&mut self.refused);
+            self.far.extend(self.refused_pointers.drain(..));
+        }
     }
 
     /// A call has written the line, so what it points to now is likely to be needed soon.
@@ -122,10 +203,11 @@ impl Crawler {
         let words = line.words().zip(words(before.unwrap_or([0; LINE_BYTES])));
         for (place, (word, _)) in words.enumerate().filter(|(_, (word, former))| word != former) {
             if let Some(offset) = self.geometry.offset_of(word)
+                && self.followed[hash(word)] != word
                 && queue.len() < MAX_POINTERS_WAITING
             {
                 let kind = place + WORDS_PER_LINE * usize::from(line.is_in_large_object);
-                queue.push_back(Pointer { offset, distance, kind: kind as u8 });
+                queue.push_back(Pointer { offset, distance, kind: kind as u8, refusals: 0 });
             }
         }
     }
@@ -141,7 +223,7 @@ impl Crawler {
         let lines = lines_of(pointer.offset, len);
         let is_in_large_object = lines.end - lines.start > 1;
         for line in lines {
-            self.reach(Wish { line, distance: pointer.distance, is_in_large_object }, store);
+            self.reach(Wish::new(line, pointer.distance, is_in_large_object), store);
         }
         true
     }
@@ -155,7 +237,7 @@ impl Crawler {
         }
         let books = line_at(self.geometry.entry_of(pointer.offset));
         let Some(entries) = store.get(books).filter(|line| line.is_visible()) else {
-            let wish = |line| Wish { line, distance: UNREACHED, is_in_large_object: false };
+            let wish = |line| Wish::new(line, UNREACHED, false);
             self.wishes.extend(lines_of(pointer.offset, kind.last_len).chain([books]).map(wish));
             self.unmeasured.entry(books).or_default().push(pointer);
             return None;

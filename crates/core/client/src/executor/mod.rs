@@ -41,7 +41,7 @@ pub use self::crawl::Geometry;
 pub use self::driver::execute;
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
-use self::store::{LINES_PER_PAGE, LineNo, RunNo, Ticket, line_at, numbers};
+use self::store::{LINES_PER_PAGE, LineNo, RunNo, State, Store, Ticket, line_at, numbers};
 use self::supply::{Parts, Supply};
 use self::workspace::Stop;
 pub use self::workspace::Workspace;
@@ -103,6 +103,8 @@ pub struct ExecutorConfig {
     pub memory_bytes: usize,
     /// How to tell pointers and blocks.
     pub geometry: Box<dyn Geometry>,
+    /// Is shown the memory that the lines will fill, so that it can have that backed by huge pages.
+    pub expect_random_access: fn(*const [u8]),
 }
 
 struct Executor {
@@ -121,6 +123,8 @@ struct Executor {
     /// How many procedures the homes know of.
     offered: Vec<ProcedureId>,
     last_busy_at: Now,
+    /// None at all once there is a better executor, which probably needs its lines.
+    idle_life: Duration,
     next_moment: Now,
     notes: Vec<Note>,
 }
@@ -143,7 +147,7 @@ impl Executor {
         let homes = shared.home_count();
         Executor {
             sessions: Sessions::new(shared.clone(), epoch, homes),
-            workspace: Box::new(Workspace::new(shared.slot_map(), homes)),
+            workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::default(),
             open: Open::default(),
@@ -152,6 +156,7 @@ impl Executor {
             progress: Progress::Running,
             offered: Vec::new(),
             last_busy_at: now,
+            idle_life: IDLE_LIFE,
             next_moment: now,
             notes: Vec::new(),
             shared,
@@ -196,11 +201,16 @@ impl Executor {
         match event {
             Event::Call(call) => self.accept(call),
             Event::Cancel(id) => self.cancel(id),
+            Event::Superseded => self.idle_life = Duration::ZERO,
             Event::Lines { lines, bytes, since } => {
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
             Event::Withheld(lines) => {
-                numbers(lines).for_each(|line| _ = self.supply.forget(line, &mut self.workspace));
+                let lost = numbers(lines).filter_map(|line| self.supply.lose(line, &mut self.workspace));
+                // A line that a call needs is withheld only if its slot has left the home.
+                if lost.filter(|line| line.state == State::Fetching).count() > 0 {
+                    self.notes.push(Note(News::Misrouted));
+                }
             }
             Event::Recall { lines, is_busy } => self.supply.note_recall(home, lines, is_busy),
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
@@ -209,9 +219,10 @@ impl Executor {
     }
 
     fn accept(&mut self, call: Call) {
+        self.idle_life = IDLE_LIFE;
         if self.progress != Progress::AwaitingDecision && call.about < OFFSET_LIMIT {
             let (supply, mut parts) = self.supply();
-            supply.anticipate(line_at(call.about), &call.input, &mut parts);
+            supply.anticipate(&call, &mut parts);
             let reads = call.reads.iter().filter(|lines| lines.offset() < OFFSET_LIMIT).copied();
             reads.flat_map(numbers).for_each(|line| _ = supply.prefetch(line, &mut parts));
         }
@@ -243,7 +254,7 @@ impl Executor {
             self.distrust_sealed();
         }
         if touched_by(self).is_some() {
-            self.supply.forget(number, &mut self.workspace);
+            self.supply.lose(number, &mut self.workspace);
         }
         self.supply.changed.push(number);
     }
@@ -376,7 +387,7 @@ impl Executor {
         if !self.queue.is_empty() || self.sealed.is_some() {
             self.last_busy_at = self.now;
         }
-        let is_idle = self.now > self.last_busy_at + IDLE_LIFE;
+        let is_idle = self.now > self.last_busy_at + self.idle_life;
         if is_idle || self.shared.epoch() != Some(self.epoch) {
             self.progress = Progress::Over;
         }
@@ -393,6 +404,7 @@ impl Executor {
                 self.workspace.map = Some(map);
             }
             self.queue.wake(Awaited::Moment);
+            self.supply.retry_crawl(self.now);
             while let Some(home) = self.sessions.find_stuck(self.now) {
                 self.lose_home(home);
             }
@@ -440,6 +452,7 @@ impl Executor {
         self.workspace.undo_run();
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         queued.stops += 1;
+        self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
         if let Some(Stop::Miss(line)) = stop
             && self.supply.was_recalled(line)
@@ -472,7 +485,7 @@ impl Executor {
         self.workspace.missing = missing;
         if let Err(home) = demanded {
             self.queue.park(ticket, Awaited::Home(home));
-        } else if self.queue.park_on_miss(ticket, about, last) {
+        } else if self.queue.park_on_miss(ticket, about, last) && last != line_at(about) {
             let (supply, mut parts) = self.supply();
             supply.widen(last, &mut parts);
         }

@@ -6,6 +6,7 @@ use std::collections::BinaryHeap;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::store::{LineNo, Ticket};
 
@@ -45,6 +46,8 @@ pub struct Queue {
     parked: FxHashMap<Awaited, Vec<Ticket>>,
     /// By address. Each is of a line on which calls are parked.
     misses: FxHashMap<u64, Miss>,
+    /// The other way round, and with some addresses that have missed another line since.
+    missed_by: FxHashMap<LineNo, SmallVec<[u64; 1]>>,
 }
 
 impl Queue {
@@ -127,6 +130,7 @@ impl Queue {
     pub fn park_on_miss(&mut self, ticket: Ticket, about: u64, line: LineNo) -> bool {
         self.park(ticket, Awaited::Line(line));
         let is_common = self.misses.get(&about).is_some_and(|last| last.line == line);
+        self.missed_by.entry(line).or_default().push(about);
         self.misses.insert(about, Miss { line, is_common });
         is_common
     }
@@ -134,7 +138,11 @@ impl Queue {
     pub fn wake(&mut self, awaited: Awaited) {
         let Some(tickets) = self.parked.remove(&awaited) else { return };
         if let Awaited::Line(line) = awaited {
-            self.misses.retain(|_, miss| miss.line != line);
+            for about in self.missed_by.remove(&line).into_iter().flatten() {
+                if self.misses.get(&about).is_some_and(|miss| miss.line == line) {
+                    self.misses.remove(&about);
+                }
+            }
         }
         self.ready.extend(tickets.into_iter().map(Reverse));
     }

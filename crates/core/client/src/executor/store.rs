@@ -4,6 +4,8 @@ use holdfast_wire::ids::HomeId;
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES, each_line};
 use rustc_hash::FxHashMap;
 
+use super::ExecutorConfig;
+
 /// A line's offset divided by [`LINE_BYTES`].
 pub type LineNo = u64;
 /// Counts the calls in the order of their arrival, from 1. That is the order in which they run.
@@ -16,9 +18,13 @@ pub const LINES_PER_PAGE: u64 = (PAGE_BYTES / LINE_BYTES) as u64;
 pub const UNREACHED: u8 = u8::MAX;
 /// How many sweeps of eviction a line survives once a call has used it. One that was only crawled survives none.
 pub const CREDIT_FOR_USE: u8 = 2;
-/// A line's share of the index, which is half full on average.
-const INDEX_BYTES: usize = 2 * size_of::<(LineNo, u32)>();
-pub const BYTES_PER_LINE: usize = size_of::<Line>() + INDEX_BYTES;
+/// With its share of the index, if it has no neighbours.
+pub const BYTES_PER_LINE: usize = size_of::<Line>() + 2 * size_of::<(u64, Group)>();
+/// The index has an entry for so many neighbouring lines. Then that of a dense structure stays in the processor's cache.
+const LINES_PER_GROUP: u64 = 8;
+const ABSENT: u32 = u32::MAX;
+
+type Group = [u32; LINES_PER_GROUP as usize];
 
 pub fn line_at(offset: u64) -> LineNo {
     offset / LINE_BYTES as u64
@@ -70,6 +76,8 @@ pub struct Line {
     pub distance: u8,
     /// It is part of an object of several lines.
     pub is_in_large_object: bool,
+    /// How often the crawler has asked for it in vain.
+    pub refusals: u8,
 }
 
 impl Line {
@@ -95,7 +103,8 @@ pub fn words(bytes: [u8; LINE_BYTES]) -> impl Iterator<Item = u64> {
 #[derive(Default)]
 pub struct Store {
     lines: Vec<Line>,
-    index: FxHashMap<LineNo, u32>,
+    /// The places of the lines. No group is empty.
+    index: FxHashMap<u64, Group>,
     /// By home: how many of the lines are its.
     counts: Vec<usize>,
     /// Where eviction looks next.
@@ -103,12 +112,21 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(homes: usize) -> Store {
-        Store { counts: vec![0; homes], ..Store::default() }
+    /// Room that is reserved and not used costs nothing. If none can be, the lines grow as any list does.
+    pub fn new(homes: usize, config: &ExecutorConfig) -> Store {
+        let mut lines = Vec::new();
+        if lines.try_reserve_exact(config.memory_bytes / size_of::<Line>()).is_ok() {
+            (config.expect_random_access)(std::ptr::slice_from_raw_parts(
+                lines.as_ptr() as *const u8,
+                lines.capacity() * size_of::<Line>(),
+            ));
+        }
+        Store { lines, counts: vec![0; homes], ..Store::default() }
     }
 
     pub fn len_bytes(&self) -> usize {
-        self.lines.len() * BYTES_PER_LINE
+        // The index is half full on average.
+        self.lines.len() * size_of::<Line>() + self.index.len() * 2 * size_of::<(u64, Group)>()
     }
 
     pub fn has_lines_of(&self, home: HomeId) -> bool {
@@ -116,13 +134,34 @@ impl Store {
     }
 
     #[inline]
+    fn place_of(&self, number: LineNo) -> Option<usize> {
+        let place = self.index.get(&(number / LINES_PER_GROUP))?[(number % LINES_PER_GROUP) as usize];
+        (place != ABSENT).then_some(place as usize)
+    }
+
+    fn set_place(&mut self, number: LineNo, place: u32) -> u32 {
+        let group = self.index.entry(number / LINES_PER_GROUP).or_insert([ABSENT; LINES_PER_GROUP as usize]);
+        let former = std::mem::replace(&mut group[(number % LINES_PER_GROUP) as usize], place);
+        if group.iter().all(|&place| place == ABSENT) {
+            self.index.remove(&(number / LINES_PER_GROUP));
+        }
+        former
+    }
+
+    /// Looks only at the index.
+    #[inline]
+    pub fn has(&self, number: LineNo) -> bool {
+        self.place_of(number).is_some()
+    }
+
+    #[inline]
     pub fn get(&self, number: LineNo) -> Option<&Line> {
-        self.index.get(&number).map(|&place| &self.lines[place as usize])
+        self.place_of(number).map(|place| &self.lines[place])
     }
 
     #[inline]
     pub fn get_mut(&mut self, number: LineNo) -> Option<&mut Line> {
-        self.index.get(&number).map(|&place| &mut self.lines[place as usize])
+        self.place_of(number).map(|place| &mut self.lines[place])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Line> {
@@ -132,8 +171,8 @@ impl Store {
     /// Adds a line of zeroes.
     pub fn insert(&mut self, number: LineNo, home: HomeId, state: State) -> &mut Line {
         let place = self.lines.len();
-        let former = self.index.insert(number, place as u32);
-        assert!(former.is_none(), "an executor has one copy of a line");
+        let former = self.set_place(number, place as u32);
+        assert_eq!(former, ABSENT, "an executor has one copy of a line");
         self.counts[home as usize] += 1;
         self.lines.push(Line {
             number,
@@ -147,15 +186,17 @@ impl Store {
             missed_by: 0,
             distance: UNREACHED,
             is_in_large_object: false,
+            refusals: 0,
         });
         &mut self.lines[place]
     }
 
     pub fn remove(&mut self, number: LineNo) -> Option<Line> {
-        let place = self.index.remove(&number)?;
-        let line = self.lines.swap_remove(place as usize);
-        if let Some(moved) = self.lines.get(place as usize) {
-            self.index.insert(moved.number, place);
+        let place = self.place_of(number)?;
+        self.set_place(number, ABSENT);
+        let line = self.lines.swap_remove(place);
+        if let Some(moved) = self.lines.get(place) {
+            self.set_place(moved.number, place as u32);
         }
         self.counts[line.home as usize] -= 1;
         Some(line)

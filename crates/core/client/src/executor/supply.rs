@@ -5,16 +5,17 @@
 //! write, and what keeps a commit right is validation, as for any try.
 
 use holdfast_wire::ids::{Age, HomeId};
-use holdfast_wire::message::Order;
-use holdfast_wire::space::{LINE_BYTES, Lines, PAGES_PER_RUN};
-use holdfast_wire::time::Time;
-use rustc_hash::{FxHashMap, FxHashSet};
+use holdfast_wire::message::{Call, Order};
+use holdfast_wire::space::{LINE_BYTES, Lines, MAX_SPACE_BYTES, PAGES_PER_RUN};
+use holdfast_wire::time::{Now, Time};
+use rustc_hash::FxHashMap;
 
 use super::crawl::{Crawler, Geometry, Wish};
 use super::queue::Queue;
 use super::sessions::Sessions;
 use super::store::{
-    BYTES_PER_LINE, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, as_lines, numbers,
+    BYTES_PER_LINE, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, as_lines, line_at,
+    numbers,
 };
 use super::workspace::{MAX_LINES_PER_RUN, Workspace};
 
@@ -28,6 +29,7 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// How many lines go back with one that is recalled: those of a quiet structure, and those of one that has cooled.
 const MAX_QUIET_FOLLOWERS: usize = 32;
 const MAX_COOLED_FOLLOWERS: usize = 4096;
+const TROUBLED_PAGES_FOR_RUN: u32 = 5;
 const LINES_PER_RUN: u64 = LINES_PER_PAGE * PAGES_PER_RUN;
 
 pub struct Supply {
@@ -41,10 +43,10 @@ pub struct Supply {
     early: FxHashMap<LineNo, Time>,
     /// The recalls that are not yet answered, each with whether calls still gather there.
     recalls: Vec<(HomeId, LineNo, bool)>,
-    /// The lines that were given back after a recall. If no call had written one, with the time at which it still held.
+    /// The lines that were given back after a recall. If calls had read one and not written it, with the time at which it still held.
     recalled: FxHashMap<LineNo, Option<Time>>,
-    /// The runs in which a miss has held up all calls about some address.
-    troubled_runs: FxHashSet<u64>,
+    /// By run: the pages on which a miss has held up all calls about some address.
+    troubled_pages: FxHashMap<u64, u16>,
     /// By home: the crawled lines that were lost with its session.
     lost: FxHashMap<HomeId, Vec<Wish>>,
     /// The lines that have become visible or have gone, for the calls that wait for them.
@@ -69,7 +71,7 @@ impl Supply {
             early: FxHashMap::default(),
             recalls: Vec::new(),
             recalled: FxHashMap::default(),
-            troubled_runs: FxHashSet::default(),
+            troubled_pages: FxHashMap::default(),
             lost: FxHashMap::default(),
             changed: Vec::new(),
         }
@@ -105,7 +107,7 @@ impl Supply {
         let home = workspace.home_of(number);
         // What is on its way cannot be evicted, and callers' hints alone could ask for any amount.
         let is_possible = self.prefetching * BYTES_PER_LINE < self.memory_bytes / 2
-            && workspace.store.get(number).is_none()
+            && !workspace.store.has(number)
             && workspace.is_connected[home as usize]
             && !workspace.has_undecided_add(number);
         if is_possible {
@@ -116,26 +118,32 @@ impl Supply {
         is_possible
     }
 
-    /// For a call that has just arrived: fetches its busy line and what that leads to, and what its input points to.
-    pub fn anticipate(&mut self, about: LineNo, input: &[u8], parts: &mut Parts) {
-        self.crawler.start_at(about, &mut parts.workspace.store);
+    /// For a call that has just arrived: fetches its busy line and what that leads to, and whatever its input points to and
+    /// earlier calls have missed.
+    pub fn anticipate(&mut self, call: &Call, parts: &mut Parts) {
+        self.crawler.start_at(line_at(call.about), &mut parts.workspace.store);
         self.grant_wishes(parts);
-        // The caller may point to a busy line, whose neighbours belong to others.
-        let targets: Vec<LineNo> = self.crawler.targets(input).map(|lines| lines.start).collect();
-        targets.into_iter().for_each(|line| _ = self.prefetch(line, parts));
+        for line in self.crawler.named_by(call) {
+            self.prefetch(line, parts);
+        }
+    }
+
+    pub fn note_misses(&mut self, call: &Call, missing: &[LineNo]) {
+        self.crawler.note_misses(call, missing);
     }
 
     /// A miss on this line holds up all calls about some address, so no pointer has led to it in time. Its neighbours
-    /// probably belong to the same structure: fetches its page or, if that has not helped before, its run.
+    /// probably belong to the same structure: fetches its page or, if several pages there have been missed so, its run.
     pub fn widen(&mut self, line: LineNo, parts: &mut Parts) {
-        if self.recalled.contains_key(&line) {
+        if self.recalled.contains_key(&line) || line >= line_at(MAX_SPACE_BYTES) {
             return;
         }
-        if self.troubled_runs.len() >= MAX_REMEMBERED {
-            self.troubled_runs.clear();
+        if self.troubled_pages.len() >= MAX_REMEMBERED {
+            self.troubled_pages.clear();
         }
-        let width =
-            if self.troubled_runs.insert(line / LINES_PER_RUN) { LINES_PER_PAGE } else { LINES_PER_RUN };
+        let pages = self.troubled_pages.entry(line / LINES_PER_RUN).or_default();
+        *pages |= 1 << (line / LINES_PER_PAGE % PAGES_PER_RUN);
+        let width = if pages.count_ones() < TROUBLED_PAGES_FOR_RUN { LINES_PER_PAGE } else { LINES_PER_RUN };
         let first = line / width * width;
         for neighbour in first..first + width {
             if !self.recalled.contains_key(&neighbour) {
@@ -145,6 +153,8 @@ impl Supply {
     }
 
     pub fn note_writes_of_run(&mut self, workspace: &Workspace) {
+        let reached = workspace.writes_of_run().iter().filter(|undo| undo.was_reached);
+        reached.filter_map(|undo| undo.before).for_each(|(bytes, _)| self.crawler.note_followed(bytes));
         for undo in workspace.writes_of_run() {
             let line = workspace.store.get(undo.line).expect("a run has just written it");
             self.crawler.note_write(line, undo.before.map(|(bytes, _)| bytes));
@@ -190,8 +200,21 @@ impl Supply {
         }
     }
 
+    /// The home has withheld or revoked the line. If the crawler wanted it, that will ask again.
+    pub fn lose(&mut self, number: LineNo, workspace: &mut Workspace) -> Option<Line> {
+        let line = self.forget(number, workspace)?;
+        if line.distance != UNREACHED && line.state != State::Shared {
+            self.crawler.note_refusal(Wish::of(&line));
+        }
+        Some(line)
+    }
+
+    pub fn retry_crawl(&mut self, now: Now) {
+        self.crawler.retry(now);
+    }
+
     /// Drops a line without telling its home.
-    pub fn forget(&mut self, number: LineNo, workspace: &mut Workspace) -> Option<Line> {
+    fn forget(&mut self, number: LineNo, workspace: &mut Workspace) -> Option<Line> {
         let line = workspace.store.remove(number)?;
         match line.state {
             State::Prefetching => self.prefetching -= 1,
@@ -218,12 +241,8 @@ impl Supply {
         let lines: Vec<LineNo> =
             workspace.store.iter().filter(|it| it.home == home).map(|it| it.number).collect();
         let lost = lines.into_iter().filter_map(|line| self.forget(line, workspace));
-        let wish = |line: Line| Wish {
-            line: line.number,
-            distance: line.distance,
-            is_in_large_object: line.is_in_large_object,
-        };
-        let wishes: Vec<Wish> = lost.filter(|line| line.distance != UNREACHED).map(wish).collect();
+        let wishes: Vec<Wish> =
+            lost.filter(|line| line.distance != UNREACHED).map(|line| Wish::of(&line)).collect();
         self.lost.entry(home).or_default().extend(wishes);
         self.recalls.retain(|&(from, ..)| from != home);
     }
@@ -273,7 +292,8 @@ impl Supply {
         if self.recalled.len() >= MAX_REMEMBERED {
             self.recalled.clear();
         }
-        self.recalled.insert(number, (line.written_by == 0).then(|| parts.sessions.time()));
+        let was_only_read = line.touched_by != 0 && line.written_by == 0;
+        self.recalled.insert(number, was_only_read.then(|| parts.sessions.time()));
         self.release_followers(&line, line.distance == 0 && !is_busy, parts);
         true
     }
@@ -335,9 +355,13 @@ impl Supply {
                 Some(line) if is_asked_for => {
                     line.distance = wish.distance;
                     line.is_in_large_object = wish.is_in_large_object;
+                    line.refusals = wish.refusals;
                 }
                 Some(_) => {}
-                None => self.crawler.note_loss(wish.line),
+                None => {
+                    self.crawler.note_loss(wish.line);
+                    self.crawler.note_refusal(wish);
+                }
             }
         }
         self.crawler.wishes = wishes;

@@ -39,8 +39,8 @@ pub(super) enum Stop {
 #[derive(Default)]
 pub(super) struct Log {
     pub first_run: RunNo,
-    /// The lines to validate, each with the run that touched it before this batch did.
-    pub reads: Vec<(LineNo, RunNo)>,
+    /// The lines to validate, each with its home, and the run that touched it before this batch did.
+    pub reads: Vec<(LineNo, HomeId, RunNo)>,
     /// An entry for each run's first write to each line.
     pub writes: Vec<Undo>,
     /// Adds to lines that the executor does not have.
@@ -56,8 +56,11 @@ pub(super) struct Add {
 
 pub(super) struct Undo {
     pub line: LineNo,
+    pub home: HomeId,
     /// The bytes and their writer. None if the executor did not have the line, and the run wrote all of it.
     pub before: Option<([u8; LINE_BYTES], RunNo)>,
+    /// A busy line led to it before.
+    pub was_reached: bool,
 }
 
 /// A place in a [`Log`].
@@ -161,8 +164,7 @@ impl Workspace {
         let room = MAX_LINES_PER_RUN.saturating_sub(self.hinted.len());
         let len = len.min(room * LINE_BYTES);
         self.check_range(offset, len)?;
-        let absent =
-            pieces(offset, len).map(|(line, ..)| line).filter(|&line| self.store.get(line).is_none());
+        let absent = pieces(offset, len).map(|(line, ..)| line).filter(|&line| !self.store.has(line));
         self.hinted.extend(absent);
         Ok(())
     }
@@ -172,9 +174,12 @@ impl Workspace {
         self.check_range(offset, from.len())?;
         for (number, in_line, in_range) in pieces(offset, from.len()) {
             let is_whole = in_line.len() == LINE_BYTES;
-            let is_fresh = is_whole && self.store.get(number).is_none() && !self.added.contains_key(&number);
-            let line =
-                if is_fresh { Some(self.create(number)?) } else { self.prepare_write(number, is_whole) };
+            let is_fresh = is_whole && !self.store.has(number) && !self.added.contains_key(&number);
+            let line = if is_fresh {
+                Some(self.create(number)?)
+            } else {
+                self.prepare_write(number, is_whole.then(|| &from[in_range.clone()]))
+            };
             if let Some(line) = line {
                 line.bytes[in_line].copy_from_slice(&from[in_range]);
             }
@@ -189,11 +194,11 @@ impl Workspace {
             return Err(self.fail(Failure::Invalid("an add needs an address that is a multiple of 8")));
         }
         let number = line_at(offset);
-        if self.store.get(number).is_none() {
+        if !self.store.has(number) {
             let home = self.connected_home(number)?;
             *self.added.entry(number).or_default() += 1;
             self.log.adds.push(Add { home, offset, delta });
-        } else if let Some(line) = self.prepare_write(number, false) {
+        } else if let Some(line) = self.prepare_write(number, None) {
             let word = &mut line.bytes.as_chunks_mut().0[offset as usize % LINE_BYTES / 8];
             *word = i64::from_le_bytes(*word).wrapping_add(delta).to_le_bytes();
         }
@@ -245,7 +250,7 @@ impl Workspace {
     /// The home begins to hold the line when it accepts the batch.
     fn create(&mut self, number: LineNo) -> Result<&mut Line, Failure> {
         let home = self.connected_home(number)?;
-        self.log.writes.push(Undo { line: number, before: None });
+        self.log.writes.push(Undo { line: number, home, before: None, was_reached: false });
         let line = self.store.insert(number, home, State::Ready);
         line.touched_by = self.run;
         line.written_by = self.run;
@@ -253,18 +258,25 @@ impl Workspace {
         Ok(line)
     }
 
-    fn prepare_write(&mut self, number: LineNo, is_whole: bool) -> Option<&mut Line> {
+    /// `whole`: the new bytes, if they replace all of the line.
+    fn prepare_write(&mut self, number: LineNo, whole: Option<&[u8]>) -> Option<&mut Line> {
         let Some(line) = self.store.get_mut(number).filter(|line| line.state == State::Ready) else {
             self.missing.push(number);
             return None;
         };
-        // Memory that is overwritten unread has been allocated anew, and what led to its former content says nothing.
-        if is_whole && line.touched_by != self.run {
+        let was_reached = line.distance != UNREACHED;
+        // Memory that is zeroed, or overwritten unread, has been allocated anew, and what led to its former content says nothing.
+        if whole.is_some_and(|bytes| line.touched_by != self.run || bytes == [0; LINE_BYTES]) {
             line.distance = UNREACHED;
         }
         touch(line, self.run, &mut self.log);
         if line.written_by != self.run {
-            self.log.writes.push(Undo { line: number, before: Some((line.bytes, line.written_by)) });
+            self.log.writes.push(Undo {
+                line: number,
+                home: line.home,
+                before: Some((line.bytes, line.written_by)),
+                was_reached,
+            });
             line.written_by = self.run;
         }
         Some(line)
@@ -274,7 +286,7 @@ impl Workspace {
 #[inline]
 fn touch(line: &mut Line, run: RunNo, log: &mut Log) {
     if line.touched_by < log.first_run {
-        log.reads.push((line.number, line.touched_by));
+        log.reads.push((line.number, line.home, line.touched_by));
     }
     line.touched_by = run;
     line.credit = CREDIT_FOR_USE;
@@ -282,9 +294,9 @@ fn touch(line: &mut Line, run: RunNo, log: &mut Log) {
 
 /// For the executor.
 impl Workspace {
-    pub(super) fn new(map: Arc<SlotMap>, homes: usize) -> Workspace {
+    pub(super) fn new(map: Arc<SlotMap>, store: Store, homes: usize) -> Workspace {
         Workspace {
-            store: Store::new(homes),
+            store,
             log: Log { first_run: 1, ..Log::default() },
             map: Some(map),
             is_connected: vec![false; homes],
@@ -362,7 +374,7 @@ impl Workspace {
 
     /// A line may have been revoked since it was written. Then it is gone, and there is nothing to put back.
     fn undo_to(&mut self, savepoint: Savepoint) {
-        for Undo { line, before } in self.log.writes.drain(savepoint.writes..).rev() {
+        for Undo { line, before, .. } in self.log.writes.drain(savepoint.writes..).rev() {
             match (before, self.store.get_mut(line)) {
                 (Some((bytes, written_by)), Some(line)) => {
                     line.bytes = bytes;
@@ -371,7 +383,7 @@ impl Workspace {
                 _ => drop(self.store.remove(line)),
             }
         }
-        for (line, touched_by) in self.log.reads.drain(savepoint.reads..) {
+        for (line, _, touched_by) in self.log.reads.drain(savepoint.reads..) {
             if let Some(line) = self.store.get_mut(line) {
                 line.touched_by = touched_by;
             }

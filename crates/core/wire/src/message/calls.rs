@@ -271,6 +271,8 @@ pub enum Event {
         /// Whether calls still gather at any of them.
         is_busy: bool,
     },
+    /// Another executor gets all of this home's calls from now on. Those that this one had have been cancelled.
+    Superseded,
     /// Somebody else may write these lines.
     Revoked(Lines),
     /// Every order up to the sync has been carried out.

@@ -152,8 +152,30 @@ fn run(space: &Space, lane: &Arc<Lane>, watch: Arc<Watch>, overran: Vec<CallId>)
         overran,
     };
     let memory_bytes = space.0.options.cache_mib.saturating_mul(1 << 20).max(1 << 20);
-    let config = ExecutorConfig { memory_bytes, geometry: Box::new(Books::of(&space.0.layout)) };
+    let config = ExecutorConfig {
+        memory_bytes,
+        geometry: Box::new(Books::of(&space.0.layout)),
+        expect_random_access: prefer_huge_pages,
+    };
     block_on(execute(|| LanePort::new(lane), lane.shared.clone(), config, &mut runner));
+}
+
+/// Following pointers through a large structure misses the processor's table of pages at every step otherwise.
+fn prefer_huge_pages(memory: *const [u8]) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    // A small executor stays within the first stretch, and so uses little memory.
+    let start = (memory.addr() + 1).next_multiple_of(HUGE_PAGE_BYTES);
+    let end = (memory.addr() + memory.len()) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if start < end {
+        // SAFETY: this advice changes no content, and the range lies within an allocation.
+        unsafe {
+            libc::madvise(
+                memory.cast::<libc::c_void>().with_addr(start).cast_mut(),
+                end - start,
+                libc::MADV_HUGEPAGE,
+            )
+        };
+    }
 }
 
 struct Runner {

@@ -10,6 +10,7 @@ mod procedures;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use bytemuck::Pod;
 use holdfast_client::{BusyAddresses, Sent, send_call};
 pub use holdfast_wire::message::MAX_CALL_BYTES;
 use holdfast_wire::space::Lines;
@@ -18,7 +19,7 @@ use self::executing::Executing;
 pub(super) use self::procedures::refuse_in_procedure;
 use self::procedures::{Defined, Registry, decode_failure};
 pub use self::procedures::{RawProcedure, check_call_input};
-use crate::{Addr, Error, Plain, Result, SPACE_BASE, Section, Space, block_on};
+use crate::{Addr, Error, Result, SPACE_BASE, Section, Space, block_on};
 
 /// What a process keeps for its calls.
 #[derive(Default)]
@@ -47,7 +48,7 @@ impl<I, O> Clone for Procedure<I, O> {
     }
 }
 
-impl<I: Plain, O: Plain> Procedure<I, O> {
+impl<I: Pod, O: Pod> Procedure<I, O> {
     /// Like [`Space::run`], for data that many threads fight over. `about` is the address at which they are expected to
     /// meet, and only a hint.
     ///
@@ -80,7 +81,7 @@ impl Space {
     /// on a thread of the library's in any process with the same build of the program. It may see the writes of whole earlier
     /// calls that are not yet saved. Its own are saved only if those are. An error or a panic drops its writes, and harms no
     /// other call. A body that owns a clone of the space keeps the process attached for good.
-    pub fn define<I: Plain, O: Plain, F>(&self, name: &str, body: F) -> Result<Procedure<I, O>>
+    pub fn define<I: Pod, O: Pod, F>(&self, name: &str, body: F) -> Result<Procedure<I, O>>
     where
         F: Fn(&mut Section, &I) -> Result<O> + Send + Sync + 'static,
     {

@@ -91,7 +91,11 @@ impl Procedures for Bumper {
 }
 
 async fn run_executor(program: &Program, bumper: &mut Bumper) {
-    let config = ExecutorConfig { memory_bytes: 1 << 20, geometry: Box::new(NoPointers) };
+    let config = ExecutorConfig {
+        memory_bytes: 1 << 20,
+        geometry: Box::new(NoPointers),
+        expect_random_access: |_| {},
+    };
     execute(|| program.clone(), program.shared(), config, bumper).await;
 }
 

@@ -60,6 +60,9 @@ pub enum Notice {
     /// Holds on the page that somebody waited for have ended.
     Freed(PageNo),
     Declined(SessionId, CallId),
+    /// Other sessions come before it for all its procedures. Its calls should go there: two executors that need the same lines
+    /// would take them from each other for ever.
+    Superseded(SessionId),
     /// None of its batches will be accepted any more.
     Ended {
         session: SessionId,
@@ -132,8 +135,11 @@ impl Executors {
                 let Some(session) = self.sessions.get_mut(&id).filter(|session| session.peer == from) else {
                     return Some(ToExecutor::Closed(id));
                 };
-                for order in session.channel.receive(now, segment) {
-                    session.obey(order, &mut self.notices);
+                let orders = session.channel.receive(now, segment);
+                let has_offer = orders.iter().any(|order| matches!(order, Order::Offer(_)));
+                orders.into_iter().for_each(|order| session.obey(order, &mut self.notices));
+                if has_offer {
+                    self.find_superseded();
                 }
                 None
             }
@@ -142,6 +148,16 @@ impl Executors {
                 None
             }
         }
+    }
+
+    fn find_superseded(&mut self) {
+        let is_superseded = |session: &&Session| {
+            !session.procedures.is_empty()
+                && session.procedures.iter().all(|&it| self.choose(it) != Some(session.id))
+        };
+        let superseded =
+            Vec::from_iter(self.sessions.values().filter(is_superseded).map(|session| session.id));
+        self.notices.extend(superseded.into_iter().map(Notice::Superseded));
     }
 
     fn open(&mut self, peer: Peer, epoch: Epoch, attempt: u64, now: Now) -> Option<SessionId> {
@@ -193,6 +209,12 @@ impl Executors {
     /// The page's lines that some executor holds.
     pub fn held_lines(&self, page: PageNo) -> LineMask {
         self.sessions.values().fold(0, |mask, session| mask | session.lines.of(page).held)
+    }
+
+    /// The lines among these that the session does not hold.
+    pub fn not_held_by(&self, session: SessionId, lines: Lines) -> Lines {
+        let held = self.sessions.get(&session).map_or(0, |session| session.lines.of(lines.page).held);
+        Lines { mask: lines.mask & !held, ..lines }
     }
 
     /// Whether some executor other than `asker` holds any of the lines. If so they are recalled.

@@ -44,7 +44,9 @@ impl Interests {
     /// Whether the try must give way on these lines: to an older section, or to an executor, which is then asked for them.
     pub fn refuses(&mut self, lines: Lines, mode: Mode, prepare: &Prepare, now: Now) -> bool {
         let session = prepare.batch.as_ref().map(|batch| batch.session);
-        self.claims.refuses(lines, mode, prepare.age, now)
+        // Whoever claims a held line waits for its recall, and so for this very batch.
+        let open_to_claims = session.map_or(lines, |session| self.executors.not_held_by(session, lines));
+        self.claims.refuses(open_to_claims, mode, prepare.age, now)
             || (mode != Mode::Read && self.executors.recall(lines, session))
     }
 
