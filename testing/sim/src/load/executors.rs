@@ -59,7 +59,11 @@ impl Executors {
     async fn run(self: Rc<Self>, program: Program) {
         program.note(Seen::ExecutorStarted);
         let port = HangingPort { program: program.clone(), hang: Rc::default() };
-        let config = ExecutorConfig { memory_bytes: self.memory_bytes, geometry: Box::new(Pointers) };
+        let config = ExecutorConfig {
+            memory_bytes: self.memory_bytes,
+            geometry: Box::new(Pointers),
+            expect_random_access: |_| {},
+        };
         let mut runner = Runner {
             executors: self.clone(),
             port: port.clone(),

@@ -3,6 +3,9 @@
 //! Calls about one address depend on each other, so every miss stops them all for a round trip. The crawler therefore
 //! takes any word that looks like an address for a pointer, and follows it, nearest first. It knows nothing of the
 //! program's types. How long an object is, it learns from the heap's books.
+//!
+//! Most busy lines are only just busy. Their calls seldom wait for each other, and they soon cool, so crawling all that they lead
+//! to would cost far more than it saves. The crawler goes beyond the first few pointers only where calls are queueing up.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -24,6 +27,7 @@ const ASSUMED_OBJECT_BYTES: u64 = 256;
 const MAX_OBJECT_BYTES: u64 = 1024;
 /// Once this many pointers of a kind in a row have led to no block, only one in as many is looked up in the books.
 const ARRAY_STREAK: u32 = 16;
+const FREED_IN_A_ROW: u32 = 3;
 const MAX_REFUSALS: u8 = 6;
 const FOLLOWED_BITS: u32 = 9;
 const INPUT_WORDS: usize = 16;
@@ -43,6 +47,7 @@ pub trait Geometry {
 struct Pointer {
     offset: u64,
     distance: u8,
+    is_deep: bool,
     /// Where in what size of object it was found. Pointers of a kind usually lead to objects of one type.
     kind: u8,
     /// How often the books about its object have been withheld.
@@ -60,18 +65,38 @@ struct Kind {
 pub struct Wish {
     pub line: LineNo,
     pub distance: u8,
+    pub is_deep: bool,
     pub is_in_large_object: bool,
     pub refusals: u8,
 }
 
 impl Wish {
-    fn new(line: LineNo, distance: u8, is_in_large_object: bool) -> Wish {
-        Wish { line, distance, is_in_large_object, refusals: 0 }
+    /// For a line whose pointers are not to be followed.
+    fn plain(line: LineNo) -> Wish {
+        Wish { line, distance: UNREACHED, is_deep: false, is_in_large_object: false, refusals: 0 }
     }
 
     pub fn of(line: &Line) -> Wish {
-        Wish { refusals: line.refusals, ..Wish::new(line.number, line.distance, line.is_in_large_object) }
+        Wish {
+            line: line.number,
+            distance: line.distance,
+            is_deep: line.is_crawled_deeply,
+            is_in_large_object: line.is_in_large_object,
+            refusals: line.refusals,
+        }
     }
+
+    pub fn mark(self, line: &mut Line) {
+        line.distance = self.distance;
+        line.is_crawled_deeply = self.is_deep;
+        line.is_in_large_object = self.is_in_large_object;
+        line.refusals = self.refusals;
+    }
+}
+
+/// Whether a way to the line would lead the crawler to anything new.
+fn is_news(line: &Line, is_deep: bool) -> bool {
+    line.distance == UNREACHED || (is_deep && !line.is_crawled_deeply)
 }
 
 pub struct Crawler {
@@ -117,7 +142,7 @@ impl Crawler {
         }
     }
 
-    /// The lines that the words of `bytes` point to.
+    /// The lines that the words of `bytes` point to, each with those that may belong to the same object.
     pub fn targets<'a>(&'a self, bytes: &'a [u8]) -> impl Iterator<Item = Range<LineNo>> + 'a {
         let words = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
         let offsets = words.filter_map(|word| self.geometry.offset_of(word));
@@ -151,8 +176,8 @@ impl Crawler {
     }
 
     /// Calls gather at this line.
-    pub fn start_at(&mut self, line: LineNo, store: &mut Store) {
-        self.reach(Wish::new(line, 0, false), store);
+    pub fn start_at(&mut self, line: LineNo, is_deep: bool, store: &mut Store) {
+        self.reach(Wish { distance: 0, is_deep, ..Wish::plain(line) }, store);
     }
 
     /// The line has become visible.
@@ -199,15 +224,20 @@ impl Crawler {
 
     fn scan(&mut self, line: &Line, distance: u8, before: Option<[u8; LINE_BYTES]>) {
         let distance = (distance + 1).min(UNREACHED - 1);
-        let queue = if distance <= NEAR { &mut self.near } else { &mut self.far };
+        let is_deep = line.is_crawled_deeply;
+        let queue = match distance {
+            ..=NEAR => &mut self.near,
+            _ if is_deep => &mut self.far,
+            _ => return,
+        };
         let words = line.words().zip(words(before.unwrap_or([0; LINE_BYTES])));
         for (place, (word, _)) in words.enumerate().filter(|(_, (word, former))| word != former) {
             if let Some(offset) = self.geometry.offset_of(word)
-                && self.followed[hash(word)] != word
+                && (before.is_none() || self.followed[hash(word)] != word)
                 && queue.len() < MAX_POINTERS_WAITING
             {
                 let kind = place + WORDS_PER_LINE * usize::from(line.is_in_large_object);
-                queue.push_back(Pointer { offset, distance, kind: kind as u8, refusals: 0 });
+                queue.push_back(Pointer { offset, distance, is_deep, kind: kind as u8, refusals: 0 });
             }
         }
     }
@@ -216,14 +246,23 @@ impl Crawler {
     pub fn step(&mut self, store: &mut Store, has_room: bool) -> bool {
         let next = self.near.pop_front().or_else(|| has_room.then(|| self.far.pop_front()).flatten());
         let Some(pointer) = next else { return false };
-        if store.get(line_at(pointer.offset)).is_some_and(|line| line.distance != UNREACHED) {
+        if store.get(line_at(pointer.offset)).is_some_and(|line| !is_news(line, pointer.is_deep)) {
             return true;
         }
         let Some(len) = self.measure(pointer, store) else { return true };
         let lines = lines_of(pointer.offset, len);
         let is_in_large_object = lines.end - lines.start > 1;
         for line in lines {
-            self.reach(Wish::new(line, pointer.distance, is_in_large_object), store);
+            self.reach(
+                Wish {
+                    line,
+                    distance: pointer.distance,
+                    is_deep: pointer.is_deep,
+                    is_in_large_object,
+                    refusals: 0,
+                },
+                store,
+            );
         }
         true
     }
@@ -237,14 +276,18 @@ impl Crawler {
         }
         let books = line_at(self.geometry.entry_of(pointer.offset));
         let Some(entries) = store.get(books).filter(|line| line.is_visible()) else {
-            let wish = |line| Wish::new(line, UNREACHED, false);
-            self.wishes.extend(lines_of(pointer.offset, kind.last_len).chain([books]).map(wish));
+            self.wishes.extend(lines_of(pointer.offset, kind.last_len).chain([books]).map(Wish::plain));
             self.unmeasured.entry(books).or_default().push(pointer);
             return None;
         };
         let len = self.geometry.block_len(pointer.offset, &entries.bytes);
         kind.blockless_streak = if len.is_some() { 0 } else { kind.blockless_streak + 1 };
-        kind.last_len = len.map_or(ASSUMED_OBJECT_BYTES, |len| len.clamp(1, MAX_OBJECT_BYTES));
+        kind.last_len = match len {
+            Some(len) => len.clamp(1, MAX_OBJECT_BYTES),
+            // It has been freed since the pointer was found, and its neighbours belong to others.
+            None if kind.blockless_streak <= FREED_IN_A_ROW => kind.last_len,
+            None => ASSUMED_OBJECT_BYTES,
+        };
         Some(kind.last_len)
     }
 
@@ -252,9 +295,8 @@ impl Crawler {
     fn reach(&mut self, wish: Wish, store: &mut Store) {
         match store.get_mut(wish.line) {
             None => self.wishes.push(wish),
-            Some(line) if line.distance == UNREACHED || (wish.distance == 0 && line.distance > 0) => {
-                line.distance = wish.distance;
-                line.is_in_large_object = wish.is_in_large_object;
+            Some(line) if is_news(line, wish.is_deep) || (wish.distance == 0 && line.distance > 0) => {
+                wish.mark(line);
                 if matches!(line.state, State::Ready | State::Shared) {
                     self.scan(line, wish.distance, None);
                 }

@@ -221,8 +221,9 @@ impl Executor {
     fn accept(&mut self, call: Call) {
         self.idle_life = IDLE_LIFE;
         if self.progress != Progress::AwaitingDecision && call.about < OFFSET_LIMIT {
+            let is_crowded = self.queue.is_crowded(call.about);
             let (supply, mut parts) = self.supply();
-            supply.anticipate(&call, &mut parts);
+            supply.anticipate(&call, is_crowded, &mut parts);
             let reads = call.reads.iter().filter(|lines| lines.offset() < OFFSET_LIMIT).copied();
             reads.flat_map(numbers).for_each(|line| _ = supply.prefetch(line, &mut parts));
         }
@@ -485,7 +486,10 @@ impl Executor {
         self.workspace.missing = missing;
         if let Err(home) = demanded {
             self.queue.park(ticket, Awaited::Home(home));
-        } else if self.queue.park_on_miss(ticket, about, last) && last != line_at(about) {
+        } else if self.queue.park_on_miss(ticket, about, last)
+            && last != line_at(about)
+            && self.queue.is_crowded(about)
+        {
             let (supply, mut parts) = self.supply();
             supply.widen(last, &mut parts);
         }

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::hash_map::Entry;
 
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
@@ -9,6 +10,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::store::{LineNo, Ticket};
+
+const CROWD: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Awaited {
@@ -41,6 +44,8 @@ struct Miss {
 pub struct Queue {
     calls: FxHashMap<Ticket, Queued>,
     tickets: FxHashMap<CallId, Ticket>,
+    /// How many calls are about each address. None is zero.
+    backlogs: FxHashMap<u64, u32>,
     last_ticket: Ticket,
     ready: BinaryHeap<Reverse<Ticket>>,
     parked: FxHashMap<Awaited, Vec<Ticket>>,
@@ -64,6 +69,7 @@ impl Queue {
         if self.tickets.contains_key(&call.id) {
             return false;
         }
+        *self.backlogs.entry(call.about).or_default() += 1;
         self.last_ticket += 1;
         self.tickets.insert(call.id, self.last_ticket);
         self.calls.insert(
@@ -94,12 +100,25 @@ impl Queue {
     pub fn remove(&mut self, ticket: Ticket) -> Option<Queued> {
         let queued = self.calls.remove(&ticket)?;
         self.tickets.remove(&queued.call.id);
+        if let Entry::Occupied(mut backlog) = self.backlogs.entry(queued.call.about) {
+            *backlog.get_mut() -= 1;
+            if *backlog.get() == 0 {
+                backlog.remove();
+            }
+        }
         Some(queued)
     }
 
     pub fn remove_those_of(&mut self, witness: HomeId) {
-        self.calls.retain(|_, queued| queued.call.id.id.witness != witness);
-        self.tickets.retain(|id, _| id.id.witness != witness);
+        let of_witness = self.tickets.iter().filter(|(id, _)| id.id.witness == witness);
+        for ticket in Vec::from_iter(of_witness.map(|(_, &ticket)| ticket)) {
+            self.remove(ticket);
+        }
+    }
+
+    /// Whether so many calls about the address are here that a miss would hold up a good many.
+    pub fn is_crowded(&self, about: u64) -> bool {
+        self.backlogs.get(&about).is_some_and(|&backlog| backlog >= CROWD)
     }
 
     /// The oldest call that is worth running.

@@ -74,6 +74,8 @@ pub struct Line {
     pub missed_by: Ticket,
     /// How many pointers away from a busy line it is.
     pub distance: u8,
+    /// Calls queue up at that line, so all that it leads to is crawled, and not only what is near.
+    pub is_crawled_deeply: bool,
     /// It is part of an object of several lines.
     pub is_in_large_object: bool,
     /// How often the crawler has asked for it in vain.
@@ -185,6 +187,7 @@ impl Store {
             credit: 0,
             missed_by: 0,
             distance: UNREACHED,
+            is_crawled_deeply: false,
             is_in_large_object: false,
             refusals: 0,
         });

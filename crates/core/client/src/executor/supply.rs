@@ -4,6 +4,9 @@
 //! recalled it, so batches rarely lose. Holds are advisory. What keeps the lines right is that a home reports every foreign
 //! write, and what keeps a commit right is validation, as for any try.
 
+use std::collections::VecDeque;
+use std::ops::Range;
+
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, Order};
 use holdfast_wire::space::{LINE_BYTES, Lines, MAX_SPACE_BYTES, PAGES_PER_RUN};
@@ -37,10 +40,10 @@ pub struct Supply {
     memory_bytes: usize,
     /// How many lines are [`State::Prefetching`].
     prefetching: usize,
-    /// The lines that are [`State::Wanted`] or [`State::Early`], the latter with the time from which they hold. Some may
-    /// have gone since.
+    /// The lines that are [`State::Wanted`]. Some may have gone since.
     wanted: Vec<LineNo>,
-    early: FxHashMap<LineNo, Time>,
+    /// Exactly the lines that are [`State::Early`], each with the time from which it holds.
+    early: Vec<(LineNo, Time)>,
     /// The recalls that are not yet answered, each with whether calls still gather there.
     recalls: Vec<(HomeId, LineNo, bool)>,
     /// The lines that were given back after a recall. If calls had read one and not written it, with the time at which it still held.
@@ -68,7 +71,7 @@ impl Supply {
             memory_bytes,
             prefetching: 0,
             wanted: Vec::new(),
-            early: FxHashMap::default(),
+            early: Vec::new(),
             recalls: Vec::new(),
             recalled: FxHashMap::default(),
             troubled_pages: FxHashMap::default(),
@@ -120,8 +123,8 @@ impl Supply {
 
     /// For a call that has just arrived: fetches its busy line and what that leads to, and whatever its input points to and
     /// earlier calls have missed.
-    pub fn anticipate(&mut self, call: &Call, parts: &mut Parts) {
-        self.crawler.start_at(line_at(call.about), &mut parts.workspace.store);
+    pub fn anticipate(&mut self, call: &Call, is_crowded: bool, parts: &mut Parts) {
+        self.crawler.start_at(line_at(call.about), is_crowded, &mut parts.workspace.store);
         self.grant_wishes(parts);
         for line in self.crawler.named_by(call) {
             self.prefetch(line, parts);
@@ -173,18 +176,22 @@ impl Supply {
             let line =
                 workspace.store.get_mut(number).filter(|line| line.is_asked_for() && line.home == home);
             let line = line.expect("a line stays asked for until its home answers");
-            self.prefetching -= usize::from(line.state == State::Prefetching);
+            if line.state == State::Prefetching {
+                self.prefetching -= 1;
+            } else {
+                line.is_read_mostly =
+                    self.recalled.get(&number).is_some_and(|&held_at| held_at >= Some(since));
+            }
             line.bytes = *bytes;
             line.state = State::Early;
-            line.is_read_mostly = self.recalled.get(&number).is_some_and(|&held_at| held_at >= Some(since));
-            self.early.insert(number, since);
+            self.early.push((number, since));
         }
     }
 
     /// Makes visible the lines that hold at the executor's time, and has that time go on to the others.
     pub fn admit(&mut self, parts: &mut Parts) {
         let mut latest = None;
-        self.early.retain(|&number, &mut since| {
+        self.early.retain(|&(number, since)| {
             let line = parts.workspace.store.get_mut(number).expect("a line that goes is struck from here");
             if !parts.sessions.covers(line.home, since) {
                 latest = latest.max(Some(since));
@@ -203,6 +210,9 @@ impl Supply {
     /// The home has withheld or revoked the line. If the crawler wanted it, that will ask again.
     pub fn lose(&mut self, number: LineNo, workspace: &mut Workspace) -> Option<Line> {
         let line = self.forget(number, workspace)?;
+        if line.state == State::Early {
+            self.early.retain(|&(early, _)| early != number);
+        }
         if line.distance != UNREACHED && line.state != State::Shared {
             self.crawler.note_refusal(Wish::of(&line));
         }
@@ -213,14 +223,10 @@ impl Supply {
         self.crawler.retry(now);
     }
 
-    /// Drops a line without telling its home.
+    /// Drops a line without telling its home. The caller strikes it from `early`.
     fn forget(&mut self, number: LineNo, workspace: &mut Workspace) -> Option<Line> {
         let line = workspace.store.remove(number)?;
-        match line.state {
-            State::Prefetching => self.prefetching -= 1,
-            State::Early => _ = self.early.remove(&number),
-            _ => {}
-        }
+        self.prefetching -= usize::from(line.state == State::Prefetching);
         self.crawler.note_loss(number);
         self.changed.push(number);
         Some(line)
@@ -238,6 +244,7 @@ impl Supply {
 
     /// The home's session has ended.
     pub fn forget_home(&mut self, home: HomeId, workspace: &mut Workspace) {
+        self.early.retain(|&(line, _)| workspace.store.get(line).is_some_and(|line| line.home != home));
         let lines: Vec<LineNo> =
             workspace.store.iter().filter(|it| it.home == home).map(|it| it.number).collect();
         let lost = lines.into_iter().filter_map(|line| self.forget(line, workspace));
@@ -301,21 +308,20 @@ impl Supply {
     /// Whoever wants a line will want what it points to, and would have to recall that piece by piece.
     fn release_followers(&mut self, first: &Line, has_cooled: bool, parts: &mut Parts) {
         let mut room = if has_cooled { MAX_COOLED_FOLLOWERS } else { MAX_QUIET_FOLLOWERS };
-        let mut pending: Vec<LineNo> = self.crawler.targets(&first.bytes).flatten().collect();
-        let mut next = 0;
-        while let Some(&number) = pending.get(next)
-            && room > 0
-        {
-            next += 1;
-            let goes = |line: &Line| {
-                line.state == State::Ready
-                    && (line.distance == UNREACHED || (has_cooled && line.distance > 0))
-            };
-            if parts.workspace.store.get(number).is_some_and(goes)
-                && let Some(line) = self.release(number, parts)
-            {
+        let mut pending: VecDeque<Range<LineNo>> = self.crawler.targets(&first.bytes).collect();
+        let goes = |line: &Line| {
+            line.state == State::Ready && (line.distance == UNREACHED || (has_cooled && line.distance > 0))
+        };
+        while let Some(object) = pending.pop_front() {
+            for number in object {
+                let is_due = room > 0 && parts.workspace.store.get(number).is_some_and(goes);
+                let Some(line) = is_due.then(|| self.release(number, parts)).flatten() else { break };
                 room -= 1;
-                pending.extend(self.crawler.targets(&line.bytes).flatten());
+                pending.extend(self.crawler.targets(&line.bytes));
+                // The crawler knows where its objects end, and the next may belong to another busy line.
+                if line.distance != UNREACHED && !line.is_in_large_object {
+                    break;
+                }
             }
         }
     }
@@ -352,11 +358,7 @@ impl Supply {
         for wish in wishes.drain(..) {
             let is_asked_for = self.prefetch(wish.line, parts);
             match parts.workspace.store.get_mut(wish.line) {
-                Some(line) if is_asked_for => {
-                    line.distance = wish.distance;
-                    line.is_in_large_object = wish.is_in_large_object;
-                    line.refusals = wish.refusals;
-                }
+                Some(line) if is_asked_for => wish.mark(line),
                 Some(_) => {}
                 None => {
                     self.crawler.note_loss(wish.line);

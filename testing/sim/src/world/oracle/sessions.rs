@@ -91,7 +91,11 @@ impl Sessions {
                         .values()
                         .for_each(|&claim| session.claims[claim].extend(until.time(), at));
                 }
-                Event::Call(_) | Event::Cancel(_) | Event::Withheld(_) | Event::Recall { .. } => {}
+                Event::Call(_)
+                | Event::Cancel(_)
+                | Event::Withheld(_)
+                | Event::Recall { .. }
+                | Event::Superseded => {}
             }
         }
     }
