@@ -212,7 +212,7 @@ impl Executor {
                     self.notes.push(Note(News::Misrouted));
                 }
             }
-            Event::Recall { lines, is_busy } => self.supply.note_recall(home, lines, is_busy),
+            Event::Recall { lines, is_busy } => self.supply.note_recall(home, lines, is_busy, self.now),
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
             Event::Synced { round, until } => self.sessions.note_synced(home, round, until.time(), self.now),
         }
@@ -373,12 +373,11 @@ impl Executor {
         }
         self.seal();
         let age = self.new_caller().age;
-        let (supply, mut parts) = self.supply();
-        supply.answer_recalls(&mut parts);
-        let is_crawling = supply.replenish(age, &mut parts);
         let first_undecided = self.first_undecided();
         let mut parts =
             Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
+        self.supply.answer_recalls(&self.queue, self.now, &mut parts);
+        let is_crawling = self.supply.replenish(age, &mut parts);
         self.supply.evict(&self.queue, &mut parts);
         self.wake_for_changed_lines();
         is_crawling || (self.queue.has_ready() && !self.is_batch_full())

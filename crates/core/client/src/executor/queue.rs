@@ -116,6 +116,11 @@ impl Queue {
         }
     }
 
+    /// Whether the call is here, and has not yet run to its end.
+    pub fn is_gathering(&self, ticket: Ticket) -> bool {
+        self.calls.get(&ticket).is_some_and(|queued| !queued.is_in_batch)
+    }
+
     /// Whether so many calls about the address are here that a miss would hold up a good many.
     pub fn is_crowded(&self, about: u64) -> bool {
         self.backlogs.get(&about).is_some_and(|&backlog| backlog >= CROWD)

@@ -6,9 +6,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use holdfast_wire::ids::{Age, HomeId};
-use holdfast_wire::message::{Call, Order};
+use holdfast_wire::message::{CLAIM_LAPSE, Call, Order};
 use holdfast_wire::space::{LINE_BYTES, Lines, MAX_SPACE_BYTES, PAGES_PER_RUN};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
@@ -32,6 +33,9 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// How many lines go back with one that is recalled: those of a quiet structure, and those of one that has cooled.
 const MAX_QUIET_FOLLOWERS: usize = 32;
 const MAX_COOLED_FOLLOWERS: usize = 4096;
+/// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. But whoever
+/// recalls one may have claimed the next, so it cannot keep them for long.
+const TIME_TO_GATHER: Duration = CLAIM_LAPSE.checked_div(4).expect("4 is not 0");
 const TROUBLED_PAGES_FOR_RUN: u32 = 5;
 const LINES_PER_RUN: u64 = LINES_PER_PAGE * PAGES_PER_RUN;
 
@@ -44,8 +48,8 @@ pub struct Supply {
     wanted: Vec<LineNo>,
     /// Exactly the lines that are [`State::Early`], each with the time from which it holds.
     early: Vec<(LineNo, Time)>,
-    /// The recalls that are not yet answered, each with whether calls still gather there.
-    recalls: Vec<(HomeId, LineNo, bool)>,
+    /// Those that are not yet answered.
+    recalls: Vec<Recall>,
     /// The lines that were given back after a recall. If calls had read one and not written it, with the time at which it still held.
     recalled: FxHashMap<LineNo, Option<Time>>,
     /// By run: the pages on which a miss has held up all calls about some address.
@@ -54,6 +58,16 @@ pub struct Supply {
     lost: FxHashMap<HomeId, Vec<Wish>>,
     /// The lines that have become visible or have gone, for the calls that wait for them.
     pub changed: Vec<LineNo>,
+}
+
+#[derive(Clone, Copy)]
+struct Recall {
+    home: HomeId,
+    line: LineNo,
+    /// Calls still gather there.
+    is_busy: bool,
+    /// Until then a call that waits for other lines may keep this one.
+    due_at: Now,
 }
 
 /// What the supply works on.
@@ -88,7 +102,7 @@ impl Supply {
             // A call wants to write it, so it has to be held again.
             Some(line) if line.state == State::Shared => {
                 line.state = State::Leaving;
-                self.recalls.push((line.home, number, true));
+                self.recalls.push(Recall { home: line.home, line: number, is_busy: true, due_at: Now::ZERO });
             }
             Some(_) => {}
             None if !parts.workspace.is_connected[home as usize] => return Err(home),
@@ -251,7 +265,7 @@ impl Supply {
         let wishes: Vec<Wish> =
             lost.filter(|line| line.distance != UNREACHED).map(|line| Wish::of(&line)).collect();
         self.lost.entry(home).or_default().extend(wishes);
-        self.recalls.retain(|&(from, ..)| from != home);
+        self.recalls.retain(|recall| recall.home != home);
     }
 
     /// The home has a session again. Nothing else would lead the crawler back to its lines.
@@ -264,20 +278,29 @@ impl Supply {
         self.recalled.contains_key(&number)
     }
 
-    pub fn note_recall(&mut self, home: HomeId, lines: Lines, is_busy: bool) {
-        self.recalls.extend(numbers(lines).map(|line| (home, line, is_busy)));
+    pub fn note_recall(&mut self, home: HomeId, lines: Lines, is_busy: bool, now: Now) {
+        self.recalls.extend(numbers(lines).map(|line| Recall {
+            home,
+            line,
+            is_busy,
+            due_at: now + TIME_TO_GATHER,
+        }));
     }
 
     /// Call after the ready calls have run, so that a line is of some use before it goes back.
-    pub fn answer_recalls(&mut self, parts: &mut Parts) {
+    pub fn answer_recalls(&mut self, queue: &Queue, now: Now, parts: &mut Parts) {
         for recall in std::mem::take(&mut self.recalls) {
-            if !self.answer_recall(recall, parts) {
+            let is_awaited = |line: &Line| !line.is_read_mostly && queue.is_gathering(line.missed_by);
+            let may_wait =
+                now < recall.due_at && parts.workspace.store.get(recall.line).is_some_and(is_awaited);
+            if may_wait || !self.answer_recall(recall, parts) {
                 self.recalls.push(recall);
             }
         }
     }
 
-    fn answer_recall(&mut self, (home, number, is_busy): (HomeId, LineNo, bool), parts: &mut Parts) -> bool {
+    fn answer_recall(&mut self, recall: Recall, parts: &mut Parts) -> bool {
+        let Recall { home, line: number, is_busy, .. } = recall;
         let line = parts.workspace.store.get_mut(number).filter(|line| line.home == home);
         let Some(line) = line.filter(|line| line.state != State::Wanted) else {
             // The home took it for held because of a batch that then lost.
