@@ -212,7 +212,9 @@ impl Executor {
                     self.notes.push(Note(News::Misrouted));
                 }
             }
-            Event::Recall { lines, is_busy } => self.supply.note_recall(home, lines, is_busy, self.now),
+            Event::Recall { lines, by, is_busy } => {
+                self.supply.note_recall(home, lines, by, is_busy, self.now)
+            }
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
             Event::Synced { round, until } => self.sessions.note_synced(home, round, until.time(), self.now),
         }
@@ -372,12 +374,11 @@ impl Executor {
             self.run(ticket, procedures);
         }
         self.seal();
-        let age = self.new_caller().age;
         let first_undecided = self.first_undecided();
         let mut parts =
             Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
         self.supply.answer_recalls(&self.queue, self.now, &mut parts);
-        let is_crawling = self.supply.replenish(age, &mut parts);
+        let is_crawling = self.supply.replenish(&mut parts);
         self.supply.evict(&self.queue, &mut parts);
         self.wake_for_changed_lines();
         is_crawling || (self.queue.has_ready() && !self.is_batch_full())
@@ -470,8 +471,7 @@ impl Executor {
     }
 
     fn await_lines(&mut self, ticket: Ticket, about: u64, last: LineNo) {
-        // The age is new, so that the section for which a line was given back has its turn first.
-        let age = self.new_caller().age;
+        let age = self.queue.get_mut(ticket).expect("it has just run").age;
         let missing = std::mem::take(&mut self.workspace.missing);
         let (supply, mut parts) = self.supply();
         let demanded = missing.iter().try_for_each(|&line| supply.demand(line, age, &mut parts));

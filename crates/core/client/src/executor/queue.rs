@@ -116,9 +116,9 @@ impl Queue {
         }
     }
 
-    /// Whether the call is here, and has not yet run to its end.
-    pub fn is_gathering(&self, ticket: Ticket) -> bool {
-        self.calls.get(&ticket).is_some_and(|queued| !queued.is_in_batch)
+    /// Whether the call is here, has not yet run to its end, and is older than `rival`.
+    pub fn is_gathering(&self, ticket: Ticket, rival: Age) -> bool {
+        self.calls.get(&ticket).is_some_and(|queued| !queued.is_in_batch && queued.age < rival)
     }
 
     /// Whether so many calls about the address are here that a miss would hold up a good many.

@@ -33,8 +33,8 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// How many lines go back with one that is recalled: those of a quiet structure, and those of one that has cooled.
 const MAX_QUIET_FOLLOWERS: usize = 32;
 const MAX_COOLED_FOLLOWERS: usize = 4096;
-/// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. But whoever
-/// recalls one may have claimed the next, so it cannot keep them for long.
+/// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. So younger
+/// sections wait for it, as they would for a claim. But the next line may be at a home that is away.
 const TIME_TO_GATHER: Duration = CLAIM_LAPSE.checked_div(4).expect("4 is not 0");
 const TROUBLED_PAGES_FOR_RUN: u32 = 5;
 const LINES_PER_RUN: u64 = LINES_PER_PAGE * PAGES_PER_RUN;
@@ -45,7 +45,7 @@ pub struct Supply {
     /// How many lines are [`State::Prefetching`].
     prefetching: usize,
     /// The lines that are [`State::Wanted`]. Some may have gone since.
-    wanted: Vec<LineNo>,
+    wanted: Vec<(LineNo, Age)>,
     /// Exactly the lines that are [`State::Early`], each with the time from which it holds.
     early: Vec<(LineNo, Time)>,
     /// Those that are not yet answered.
@@ -66,7 +66,8 @@ struct Recall {
     line: LineNo,
     /// Calls still gather there.
     is_busy: bool,
-    /// Until then a call that waits for other lines may keep this one.
+    /// Until `due_at`, a call that is older than the section `by` keeps the line while it waits for others.
+    by: Age,
     due_at: Now,
 }
 
@@ -102,13 +103,19 @@ impl Supply {
             // A call wants to write it, so it has to be held again.
             Some(line) if line.state == State::Shared => {
                 line.state = State::Leaving;
-                self.recalls.push(Recall { home: line.home, line: number, is_busy: true, due_at: Now::ZERO });
+                self.recalls.push(Recall {
+                    home: line.home,
+                    line: number,
+                    is_busy: true,
+                    by: age,
+                    due_at: Now::ZERO,
+                });
             }
             Some(_) => {}
             None if !parts.workspace.is_connected[home as usize] => return Err(home),
             None if is_added_to => {
                 parts.workspace.store.insert(number, home, State::Wanted);
-                self.wanted.push(number);
+                self.wanted.push((number, age));
             }
             None => {
                 parts.workspace.store.insert(number, home, State::Fetching);
@@ -278,11 +285,12 @@ impl Supply {
         self.recalled.contains_key(&number)
     }
 
-    pub fn note_recall(&mut self, home: HomeId, lines: Lines, is_busy: bool, now: Now) {
+    pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool, now: Now) {
         self.recalls.extend(numbers(lines).map(|line| Recall {
             home,
             line,
             is_busy,
+            by,
             due_at: now + TIME_TO_GATHER,
         }));
     }
@@ -290,7 +298,8 @@ impl Supply {
     /// Call after the ready calls have run, so that a line is of some use before it goes back.
     pub fn answer_recalls(&mut self, queue: &Queue, now: Now, parts: &mut Parts) {
         for recall in std::mem::take(&mut self.recalls) {
-            let is_awaited = |line: &Line| !line.is_read_mostly && queue.is_gathering(line.missed_by);
+            let is_awaited =
+                |line: &Line| !line.is_read_mostly && queue.is_gathering(line.missed_by, recall.by);
             let may_wait =
                 now < recall.due_at && parts.workspace.store.get(recall.line).is_some_and(is_awaited);
             if may_wait || !self.answer_recall(recall, parts) {
@@ -350,11 +359,11 @@ impl Supply {
     }
 
     /// Sends the fetches that have become possible, and crawls. Returns whether there is more to do.
-    pub fn replenish(&mut self, age: Age, parts: &mut Parts) -> bool {
-        for number in std::mem::take(&mut self.wanted) {
+    pub fn replenish(&mut self, parts: &mut Parts) -> bool {
+        for (number, age) in std::mem::take(&mut self.wanted) {
             let is_added_to = parts.workspace.has_undecided_add(number);
             match parts.workspace.store.get_mut(number).filter(|line| line.state == State::Wanted) {
-                Some(_) if is_added_to => self.wanted.push(number),
+                Some(_) if is_added_to => self.wanted.push((number, age)),
                 Some(line) => {
                     line.state = State::Fetching;
                     parts.sessions.fetch(line.home, as_lines(number), Some(age));

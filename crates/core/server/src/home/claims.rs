@@ -100,10 +100,11 @@ impl Claims {
         self.overlapping(lines).any(|place| place.holds_up(age, claim))
     }
 
-    /// Whether a section that is older than `age`, or whose turn has come, is in line. Without an age, whether any is.
+    /// Whether a section that is older than `age` has claimed the lines, or waits for them. Without an age, whether any is in line.
+    /// A turn that has come does not count, since nobody says when it is over.
     pub fn is_ahead_of(&self, lines: Lines, age: Option<Age>) -> bool {
-        let has_the_turn = |place: &Place| place.is_turn() && place.waiter.is_none();
-        self.overlapping(lines).any(|place| has_the_turn(place) || age.is_none_or(|age| place.age < age))
+        let is_ahead = |place: &Place, age| place.age < age && !(place.is_turn() && place.waiter.is_none());
+        self.overlapping(lines).any(|place| age.is_none_or(|age| is_ahead(place, age)))
     }
 
     /// Whether a prepare must give way to an older section.

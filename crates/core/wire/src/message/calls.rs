@@ -268,10 +268,12 @@ pub enum Event {
     Recall {
         /// Which.
         lines: Lines,
+        /// That section's place in line.
+        by: Age,
         /// Whether calls still gather at any of them.
         is_busy: bool,
     },
-    /// Another executor gets all of this home's calls from now on. Those that this one had have been cancelled.
+    /// Another executor gets this home's calls of some procedure from now on. Those that this one had have been cancelled.
     Superseded,
     /// Somebody else may write these lines.
     Revoked(Lines),

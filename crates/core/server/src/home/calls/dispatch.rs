@@ -105,6 +105,7 @@ impl Calls {
             self.dispatch.requeue(waiting);
             self.effects.events.push((session, Event::Cancel(waiting.call.id)));
         }
+        self.effects.events.push((session, Event::Superseded));
     }
 
     fn drain(&mut self, procedure: ProcedureId, backlog: &mut Backlog, session: SessionId) {

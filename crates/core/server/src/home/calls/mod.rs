@@ -321,16 +321,6 @@ impl Calls {
         }
     }
 
-    /// The session's calls go to another executor, though it lives on.
-    pub fn supersede(&mut self, session: SessionId) {
-        let all = self.callers.0.values_mut().flat_map(|caller| caller.calls.values_mut());
-        for waiting in all.filter(|waiting| waiting.handed_to == Some(session)) {
-            self.dispatch.requeue(waiting);
-            self.effects.events.push((session, Event::Cancel(waiting.call.id)));
-        }
-        self.effects.events.push((session, Event::Superseded));
-    }
-
     /// The session's calls go to another executor, or to their callers if they may have killed two.
     pub fn end_session(&mut self, session: SessionId, is_orderly: bool, facts: Facts) {
         let mut suspects = Vec::new();

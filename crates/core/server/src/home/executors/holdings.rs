@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use holdfast_wire::space::{LineMask, Lines, PageNo};
+use holdfast_wire::ids::Age;
+use holdfast_wire::space::{LineMask, Lines, PageNo, each_line};
 use rustc_hash::FxHashMap;
 
 use crate::home::pages::keys_in;
@@ -18,40 +19,56 @@ pub struct Holding {
 }
 
 #[derive(Debug, Default)]
-pub struct Holdings(FxHashMap<PageNo, Holding>);
+pub struct Holdings {
+    pages: FxHashMap<PageNo, Holding>,
+    /// For each recalled line, the oldest section that waits for it.
+    recallers: FxHashMap<(PageNo, usize), Age>,
+}
 
 impl Holdings {
     pub fn page_count(&self) -> usize {
-        self.0.len()
+        self.pages.len()
     }
 
     #[inline]
     pub fn of(&self, page: PageNo) -> Holding {
-        self.0.get(&page).copied().unwrap_or_default()
+        self.pages.get(&page).copied().unwrap_or_default()
     }
 
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
-        self.0.keys().copied()
+        self.pages.keys().copied()
     }
 
     pub fn pages_in(&self, range: Range<PageNo>) -> Vec<PageNo> {
-        keys_in(&self.0, range)
+        keys_in(&self.pages, range)
     }
 
     pub fn hold(&mut self, lines: Lines) {
-        self.0.entry(lines.page).or_default().held |= lines.mask;
+        self.pages.entry(lines.page).or_default().held |= lines.mask;
     }
 
     pub fn hold_and_watch(&mut self, lines: Lines) {
-        let holding = self.0.entry(lines.page).or_default();
+        let holding = self.pages.entry(lines.page).or_default();
         holding.held |= lines.mask;
         holding.watched |= lines.mask;
     }
 
-    /// Returns the lines that are recalled for the first time.
-    pub fn recall(&mut self, lines: Lines) -> LineMask {
-        let Some(holding) = self.0.get_mut(&lines.page) else { return 0 };
-        let fresh = lines.mask & holding.held & !holding.recalled;
+    /// Each of these lines that has been recalled, with the oldest section that waits for it.
+    pub fn recalls_among(&self, Lines { page, mask }: Lines) -> impl Iterator<Item = (Lines, Age)> {
+        let recalled = each_line(mask & self.of(page).recalled);
+        recalled.map(move |line| (Lines { page, mask: 1 << line }, self.recallers[&(page, line)]))
+    }
+
+    /// Returns the lines that are recalled for the first time, or by an older section than before.
+    pub fn recall(&mut self, lines: Lines, by: Age) -> LineMask {
+        let Some(holding) = self.pages.get_mut(&lines.page) else { return 0 };
+        let mut fresh = 0;
+        for line in each_line(lines.mask & holding.held) {
+            if self.recallers.get(&(lines.page, line)).is_none_or(|&oldest| by < oldest) {
+                self.recallers.insert((lines.page, line), by);
+                fresh |= 1 << line;
+            }
+        }
         holding.recalled |= fresh;
         fresh
     }
@@ -67,7 +84,7 @@ impl Holdings {
     }
 
     fn clear(&mut self, Lines { page, mask }: Lines, unwatched: LineMask) -> Holding {
-        let Some(holding) = self.0.get_mut(&page) else { return Holding::default() };
+        let Some(holding) = self.pages.get_mut(&page) else { return Holding::default() };
         let before = Holding {
             watched: holding.watched & mask,
             held: holding.held & mask,
@@ -76,8 +93,9 @@ impl Holdings {
         holding.watched &= !unwatched;
         holding.held &= !mask;
         holding.recalled &= !mask;
+        each_line(before.recalled).for_each(|line| _ = self.recallers.remove(&(page, line)));
         if *holding == Holding::default() {
-            self.0.remove(&page);
+            self.pages.remove(&page);
         }
         before
     }

@@ -40,7 +40,7 @@ const MAX_BYTES_PER_ROUND: usize = 1 << 20;
 pub trait Source {
     /// The lines' present bytes, and the time since which they hold.
     fn read(&mut self, lines: Lines) -> Result<(Bytes, Time), Unreadable>;
-    /// Whether a section that is older than `age`, or whose turn has come, is in line for the lines. Without an age, any is.
+    /// Whether a section that is older than `age` has claimed the lines, or waits for them. Without an age, whether any is in line.
     fn is_claimed(&self, lines: Lines, age: Option<Age>) -> bool;
     /// Raises the clock to `at`, and returns how far the leader may promise, unless that falls short.
     fn reach(&mut self, at: Time) -> Option<Promised>;
@@ -60,9 +60,6 @@ pub enum Notice {
     /// Holds on the page that somebody waited for have ended.
     Freed(PageNo),
     Declined(SessionId, CallId),
-    /// Other sessions come before it for all its procedures. Its calls should go there: two executors that need the same lines
-    /// would take them from each other for ever.
-    Superseded(SessionId),
     /// None of its batches will be accepted any more.
     Ended {
         session: SessionId,
@@ -82,7 +79,7 @@ struct Session {
     fetches: VecDeque<(Lines, Option<Age>)>,
     sync: Option<(u64, Time)>,
     /// Recalls that are yet to be sent, and those that were sent, with when.
-    unsent_recalls: Vec<Lines>,
+    unsent_recalls: Vec<(Lines, Age)>,
     recalls: VecDeque<(Now, Lines)>,
 }
 
@@ -135,11 +132,8 @@ impl Executors {
                 let Some(session) = self.sessions.get_mut(&id).filter(|session| session.peer == from) else {
                     return Some(ToExecutor::Closed(id));
                 };
-                let orders = session.channel.receive(now, segment);
-                let has_offer = orders.iter().any(|order| matches!(order, Order::Offer(_)));
-                orders.into_iter().for_each(|order| session.obey(order, &mut self.notices));
-                if has_offer {
-                    self.find_superseded();
+                for order in session.channel.receive(now, segment) {
+                    session.obey(order, &mut self.notices);
                 }
                 None
             }
@@ -148,16 +142,6 @@ impl Executors {
                 None
             }
         }
-    }
-
-    fn find_superseded(&mut self) {
-        let is_superseded = |session: &&Session| {
-            !session.procedures.is_empty()
-                && session.procedures.iter().all(|&it| self.choose(it) != Some(session.id))
-        };
-        let superseded =
-            Vec::from_iter(self.sessions.values().filter(is_superseded).map(|session| session.id));
-        self.notices.extend(superseded.into_iter().map(Notice::Superseded));
     }
 
     fn open(&mut self, peer: Peer, epoch: Epoch, attempt: u64, now: Now) -> Option<SessionId> {
@@ -219,14 +203,14 @@ impl Executors {
 
     /// Whether some executor other than `asker` holds any of the lines. If so they are recalled.
     #[inline]
-    pub fn recall(&mut self, lines: Lines, asker: Option<SessionId>) -> bool {
+    pub fn recall(&mut self, lines: Lines, by: Age, asker: Option<SessionId>) -> bool {
         let mut is_held = false;
         for session in self.sessions.values_mut().filter(|session| Some(session.id) != asker) {
             if session.lines.of(lines.page).held & lines.mask != 0 {
                 is_held = true;
                 // Lines that it has not been sent yet are recalled once it has.
-                let mask = session.lines.recall(lines) & session.lines.of(lines.page).watched;
-                session.unsent_recalls.extend((mask != 0).then_some(Lines { mask, ..lines }));
+                let mask = session.lines.recall(lines, by) & session.lines.of(lines.page).watched;
+                session.unsent_recalls.extend((mask != 0).then_some((Lines { mask, ..lines }, by)));
             }
         }
         is_held
@@ -298,8 +282,8 @@ impl Executors {
             self.serve_fetches(id, source);
         }
         for session in self.sessions.values_mut() {
-            for lines in session.unsent_recalls.drain(..) {
-                session.channel.push(Event::Recall { lines, is_busy: source.is_busy(lines) });
+            for (lines, by) in session.unsent_recalls.drain(..) {
+                session.channel.push(Event::Recall { lines, by, is_busy: source.is_busy(lines) });
                 session.recalls.push_back((now, lines));
             }
             if let Some((round, at)) = session.sync
@@ -342,7 +326,7 @@ impl Executors {
     /// The hold begins while the fetch waits for a lock, or a stream of younger sections could keep the line locked for ever.
     fn serve_needed(&mut self, id: SessionId, lines: Lines, age: Age, source: &mut impl Source) {
         let has_hold = self.sessions[&id].lines.of(lines.page).held & lines.mask == lines.mask;
-        if !has_hold && (self.recall(lines, Some(id)) || source.is_claimed(lines, Some(age))) {
+        if !has_hold && (self.recall(lines, age, Some(id)) || source.is_claimed(lines, Some(age))) {
             return self.session(id).fetches.push_back((lines, Some(age)));
         }
         let session = self.sessions.get_mut(&id).expect("it is being served");
@@ -390,8 +374,7 @@ impl Session {
     fn deliver(&mut self, lines: Lines, (bytes, since): (Bytes, Time)) {
         self.lines.hold_and_watch(lines);
         self.channel.push(Event::Lines { lines, bytes, since });
-        let mask = self.lines.of(lines.page).recalled & lines.mask;
-        self.unsent_recalls.extend((mask != 0).then_some(Lines { mask, ..lines }));
+        self.unsent_recalls.extend(self.lines.recalls_among(lines));
     }
 
     fn share(&mut self, lines: Lines, notices: &mut Vec<Notice>) {

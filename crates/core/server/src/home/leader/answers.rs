@@ -216,7 +216,7 @@ impl Source<'_> {
                 let line = Lines { page: extent.page, mask: 1 << line };
                 if self.locks.blocks(line, Mode::Read)
                     || self.interests.claims.must_wait(line, age, claim)
-                    || self.interests.executors.recall(line, None)
+                    || self.interests.executors.recall(line, age, None)
                 {
                     self.interests.busy.count(line);
                 }
@@ -251,7 +251,7 @@ impl Source<'_> {
                 || (!dismissed && self.interests.claims.must_wait(lines, age, claim))
         });
         // All are recalled at once, or each would take a round trip of its own.
-        let held = all_lines().filter(|&lines| self.interests.executors.recall(lines, None)).last();
+        let held = all_lines().filter(|&lines| self.interests.executors.recall(lines, age, None)).last();
         let blocker = blocker.or(held);
         match (claim, blocker) {
             (Claim::IfContended, None) if self.interests.claims.is_empty() => {}

@@ -47,7 +47,7 @@ impl Interests {
         // Whoever claims a held line waits for its recall, and so for this very batch.
         let open_to_claims = session.map_or(lines, |session| self.executors.not_held_by(session, lines));
         self.claims.refuses(open_to_claims, mode, prepare.age, now)
-            || (mode != Mode::Read && self.executors.recall(lines, session))
+            || (mode != Mode::Read && self.executors.recall(lines, prepare.age, session))
     }
 
     /// The page's lines that sections are queueing for, that an executor holds, or that calls keep busy. A copy of

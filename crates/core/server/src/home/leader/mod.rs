@@ -381,7 +381,6 @@ impl Leader {
                 Notice::Declined(session, call) => {
                     self.calls.decline(session, call, Facts::new(&self.interests.busy, state, cx))
                 }
-                Notice::Superseded(session) => self.calls.supersede(session),
                 Notice::Ended { session, is_orderly } => {
                     self.calls.end_session(session, is_orderly, Facts::new(&self.interests.busy, state, cx))
                 }
