@@ -79,3 +79,25 @@ questions (the term, the log's end, the members, who counts), so Raft, the membe
 - **Asserted:** one vote in a term, and a term that never goes back; only a replica that has caught up stands or votes; a recovery vote is flushed before it is told; an applied entry is never replaced, and
   entries are applied in order; a change moves one voter at most; a base holds only what is committed; nothing is logged on top of damaged files, and a replica without a base does not lead.
 - **Left out:** that no entry's term is above the replica's. A damaged disk has a say in both, and bad input must not stop a node.
+
+## A first reading of the protocol
+An engineer who knew databases but not Holdfast read only the README, [the protocol](../docs/internals/protocol.md) and the glossary, wrote down answers to ten questions, and then checked them and the page against the code.
+Eight were right, one was half right, and one was wrong.
+
+| question | answer |
+|---|---|
+| When is a section committed, and who knows? | Right, but that nobody knows at that moment had to be inferred. |
+| A program dies after two of its three prepares. | Right. The page left out that the witness goes first, and alone spreads the word. |
+| Why may a no go unlogged? | Right. The page left out the third vote, "unsure". |
+| Why is a deposed leader's answer harmless? | Right. |
+| Why does a failing try never see half a section? | Right. |
+| Why a stamp, and when is it asked for? | Right. |
+| What stops a fenced program's prepare a minute later, at a home that cannot hear the root? | **Wrong:** "the lease", guessed from the glossary. The stale echo stops it first, and the lease only once the home's clock has passed it. The page had neither. |
+| When may a witness forget, and what does it say then? | **Half.** The page had "forgotten", but only a link for when. |
+| What does a new leader rebuild, and what is lost? | Right. |
+| How does a cached page stay valid? | Right as an outline; the cache's section was being rewritten, and was not checked. |
+
+- **Added:** a section on fences, when a witness forgets, who knows of a commit, "unsure", the witness's head start, that a new leader needs the root, and that a failing try may have seen an old state.
+- **Corrected:** the failover's diagram rebuilt the locks before the stamp came. Old versions have a budget. Validation also looks at claims and fences. A witness closes an aborted id too.
+  The root's messages raise a home's clock as well. Replicas do not report directly through cells.
+- **Used before they were defined:** term, deposed, add, promise, prepared, proposes, witness, incarnation, claims and subscriptions.
