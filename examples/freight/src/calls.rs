@@ -5,7 +5,8 @@
 //! after its call, for the shipment that it was given, and its next call stores what it found.
 
 use holdfast::bytemuck::Zeroable;
-use holdfast::{Addr, Procedure, Ptr, Section, Space};
+use holdfast::collections::Queue;
+use holdfast::{Addr, Foresight, Procedure, Ptr, Section, Space};
 use holdfast_bench::runner::{Lap, call_once};
 
 use crate::dispatch::dispatch;
@@ -66,10 +67,38 @@ fn serve(section: &mut Section, world: &World, request: &Request) -> holdfast::R
     if let Some(searched) = request.findings.shipment.non_null() {
         section.store(searched.field(|shipment| &shipment.offers), &request.findings.offers)?;
     }
+    let exact_queue = (world.due.shard_count() == 1).then(|| world.due.shard(0)).transpose()?;
+    let is_last_at_hand =
+        exact_queue.map(|queue| queue.upcoming(section)).transpose()?.is_some_and(|next| next.len() == 1);
     let mut node = 0;
     let shipment = dispatch(section, world, request.tally, |shipment| {
         node = shipment.node;
         Ok(shipment.offers)
     })?;
+    if let Some(queue) = exact_queue.filter(|_| is_last_at_hand) {
+        fetch_ahead(section, world, queue)?;
+    }
     Ok(Dispatched { shipment, node, padding: 0 })
+}
+
+/// Every call wants the queue's next shipment, so one that waits for a line holds up all. The executor follows pointers by
+/// itself, but edges go by number and the queue's leaves by time. So those of the next few shipments are fetched together.
+fn fetch_ahead(section: &mut Section, world: &World, queue: Queue<Ptr<Shipment>>) -> holdfast::Result<()> {
+    let upcoming = queue.upcoming(section)?;
+    section.prefetch(&upcoming.iter().map(|(_, ptr)| ptr.range()).collect::<Vec<_>>())?;
+    let mut steps = Vec::new();
+    for (_, ptr) in upcoming {
+        let shipment = section.load(ptr)?;
+        let mut ranges = vec![queue.push_range(section, shipment.due + shipment.period)?];
+        ranges.extend(shipment.stop.non_null().map(Ptr::range));
+        for offer in shipment.offers.iter().chain([&shipment.booked]) {
+            ranges.extend(offer.truck.non_null().map(Ptr::range));
+            for &edge in offer.way() {
+                ranges.push(world.edges.at(edge as usize)?.range());
+            }
+        }
+        steps.extend(ranges.into_iter().map(|(addr, len)| Foresight::Read(addr, len)));
+        steps.extend(shipment.stop.non_null().map(|stop| Foresight::Free(stop.addr())));
+    }
+    section.prefetch_for(&steps)
 }

@@ -116,6 +116,12 @@ pub(super) fn range(queue: &Handle) -> Result<(Addr, usize)> {
     Ok((queue.addr(), queue.count as usize * 2 * Shard::of(queue, 0).block_bytes))
 }
 
+/// The entries of the first shard that a pop reads anyway.
+pub(super) async fn upcoming(section: &mut AsyncSection, queue: &Handle) -> Result<Contents> {
+    check(queue)?;
+    Shard::of(queue, 0).upcoming(section).await
+}
+
 /// What a push to the first shard reads first.
 pub(super) fn index_range(queue: &Handle) -> Result<(Addr, usize)> {
     check(queue)?;

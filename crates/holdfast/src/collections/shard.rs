@@ -59,6 +59,12 @@ impl Shard {
         Ok(Some(priority_of(entry)))
     }
 
+    /// The front's entries, in the order of leaving.
+    pub async fn upcoming(self, section: &mut AsyncSection) -> Result<Contents> {
+        let front = self.leaf(section, self.front).await?;
+        Ok(Contents { entries: front.entries().rev().flatten().copied().collect(), ..Contents::default() })
+    }
+
     pub async fn pop(self, section: &mut AsyncSection, value: &mut [u8]) -> Result<Option<u64>> {
         let mut front = self.leaf(section, self.front).await?;
         let Some(last) = front.len().checked_sub(1) else { return Ok(None) };

@@ -279,6 +279,12 @@ impl<T: Plain> Queue<T> {
             queue::create(section, size_of::<T>(), 1).await.map(Self::wrap)
         }
 
+        /// The next few entries in the order of leaving, for `prefetch`. It reads no more than a pop does. Pops shorten
+        /// the list, and the one that empties it brings in the next few.
+        fn upcoming | upcoming_async(&self, section) -> Vec<(u64, T)> {
+            decode(&self.0, queue::upcoming(section, &self.0).await?)
+        }
+
         /// The block that a push with this priority would go to, for `prefetch`.
         fn push_range | push_range_async(&self, section, priority: u64) -> (Addr, usize) {
             queue::push_range(section, &self.0, priority).await
