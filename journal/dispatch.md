@@ -54,3 +54,19 @@ The first faulty run failed the 2 s gate, and not at a fault: its slow sections 
 
 Our wrong guess was that the queue's heads would be the limit. Both collapses were in the heap's books, on lines that no
 program ever names. Of the conflicts that were left after the first fix, about two thirds were on the queue.
+
+## An exact queue, by calls
+With one shard, plain sections make 72 to 136 a second. The same section as a call made only 490 to 850, on a machine with load averages of 120 to 135, and two
+of three such runs of 256 threads had sections of over 2 s. Every call wants the queue's next shipment, so a call that misses a line stops all of them, and we
+take it that nearly each one missed: the executor follows pointers, but edges go by number, and the leaf for the requeued shipment by its time.
+
+| change | sections/s |
+|---|---|
+| edges are booked by adds, which need no line | 1,090, beside 670 without. Not kept, since the leaves still miss. |
+| the call that refills the queue's front prefetches for all its shipments, some twenty | 2,200 and 3,300, at load averages of 81 and 61 |
+
+The second needed `Queue::upcoming`. It still costs at least three round trips for each refill: the leaf, its shipments, and what those lead to. Looking one leaf further
+ahead would hide them, and was not tried. The runs are the sitting `exact-dispatch` in [box.csv](../bench/results/box.csv).
+
+A procedure cannot open the read-only section for the search, and should not spend a millisecond on one. So a worker searches after its call, and
+its next call stores the offers. They are then used at the shipment's next turn, one period later than with plain sections.

@@ -39,6 +39,8 @@ fn compare_queue<const WORDS: usize>(space: &Space, phases: &[Phase]) {
                     queue.push(section, entry.0, &entry.1)?;
                     model.insert(entry);
                 } else {
+                    let upcoming = queue.upcoming(section)?;
+                    assert!(upcoming.iter().eq(model.iter().take(upcoming.len().max(1))));
                     assert_eq!(queue.peek(section)?, model.first().copied());
                     assert_eq!(queue.pop(section)?, model.pop_first());
                 }
