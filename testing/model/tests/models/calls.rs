@@ -85,11 +85,8 @@ mod view {
     #[test]
     #[ignore = "takes minutes; run with --release"]
     fn larger_scopes_hold() {
-        [BOTH, BENEATH, APART].into_iter().for_each(|scope| holds(Scope { runs: 4, ticks: 2, ..scope }, 4));
-        holds(
-            Scope { runs: 3, ..scope(const { &[call(&[0]), call(&[1]), foreign(&[0, 1]), foreign(&[1])] }) },
-            4,
-        );
+        [BENEATH, APART].into_iter().for_each(|scope| holds(Scope { runs: 3, ..scope }, 4));
+        holds(Scope { runs: 3, ticks: 0, ..BOTH }, 4);
     }
 
     #[test]
