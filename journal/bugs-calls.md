@@ -1,7 +1,7 @@
 # Bugs in calls
 
 What the model check, the simulator and `holdfast chaos` found in calls, when they were first turned on them. None of the three has
-found a wrong answer. Every bug so far made a call wait too long, or for ever.
+found a wrong answer. Every bug so far made a call wait too long, or for ever, and [some of those are open](#open).
 
 ## How calls are judged
 - **The checker** sees a call as one try, whose runs all share a name. The caller records the writes before it makes the call, and the reads
@@ -68,7 +68,24 @@ The first run (`--nodes 3 --homes 3 --computes 3 --threads 4 --think-ms 2 --seed
 calls from 25 ms to 700 ms. The machine had a load of 125 on 32 cores, the lab saw it stall in each of those faults, and a node took 7 s to start. So the machine is the likely cause, but that is not shown.
 It does show that a call which takes turns with plain sections needs about three times as many steps as they do.
 
+Once calls took turns by age, the same command passed, with 26,074 calls and 1.01 s at worst. The machine did not stall in that run, so it does not show which of the two had been the cause.
+
+## Open
+These break P6, and are not fixed. They were found after calls had begun to take turns by age, when 1,000 `--calls` seeds passed, and 600 with `--cells`, 500 with `--wide` and 200 with `--upheavals`.
+Of 800 more with `--regime one-at-a-time`, from 4000, four failed.
+
+**An executor that cannot get a stamp keeps everybody's calls** (seed 4080, 2.03 s). It was cut from the root's leader and still reached the homes. So its sessions lived and it stayed their choice, while its
+batch waited out the commit's timeout of 2 s. It should give way, and must then not be the next volunteer, which as the oldest epoch it would be.
+
+**Calls that executors decline one after another** (seeds 4129, 4391 and 4523, 2.05 to 2.36 s). In each, calls share a few lines with plain sections, a node fails, and the executor has little memory. In two,
+a second build's executor wants the same lines. Calls are declined throughout the wait. The cause has not been traced further.
+
+**Many callers beside plain sections on the same lines.** `holdfast chaos --nodes 6 --cells 3 --homes 6 --computes 3 --threads 4 --callers 64 --think-ms 2 --seed 2`, with the three faults of executors, `kill-gateway`,
+`move-slots`, `kill-root` and `mayhem`, gave no wrong answer in 38,277 calls. But 640 sections took over 2 s, and one 7.5 s. In every two seconds some call took 0.9 s or more, where the median was about 0.1 s
+and plain tries mostly stayed under 0.9 s. It grew worse when slots moved. The machine had a load of about 80, and did not stall.
+
 ## What is not covered
 - The simulator has no heap, so its procedures allocate nothing. A hang is staged at the executor's port, without the library's watchdog.
 - Its loads are light: at most 18 callers. It does not reach the long queues in which declined calls crowd an executor out.
-- In the model `view`, orders arrive at once, so it lacks the race between a release and a prepare. Seeds have it.
+- The model `view` was checked with up to three runs. With four runs and two ticks of the clocks it was stopped at 23 GB.
+- In that model, orders arrive at once, so it lacks the race between a release and a prepare. Seeds have it.
