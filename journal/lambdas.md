@@ -24,8 +24,8 @@ Checking each load in the executor instead would not do: a forked sibling has th
 
 ## Exceptions
 Carrying `what()` would lose the type, so that a `catch` would work until the line got busy. Instead the executor declines the call, and it throws in its caller. The price is that of a plain section on
-a busy line. Beside 64 threads that made 9,000 calls a second, one thread that always threw made 13 a second, and left the others 1,150; sixteen such threads left them the same. No call of the
-others took over 85 ms. Running the body again on a snapshot, with its writes kept private, would disturb nobody. That needs a kind of try that we do not have.
+a busy line. Beside 64 threads that made 9,000 calls a second, one thread that always threw made 13 a second, and left the others 1,150. Once calls and sections took turns by age, it made 26 and left them
+2,900 of some 11,000. Sixteen such threads left them 1,150 to 1,200 either way, and no call of theirs took over 90 ms. Running the body again on a snapshot, with its writes kept private, would disturb nobody. That needs a kind of try that we do not have.
 
 ## Plain pointers
 The runtime ran its own loop of tries, and a call's loop is the library's. So a block now also runs single tries that are lent to it. In the caller, the undo log of the last try waits until the call has

@@ -11,6 +11,8 @@ typedef enum {
 typedef struct { hf_addr counter, seat; int64_t twist; } order;
 
 static bool is_detached;
+/* In this thread's present call. */
+static __thread int has_waited;
 
 static hf_status do_nothing(hf_section *section, void *unused) {
   (void)section, (void)unused;
@@ -32,7 +34,8 @@ static hf_status do_twist(hf_section *section, const order *asked) {
     case RUN: return hf_run(space, 0, do_nothing, NULL);
     case CALL: return hf_call(space, "next", asked->counter, asked, sizeof *asked, &inner);
     case TAKE_THE_ID: return hf_id(section), HF_OK;
-    case WAIT: return hf_wait_for_change(section, 0, &word);
+    /* The counter keeps changing, so a body that waited in every run would always be woken, and never commit. */
+    case WAIT: return here().is_executor || !has_waited++ ? hf_wait_for_change(section, 0, &word) : HF_OK;
     case RETURN_CONFLICT: return here().is_executor ? HF_CONFLICT : HF_OK;
     case HANG_IN_AN_EXECUTOR:
     case HANG:
@@ -70,6 +73,7 @@ static hf_status look(hf_section *section, const void *input, size_t input_len, 
 
 static hf_status call_next(hf_addr seat, twist with, ticket *got) {
   const order asked = {board->counter, seat, with};
+  has_waited = 0;
   return hf_call(space, "next", board->counter, &asked, sizeof asked, got);
 }
 
