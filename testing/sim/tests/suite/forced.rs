@@ -634,3 +634,43 @@ fn a_root_that_has_forgotten_where_it_found_a_slot_finds_it_there_again() {
     force_home_0(&mut world);
     assert_eq!(fresh_read(&mut world, Y), 2);
 }
+
+/// Home 1 has a new leader, whose reports are lost. The former one still thinks that it leads, and is asked whether [`Y`] was written.
+#[test]
+fn a_deposed_leader_does_not_answer_a_contest() {
+    let mut world = stage_y_served_for_a_lost_home();
+    world.intercept(reports_strays);
+    force_home_from(&mut world, 2, 8);
+    world.run_for(2 * SECOND);
+    let writer = world.attach();
+    assert_eq!(read(&mut world, writer, [Y]), Ok([1]));
+    world.run_for(200 * MILLI);
+
+    // It wakes up to its followers' answers, so it does not step down at once.
+    let former = world.leader(GroupId::Home(1)).expect("the home serves");
+    let others = Vec::from_iter((3..6).filter(|&node| node != former));
+    let follower = Peer::Node(others[0]);
+    assert!(
+        world.run_until_sent(SECOND, move |it| (it.from, it.to) == (follower, Peer::Node(former))).is_some()
+    );
+    world.pause(Peer::Node(former));
+    world.run_for(5 * MILLI);
+    let is_cut = move |envelope: &Envelope| match &envelope.message {
+        Message::ToRoot(RootRequest::Report(report)) => {
+            !report.led.is_empty() && is_between(envelope, &others, &[0, 1, 2])
+        }
+        _ => is_between(envelope, &others, &[former]),
+    };
+    let was_cut = is_cut.clone();
+    world.intercept(move |envelope| was_cut(envelope) || reports_strays(envelope));
+    assert!(world.run_until(2 * SECOND, |world| world.leader(GroupId::Home(1)) != Some(former)));
+    write(&mut world, writer, Y, 20);
+
+    world.intercept(is_cut);
+    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|it| it.forcing.contested.is_some())));
+    world.resume(Peer::Node(former));
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}

@@ -26,7 +26,7 @@ use holdfast_wire::view::{Move, Stray, StrayClaim};
 
 use super::clock::Clock;
 use super::interests::Interests;
-use super::unapplied::Unapplied;
+use super::unapplied::{Barrier, Unapplied};
 use crate::home::locks::Locks;
 use crate::home::ownership::Ownership;
 use crate::home::state::{Command, State};
@@ -94,6 +94,8 @@ pub(super) struct Moves {
     taken: BTreeSet<(SlotId, u64)>,
     /// It serves no slot until it is sure which are its own.
     awaits_map: bool,
+    /// The version of the last contest that it has stopped for, and what it logged then.
+    stopped_for: Option<(u64, Barrier)>,
     /// The last version of the map that was acted on.
     map_version: u64,
     /// A slot may have thawed or gone. False outside [`Self::advance`].
@@ -111,6 +113,7 @@ impl Moves {
             giving: None,
             taken: BTreeSet::new(),
             awaits_map: cx.view.history.generation() > 0,
+            stopped_for: None,
             map_version: 0,
             has_changed: false,
         }
@@ -160,6 +163,7 @@ impl Moves {
             }
             if cx.view.may_hold_strays(self.home, self.term) {
                 self.awaits_map = true;
+                self.confirm_stop(leader.log, cx);
             } else if self.awaits_map && self.taken.is_empty() && self.departure.is_none() {
                 self.awaits_map = false;
                 self.has_changed = true;
@@ -415,10 +419,27 @@ impl Moves {
         }
     }
 
-    fn answer_contest(&self, locks: &Locks, state: &State, cx: &Host) -> Option<(u64, Time)> {
+    /// A deposed leader must not answer a contest, since its successor may have written the slot, and may still be serving it.
+    /// One that is elected after the barrier stops too: it begins with a view as new as its first stamp.
+    fn confirm_stop(&mut self, log: &mut Unapplied, cx: &Host) {
+        if let Some((_, version)) = cx.view.contest_at(self.home)
+            && self.stopped_for.is_none_or(|(known, _)| known != version)
+        {
+            self.stopped_for = Some((version, log.push_barrier()));
+        }
+    }
+
+    fn answer_contest(
+        &self,
+        log: &Unapplied,
+        locks: &Locks,
+        state: &State,
+        cx: &Host,
+    ) -> Option<(u64, Time)> {
         let (slot, version) = cx.view.contest_at(self.home)?;
+        let (_, barrier) = self.stopped_for.filter(|&(known, _)| known == version)?;
         let ownership_table = &state.books.ownership_table;
-        if !self.awaits_map || is_locked(slot, locks, state) {
+        if !log.has_committed(barrier) || is_locked(slot, locks, state) {
             return None;
         }
         if !matches!(ownership_table.of_slot(slot), Ownership::Held { .. }) {
@@ -449,9 +470,9 @@ impl Moves {
         }
     }
 
-    pub fn report(&self, led: &mut Led, locks: &Locks, state: &State, cx: &Host) {
+    pub fn report(&self, led: &mut Led, log: &Unapplied, locks: &Locks, state: &State, cx: &Host) {
         led.strays = strays(state, cx);
-        led.contested = self.answer_contest(locks, state, cx);
+        led.contested = self.answer_contest(log, locks, state, cx);
         for (&slot, to) in &cx.view.moves {
             if let Ownership::Given { by_move, since, .. } = state.books.ownership_table.of_slot(slot)
                 && by_move == to.number
