@@ -3,7 +3,8 @@
 //! A word must hold its last acknowledged write, or a later one whose outcome is unknown. It may fall back to any
 //! earlier value only once one of these has happened since that write:
 //!
-//! - A home is forced on that has had the word's slot since the write.
+//! - The home that has the word's slot is forced on.
+//! - The root was forced on, and then so is a home that has had the slot since the write.
 //! - The root is forced on, and the slot has ever been at a home that was forced on.
 //! - The root was forced on, and a home that has had the slot since the write is `LOST`. The former home then serves it.
 //!
@@ -31,7 +32,11 @@ struct Suspect {
 #[derive(Default)]
 struct Word {
     allowed: BTreeSet<u64>,
+    /// What the open section writes. It excuses no read of that section: a zero would hide that the page is lost.
+    being_written: Option<u64>,
     ever_written: BTreeSet<u64>,
+    /// Where the map had the slot at the last two looks. A force that is news took effect between them.
+    last_homes: [Option<HomeId>; 2],
     homes_ever: BTreeSet<HomeId>,
     homes_since_write: BTreeSet<HomeId>,
     /// They become `homes_since_write` if the write that began last is acknowledged.
@@ -44,6 +49,12 @@ struct Word {
 impl Word {
     fn give_up(&mut self) {
         self.allowed.clone_from(&self.ever_written);
+    }
+
+    /// A root that has forgotten no move keeps a slot safe from the homes that it has left, or has yet to reach.
+    fn depends_on(&self, home: HomeId) -> bool {
+        self.homes_since_write.contains(&home)
+            && (self.is_older_than_root || self.last_homes.contains(&Some(home)))
     }
 }
 
@@ -71,6 +82,13 @@ impl Ledger {
         word.homes_since_try.insert(home);
     }
 
+    /// Once for each look at the map.
+    pub fn note_mapped(&mut self, slot: usize, home: HomeId) {
+        self.note_home(slot, home);
+        let word = &mut self.words[slot];
+        word.last_homes = [word.last_homes[1], Some(home)];
+    }
+
     pub fn note_read(&mut self, slot: usize, value: u64) {
         let Word { allowed, homes_since_write, forces_since_write, .. } = &self.words[slot];
         if !allowed.contains(&value) {
@@ -91,18 +109,22 @@ impl Ledger {
 
     pub fn begin_write(&mut self, slot: usize, value: u64) {
         let word = &mut self.words[slot];
-        word.allowed.insert(value);
+        word.being_written = Some(value);
         word.ever_written.insert(value);
     }
 
     /// Before the section begins, and before the slot's present homes are noted.
     pub fn begin_section(&mut self, slot: usize) {
-        self.words[slot].homes_since_try.clear();
+        let word = &mut self.words[slot];
+        word.homes_since_try.clear();
+        // The last section's outcome is unknown.
+        word.allowed.extend(word.being_written.take());
     }
 
     pub fn acknowledge(&mut self, slot: usize, value: u64) {
         let word = &mut self.words[slot];
         word.allowed = [value].into();
+        word.being_written = None;
         word.homes_since_write.clone_from(&word.homes_since_try);
         word.is_older_than_root = false;
         word.forces_since_write = 0;
@@ -111,10 +133,10 @@ impl Ledger {
     pub fn note_forced_home(&mut self, home: HomeId) {
         self.forced.insert(home);
         self.words.iter_mut().for_each(|word| word.forces_since_write += 1);
-        self.words.iter_mut().filter(|word| word.homes_since_write.contains(&home)).for_each(Word::give_up);
+        self.words.iter_mut().filter(|word| word.depends_on(home)).for_each(Word::give_up);
         self.suspects.retain(|suspect| {
             let word = &self.words[suspect.slot];
-            !word.homes_since_write.contains(&home) || !word.allowed.contains(&suspect.value)
+            !word.depends_on(home) || !word.allowed.contains(&suspect.value)
         });
     }
 
@@ -131,5 +153,49 @@ impl Ledger {
     pub fn note_lost_home(&mut self, home: HomeId) {
         let is_hidden = |word: &&mut Word| word.is_older_than_root && word.homes_since_write.contains(&home);
         self.words.iter_mut().filter(is_hidden).for_each(Word::give_up);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The word is 7, at home 0.
+    fn after_a_write() -> Ledger {
+        let mut ledger = Ledger::new(1);
+        ledger.begin_section(0);
+        ledger.note_mapped(0, 0);
+        ledger.begin_write(0, 7);
+        ledger.acknowledge(0, 7);
+        ledger
+    }
+
+    fn allows_zero(mut ledger: Ledger) -> bool {
+        ledger.note_read(0, 0);
+        ledger.suspects.is_empty()
+    }
+
+    #[test]
+    fn a_zero_excuses_only_the_reads_of_later_sections() {
+        for is_later in [false, true] {
+            let mut ledger = after_a_write();
+            ledger.begin_section(0);
+            ledger.begin_write(0, 0);
+            if is_later {
+                ledger.begin_section(0);
+            }
+            assert_eq!(allows_zero(ledger), is_later);
+        }
+    }
+
+    #[test]
+    fn a_forced_home_excuses_the_loss_of_a_slot_only_while_it_has_it() {
+        for (mapped, is_excused) in [(0, false), (1, true)] {
+            let mut ledger = after_a_write();
+            ledger.note_home(0, 1);
+            (0..2).for_each(|_| ledger.note_mapped(0, mapped));
+            ledger.note_forced_home(1);
+            assert_eq!(allows_zero(ledger), is_excused);
+        }
     }
 }

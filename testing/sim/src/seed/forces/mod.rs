@@ -421,7 +421,7 @@ impl Script<'_> {
         let Some(view) = self.world.view() else { return };
         let mut ledger = self.ledger.borrow_mut();
         for slot in 0..SLOTS {
-            ledger.note_home(slot, view.slots[slot]);
+            ledger.note_mapped(slot, view.slots[slot]);
             view.moves.get(&(slot as SlotId)).into_iter().for_each(|to| ledger.note_home(slot, to.home));
         }
         let mut was_any_forced = false;
