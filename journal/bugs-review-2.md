@@ -165,6 +165,28 @@ With all fixes, 4,000 seeds of the last version passed. The mode's first 40 fail
 Left: the ledger lets a forced root lose any write to a slot that a forced home has had, so only the staged test guards a write from between two such orders. The mode adds and removes no nodes, puts back no old disks,
 and has groups of three only. It stops the programs at each `force`, as the operator is told to.
 
+## Identity: a ninth reading
+The test is in `testing/sim/tests/suite/forced.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A deposed leader said that a contested slot was unwritten, and a write from after every order was lost.** It had been paused, and woke up to its followers' old answers. Its successor had written the slot, and its reports did not reach the root. | The root's check of the term only stops a leader whose successor it knows. `--forces` cuts no links, so the root always knew. | The leader commits an entry after it has stopped, and answers only then. |
+
+A wrong guess: that the stop must be in the home's state, because a successor with an old view would serve again. Staged, the successor waited for a view as new as its first stamp. So the disk format stays.
+
+The ledger of `--forces` let two kinds of loss pass, and no longer does. With it and the fix, 1,500 seeds passed.
+
+- A section that zeroed a word excused its own read of zero, which is how a lost page reads. A quarter of the writes are zeroes.
+- A forced home excused the loss of a slot that had left it, or had only been ordered there, though the root was intact.
+
+Left in the ledger: it does not know what a survivor's log held, so a forced home may lose all its slots' writes. It hears of a home's `force` up to 20 ms late, and excuses a write from in between.
+After a forced root, a `LOST` home excuses a loss before it is forced on. A read does not narrow what later reads may find. Each section uses one word, and the mode cuts no links.
+
+Suspected by reading, and not staged:
+
+- A home that has just given a contested slot on answers "never written", and relies on the root to log that move first. The root puts that off if the move's time is above its ceiling.
+- During a contest, a root's new leader settles other slots without the word of a `LOST` home. If that home's disks then come back, it was never forced on, and yet may have lost a slot to a former home's kept pages.
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 
