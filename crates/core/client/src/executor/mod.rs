@@ -9,12 +9,12 @@
 //! in one batch at most, and answers the caller from its own log. An executor may die, hang or be doubled.
 //!
 //! **What a procedure sees** is the state at the executor's *time*, plus the whole calls of its batches. Each home
-//! tells the executor of foreign writes to its lines before it vouches for a later time ([`sessions`]). If such a line was
+//! tells the executor of foreign writes to its lines before it vouches for a later time (`sessions`). If such a line was
 //! touched by an undecided batch, that batch is undone first. If that is too late, because its prepares are out, nothing runs until it is
 //! decided. A line that arrives stays invisible until the executor's time has reached its last change.
 //!
-//! The parts: [`queue`] orders the calls, [`workspace`] is what a run sees and can be undone, [`batch`] packs the runs for
-//! the coordinator, [`supply`] and [`crawl`] keep the [`store`] filled, and [`driver`] connects all that to a port.
+//! The parts: `queue` orders the calls, `workspace` is what a run sees and can be undone, `batch` packs the runs for
+//! the coordinator, `supply` and `crawl` keep the `store` filled, and `driver` connects all that to a port.
 
 mod batch;
 mod crawl;
