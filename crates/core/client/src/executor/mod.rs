@@ -452,7 +452,9 @@ impl Executor {
     fn set_aside(&mut self, ticket: Ticket, stop: Option<Stop>) {
         self.workspace.undo_run();
         let queued = self.queue.get_mut(ticket).expect("it has just run");
-        queued.stops += 1;
+        // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
+        queued.stops += u32::from(self.workspace.accesses_of_run() <= queued.farthest);
+        queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
         if let Some(Stop::Miss(line)) = stop

@@ -97,6 +97,7 @@ pub struct Workspace {
     pub(super) is_connected: Vec<bool>,
     run: RunNo,
     savepoint: Savepoint,
+    accesses: u32,
     stop: Option<Stop>,
     /// The lines that the run needed and could not use.
     pub(super) missing: Vec<LineNo>,
@@ -224,6 +225,7 @@ impl Workspace {
     #[inline]
     fn check_range(&mut self, offset: u64, len: usize) -> Result<(), Failure> {
         self.check()?;
+        self.accesses = self.accesses.saturating_add(1);
         if offset.checked_add(len as u64).is_none_or(|end| end > OFFSET_LIMIT) {
             return Err(self.fail(Failure::Invalid("the range lies outside the space")));
         }
@@ -319,8 +321,14 @@ impl Workspace {
     pub(super) fn begin_run(&mut self) {
         self.run += 1;
         self.savepoint = self.log.end();
+        self.accesses = 0;
         self.stop = None;
         self.missing.clear();
+    }
+
+    /// How many accesses the run has made.
+    pub(super) fn accesses_of_run(&self) -> u32 {
+        self.accesses
     }
 
     pub(super) fn stopped(&self) -> Option<Stop> {

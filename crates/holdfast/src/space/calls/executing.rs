@@ -30,7 +30,7 @@ use crate::{AsyncSection, SPACE_BASE, Section, Space, block_on};
 const LOOKS_BEFORE_OVERRUN: u32 = 40;
 const LOOK_EVERY: Duration = CLAIM_LAPSE.checked_div(60).expect("60 is not 0");
 /// A procedure whose runs keep taking this long would hold up all others, so for a while its calls are declined.
-const SLOW_RUN: Duration = Duration::from_millis(10);
+const SLOW_RUN: Duration = Duration::from_millis(25);
 const SLOW_RUNS_IN_A_ROW: u32 = 4;
 const DECLINE_SLOW_FOR: Duration = Duration::from_secs(1);
 /// As much as the thread of a C program would have.
