@@ -201,7 +201,7 @@ impl Crawler {
 
     /// All that lies behind a line would be lost with it, though its holder may be gone in a moment, or its slot's move over.
     pub fn note_refusal(&mut self, wish: Wish) {
-        if wish.distance != UNREACHED && wish.refusals < MAX_REFUSALS {
+        if wish.refusals < MAX_REFUSALS {
             self.refused.push(Wish { refusals: wish.refusals + 1, ..wish });
         }
     }

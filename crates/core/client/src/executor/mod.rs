@@ -57,9 +57,6 @@ const MAX_BATCH_RESULT_BYTES: usize = 8 << 20;
 /// A call that gets nowhere is declined. In its caller's process it is an ordinary section, which wins in the end.
 const MAX_STOPS: u32 = 1024;
 const MAX_LOSSES: u32 = 8;
-/// A call gathers its lines one by one, and others may recall the first before it has the last. Two executors can do that
-/// to each other for ever, since neither's calls have a place in line.
-const MAX_SETBACKS: u32 = 8;
 /// An executor that has had no call for this long gives back its lines and ends.
 const IDLE_LIFE: Duration = Duration::from_secs(2);
 
@@ -346,9 +343,12 @@ impl Executor {
         }
         // A refusal names only the page. Fetching its lines again waits in line behind whoever has claimed them.
         if let Failure::Conflict(Some(offset)) = failure {
+            let age = self.new_caller().age;
             let (supply, mut parts) = self.supply();
             let page = Lines { page: line_at(offset) / LINES_PER_PAGE, mask: u64::MAX };
             numbers(page).for_each(|line| _ = supply.release(line, &mut parts));
+            // If the batch wrote it whole without having it, the next would do the same and lose again.
+            _ = supply.demand(line_at(offset), age, &mut parts);
         }
     }
 
@@ -457,13 +457,7 @@ impl Executor {
         queued.farthest = queued.farthest.max(self.workspace.accesses_of_run());
         self.supply.note_misses(&queued.call, &self.workspace.missing);
         let about = queued.call.about;
-        if let Some(Stop::Miss(line)) = stop
-            && self.supply.was_recalled(line)
-        {
-            queued.setbacks += u32::from(queued.missed.contains(&line));
-            queued.missed.push(line);
-        }
-        match stop.filter(|_| queued.stops <= MAX_STOPS && queued.setbacks <= MAX_SETBACKS) {
+        match stop.filter(|_| queued.stops <= MAX_STOPS) {
             Some(Stop::Miss(line)) => self.await_lines(ticket, about, line),
             Some(Stop::Away(home)) => self.queue.park(ticket, Awaited::Home(home)),
             Some(Stop::Later) => self.queue.park(ticket, Awaited::Moment),

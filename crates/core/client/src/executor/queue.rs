@@ -26,9 +26,6 @@ pub struct Queued {
     /// How often it has been stopped without having got farther, and how often its batch has lost.
     pub stops: u32,
     pub losses: u32,
-    /// The recalled lines on which it has been stopped, and how often it was stopped on one of them again.
-    pub missed: Vec<LineNo>,
-    pub setbacks: u32,
     /// The most accesses that a run of it has made before it was stopped.
     pub farthest: u32,
     pub is_in_batch: bool,
@@ -76,16 +73,7 @@ impl Queue {
         self.tickets.insert(call.id, self.last_ticket);
         self.calls.insert(
             self.last_ticket,
-            Queued {
-                call,
-                age,
-                stops: 0,
-                farthest: 0,
-                losses: 0,
-                missed: Vec::new(),
-                setbacks: 0,
-                is_in_batch: false,
-            },
+            Queued { call, age, stops: 0, farthest: 0, losses: 0, is_in_batch: false },
         );
         self.ready.push(Reverse(self.last_ticket));
         true

@@ -79,6 +79,12 @@ pub struct Parts<'a> {
     pub first_undecided: RunNo,
 }
 
+/// Whether to fetch a line again that was lost with its slot or its session. The crawler has read the books only once.
+fn is_worth_having(line: &Line) -> bool {
+    let is_of_books = line.number >= line_at(MAX_SPACE_BYTES) && (line.is_visible() || line.refusals > 0);
+    line.state != State::Shared && (line.distance != UNREACHED || is_of_books)
+}
+
 impl Supply {
     pub fn new(geometry: Box<dyn Geometry>, memory_bytes: usize) -> Supply {
         Supply {
@@ -159,7 +165,7 @@ impl Supply {
     /// A miss on this line holds up all calls about some address, so no pointer has led to it in time. Its neighbours
     /// probably belong to the same structure: fetches its page or, if several pages there have been missed so, its run.
     pub fn widen(&mut self, line: LineNo, parts: &mut Parts) {
-        if self.recalled.contains_key(&line) || line >= line_at(MAX_SPACE_BYTES) {
+        if self.recalled.contains_key(&line) {
             return;
         }
         if self.troubled_pages.len() >= MAX_REMEMBERED {
@@ -167,7 +173,9 @@ impl Supply {
         }
         let pages = self.troubled_pages.entry(line / LINES_PER_RUN).or_default();
         *pages |= 1 << (line / LINES_PER_PAGE % PAGES_PER_RUN);
-        let width = if pages.count_ones() < TROUBLED_PAGES_FOR_RUN { LINES_PER_PAGE } else { LINES_PER_RUN };
+        // A run of the books describes far more than any one structure.
+        let is_narrow = pages.count_ones() < TROUBLED_PAGES_FOR_RUN || line >= line_at(MAX_SPACE_BYTES);
+        let width = if is_narrow { LINES_PER_PAGE } else { LINES_PER_RUN };
         let first = line / width * width;
         for neighbour in first..first + width {
             if !self.recalled.contains_key(&neighbour) {
@@ -234,7 +242,7 @@ impl Supply {
         if line.state == State::Early {
             self.early.retain(|&(early, _)| early != number);
         }
-        if line.distance != UNREACHED && line.state != State::Shared {
+        if is_worth_having(&line) {
             self.crawler.note_refusal(Wish::of(&line));
         }
         Some(line)
@@ -269,8 +277,7 @@ impl Supply {
         let lines: Vec<LineNo> =
             workspace.store.iter().filter(|it| it.home == home).map(|it| it.number).collect();
         let lost = lines.into_iter().filter_map(|line| self.forget(line, workspace));
-        let wishes: Vec<Wish> =
-            lost.filter(|line| line.distance != UNREACHED).map(|line| Wish::of(&line)).collect();
+        let wishes: Vec<Wish> = lost.filter(is_worth_having).map(|line| Wish::of(&line)).collect();
         self.lost.entry(home).or_default().extend(wishes);
         self.recalls.retain(|recall| recall.home != home);
     }
@@ -278,11 +285,6 @@ impl Supply {
     /// The home has a session again. Nothing else would lead the crawler back to its lines.
     pub fn recover_home(&mut self, home: HomeId) {
         self.crawler.wishes.extend(self.lost.remove(&home).into_iter().flatten());
-    }
-
-    /// Whether the line has lately been given back to somebody who wanted it.
-    pub fn was_recalled(&self, number: LineNo) -> bool {
-        self.recalled.contains_key(&number)
     }
 
     pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool, now: Now) {
@@ -394,7 +396,9 @@ impl Supply {
                 Some(_) => {}
                 None => {
                     self.crawler.note_loss(wish.line);
-                    self.crawler.note_refusal(wish);
+                    if wish.distance != UNREACHED {
+                        self.crawler.note_refusal(wish);
+                    }
                 }
             }
         }
