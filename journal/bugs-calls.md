@@ -19,7 +19,7 @@ memory, each new line pushed out the one before, until the call had been stopped
 Eviction now spares a line while a call that missed it waits, and only the oldest call's once those alone are too many. What is fetched ahead may take half of the memory.
 
 **Two executors took each other's lines for ever.** Two builds of a program have an executor each. If their calls need the same few lines, each gives one back while it waits for
-the next. A call took 4.8 s (seed 224). A call that has to come back for a recalled line more than eight times now goes to its caller, where it has a place in line.
+the next. A call took 4.8 s (seed 224). The first cure sent a call to its caller once it had come back for a recalled line more than eight times. That has since been [taken out](#open).
 
 **A call was never settled if the timeout was shorter than a round trip.** A call that ran in its caller asks for a lost outcome until it has one. Each question
 had the caller's timeout, 8 ms where the round trip was 31 ms, so every answer came too late (seed 130). Those questions now wait for at least the usual timeout.
@@ -79,6 +79,9 @@ batch waited out the commit's timeout of 2 s. It should give way, and must then 
 
 **Calls that executors decline one after another** (seeds 4129, 4391 and 4523, 2.05 to 2.36 s). In each, calls share a few lines with plain sections, a node fails, and the executor has little memory. In two,
 a second build's executor wants the same lines. Calls are declined throughout the wait. The cause has not been traced further.
+
+**Turns by age do not yet end the starving.** Declined calls can freeze a busy line, so the limit of eight setbacks was taken out. The same 800 seeds then had ten failures in place of four, with up to 3.35 s and some
+of them plain sections, and `--calls` seed 224 fails again, with 2.17 s. Letting an older call keep read-mostly lines too was tried with the limit in place, and did not help: five failed.
 
 **Many callers beside plain sections on the same lines.** `holdfast chaos --nodes 6 --cells 3 --homes 6 --computes 3 --threads 4 --callers 64 --think-ms 2 --seed 2`, with the three faults of executors, `kill-gateway`,
 `move-slots`, `kill-root` and `mayhem`, gave no wrong answer in 38,277 calls. But 640 sections took over 2 s, and one 7.5 s. In every two seconds some call took 0.9 s or more, where the median was about 0.1 s
