@@ -47,6 +47,7 @@ impl Scene {
                     commits: 0,
                     conflicts: 0,
                     hottest: Vec::new(),
+                    longest_lines: Vec::new(),
                     repair: None,
                     comparisons: Default::default(),
                 });

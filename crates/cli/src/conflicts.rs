@@ -1,19 +1,40 @@
 //! `holdfast conflicts`: the lines that sections fight over, and what lives there.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use holdfast::{Addr, SPACE_BASE, Section, Space};
 use holdfast_admin::Surveyor;
+use holdfast_wire::GroupId;
 use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES};
+use holdfast_wire::status::ReplicaStatus;
 
 use crate::options::ClusterOption;
 
 const ADVICE: &str = "\
 Sections conflict when they touch the same 64-byte line and one of them writes it. Give unrelated fields lines of
-their own, use adds for counters, and use read-only sections where nothing is written.";
+their own, use adds for counters, and use read-only sections where nothing is written. A line that sections
+must read and write serves one of them at a time, across the network, and the others wait for it: there, use a call.";
 
-/// Show the addresses that caused most conflicts lately, with their allocations and named roots
+const USE_A_CALL: &str = "\
+It serves one at a time, for as long as that one's round trips and commit take,
+so more threads only wait longer. If they must all read and write it, use a call (hf_call, or Space::define in Rust):
+calls on a busy line run together in one process, and commit in batches.";
+
+/// With this many waiting, a section waits several times as long as it runs.
+const WAITING_FOR_A_CALL: u64 = 4;
+
+#[derive(Clone, Copy)]
+struct Line {
+    offset: u64,
+    group: GroupId,
+    conflicts: u64,
+    /// Sections that take turns do not conflict, so the busiest line of all may show only here.
+    waiting: u64,
+}
+
+/// Show the addresses that sections wait for or conflict on, with their allocations and named roots
 #[derive(clap::Args)]
 #[command(after_help = ADVICE)]
 pub struct Args {
@@ -27,10 +48,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let survey = Surveyor::new(&args.cluster.load()?)?.reach()?;
     let replicas = || survey.statuses().flat_map(|status| &status.replicas);
-    let hottest =
-        replicas().flat_map(|it| it.hottest.iter().map(|&(offset, count)| (count, offset, it.group)));
-    let mut hottest: Vec<_> = hottest.collect();
-    hottest.sort_unstable_by_key(|&(count, offset, _)| (Reverse(count), offset));
+    let mut hottest: Vec<Line> = replicas().flat_map(lines_of).collect();
+    hottest.sort_unstable_by_key(|line| (Reverse((line.waiting, line.conflicts)), line.offset));
     hottest.truncate(args.top);
     let (commits, conflicts) = replicas().fold((0, 0), |sum, it| (sum.0 + it.commits, sum.1 + it.conflicts));
     let mut text = format!(
@@ -39,17 +58,37 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !hottest.is_empty() {
         let owners = Space::attach(&args.cluster.path)?.run_read_only(|section| {
             let roots = section.roots()?;
-            hottest
-                .iter()
-                .map(|&(_, offset, _)| describe(section, offset, &roots))
-                .collect::<Result<Vec<_>, _>>()
+            hottest.iter().map(|line| describe(section, line.offset, &roots)).collect::<Result<Vec<_>, _>>()
         })?;
-        writeln!(text, "\n{:>9}  {:<14}  {:<9}  what is there", "conflicts", "line", "kept by")?;
-        for (&(count, offset, group), owner) in hottest.iter().zip(owners) {
-            writeln!(text, "{count:>9}  {:#x}  {:<9}  {owner}", SPACE_BASE + offset, group.to_string())?;
+        writeln!(
+            text,
+            "\n{:>9}  {:>7}  {:<14}  {:<9}  what is there",
+            "conflicts", "waiting", "line", "kept by"
+        )?;
+        for (&Line { offset, group, conflicts, waiting }, owner) in hottest.iter().zip(owners) {
+            let (addr, group) = (SPACE_BASE + offset, group.to_string());
+            writeln!(text, "{conflicts:>9}  {waiting:>7}  {addr:#x}  {group:<9}  {owner}")?;
         }
     }
+    if let Some(line) =
+        hottest.iter().find(|it| it.waiting >= WAITING_FOR_A_CALL && it.offset < MAX_SPACE_BYTES)
+    {
+        writeln!(text, "\nSections wait in line for {:#x}. {USE_A_CALL}", SPACE_BASE + line.offset)?;
+    }
     crate::print(&text)
+}
+
+fn lines_of(replica: &ReplicaStatus) -> Vec<Line> {
+    let count = |counts: &[(u64, u64)], offset| counts.iter().find(|it| it.0 == offset).map_or(0, |it| it.1);
+    let offsets: BTreeSet<u64> =
+        replica.hottest.iter().chain(&replica.longest_lines).map(|it| it.0).collect();
+    let line = |offset| Line {
+        offset,
+        group: replica.group,
+        conflicts: count(&replica.hottest, offset),
+        waiting: count(&replica.longest_lines, offset),
+    };
+    offsets.into_iter().map(line).collect()
 }
 
 fn describe(section: &mut Section, offset: u64, roots: &[(Vec<u8>, Addr)]) -> holdfast::Result<String> {

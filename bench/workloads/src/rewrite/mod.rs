@@ -17,6 +17,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use holdfast::Space;
 
+use crate::counter;
 use crate::runner::{Lap, Pace, Report};
 use crate::team::{Member, Teaming};
 use data::{Data, Rewriter};
@@ -45,6 +46,9 @@ pub struct Options {
     /// Also count acknowledged sections in files here, so that even a killed process's last ones must be found
     #[arg(long, value_name = "DIR")]
     pub ledger: Option<PathBuf>,
+    /// Meanwhile, this many more threads of this process fight over one line. The report has them as `fighters`
+    #[arg(long, value_name = "THREADS", default_value_t = 0)]
+    pub fighters: u32,
     /// Run nothing: load what is missing, and verify the data and every run that did not finish
     #[arg(long)]
     pub verify_only: bool,
@@ -74,23 +78,30 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
     let file = verifier.ledgers.map(|directory| Files { directory, run, token }.path(seat));
     let ledger = Ledger::create(file.as_deref(), options.pace.threads)?;
 
-    member.measure(
-        space.home_count(),
-        || ledger.progress(),
-        |thread| {
-            let mut account = ledger.account(thread);
-            let mut rewriter = Rewriter::new(data, lane_of(run), plan.mix.whole_pages);
-            move |lap: &mut Lap| {
-                account.next(|sequence| rewriter.commit(&picker.picks(seat, thread.into(), sequence), lap))
-            }
-        },
-    )?;
+    let measure = || {
+        member.measure(
+            space.home_count(),
+            || ledger.progress(),
+            |thread| {
+                let mut account = ledger.account(thread);
+                let mut rewriter = Rewriter::new(data, lane_of(run), plan.mix.whole_pages);
+                move |lap: &mut Lap| {
+                    account
+                        .next(|sequence| rewriter.commit(&picker.picks(seat, thread.into(), sequence), lap))
+                }
+            },
+        )
+    };
+    let fight = counter::fight_during(space, options.fighters, measure)?;
     // The space has this process's final counts now.
     file.map(std::fs::remove_file).transpose()?;
 
     verifier.prepare(run, Some(run))?;
     member.report(|report| {
         report.set("seed", plan.seed);
+        if let Some(fight) = &fight {
+            fight.describe(report);
+        }
         verifier.judge(run, Some(run), report)
     })
 }

@@ -75,3 +75,20 @@ fn conflicts_names_the_root_that_sections_fight_over() {
         succeeds(cluster.folder(), "conflicts --cluster cluster.toml --top 1").contains("root \"counter\"")
     });
 }
+
+#[test]
+fn conflicts_advises_a_call_while_sections_wait_in_line() {
+    let cluster = Cluster::start(1, 2);
+    let space = attach(cluster.folder());
+    count(&space, 1);
+    let advises = || succeeds(cluster.folder(), "conflicts --cluster cluster.toml").contains("use a call");
+    assert!(!advises());
+    eventually("sections wait for the counter", || {
+        thread::scope(|scope| {
+            for _ in 0..32 {
+                scope.spawn(|| (0..20).for_each(|_| _ = count(&space, 1)));
+            }
+            advises()
+        })
+    });
+}

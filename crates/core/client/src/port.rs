@@ -188,13 +188,23 @@ pub(super) struct Questions {
     pub expected_bytes: usize,
     /// Running out of time behind another section is a conflict.
     pub may_lose: bool,
+    /// Set on the way back: one of them waited behind older sections, and the try gave up its other claims. If that one has no
+    /// answer, its time ran out.
+    pub was_queued: bool,
     /// The answer is an outcome that need be kept no longer than any other, once the program has it.
     pub ends_doubt: bool,
 }
 
 impl Questions {
     pub fn new(questions: Vec<Question>) -> Questions {
-        Questions { questions, gathered: None, expected_bytes: 0, may_lose: false, ends_doubt: false }
+        Questions {
+            questions,
+            gathered: None,
+            expected_bytes: 0,
+            may_lose: false,
+            was_queued: false,
+            ends_doubt: false,
+        }
     }
 
     /// The answers are about to be written.

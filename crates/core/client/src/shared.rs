@@ -31,8 +31,6 @@ pub struct Shared {
     /// The latest time that this compute node knows. Every stamp asked for from now on exceeds it.
     latest: AtomicU64,
     tries: AtomicU64,
-    /// Many of the recent tries were retries.
-    crowded: AtomicBool,
     shut_out: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
@@ -100,7 +98,6 @@ impl Shared {
             epochs: Mutex::default(),
             latest: AtomicU64::new(0),
             tries: AtomicU64::new(0),
-            crowded: AtomicBool::new(false),
             shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             cache,
@@ -210,14 +207,6 @@ impl Shared {
 
     pub(super) fn home_count(&self) -> usize {
         self.reachable.len()
-    }
-
-    pub(super) fn is_crowded(&self) -> bool {
-        self.crowded.load(Relaxed)
-    }
-
-    pub(super) fn set_crowded(&self, crowded: bool) {
-        self.crowded.store(crowded, Relaxed);
     }
 
     /// Whether the home has a leader that has not fallen silent, as far as this compute node has noticed.

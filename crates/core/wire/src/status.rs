@@ -92,6 +92,8 @@ pub struct ReplicaStatus {
     pub conflicts: u64,
     /// From a leader: the offsets of the lines that caused most conflicts lately, with their counts.
     pub hottest: Vec<(u64, u64)>,
+    /// The offsets of the lines for which most sections are waiting now, with their numbers, longest first.
+    pub longest_lines: Vec<(u64, u64)>,
     /// Set while its copy on the disk is damaged. Until its peers' word makes it start afresh, `last`, `applied` and `pages` are
     /// those of what it has salvaged.
     pub repair: Option<RepairStatus>,

@@ -103,9 +103,9 @@ fn wide_sections_that_only_write_or_only_read_commit_among_quick_ones() {
     });
 }
 
-/// So many tries are retries that wide reads take no turns, and the adders never leave the counter free.
+/// The adders never leave the counter free.
 #[test]
-fn adders_do_not_starve_a_wide_read_in_a_crowd() {
+fn adders_do_not_starve_a_wide_read_among_retries() {
     read_and_add_among_retries(4);
 }
 

@@ -219,6 +219,7 @@ impl Wiretap {
             | HomeReply::Listing { .. }
             | HomeReply::Changes { .. }
             | HomeReply::Queued(_)
+            | HomeReply::InLine(_)
             | HomeReply::Challenge(_)
             | HomeReply::Executor(_)
             | HomeReply::Caller(_)

@@ -7,6 +7,7 @@ mod copies;
 mod deposed;
 mod disks;
 mod doubts;
+mod fairness;
 mod fences;
 mod forced;
 mod golden;

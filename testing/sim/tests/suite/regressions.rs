@@ -298,7 +298,7 @@ fn a_copy_that_late_parts_have_set_back_is_given_up() {
 const FAR: u64 = 4 << 20;
 
 /// A section that has claimed these words, and goes no further while the result is kept.
-fn slow_section<const N: usize>(
+pub fn slow_section<const N: usize>(
     world: &mut World,
     peer: Peer,
     rival: Peer,

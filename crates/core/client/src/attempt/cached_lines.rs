@@ -66,6 +66,7 @@ impl<P: Port> Try<P> {
             is_any_hot |= is_hot;
             is_hot
                 || must_queue
+                || self.history.was_queued_for(extent.into())
                 || self.history.needs_claim(extent.into())
                 || !self.take_cached(extent, cacheable)
         });
@@ -219,6 +220,7 @@ impl<P: Port> Try<P> {
 
     fn is_contended(&self, extent: Extent) -> bool {
         self.history.has_lost_on(extent.into())
+            || self.history.was_queued_for(extent.into())
             || self.shared.cache.lines.policy.hot_lines(extent.into()) != 0
     }
 
@@ -237,7 +239,8 @@ impl<P: Port> Try<P> {
     pub(super) fn lines_to_keep(&mut self) -> Kept {
         let mut kept = Kept::default();
         let uses_cache = self.this.lines.saved_trips > 0 || self.this.lines.has_subscribed;
-        if !uses_cache || self.this.writes.pages().nth(MAX_KEPT_PAGES).is_some() {
+        // Others are in line to write what a queued try has written, and a copy would only let a try jump that line and lose.
+        if !uses_cache || self.this.was_queued || self.this.writes.pages().nth(MAX_KEPT_PAGES).is_some() {
             return kept;
         }
         // Others add to a line at the same time, so the sum is known only to its home.

@@ -5,8 +5,8 @@
 //! earlier try wrote or lost on is shared: a retry that follows other pointers meets many such lines. Lines that a try
 //! only adds to are claimed as a last resort: one claim refuses every other adder, whose retries would then claim too.
 //!
-//! A retry holds some lines while it waits for others, so many retries at once form convoys, in which little runs side by
-//! side. In a crowd a section therefore takes its chances a few times before it claims anything.
+//! A try that was queued for a busy line starts no claims. By now its section is among the oldest, so the next try gets the
+//! next turn, whereas a claim would rob the section that has this one.
 
 use std::time::Duration;
 
@@ -20,7 +20,8 @@ use crate::buffers::write_buffer::WriteBuffer;
 
 /// Backing off this often takes over a second, in which a queue of claiming adders drains.
 const LOSSES_BEFORE_ADDS_ARE_CLAIMED: u32 = 24;
-const LOSSES_BEFORE_CLAIMS_IN_A_CROWD: u32 = 3;
+/// A failover or a moving slot fails many tries at once, and their claims would only hold each other up.
+const LOSSES_TO_NOBODY_BEFORE_CLAIMS: u32 = 3;
 /// Where tries are slow, a few more of them would take seconds.
 const LONGEST_CHANCES: Duration = Duration::from_millis(150);
 /// Until then a section that the cache serves claims only the lines that it writes or has lost on.
@@ -40,6 +41,8 @@ pub struct History {
     uses: FxHashMap<PageNo, Use>,
     /// The lines on which tries lost.
     lost: Vec<Lines>,
+    /// The lines that tries were fetching when they were queued.
+    awaited: Vec<Lines>,
     /// What the last try read, until the next has asked for it. Empty unless that can save round trips.
     last_reads: Vec<Lines>,
     /// The cache served most of the last try's reads.
@@ -118,10 +121,22 @@ impl History {
         self.lost.iter().any(|lost| lost.page == page && lost.mask & mask != 0)
     }
 
-    /// After a loss. `holds_back`: many of this compute node's tries lose, or this one lost to no other section.
-    pub fn consider_claims(&mut self, holds_back: bool, now: Now) {
+    pub fn note_queued(&mut self, lines: Lines) {
+        if self.awaited.len() < MAX_LOST_LINES && !self.awaited.contains(&lines) {
+            self.awaited.push(lines);
+        }
+    }
+
+    /// If so, it must take its turn for them at their home. With a cached copy it would jump the line, and lose.
+    #[inline]
+    pub fn was_queued_for(&self, Lines { page, mask }: Lines) -> bool {
+        self.awaited.iter().any(|awaited| awaited.page == page && awaited.mask & mask != 0)
+    }
+
+    /// After a loss. `was_beaten`: it was to another section.
+    pub fn consider_claims(&mut self, was_beaten: bool, now: Now) {
         let has_lost_long = now >= *self.first_lost_at.get_or_insert(now) + LONGEST_CHANCES;
-        self.claims |= !holds_back || has_lost_long || self.failed_tries >= LOSSES_BEFORE_CLAIMS_IN_A_CROWD;
+        self.claims |= was_beaten || has_lost_long || self.failed_tries >= LOSSES_TO_NOBODY_BEFORE_CLAIMS;
     }
 
     /// How long to wait before the next try.
@@ -167,18 +182,18 @@ mod tests {
         for _ in 0..2 {
             history.learn(&ReadSet::default(), &writes, true, Some(0));
         }
-        history.consider_claims(false, Now::ZERO);
+        history.consider_claims(true, Now::ZERO);
         let claims = [0, 1, 2].map(|page| history.claim(Lines { page, mask: 1 }));
         assert_eq!(claims, [Claim::Exclusive, Claim::Exclusive, Claim::Shared]);
     }
 
     #[test]
-    fn in_a_crowd_a_section_claims_only_after_several_losses() {
+    fn a_section_that_loses_to_nobody_claims_only_after_several_losses() {
         let claims = |try_ms: u64| {
             let mut history = History::default();
             [0_u64, 1, 2, 3].map(|nth| {
                 history.learn(&ReadSet::default(), &WriteBuffer::default(), true, None);
-                history.consider_claims(true, Now::from_millis(nth * try_ms));
+                history.consider_claims(false, Now::from_millis(nth * try_ms));
                 history.claim(Lines { page: 0, mask: 1 })
             })
         };

@@ -32,7 +32,7 @@ pub use self::scanning::{Changes, Copied, Copier};
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
 use crate::port::{
-    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Question, Questions, Role,
+    self, Caller, Claimant, Done, Failure, MAX_QUESTIONS, News, Note, Port, Query, Question, Questions, Role,
     Scratch, Task,
 };
 use crate::shared::SlotMap;
@@ -121,6 +121,8 @@ struct Progress {
     misrouted: bool,
     /// It failed because a change that it waited for came, which is no loss.
     woken: bool,
+    /// It has waited behind older sections for a busy line, holding nothing else.
+    was_queued: bool,
     /// The coordinator has a record of the try, and must be told when it ends.
     known: bool,
     /// Of the program's call under way, once that has had to wait.
@@ -174,6 +176,7 @@ impl Progress {
             ran_through: false,
             misrouted: false,
             woken: false,
+            was_queued: false,
             known: false,
             deadline: None,
         }
@@ -395,8 +398,11 @@ impl<P: Port> Try<P> {
                 if let State::Failed(Failure::Conflict(offset)) = self.this.state { offset } else { None };
             self.history.learn(&self.this.reads, &self.this.writes, self.this.ran_through, lost_at);
             self.history.remember_reads(&self.this.reads, self.this.lines.steps, self.this.lines.saved_trips);
-            was_beaten = lost_at.is_some();
-            self.history.consider_claims(self.shared.is_crowded() || !was_beaten, self.port.now());
+            // What a try has read goes stale while it is queued. Neither claims nor fewer tries in flight would have helped.
+            if !self.this.was_queued {
+                was_beaten = lost_at.is_some();
+                self.history.consider_claims(was_beaten, self.port.now());
+            }
         }
         self.last_home = self.touched_home();
         self.fail(Failure::Conflict(None));
@@ -477,13 +483,28 @@ impl<P: Port> Try<P> {
             Err(failure) => return Err(failure),
         };
         warm(&asked.questions, 0..asked.questions.len());
+        if asked.was_queued {
+            self.note_queued(&asked.questions);
+        }
         for question in asked.questions.iter().filter(|question| !question.optional) {
             if let Some(HomeReply::Failed(_, refusal)) = question.answer {
                 self.this.misrouted = refusal == Refusal::WrongHome;
                 return Err(refusal.into());
             }
         }
+        if asked.was_queued && asked.questions.iter().any(|it| it.answer.is_none() && !it.optional) {
+            return Err(Failure::Conflict(None));
+        }
         Ok(asked)
+    }
+
+    fn note_queued(&mut self, questions: &[Question]) {
+        self.this.was_queued = true;
+        for question in questions {
+            if let Query::Read(read) = &question.query {
+                read.extents.iter().for_each(|&extent| self.history.note_queued(extent.into()));
+            }
+        }
     }
 }
 

@@ -27,9 +27,6 @@ const MAX_EXTENTS_PER_READ: usize = 32;
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// A writing try that has fetched from a page this often is walking through it, and gets the rest.
 const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
-/// A turn at one home is held while the try waits at another. In a crowd that makes convoys, so a fetch from more pages
-/// than this takes none.
-const MAX_TURNS_IN_A_CROWD: usize = 2;
 const MAP_POLL: Duration = Duration::from_millis(5);
 const MAP_TIMEOUT: Duration = Duration::from_millis(300);
 /// What a home sent makes no sense. Nothing of it is used, so a new try is safe.
@@ -121,9 +118,10 @@ impl<P: Port> Try<P> {
             while !self.read_at_hand(offset, into)? {
                 let mut missing = Extents::new();
                 self.find_missing(offset, into.len(), &mut missing);
-                self.add_dropped(&mut missing);
+                // Lines that have changed since this very try fetched them are not worth caching.
+                let has_changed = self.add_dropped(&mut missing);
                 let step = match missing.is_empty() {
-                    false => self.fetch(&mut missing, cacheable).await,
+                    false => self.fetch(&mut missing, cacheable && !has_changed).await,
                     true => self.move_up().await,
                 };
                 step.map_err(|failure| self.fail(failure))?;
@@ -184,15 +182,18 @@ impl<P: Port> Try<P> {
     }
 
     /// One by one, each would take a round trip to fetch and another to move up, which drops yet others.
-    fn add_dropped(&mut self, missing: &mut Extents) {
+    /// Returns whether any of the missing lines had been dropped.
+    fn add_dropped(&mut self, missing: &mut Extents) -> bool {
         let is_wanted = |lines: &Lines, wanted: &[Extent]| wanted.iter().any(|it| it.page == lines.page);
-        if self.this.dropped.iter().any(|lines| is_wanted(lines, missing)) {
+        let was_dropped = self.this.dropped.iter().any(|lines| is_wanted(lines, missing));
+        if was_dropped {
             let (mut dropped, wanted) = (std::mem::take(&mut self.this.dropped), missing.clone());
             dropped.retain(|lines| !is_wanted(lines, &wanted));
             for extent in dropped.into_iter().map(covering) {
                 self.find_missing(extent.offset(), extent.len.into(), missing);
             }
         }
+        was_dropped
     }
 
     async fn fetch(&mut self, missing: &mut Extents, cacheable: bool) -> Result<(), Failure> {
@@ -223,14 +224,8 @@ impl<P: Port> Try<P> {
             return Ok(());
         }
         warm(&self.this.questions, 0..extents.len());
-        let skips_turns = extents.len() > MAX_TURNS_IN_A_CROWD && self.shared.is_crowded();
         let questions = std::mem::take(&mut self.this.questions);
-        let when = |lines| {
-            self.latest(match self.history.claim(lines) {
-                Claim::IfContended if skips_turns => Claim::IfStarved,
-                claim => claim,
-            })
-        };
+        let when = |lines| self.latest(self.history.claim(lines));
         let mut questions = self.reads_of(extents, when, questions);
         if let Some(subscriber) = subscriber {
             self.subscribe(&mut questions, subscriber);

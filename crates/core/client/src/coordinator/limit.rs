@@ -1,9 +1,10 @@
 //! How many writing tries a coordinator lets run at once.
 //!
-//! Too few leave a distant cluster idle. Too many lose to each other, and their retries form convoys at the homes. No one
+//! Too few leave a distant cluster idle. Too many lose to each other, and their work is wasted. No one
 //! number suits both, since it depends on how many other compute nodes there are and on how hot the data is. What the
 //! tries can tell is how often they lose, so the limit rises while it keeps sections waiting and few lose, and falls when
 //! many do. Only a loss to another section counts: fewer tries would not prevent those to a failover or a moving slot.
+//! Nor does the loss of a try that was queued for a busy line, or that line would hold back the sections that never touch it.
 //!
 //! All coordinators see much the same share of losses, so that alone would let their limits drift apart, and the sections
 //! of the one with the lowest wait for seconds. So the longer its sections wait, the more losses a coordinator accepts.
@@ -34,8 +35,6 @@ const SWAMPED_COMMIT: Duration = Duration::from_millis(120);
 
 pub struct Limit {
     pub tries: usize,
-    /// More than a few of the last sample were retries.
-    pub is_crowded: bool,
     adapts: bool,
     sample: Sample,
 }
@@ -51,12 +50,7 @@ struct Sample {
 
 impl Limit {
     pub fn new(fixed: Option<usize>) -> Limit {
-        Limit {
-            tries: fixed.unwrap_or(USUAL),
-            is_crowded: false,
-            adapts: fixed.is_none(),
-            sample: Sample::default(),
-        }
+        Limit { tries: fixed.unwrap_or(USUAL), adapts: fixed.is_none(), sample: Sample::default() }
     }
 
     /// `wait`: for how long the next in the queue has been there.
@@ -74,7 +68,6 @@ impl Limit {
         }
         let Sample { tries, retries, most_in_flight, others_waited } = std::mem::take(&mut self.sample);
         let (percent, step) = (retries * 100 / tries, self.tries / STEP_PART);
-        self.is_crowded = percent >= FEW_RETRIES_PERCENT;
         if !self.adapts {
             return;
         }

@@ -528,7 +528,10 @@ impl<T> Coordinator<T> {
                 let (calls, mut around) = self.calling();
                 calls.receive(home, message, &mut around);
             }
-            HomeReply::Queued(request) => self.rounds.handle_queued(request, &self.clock),
+            HomeReply::InLine(request) => self.rounds.handle_in_line(home, request, &mut self.tries),
+            HomeReply::Queued(request) => {
+                self.rounds.handle_queued(home, request, &mut self.tries, &self.clock, &mut self.router)
+            }
             HomeReply::Data { request, .. }
             | HomeReply::Confirmed { request, .. }
             | HomeReply::Listing { request, .. }
@@ -554,6 +557,7 @@ impl<T> Coordinator<T> {
             }
         }
         self.rounds.handle_answer(home, request, answer, ends_doubt, &mut self.completions);
+        self.rounds.give_way(request, &mut self.tries, &self.clock, &mut self.router);
     }
 
     /// Only a young stamp shows that the epoch lives: any other word of the root may have waited out a pause. Without one this
@@ -651,7 +655,6 @@ impl<T> Coordinator<T> {
         let live = self.membership.epoch();
         self.joiners.sweep(&self.membership, &self.clock, &mut self.completions);
         self.serve_stamp_waiters();
-        self.shared.set_crowded(self.tries.is_crowded());
         self.shared.freshness.set_lag(self.clock.timeouts.lag());
         self.tries.end_lapsed_turns(&self.clock);
         self.admission.sweep(&self.clock, &mut self.completions);

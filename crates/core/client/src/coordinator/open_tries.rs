@@ -3,7 +3,8 @@
 //! A try may have a turn, which keeps this process's other tries queueing. It may have claims at homes, which keep other
 //! sections waiting, and lapse unless they are renewed. A read-only try keeps old versions from being collected. Whichever
 //! way a try ends, all of that is given back here. A try that is stuck *stands aside*: it gives up turn and claims and carries
-//! on, which is safe because a commit validates its reads whether or not they were claimed.
+//! on, which is safe because a commit validates its reads whether or not they were claimed. So does one that is queued for a busy
+//! line, but for its place in that line.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -119,11 +120,6 @@ impl OpenTries {
         self.turns.in_flight()
     }
 
-    /// Whether many of the recent tries were retries.
-    pub fn is_crowded(&self) -> bool {
-        self.turns.limit.is_crowded
-    }
-
     /// Returns false if the try is no longer open.
     pub fn begin_turn(&mut self, caller: Caller, longest_wait: Option<Duration>, clock: &Clock) -> bool {
         let Some(open) = self.open.get_mut(&caller.number) else { return false };
@@ -197,13 +193,28 @@ impl OpenTries {
 
     /// Gives up whatever of the try's keeps others waiting.
     pub fn stand_aside(&mut self, number: TryNo, clock: &Clock, router: &mut Router) {
+        self.stand_aside_except(number, |_| false, clock, router);
+    }
+
+    /// The same, but it keeps its places in line at some homes.
+    #[inline]
+    pub fn stand_aside_except(
+        &mut self,
+        number: TryNo,
+        is_kept: impl Fn(HomeId) -> bool,
+        clock: &Clock,
+        router: &mut Router,
+    ) {
         let Some(open) = self.open.get_mut(&number) else { return };
         if let Some(role) = open.in_flight.take() {
             self.turns.end(role);
         }
-        for home in std::mem::take(&mut open.claims) {
-            router.send(home, HomeRequest::Release(open.age), clock);
-        }
+        open.claims.retain(|&mut home| {
+            if !is_kept(home) {
+                router.send(home, HomeRequest::Release(open.age), clock);
+            }
+            is_kept(home)
+        });
     }
 
     /// The try has been waiting for a group that is silent. Others may well reach that group, or not need it, and

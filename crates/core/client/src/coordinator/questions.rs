@@ -41,6 +41,8 @@ pub struct Round<T> {
     resend_at: Option<Now>,
     /// When a home last said that one of them waits behind another section.
     queued_at: Option<Now>,
+    /// The questions of which a home has said so, by their places in the round.
+    queued: Vec<u64>,
     deadline: Now,
 }
 
@@ -130,9 +132,49 @@ impl<T> Rounds<T> {
         }
     }
 
-    pub fn handle_queued(&mut self, request: RequestId, clock: &Clock) {
-        if let Some(round) = self.rounds.get_mut(&(request - request % MAX_QUESTIONS as u64)) {
+    /// The home says that the read has a place in line, which keeps others waiting until it is released.
+    pub fn handle_in_line(&self, home: HomeId, request: RequestId, tries: &mut OpenTries) {
+        let round = self.rounds.get(&(request - request % MAX_QUESTIONS as u64));
+        if let Some(caller) = round.and_then(|round| round.caller) {
+            tries.note_claim(caller.number, home);
+        }
+    }
+
+    /// The home says that the read waits behind older sections.
+    pub fn handle_queued(
+        &mut self,
+        home: HomeId,
+        request: RequestId,
+        tries: &mut OpenTries,
+        clock: &Clock,
+        router: &mut Router,
+    ) {
+        self.handle_in_line(home, request, tries);
+        let place = request % MAX_QUESTIONS as u64;
+        let Some(round) = self.rounds.get_mut(&(request - place)) else { return };
+        let question = round.asked.questions.get(place as usize);
+        let question = question.filter(|question| question.home == home && question.answer.is_none());
+        // The try will not wait long for an optional answer.
+        if question.is_some_and(|question| !question.optional) {
             round.queued_at = Some(clock.now());
+            round.asked.was_queued = true;
+            if !round.queued.contains(&place) {
+                round.queued.push(place);
+            }
+            self.give_way(request, tries, clock, router);
+        }
+    }
+
+    /// While any of a round's reads is queued, its try holds nothing but its places in line.
+    #[inline]
+    pub fn give_way(&self, request: RequestId, tries: &mut OpenTries, clock: &Clock, router: &mut Router) {
+        let Some(round) = self.rounds.get(&(request - request % MAX_QUESTIONS as u64)) else { return };
+        let questions = &round.asked.questions;
+        if let Some(caller) = round.caller
+            && round.queued.iter().any(|&place| questions[place as usize].answer.is_none())
+        {
+            let is_awaited = |home| questions.iter().any(|it| it.home == home && it.answer.is_none());
+            tries.stand_aside_except(caller.number, is_awaited, clock, router);
         }
     }
 
@@ -182,6 +224,7 @@ impl<T> Round<T> {
             due_at: clock.now(),
             resend_at: None,
             queued_at: None,
+            queued: Vec::new(),
             deadline,
         }
     }
@@ -209,7 +252,7 @@ impl<T> Round<T> {
             let culprit = needed().min_by_key(|question| router.is_alive(question.home, clock))?;
             let is_queued = self.queued_at.is_some_and(|at| clock.since(at) < QUEUED_FOR);
             if is_queued && self.asked.may_lose && router.is_alive(culprit.home, clock) {
-                return Some(Err(Failure::Conflict(None)));
+                return Some(Ok(()));
             }
             return Some(Err(Failure::Unavailable(GroupId::Home(culprit.home))));
         }

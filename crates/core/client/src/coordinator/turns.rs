@@ -1,7 +1,7 @@
 //! Counting the writing tries in flight against the [`Limit`].
 //!
-//! A try that is let in has a *turn*. It stops counting when it ends, stands aside or its turn lapses, so slow, stuck and
-//! idle tries hold nobody up for long.
+//! A try that is let in has a *turn*. It stops counting when it ends, stands aside or its turn lapses, so slow, stuck,
+//! queued and idle tries hold nobody up for long.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -282,6 +282,7 @@ impl<M: StateMachine> Replica<M> {
             commits: 0,
             conflicts: 0,
             hottest: Vec::new(),
+            longest_lines: Vec::new(),
             repair: None,
             comparisons: self.comparison.tally(),
         };

@@ -3,6 +3,11 @@
 //! A retry *claims* what it reads, and holds off younger sections until it commits or falls silent. A first
 //! try that runs into a lock or a claim takes a *turn*, which only makes later readers wait a moment, so that
 //! they do not all read the same bytes and all but one fail.
+//!
+//! A section that held one line while it waited long for another would make the first as slow as the second, and so on: a
+//! convoy. So a section that waits behind an older one is *queued*. It keeps its place in that line and gives up all
+//! its others, here at once and at other homes when its coordinator has been told. The oldest section is never queued, so it
+//! keeps its claims and commits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,15 +22,18 @@ use smallvec::SmallVec;
 use super::locks::Mode;
 use super::pages::keys_in;
 
-/// How long a turn lasts once it has come.
+/// How long a turn lasts once it has come. A try that writes nothing ends without a word.
 const TURN_LAPSE: Duration = Duration::from_millis(50);
 /// Adds and blind writes take no turns, and could keep a line locked for ever. After this they give way.
 const STARVED_AFTER: Duration = Duration::from_millis(50);
 /// A claim's first renewal is due within a beat. One that never gets it was made by a late copy of a read, or by a compute node
 /// that has died since, and after a fault a section may meet several of those in a row.
 const UNRENEWED_LAPSE: Duration = Duration::from_millis(250);
-/// A section that has waited this long is forgotten, unless it asks again.
-const WAIT_LAPSE: Duration = Duration::from_secs(10);
+/// How long a turn lasts whose coordinator will say when the try ends.
+const LONG_TURN_LAPSE: Duration = Duration::from_millis(250);
+/// With each unused turn in a row, this many times as many readers are let through together.
+const READERS_GROWTH: usize = 4;
+const MAX_LINES_REPORTED: usize = 16;
 
 /// A request that waits.
 pub type Waiter = (Peer, RequestId);
@@ -57,16 +65,40 @@ impl Place {
 #[derive(Debug, Default)]
 struct Holder {
     pages: SmallVec<[PageNo; 4]>,
-    /// Set while it has a claim that is more than a turn.
+    /// Set once its coordinator renews and releases its places: it has a claim that is more than a turn, or has waited among others.
     lapses_at: Option<Now>,
     /// Likewise: its compute node.
     peer: Option<Peer>,
+    /// The read by which it was last queued, and for which lines. It is queued for as long as that read has its place.
+    queued: Option<(Lines, Waiter)>,
+}
+
+/// The places in line for one page's lines.
+#[derive(Debug, Default)]
+struct Queue {
+    /// Sorted by age, and never empty.
+    places: Vec<Place>,
+    /// When a read that had waited was last answered.
+    moved_at: Option<Now>,
+    /// How many waiters the next unused turn lets through. None, until a turn has been used: all of them.
+    presumed_readers: Option<usize>,
+}
+
+impl Queue {
+    /// Whoever had the turn only wanted to read. If the others do too, they need not go one by one. But if they are a thousand
+    /// writers, all would lose. So where turns have been used for writing, only a run of unused ones lets many through.
+    fn let_readers_through(&mut self, unused: LineMask) -> impl Iterator<Item = Waiter> {
+        let count = self.presumed_readers.unwrap_or(usize::MAX);
+        self.presumed_readers =
+            self.presumed_readers.map(|count| count.saturating_mul(READERS_GROWTH).max(1));
+        let readers = self.places.extract_if(.., move |place| place.is_turn() && place.mask & unused != 0);
+        readers.take(count).filter_map(|place| place.waiter)
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct Claims {
-    /// Each sorted by age.
-    queues: FxHashMap<PageNo, Vec<Place>>,
+    queues: FxHashMap<PageNo, Queue>,
     holders: BTreeMap<Age, Holder>,
     /// Compute nodes whose connection closed less than [`CLAIM_LAPSE`] ago, and when.
     disconnected: BTreeMap<Peer, Now>,
@@ -82,12 +114,40 @@ impl Claims {
     }
 
     fn overlapping(&self, lines: Lines) -> impl Iterator<Item = &Place> {
-        self.queues.get(&lines.page).into_iter().flatten().filter(move |place| place.mask & lines.mask != 0)
+        self.places(lines.page).iter().filter(move |place| place.mask & lines.mask != 0)
+    }
+
+    fn places(&self, page: PageNo) -> &[Place] {
+        self.queues.get(&page).map_or(&[], |queue| &queue.places)
+    }
+
+    /// When a read that had waited for the page was last answered, if some section has been in line ever since.
+    pub fn moved_at(&self, page: PageNo) -> Option<Now> {
+        self.queues.get(&page)?.moved_at
+    }
+
+    /// Whether an older section holds up this read.
+    pub fn is_behind_older(&self, lines: Lines, age: Age, claim: Claim) -> bool {
+        self.overlapping(lines).take_while(|place| place.age < age).any(|place| place.holds_up(age, claim))
+    }
+
+    /// The offsets of the lines for which most sections wait, with their numbers. A read of several counts for its first.
+    pub fn longest_lines(&self) -> Vec<(u64, u64)> {
+        let mut counts = BTreeMap::<u64, u64>::new();
+        for (&page, queue) in &self.queues {
+            for place in queue.places.iter().filter(|place| place.waiter.is_some()) {
+                *counts.entry(Lines { page, mask: place.mask }.offset()).or_default() += 1;
+            }
+        }
+        let mut longest: Vec<_> = counts.into_iter().filter(|&(_, count)| count > 1).collect();
+        longest.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        longest.truncate(MAX_LINES_REPORTED);
+        longest
     }
 
     /// The page's lines on which some other section has a turn or an exclusive claim, or waits for one.
     pub fn contended_lines(&self, page: PageNo, except: Option<Age>) -> LineMask {
-        let places = self.queues.get(&page).into_iter().flatten();
+        let places = self.places(page).iter();
         let rivals = places.filter(|place| place.claim != Claim::Shared && Some(place.age) != except);
         rivals.fold(0, |mask, place| mask | place.mask)
     }
@@ -115,7 +175,7 @@ impl Claims {
             match place.claim {
                 Claim::Exclusive => return true,
                 Claim::Shared if mode != Mode::Read => return true,
-                Claim::Shared | Claim::IfStarved => {}
+                Claim::Shared => {}
                 Claim::IfContended => starving |= place.waiter.is_some() && now > place.since + STARVED_AFTER,
             }
         }
@@ -125,7 +185,7 @@ impl Claims {
     /// A page in the range that an older section has claimed.
     pub fn refuses_zero(&self, range: std::ops::Range<PageNo>, age: Age) -> Option<PageNo> {
         let is_claimed =
-            |page: &PageNo| self.queues[page].iter().any(|place| place.age < age && !place.is_turn());
+            |page: &PageNo| self.places(*page).iter().any(|place| place.age < age && !place.is_turn());
         keys_in(&self.queues, range).into_iter().find(is_claimed)
     }
 
@@ -135,22 +195,79 @@ impl Claims {
         if claim != Claim::IfContended {
             holder.lapses_at.get_or_insert(now + UNRENEWED_LAPSE);
         }
-        let queue = self.queues.entry(lines.page).or_default();
-        let own =
-            queue.partition_point(|place| place.age < age)..queue.partition_point(|place| place.age <= age);
+        let Queue { places: queue, moved_at, .. } = self.queues.entry(lines.page).or_default();
+        let own = places_of(queue, age);
         if own.is_empty() {
             holder.pages.push(lines.page);
         }
         match queue[own.clone()].iter_mut().find(|place| (place.mask, place.claim) == (lines.mask, claim)) {
             Some(place) if place.waiter.is_some() && waiter.is_some() => place.waiter = waiter,
-            Some(place) => (place.waiter, place.since) = (waiter, now),
+            Some(place) => {
+                if place.waiter.is_some() {
+                    *moved_at = Some(now);
+                }
+                place.waiter = waiter;
+                place.since = now;
+            }
             None => queue.insert(own.end, Place { age, mask: lines.mask, claim, waiter, since: now }),
         }
     }
 
-    /// Marks the section's turn for these lines as come, if it waited for one.
-    pub fn grant_turn(&mut self, lines: Lines, age: Age, now: Now) {
-        if self.overlapping(lines).any(|place| place.age == age && place.waiter.is_some()) {
+    /// Whether this read waits for the lines, and another section has a place there too.
+    pub fn is_among_others(&self, lines: Lines, age: Age, waiter: Waiter) -> bool {
+        self.is_in_line(lines, age, waiter) && self.overlapping(lines).any(|place| place.age != age)
+    }
+
+    /// The section's coordinator is being told to renew and release its places.
+    pub fn expect_renewal(&mut self, age: Age, peer: Peer, now: Now) {
+        if let Some(holder) = self.holders.get_mut(&age) {
+            holder.lapses_at.get_or_insert(now + UNRENEWED_LAPSE);
+            holder.peer = Some(peer);
+        }
+    }
+
+    /// The waiter's section is queued for these lines. It keeps that place, and those of its other reads that still wait.
+    pub fn queue(&mut self, lines: Lines, age: Age, claim: Claim, waiter: Waiter, now: Now) {
+        self.place(lines, age, claim, Some(waiter), now);
+        self.expect_renewal(age, waiter.0, now);
+        self.holders.get_mut(&age).expect("it has just taken a place").queued = Some((lines, waiter));
+        self.give_way(age);
+    }
+
+    /// If the section is queued, it gives up the places that it has been granted, and the other ones of the read that is queued.
+    pub fn give_way(&mut self, age: Age) {
+        let queued = self.holders.get(&age).and_then(|holder| holder.queued);
+        let Some((lines, waiter)) = queued.filter(|&(lines, waiter)| self.is_in_line(lines, age, waiter))
+        else {
+            return;
+        };
+        let holder = self.holders.get_mut(&age).expect("it was just seen");
+        holder.pages.retain(|&mut page| {
+            let Some(Queue { places, .. }) = self.queues.get_mut(&page) else { return false };
+            let own = places_of(places, age);
+            let is_kept = |place: &Place| match place.waiter {
+                Some(its) if its == waiter => (page, place.mask) == (lines.page, lines.mask),
+                its => its.is_some(),
+            };
+            let given_up = places.extract_if(own.clone(), |place| !is_kept(place)).count();
+            if places.is_empty() {
+                self.queues.remove(&page);
+            } else if given_up > 0 {
+                self.stirred.push(page);
+            }
+            given_up < own.len()
+        });
+    }
+
+    /// Whether this very read waits for the lines. Its section's next try may have taken its place.
+    pub fn is_in_line(&self, lines: Lines, age: Age, waiter: Waiter) -> bool {
+        let places = self.places(lines.page);
+        places[places_of(places, age)].iter().any(|it| it.mask & lines.mask != 0 && it.waiter == Some(waiter))
+    }
+
+    /// Marks the section's turn for these lines as come, if the read waited for one.
+    pub fn grant_turn(&mut self, lines: Lines, age: Age, waiter: Waiter, now: Now) {
+        if self.is_in_line(lines, age, waiter) {
             self.place(lines, age, Claim::IfContended, None, now);
         }
     }
@@ -160,7 +277,7 @@ impl Claims {
         let mut shared = 0;
         let mut exclusive = 0;
         let mut front = Vec::new();
-        for section in self.queues.get(&page).map_or(&[][..], Vec::as_slice).chunk_by(|a, b| a.age == b.age) {
+        for section in self.places(page).chunk_by(|a, b| a.age == b.age) {
             for place in section {
                 let ahead = if place.claim == Claim::Exclusive { shared | exclusive } else { exclusive };
                 front.extend(place.waiter.filter(|_| place.mask & ahead == 0));
@@ -207,26 +324,29 @@ impl Claims {
     fn remove(&mut self, page: PageNo, leaves: impl Fn(&Place) -> bool, will_write: impl Fn(Lines) -> bool) {
         let Some(queue) = self.queues.get_mut(&page) else { return };
         let mut unused = 0;
-        let before = queue.len();
-        queue.retain(|place| {
-            let had_the_turn = place.is_turn() && place.waiter.is_none();
-            if had_the_turn && leaves(place) && !will_write(Lines { page, mask: place.mask }) {
-                unused |= place.mask;
-            }
+        let before = queue.places.len();
+        for place in queue.places.extract_if(.., |place| leaves(place)) {
             // Nothing else would ever stir a read that still waits.
-            self.dismissed.extend(place.waiter.filter(|_| leaves(place)));
-            !leaves(place)
-        });
-        // Whoever had the turn only wanted to read. So, likely, do the others, and they need not go one by one.
-        if unused != 0 {
-            let dismissed = queue.extract_if(.., |place| place.is_turn() && place.mask & unused != 0);
-            self.dismissed.extend(dismissed.filter_map(|place| place.waiter));
+            self.dismissed.extend(place.waiter);
+            if place.is_turn() && place.waiter.is_none() {
+                match will_write(Lines { page, mask: place.mask }) {
+                    true => queue.presumed_readers = Some(0),
+                    false => unused |= place.mask,
+                }
+            }
         }
-        if queue.is_empty() {
+        if unused != 0 {
+            self.dismissed.extend(queue.let_readers_through(unused));
+        }
+        if queue.places.is_empty() {
             self.queues.remove(&page);
-        } else if queue.len() < before {
+        } else if queue.places.len() < before {
             self.stirred.push(page);
         }
+    }
+
+    fn will_be_released(&self, age: Age) -> bool {
+        self.holders.get(&age).is_some_and(|holder| holder.lapses_at.is_some())
     }
 
     /// Drops the turns that have run out, and the claims of sections that have fallen silent.
@@ -240,23 +360,28 @@ impl Claims {
             self.holders.iter().filter(|(_, h)| is_silent(h)).map(|(&age, _)| age).collect();
         silent.into_iter().for_each(|age| self.release(age, |_| false));
 
-        let is_over = |place: &Place| {
-            place.is_turn()
-                && now
-                    > place.since
-                        + if place.waiter.is_some_and(&is_waiting) { WAIT_LAPSE } else { TURN_LAPSE }
-        };
-        let over = self.queues.iter().filter(|(_, queue)| queue.iter().any(is_over));
-        for page in over.map(|(&page, _)| page).collect::<Vec<_>>() {
-            self.remove(page, is_over, |_| false);
+        let mut over = Vec::new();
+        for (&page, queue) in &self.queues {
+            let is_over = |place: &&Place| match place.waiter {
+                _ if !place.is_turn() || now <= place.since + TURN_LAPSE => false,
+                Some(waiter) => !is_waiting(waiter),
+                None => now > place.since + LONG_TURN_LAPSE || !self.will_be_released(place.age),
+            };
+            over.extend(queue.places.iter().filter(is_over).map(|place| (page, place.age, place.mask)));
+        }
+        for (page, age, mask) in over {
+            self.remove(page, |place| place.is_turn() && (place.age, place.mask) == (age, mask), |_| false);
         }
         // A silent compute node does not ask again, so a read of its that missed its turn would hold up the whole line.
         self.stirred.extend(self.queues.keys());
         let has_place = |page: &PageNo, age: Age| {
-            self.queues
-                .get(page)
-                .is_some_and(|queue| queue.binary_search_by_key(&age, |place| place.age).is_ok())
+            self.queues.get(page).is_some_and(|queue| !places_of(&queue.places, age).is_empty())
         };
         self.holders.retain(|&age, holder| holder.pages.iter().any(|page| has_place(page, age)));
     }
+}
+
+/// Where a section's places are among a queue's, or would be.
+fn places_of(places: &[Place], age: Age) -> std::ops::Range<usize> {
+    places.partition_point(|place| place.age < age)..places.partition_point(|place| place.age <= age)
 }

@@ -254,7 +254,8 @@ pub enum HomeReply {
         /// 64 bytes for each bit of the masks, in order.
         bytes: Bytes,
     },
-    /// Not the answer. A read that was sent again waits behind an older section, and for no lock.
+    /// Not the answer. The read waits behind older sections, and for no lock that may be in doubt. Its try is to give up
+    /// its claims at other homes, and to renew and release its place at this one as it would a claim.
     Queued(RequestId),
     /// Some prepares have come late, and wait for an `Echo` of this.
     Challenge(Reading),
@@ -262,6 +263,9 @@ pub enum HomeReply {
     Executor(ToExecutor),
     /// About calls of which this home is the witness.
     Caller(ToCaller),
+    /// Not the answer. A read without a claim waits among other sections, so its try is to renew and release its place
+    /// as it would a claim.
+    InLine(RequestId),
 }
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.
@@ -310,14 +314,12 @@ impl When {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
     /// Takes turns with others only if the lines are contended now, and never fails anyone's prepare. Needs
-    /// no release or renewal.
+    /// no release or renewal, unless the home says [`HomeReply::InLine`] or [`HomeReply::Queued`].
     IfContended,
     /// Until released, no younger section may write these lines.
     Shared,
     /// Until released, no younger section may read or write these lines in a commit.
     Exclusive,
-    /// Waits for prepared writes alone, unless they keep coming: then it is `IfContended`.
-    IfStarved,
 }
 
 /// A home that takes part in a try, and the only term in which it may accept the prepare.

@@ -263,6 +263,7 @@ mod tests {
             commits: 0,
             conflicts: 0,
             hottest: Vec::new(),
+            longest_lines: Vec::new(),
             repair: None,
             comparisons: Default::default(),
         };

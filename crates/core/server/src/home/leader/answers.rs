@@ -133,9 +133,7 @@ impl Source<'_> {
             return Err(Blocked::Refused(Refusal::WrongHome));
         }
         let mut span = Span { from: held.from, until: self.reach(time, state, cx)?.at_most(held.until) };
-        if let When::Latest { age, claim: Claim::IfStarved, .. } = read.when {
-            self.take_turn(waiter, read, age, Claim::IfContended, true, cx.clock.now)?;
-        } else if let When::Latest { age, claim, .. } = read.when {
+        if let When::Latest { age, claim, .. } = read.when {
             self.take_turn(waiter, read, age, claim, dismissed, cx.clock.now)?;
         } else {
             for &extent in &read.extents {
@@ -256,20 +254,25 @@ impl Source<'_> {
         match (claim, blocker) {
             (Claim::IfContended, None) if self.interests.claims.is_empty() => {}
             (Claim::IfContended, None) => {
-                all_lines().for_each(|lines| self.interests.claims.grant_turn(lines, age, now))
+                all_lines().for_each(|lines| self.interests.claims.grant_turn(lines, age, waiter, now))
             }
             (Claim::IfContended, Some(_)) if dismissed => {}
             (Claim::IfContended, Some(lines)) => {
                 self.interests.claims.place(lines, age, claim, Some(waiter), now)
             }
             // Its claims were released or have lapsed, and nobody would release new ones.
-            _ if dismissed && !self.interests.claims.has_holder(age) => {}
+            _ if dismissed
+                && !all_lines().any(|lines| self.interests.claims.is_in_line(lines, age, waiter)) => {}
             _ => {
                 all_lines().for_each(|lines| {
                     self.interests.claims.place(lines, age, claim, blocker.and(Some(waiter)), now)
                 });
                 self.interests.claims.attribute(age, waiter.0);
             }
+        }
+        // Another of the section's reads may be queued.
+        if blocker.is_none() && !self.interests.claims.is_empty() {
+            self.interests.claims.give_way(age);
         }
         blocker
             .map_or(Ok(()), |lines| Err(Blocked::Wait(dismissed.then_some(lines.page).into_iter().collect())))

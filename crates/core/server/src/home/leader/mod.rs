@@ -455,5 +455,6 @@ impl Leader {
 
     pub fn describe(&self, status: &mut ReplicaStatus) {
         self.statistics.describe(status);
+        status.longest_lines = self.interests.claims.longest_lines();
     }
 }

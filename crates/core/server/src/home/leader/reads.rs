@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_wire::ids::Peer;
-use holdfast_wire::message::{Claim, HomeReply, HomeRequest, Read, When};
+use holdfast_wire::message::{HomeReply, HomeRequest, Read, When};
 use holdfast_wire::space::{Lines, PageNo};
 use holdfast_wire::time::Now;
 
@@ -16,15 +16,15 @@ use super::answers::{Blocked, PageList, Source};
 use super::interests::Interests;
 use super::reply;
 use crate::home::busy::{BusyLines, is_of_call};
-use crate::home::claims::Waiter;
+use crate::home::claims::{Claims, Waiter};
 use crate::home::locks::{Access, Mode};
 use crate::home::state::State;
 use crate::host::Host;
 
-/// After this a read stops waiting for older sections, and any other request is dropped, to be sent again.
+/// After this long in a line that stands still a read stops waiting for older sections, and any other request is dropped, to be sent again.
 const MAX_WAIT: Duration = Duration::from_secs(5);
-/// Adds can keep a line locked for ever, and give way only to a read that is in line.
-const MAX_WAIT_OUT_OF_LINE: Duration = Duration::from_millis(50);
+/// A lock on a line that has moved this lately is not in doubt.
+const LATELY: Duration = Duration::from_millis(500);
 const MAX_WATCH: Duration = Duration::from_secs(1);
 pub(super) const MAX_WAITING_REQUESTS: usize = 1 << 17;
 
@@ -35,6 +35,64 @@ struct Parked {
     pages: PageList,
     /// It no longer waits for claims, only for locks.
     dismissed: bool,
+    /// Since its sender last asked.
+    told: Told,
+}
+
+/// What a waiting read's sender knows. Each implies the one before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Told {
+    Nothing,
+    InLine,
+    Queued,
+}
+
+impl Parked {
+    /// If the read waits among other sections, tells its coordinator. Behind an older one, it gives up what else it holds.
+    fn tell_its_place(&mut self, waiter: Waiter, source: &mut Source, cx: &mut Host) {
+        let HomeRequest::Read(_, read @ Read { when: When::Latest { age, claim, .. }, .. }) = &self.request
+        else {
+            return;
+        };
+        if self.dismissed {
+            return;
+        }
+        let claims = &mut source.interests.claims;
+        let now = cx.clock.now;
+        let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
+        // A section that is ahead is alive, but a lock may be in doubt at a home that is lost, and the read must then time out.
+        let may_be_in_doubt = |lines: &Lines| {
+            claims.moved_at(lines.page).is_none_or(|at| now >= at + LATELY)
+                && all_lines().any(|lines| source.locks.blocks(lines, Mode::Write))
+        };
+        let behind = all_lines().find(|&lines| claims.is_behind_older(lines, *age, *claim));
+        let (told, word) = if let Some(lines) = behind.filter(|lines| !may_be_in_doubt(lines)) {
+            claims.queue(lines, *age, *claim, waiter, now);
+            (Told::Queued, HomeReply::Queued(waiter.1))
+        } else if !read.when.claims() && all_lines().any(|lines| claims.is_among_others(lines, *age, waiter))
+        {
+            claims.expect_renewal(*age, waiter.0, now);
+            (Told::InLine, HomeReply::InLine(waiter.1))
+        } else {
+            return;
+        };
+        if told > self.told {
+            self.told = told;
+            reply(source.home, waiter.0, word, cx);
+        }
+    }
+
+    fn is_due(&self, claims: &Claims, now: Now) -> bool {
+        let has_moved = |page| claims.moved_at(page).is_some_and(|at| now < at + MAX_WAIT);
+        match &self.request {
+            HomeRequest::Watch { .. } => now >= self.since + MAX_WATCH,
+            _ if now < self.since + MAX_WAIT => false,
+            HomeRequest::Read(_, read @ Read { when: When::Latest { age, .. }, .. }) if !self.dismissed => {
+                !(claims.has_holder(*age) && read.extents.iter().any(|extent| has_moved(extent.page)))
+            }
+            _ => true,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -87,10 +145,8 @@ impl Reads {
     ) {
         let earlier = self.take(waiter).map(|parked| (parked.since, parked.dismissed));
         let (since, dismissed) = earlier.unwrap_or((cx.clock.now, false));
-        self.attempt(waiter, Parked { request, since, pages: PageList::new(), dismissed }, source, state, cx);
-        if earlier.is_some() && self.is_queued(waiter, source) {
-            reply(source.home, waiter.0, HomeReply::Queued(waiter.1), cx);
-        }
+        let parked = Parked { request, since, pages: PageList::new(), dismissed, told: Told::Nothing };
+        self.attempt(waiter, parked, source, state, cx);
         if earlier.is_none()
             && let Some(Parked { request: HomeRequest::Read(_, read), .. }) = self.requests.get(&waiter)
             && is_of_call(read)
@@ -106,19 +162,6 @@ impl Reads {
                 self.stirred.push(waiter);
             }
         }
-    }
-
-    /// A lock may be in doubt at a home that is lost, but a claim's section is alive.
-    fn is_queued(&self, waiter: Waiter, source: &Source) -> bool {
-        let Some(Parked { request: HomeRequest::Read(_, read), dismissed: false, .. }) =
-            self.requests.get(&waiter)
-        else {
-            return false;
-        };
-        let When::Latest { age, claim, .. } = read.when else { return false };
-        let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
-        all_lines().any(|lines| source.interests.claims.must_wait(lines, age, claim))
-            && !all_lines().any(|lines| source.locks.blocks(lines, Mode::Write))
     }
 
     pub fn serve_fresh_reads(&mut self, source: &mut Source, state: &State, cx: &mut Host) {
@@ -140,12 +183,6 @@ impl Reads {
         cx: &mut Host,
     ) {
         let (peer, id) = waiter;
-        if let HomeRequest::Read(_, Read { when: When::Latest { claim: claim @ Claim::IfStarved, .. }, .. }) =
-            &mut parked.request
-            && cx.clock.now > parked.since + MAX_WAIT_OUT_OF_LINE
-        {
-            *claim = Claim::IfContended;
-        }
         let answer = match &parked.request {
             HomeRequest::Read(_, read) => source.read(waiter, read, parked.dismissed, state, cx),
             HomeRequest::Confirm { read_at, at, lines, .. } => {
@@ -191,6 +228,7 @@ impl Reads {
                 {
                     parked.dismissed |= when.claims() && !source.interests.claims.has_holder(age);
                 }
+                parked.tell_its_place(waiter, source, cx);
                 self.requests.insert(waiter, parked);
             }
             Err(Blocked::Wait(_)) => {}
@@ -232,10 +270,7 @@ impl Reads {
     }
 
     pub fn expire_waiting(&mut self, source: &mut Source, state: &State, cx: &mut Host) {
-        let is_due = |parked: &Parked| match parked.request {
-            HomeRequest::Watch { .. } => cx.clock.now >= parked.since + MAX_WATCH,
-            _ => cx.clock.now >= parked.since + MAX_WAIT,
-        };
+        let is_due = |parked: &Parked| parked.is_due(&source.interests.claims, cx.clock.now);
         let due: Vec<Waiter> = self.requests.iter().filter(|(_, p)| is_due(p)).map(|(&w, _)| w).collect();
         for waiter in due {
             let Some(parked) = self.take(waiter) else { continue };

@@ -215,26 +215,15 @@ fn a_watch_is_answered_after_a_second_and_promises_nothing_new() {
     );
 }
 
-/// Adds take no turns, and give way only to a read that is in line.
-#[test]
-fn a_read_that_has_waited_out_of_line_for_a_while_gets_in_line() {
-    let mut bench = Bench::serving();
-    bench.leader.tries.locks_mut().lock(write_access(), CUT);
-    assert_eq!(bench.ask(read(latest(Claim::IfStarved), &[P])), None);
-    for (pause_ms, is_in_line) in [(10, false), (50, true)] {
-        bench.leader.reads.stir(write_access(), &mut bench.leader.interests);
-        assert_eq!(bench.answer_after(Duration::from_millis(pause_ms)), None);
-        assert_eq!(!bench.leader.interests.claims.is_empty(), is_in_line);
-    }
-}
-
 #[test]
 fn a_read_stops_waiting_for_an_older_section_in_the_end() {
     let mut bench = Bench::serving();
     bench.claim_for_an_older_section();
-    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), None);
+    assert_eq!(bench.ask(read(latest(Claim::IfContended), &[P])), Some(HomeReply::Queued(1)));
     let answered_after = (1..100).find(|_| {
-        bench.leader.interests.claims.renew(OLDER, bench.cx.clock.now);
+        for age in [OLDER, AGE] {
+            bench.leader.interests.claims.renew(age, bench.cx.clock.now);
+        }
         bench.answer_after(Duration::from_millis(100)).is_some()
     });
     assert_eq!(answered_after, Some(50));
@@ -271,11 +260,14 @@ fn only_so_many_requests_wait() {
 
 /// A coordinator takes "queued" as a sign that the wait will end.
 #[test]
-fn only_a_repeated_read_that_waits_behind_a_section_is_called_queued() {
+fn only_a_read_that_waits_behind_a_section_is_called_queued() {
     let request = || read(latest(Claim::IfContended), &[P]);
     let mut bench = Bench::serving();
     bench.claim_for_an_older_section();
-    assert_eq!([bench.ask(request()), bench.ask(request())], [None, Some(HomeReply::Queued(1))]);
+    assert_eq!(
+        [bench.ask(request()), bench.ask(request())],
+        [Some(HomeReply::Queued(1)), Some(HomeReply::Queued(1))]
+    );
 
     // The map says that the slot is here, and it has not arrived.
     let mut bench = Bench::serving();
@@ -299,7 +291,7 @@ fn a_read_in_line_is_answered_in_the_round_that_frees_its_lines() {
 fn a_read_whose_section_was_released_waits_for_no_claim_and_leaves_none() {
     let mut bench = Bench::serving();
     bench.claim_for_an_older_section();
-    assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
+    assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), Some(HomeReply::Queued(1)));
     assert!(matches!(bench.ask(HomeRequest::Release(AGE)), Some(HomeReply::Data { .. })));
     bench.ask(HomeRequest::Release(OLDER));
     assert!(bench.leader.interests.claims.is_empty());
@@ -309,7 +301,7 @@ fn a_read_whose_section_was_released_waits_for_no_claim_and_leaves_none() {
 fn a_claim_keeps_its_place_in_line_when_it_is_looked_at_again() {
     let mut bench = Bench::serving();
     bench.claim_for_an_older_section();
-    assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), None);
+    assert_eq!(bench.ask(read(latest(Claim::Exclusive), &[P])), Some(HomeReply::Queued(1)));
     bench.leader.reads.stir_all();
     assert_eq!(bench.answer_after(SHORTLY), None);
 }
