@@ -31,6 +31,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [batching](batching.md): fewer entries, flushes and new blocks, and a gain on one machine that was a loss on another
 - [transport](transport.md): what each encrypted byte and packet costs, and TCP under loss
 - [contention](contention.md): queueing, backing off, and how many tries to let in
+- [fair-waiting](fair-waiting.md): a busy line holds up only those who need it
 - [slow-machines](slow-machines.md): why the slowest machine and a stalled link set the latency at scale
 - [overload](overload.md): why sections took over 2 s with no fault, and what a retry costs
 - [runs-box](runs-box.md), [runs-contention](runs-contention.md), [runs-scale](runs-scale.md): the story of the runs in [bench/results](../bench/results)

@@ -37,7 +37,7 @@ With `--zipf 1` the chosen design made 21,500 (slowest 53 ms), back-off 20,400 (
 late alone gained nothing: 16,700 against 18,300. On a busy machine, claiming after six losses or pausing between the early tries
 added under 8%, so neither was kept.
 
-The last two steps apply only *in a crowd*: while 8% or more of a lane's tries are retries. Otherwise a retry claims at once, which
+(These two rules [have since gone](fair-waiting.md).) The last two steps apply only *in a crowd*: while 8% or more of a lane's tries are retries. Otherwise a retry claims at once, which
 is what a section with a long body wants.
 
 ## The limit on tries in flight

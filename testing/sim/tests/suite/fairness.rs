@@ -134,15 +134,15 @@ fn nor_do_they_shrink_it() {
 fn a_long_line_is_served_in_order_and_no_turn_is_wasted() {
     for (count, work) in [(600, 20 * MILLI), (150, 80 * MILLI)] {
         let (mut world, a, b) = stage();
-        // The first few find the line free, and all but one of them lose. They leave it in their process's cache.
-        line_up(&mut world, b, 4, work);
-        world.run_for(2 * work);
+        // Sections that found the line free could cache it, and the next ones would lose a try before they got in line.
+        let slow = slow_section(&mut world, b, a, [X]);
+        let line = line_up(&mut world, a, count, work);
+        world.perform(b, async move |_| drop(slow));
         let began = world.now();
-        let served: Vec<_> =
-            line_up(&mut world, a, count, work).into_iter().map(|job| world.finish(job)).collect();
+        let served: Vec<_> = line.into_iter().map(|job| world.finish(job)).collect();
         assert!(served.is_sorted_by_key(|&(value, _)| value), "{served:?}");
         assert!(served.iter().all(|&(_, tries)| tries <= 2), "{served:?}");
-        assert!(world.now() - began < (count + 4) * (work + HAND_OVER), "{}", world.now() - began);
+        assert!(world.now() - began < count * (work + HAND_OVER), "{}", world.now() - began);
     }
 }
 
