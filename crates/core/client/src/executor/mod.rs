@@ -450,7 +450,9 @@ impl Executor {
 
     /// Undoes a run that did not end, and has its call wait for what it lacked.
     fn set_aside(&mut self, ticket: Ticket, stop: Option<Stop>) {
+        let gathered = Vec::from_iter(self.workspace.reads_of_run());
         self.workspace.undo_run();
+        self.keep_for(ticket, &gathered);
         let queued = self.queue.get_mut(ticket).expect("it has just run");
         // A walk along a long list that is not at hand takes many runs, and would take longer still in its caller.
         queued.stops += u32::from(self.workspace.accesses_of_run() <= queued.farthest);
@@ -471,13 +473,7 @@ impl Executor {
         let missing = std::mem::take(&mut self.workspace.missing);
         let (supply, mut parts) = self.supply();
         let demanded = missing.iter().try_for_each(|&line| supply.demand(line, age, &mut parts));
-        for &number in &missing {
-            if let Some(line) = self.workspace.store.get_mut(number)
-                && (ticket < line.missed_by || !self.queue.contains(line.missed_by))
-            {
-                line.missed_by = ticket;
-            }
-        }
+        self.keep_for(ticket, &missing);
         self.workspace.missing = missing;
         if let Err(home) = demanded {
             self.queue.park(ticket, Awaited::Home(home));
@@ -487,6 +483,17 @@ impl Executor {
         {
             let (supply, mut parts) = self.supply();
             supply.widen(last, &mut parts);
+        }
+    }
+
+    /// The call will need these lines when it runs again.
+    fn keep_for(&mut self, ticket: Ticket, lines: &[LineNo]) {
+        for &number in lines {
+            if let Some(line) = self.workspace.store.get_mut(number)
+                && (ticket < line.needed_by || !self.queue.contains(line.needed_by))
+            {
+                line.needed_by = ticket;
+            }
         }
     }
 

@@ -70,8 +70,8 @@ pub struct Line {
     /// It was recalled before, and came back unchanged.
     pub is_read_mostly: bool,
     pub credit: u8,
-    /// The oldest call that missed it and may still wait, or 0.
-    pub missed_by: Ticket,
+    /// The oldest call that needs it for its next run and may still wait, or 0.
+    pub needed_by: Ticket,
     /// How many pointers away from a busy line it is.
     pub distance: u8,
     /// Calls queue up at that line, so all that it leads to is crawled, and not only what is near.
@@ -185,7 +185,7 @@ impl Store {
             written_by: 0,
             is_read_mostly: false,
             credit: 0,
-            missed_by: 0,
+            needed_by: 0,
             distance: UNREACHED,
             is_crawled_deeply: false,
             is_in_large_object: false,

@@ -301,16 +301,16 @@ impl Supply {
     pub fn answer_recalls(&mut self, queue: &Queue, now: Now, parts: &mut Parts) {
         for recall in std::mem::take(&mut self.recalls) {
             let is_awaited =
-                |line: &Line| !line.is_read_mostly && queue.is_gathering(line.missed_by, recall.by);
+                |line: &Line| !line.is_read_mostly && queue.is_gathering(line.needed_by, recall.by);
             let may_wait =
                 now < recall.due_at && parts.workspace.store.get(recall.line).is_some_and(is_awaited);
-            if may_wait || !self.answer_recall(recall, parts) {
+            if may_wait || !self.answer_recall(recall, queue, parts) {
                 self.recalls.push(recall);
             }
         }
     }
 
-    fn answer_recall(&mut self, recall: Recall, parts: &mut Parts) -> bool {
+    fn answer_recall(&mut self, recall: Recall, queue: &Queue, parts: &mut Parts) -> bool {
         let Recall { home, line: number, is_busy, .. } = recall;
         let line = parts.workspace.store.get_mut(number).filter(|line| line.home == home);
         let Some(line) = line.filter(|line| line.state != State::Wanted) else {
@@ -335,16 +335,18 @@ impl Supply {
         }
         let was_only_read = line.touched_by != 0 && line.written_by == 0;
         self.recalled.insert(number, was_only_read.then(|| parts.sessions.time()));
-        self.release_followers(&line, line.distance == 0 && !is_busy, parts);
+        self.release_followers(&line, line.distance == 0 && !is_busy, queue, parts);
         true
     }
 
     /// Whoever wants a line will want what it points to, and would have to recall that piece by piece.
-    fn release_followers(&mut self, first: &Line, has_cooled: bool, parts: &mut Parts) {
+    fn release_followers(&mut self, first: &Line, has_cooled: bool, queue: &Queue, parts: &mut Parts) {
         let mut room = if has_cooled { MAX_COOLED_FOLLOWERS } else { MAX_QUIET_FOLLOWERS };
         let mut pending: VecDeque<Range<LineNo>> = self.crawler.targets(&first.bytes).collect();
         let goes = |line: &Line| {
-            line.state == State::Ready && (line.distance == UNREACHED || (has_cooled && line.distance > 0))
+            line.state == State::Ready
+                && !queue.contains(line.needed_by)
+                && (line.distance == UNREACHED || (has_cooled && line.distance > 0))
         };
         while let Some(object) = pending.pop_front() {
             for number in object {
@@ -418,7 +420,7 @@ impl Supply {
             if parts.workspace.store.len_bytes() <= self.memory_bytes {
                 return;
             }
-            let victim = parts.workspace.store.next_victim().filter(|line| !is_spared(line.missed_by));
+            let victim = parts.workspace.store.next_victim().filter(|line| !is_spared(line.needed_by));
             if let Some(number) = victim.map(|line| line.number) {
                 self.release(number, parts);
             }

@@ -335,6 +335,11 @@ impl Workspace {
         self.stop
     }
 
+    /// The lines that the run has read or changed, and that its batch had not touched before.
+    pub(super) fn reads_of_run(&self) -> impl Iterator<Item = LineNo> {
+        self.log.reads[self.savepoint.reads..].iter().map(|&(line, ..)| line)
+    }
+
     pub(super) fn writes_of_run(&self) -> &[Undo] {
         &self.log.writes[self.savepoint.writes..]
     }

@@ -1,9 +1,11 @@
 //! The lines that one executor has of a home.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use holdfast_wire::ids::Age;
 use holdfast_wire::space::{LineMask, Lines, PageNo, each_line};
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 
 use crate::home::pages::keys_in;
@@ -21,8 +23,8 @@ pub struct Holding {
 #[derive(Debug, Default)]
 pub struct Holdings {
     pages: FxHashMap<PageNo, Holding>,
-    /// For each recalled line, the oldest section that waits for it.
-    recallers: FxHashMap<(PageNo, usize), Age>,
+    /// For each recalled line, the oldest section that waits for it, and since when the executor knows of the recall.
+    recallers: FxHashMap<(PageNo, usize), (Age, Option<Now>)>,
 }
 
 impl Holdings {
@@ -56,7 +58,7 @@ impl Holdings {
     /// Each of these lines that has been recalled, with the oldest section that waits for it.
     pub fn recalls_among(&self, Lines { page, mask }: Lines) -> impl Iterator<Item = (Lines, Age)> {
         let recalled = each_line(mask & self.of(page).recalled);
-        recalled.map(move |line| (Lines { page, mask: 1 << line }, self.recallers[&(page, line)]))
+        recalled.map(move |line| (Lines { page, mask: 1 << line }, self.recallers[&(page, line)].0))
     }
 
     /// Returns the lines that are recalled for the first time, or by an older section than before.
@@ -64,13 +66,30 @@ impl Holdings {
         let Some(holding) = self.pages.get_mut(&lines.page) else { return 0 };
         let mut fresh = 0;
         for line in each_line(lines.mask & holding.held) {
-            if self.recallers.get(&(lines.page, line)).is_none_or(|&oldest| by < oldest) {
-                self.recallers.insert((lines.page, line), by);
+            let (oldest, _) = self.recallers.entry((lines.page, line)).or_insert((by, None));
+            if holding.recalled & 1 << line == 0 || by < *oldest {
+                *oldest = by;
                 fresh |= 1 << line;
             }
         }
         holding.recalled |= fresh;
         fresh
+    }
+
+    /// A recall of these lines is being sent.
+    pub fn note_recall_sent(&mut self, lines: Lines, now: Now) {
+        for line in each_line(lines.mask) {
+            self.recallers
+                .entry((lines.page, line))
+                .and_modify(|(_, sent_at)| _ = sent_at.get_or_insert(now));
+        }
+    }
+
+    /// The lines that are still held, though a recall was sent for longer than `allowed`.
+    pub fn overdue(&self, now: Now, allowed: Duration) -> Vec<Lines> {
+        let overdue =
+            self.recallers.iter().filter(|(_, (_, sent_at))| sent_at.is_some_and(|at| now > at + allowed));
+        overdue.map(|(&(page, line), _)| Lines { page, mask: 1 << line }).collect()
     }
 
     /// Ends the holds, and returns what the lines were before.

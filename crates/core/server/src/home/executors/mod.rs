@@ -78,9 +78,8 @@ struct Session {
     lines: Holdings,
     fetches: VecDeque<(Lines, Option<Age>)>,
     sync: Option<(u64, Time)>,
-    /// Recalls that are yet to be sent, and those that were sent, with when.
+    /// Each with the section that waits.
     unsent_recalls: Vec<(Lines, Age)>,
-    recalls: VecDeque<(Now, Lines)>,
 }
 
 pub struct Executors {
@@ -168,7 +167,6 @@ impl Executors {
             fetches: VecDeque::new(),
             sync: None,
             unsent_recalls: Vec::new(),
-            recalls: VecDeque::new(),
         };
         self.sessions.insert(id, session);
         Some(id)
@@ -264,12 +262,8 @@ impl Executors {
         });
         for session in self.sessions.values_mut() {
             // Its batch is stuck at some other home, for which this home's sections must not wait.
-            while let Some(&(at, lines)) = session.recalls.front()
-                && now > at + CLAIM_LAPSE
-            {
-                session.recalls.pop_front();
-                let mask = lines.mask & session.lines.of(lines.page).recalled;
-                session.share(Lines { mask, ..lines }, &mut self.notices);
+            for lines in session.lines.overdue(now, CLAIM_LAPSE) {
+                session.share(lines, &mut self.notices);
             }
         }
     }
@@ -284,7 +278,7 @@ impl Executors {
         for session in self.sessions.values_mut() {
             for (lines, by) in session.unsent_recalls.drain(..) {
                 session.channel.push(Event::Recall { lines, by, is_busy: source.is_busy(lines) });
-                session.recalls.push_back((now, lines));
+                session.lines.note_recall_sent(lines, now);
             }
             if let Some((round, at)) = session.sync
                 && let Some(until) = source.reach(at)
