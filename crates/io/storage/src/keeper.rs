@@ -111,7 +111,7 @@ impl Keeper {
         }
     }
 
-    /// Makes a new log's first segment.
+    /// Makes this incarnation's first segment, if there is room.
     pub(crate) fn prepare_first_segment(&self) -> Result<()> {
         let segment = Segment { number: self.first_own_segment, bytes: self.config.min_segment_bytes };
         self.perform(Chore::Create { segment, prewrite: true }).map(drop)
@@ -131,12 +131,20 @@ impl Keeper {
     fn next_chore(&self, ledger: &mut Ledger, budget: &Budget, full: bool) -> Option<Chore> {
         let short_of_spares = ledger.spare.len() < SPARE_SEGMENTS;
         let over_limit = ledger.log_bytes() > budget.limit_bytes;
+        let has_no_room = match ledger.waiting {
+            Some(Waiting::ForSegment { .. }) => full && ledger.spare.is_empty(),
+            Some(Waiting::ForRoom) => true,
+            None => false,
+        };
+        // On a full disk, only what a base replaces can make room for the frame behind it.
+        let may_delete = !ledger.ends_with_base || has_no_room;
 
-        if let Some(name) = ledger.kept.keys().copied().find(|&name| !ledger.is_set_aside(name)) {
+        if may_delete && let Some(name) = ledger.kept.keys().copied().find(|&name| !ledger.is_set_aside(name))
+        {
             ledger.kept.remove(&name);
             return Some(Chore::Release(name));
         }
-        if let Some(old) = take_trimmed(ledger) {
+        if may_delete && let Some(old) = take_trimmed(ledger) {
             let outgrown = old.bytes < budget.segment_bytes / 4;
             // After damage, an earlier incarnation's file may hold anything, even frames for the number it would get.
             let inherited = old.number < self.first_own_segment;
@@ -161,9 +169,11 @@ impl Keeper {
                 return Some(Chore::Create { segment, prewrite: false });
             }
         }
-        if let Some(file) = take_unwanted_checkpoint(ledger, |bytes| {
-            !full && budget.affords_spare_checkpoint(&self.config, bytes)
-        }) {
+        if may_delete
+            && let Some(file) = take_unwanted_checkpoint(ledger, |bytes| {
+                !full && budget.affords_spare_checkpoint(&self.config, bytes)
+            })
+        {
             return Some(Chore::RemoveCheckpoint(file));
         }
         if over_limit && ledger.spare.len() > SPARE_SEGMENTS {

@@ -1,7 +1,7 @@
 //! What is on the disk, as the log, the checkpoint writer and the keeper all see it.
 //!
-//! It records only what is durable, so the keeper may delete whatever the ledger no longer needs. Nobody
-//! holds its lock across a call to the disk.
+//! It records only what is durable, so the keeper may delete whatever the ledger no longer needs, once a frame
+//! follows the last base. Nobody holds its lock across a call to the disk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ pub(crate) struct Segment {
 /// Why batches are waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Waiting {
-    /// There is no spare segment. With `frees_room`, a base or a drop is among the batches.
+    /// There is no spare segment. With `frees_room`, a base or a drop is among the batches, or a base waits for a frame to follow it.
     ForSegment { frees_room: bool },
     /// The disk refused a write to the head segment.
     ForRoom,
@@ -40,6 +40,8 @@ pub(crate) struct Ledger {
     pub head_offset: u64,
     /// Where the log's end was last marked, unless that mark is known to be damaged.
     pub mark: Option<Spot>,
+    /// The last frame has a base. If that frame were damaged it would pass for torn, and a start would need what the base replaces.
+    pub ends_with_base: bool,
     /// Damage was found in the head segment, so the log should leave it.
     pub head_is_damaged: bool,
     /// Files that the log has no more use for, but that may hold the best copy of something, with their lengths.

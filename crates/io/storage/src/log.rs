@@ -181,8 +181,8 @@ impl Log {
         }
     }
 
-    /// Writes a new log's first frame, if there is room. From then on a directory without any frame is known to be damaged.
-    pub(crate) fn begin(&mut self) -> Result<()> {
+    /// Writes a frame without records, if there is room. Once a log has one, a directory without any frame is known to be damaged.
+    pub(crate) fn write_empty_frame(&mut self) -> Result<()> {
         self.append(0, Vec::new());
         self.flush()?;
         self.queue.clear();
@@ -283,7 +283,7 @@ impl Log {
         }
         if self.begins_anew {
             // Nothing else has had to be logged, and the old log is about to go.
-            return self.begin();
+            return self.write_empty_frame();
         }
         self.begin_frame();
         let head = self.head.as_mut().expect("there is an end to mark");
@@ -328,7 +328,7 @@ impl Log {
 
     fn queue_frees_room(&self) -> bool {
         let frees = |record: &Record| matches!(record, Record::Base { .. } | Record::Drop { .. });
-        self.queue.iter().flat_map(|(_, records)| records).any(frees)
+        self.queue.iter().flat_map(|(_, records)| records).any(frees) || self.ledger.lock().ends_with_base
     }
 
     fn wait(&mut self, waiting: Waiting) -> Option<DiskEvent> {
@@ -384,11 +384,13 @@ impl Log {
 
         let mut ledger = self.ledger.lock();
         let mut has_beginning = false;
+        ledger.untended |= std::mem::take(&mut ledger.ends_with_base);
         for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {
             has_beginning |= ledger.catalogue.is_beginning(record);
             let obsolete = ledger.catalogue.note(place, record);
             ledger.obsolete.extend(obsolete);
-            ledger.untended |= matches!(record, Record::Base { .. } | Record::Drop { .. });
+            ledger.ends_with_base |= matches!(record, Record::Base { .. });
+            ledger.untended |= matches!(record, Record::Drop { .. });
             place.index += 1;
         }
         let stride = (head.segment.bytes / TENDINGS_PER_SEGMENT).max(1);

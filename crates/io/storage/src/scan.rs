@@ -11,7 +11,7 @@ use holdfast_wire::disk::Record;
 
 use crate::catalogue::{Catalogue, Place, Spot};
 use crate::error::{Error, Result};
-use crate::frame::{HEADER_BYTES, Kind, Reader};
+use crate::frame::{HEADER_BYTES, Header, Kind, Reader};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
 
 pub(crate) enum Found<'a> {
@@ -75,6 +75,24 @@ pub(crate) fn last_catalogue(
     }
     catalogue.bases.values_mut().for_each(|base| base.logged_bytes = 0);
     Ok((Some(catalogue), open_hole.map_or(tail, Tail::Unknown)))
+}
+
+/// Whether the last frame with records before `end` may hold a base. At a segment's start, that frame is not looked for.
+pub(crate) fn may_end_with_base(
+    directory: &Directory,
+    listing: &Listing,
+    catalogue: &Catalogue,
+    end: Spot,
+) -> Result<bool> {
+    let Some(newest) = catalogue.bases.values().map(|base| base.place.spot).max() else { return Ok(false) };
+    if newest.segment != end.segment {
+        return Ok(end.offset == 0);
+    }
+    let mut reader = Reader::open(directory, Name::Segment(end.segment), listing.segments[&end.segment])?;
+    let block_bytes = directory.block_bytes();
+    let is_last =
+        |header: Header| newest.offset + header.frame_bytes().next_multiple_of(block_bytes) == end.offset;
+    Ok(reader.header(newest.offset).is_some_and(is_last))
 }
 
 /// The newest segment that begins with a whole frame.

@@ -19,7 +19,7 @@ use crate::names::{Listing, Name, SegmentNumber};
 use crate::recall::Recall;
 use crate::replay::{Replayed, replay};
 use crate::rescue::rescue;
-use crate::scan::{Tail, last_catalogue};
+use crate::scan::{Tail, last_catalogue, may_end_with_base};
 use crate::scrub::Scrubber;
 
 /// After any error from any part, drop it all: only a new [`Storage::open`] knows what is on the disk.
@@ -73,7 +73,7 @@ impl Storage {
         let written =
             listing.segments.range(..next_number).map(|(&number, &bytes)| Segment { number, bytes });
         let mut ledger = Ledger { catalogue, written: written.collect(), next_number, ..Ledger::default() };
-        let mut useless = Vec::new();
+        let mut unnamed = Vec::new();
         for (&file, &bytes) in &listing.checkpoints {
             if ledger.catalogue.names(file) {
                 ledger.checkpoint_bytes.insert(file, bytes);
@@ -81,11 +81,12 @@ impl Storage {
                 // The base that names it may be among what is damaged.
                 ledger.kept.insert(Name::Checkpoint(file), bytes);
             } else {
-                useless.push(Name::Checkpoint(file));
+                unnamed.push(Name::Checkpoint(file));
             }
         }
-        // The spares have no frame of this log, but may have some of an earlier one.
-        useless.extend(listing.segments.range(next_number..).map(|(&number, _)| Name::Segment(number)));
+        if let Tail::At(end) = tail {
+            ledger.ends_with_base = may_end_with_base(&directory, &listing, &ledger.catalogue, end)?;
+        }
 
         // A killed process leaves its last frame readable but perhaps not durable, and the node is about to
         // vouch for it.
@@ -103,15 +104,26 @@ impl Storage {
         // This overwrites the header of a torn frame, which could name an orphan.
         log.mark_end()?;
 
-        useless.into_iter().try_for_each(|name| directory.remove(name))?;
+        // The spares have no frame of this log, but may have some of an earlier one.
+        for (&number, _) in listing.segments.range(next_number..) {
+            directory.remove(Name::Segment(number))?;
+        }
+        let keeper = Keeper::new(directory.clone(), ledger.clone(), config);
+        // The node stopped between a base's two flushes. The mark will not do for the second, since a torn write can destroy it.
+        if ledger.lock().ends_with_base {
+            // The frame may not fit in the head segment.
+            keeper.prepare_first_segment()?;
+            log.write_empty_frame()?;
+            log.mark_end()?;
+        }
+        unnamed.into_iter().try_for_each(|name| directory.remove(name))?;
         directory.flush_names()?;
 
-        let keeper = Keeper::new(directory.clone(), ledger.clone(), config);
         if tail == Tail::Unused {
             keeper.prepare_first_segment()?;
         }
         if tail == Tail::Unused || tail == Tail::At(Spot { segment: 1, offset: 0 }) {
-            log.begin()?;
+            log.write_empty_frame()?;
         }
         Ok(Storage {
             log,

@@ -445,3 +445,79 @@ fn a_base_that_was_reported_as_flushed_never_passes_for_torn() {
     }
     assert!(flips > 50, "only {flips} flips hit the base's frame");
 }
+
+/// Queues a base for a checkpoint that is made of its own number.
+fn queue_base(storage: &mut Storage, file: u64) {
+    storage.submit(DiskOp::Chunk { file, bytes: vec![file as u8; 100].into() }).unwrap();
+    storage.submit(DiskOp::Seal { file }).unwrap();
+    let at = entry(3, 49 + file).at;
+    let base = Record::Base { group: GROUP, file: Some(file), at, members: Members::default() };
+    storage.log.append(file, vec![base]);
+}
+
+/// A log with a base and that many entries, whose writer has stopped between the two flushes of a second base.
+fn between_two_flushes(entries: u64) -> (MemoryDisk, Storage) {
+    for changes in 0.. {
+        let disk = MemoryDisk::new(0);
+        let (mut storage, _) = open(&disk);
+        queue_base(&mut storage, 1);
+        storage.run(Default::default()).unwrap();
+        for index in 51..51 + entries {
+            storage.log.append(1, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
+            storage.run(Default::default()).unwrap();
+        }
+        queue_base(&mut storage, 2);
+        let flushes = storage.meter.usage().flushes;
+        disk.fail_after(changes);
+        assert!(storage.log.flush().is_err());
+        disk.mend();
+        if storage.meter.usage().flushes > flushes {
+            return (disk, storage);
+        }
+    }
+    unreachable!()
+}
+
+/// Flips a bit in the header of the frame that was the last in `before`. One of the two bases must come back, with all that follows it.
+fn assert_survives_a_bad_bit(disk: &MemoryDisk, before: &BTreeMap<String, Vec<u8>>, entries: u64) {
+    let last_frame = |bytes: &[u8]| bytes.windows(4).rposition(|tag| tag == b"RECS");
+    let (name, at) = before.iter().rev().find_map(|(name, bytes)| Some((name, last_frame(bytes)?))).unwrap();
+    disk.tamper(name, |bytes| bytes[at + 20] ^= 1);
+    let (_, found) = open(disk);
+    let content = found.contents.get(&GROUP).unwrap_or_else(|| panic!("no base, after {entries} entries"));
+    let is_old = content.chunks == [vec![1; 100]] && content.records.len() as u64 == 1 + entries;
+    assert!(is_old || content.chunks == [vec![2; 100]], "after {entries} entries: {content:?}");
+}
+
+/// The keeper has a thread of its own. The entries move the base to every place in a segment.
+#[test]
+fn the_keeper_deletes_nothing_that_a_base_replaces_until_a_frame_follows_it() {
+    for entries in 0..40 {
+        let (disk, mut storage) = between_two_flushes(entries);
+        let before = all_files(&disk);
+        storage.keeper.tend(Default::default()).unwrap();
+        assert_survives_a_bad_bit(&disk.copy(), &before, entries);
+
+        storage.run(Default::default()).unwrap();
+        assert_eq!(names(&disk, "checkpoint").len(), 1);
+    }
+}
+
+/// A start marks the log's end, but the next write may be torn, and take the mark with it.
+#[test]
+fn a_start_deletes_nothing_that_a_base_replaces_until_a_frame_follows_it() {
+    for entries in 0..40 {
+        let (disk, _) = between_two_flushes(entries);
+        let before = all_files(&disk);
+        open(&disk).0.run(Default::default()).unwrap();
+        assert_eq!(names(&disk, "checkpoint").len(), 1);
+        for name in names(&disk, "log") {
+            disk.tamper(&name, |bytes| {
+                if let Some(mark) = bytes.windows(4).position(|tag| tag == b"MARK") {
+                    bytes[mark..mark + 64].fill(0);
+                }
+            });
+        }
+        assert_survives_a_bad_bit(&disk, &before, entries);
+    }
+}

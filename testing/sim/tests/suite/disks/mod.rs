@@ -1,6 +1,8 @@
 //! Damaged disks and read errors: while each page and each entry is intact on some replica, all the data is served again.
 //!
-//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes.
+//! The tests know nothing of the disk's format. They find what to damage by the data's own bytes. Only [`pairs`] reads it.
+
+mod pairs;
 
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Death, Envelope, Program};
