@@ -171,6 +171,17 @@ impl Reader {
         Header::decode(self.bytes(offset, HEADER_BYTES as u64)?, seed, name, offset)
     }
 
+    /// Whether a frame with records, or a mark, was written at `offset`, though its header is damaged. Its catalogue's header shows that.
+    /// A new log's first frame and a rescue's spare copy have one too, so the kind must still be legible.
+    pub fn has_headless_frame(&mut self, offset: u64) -> bool {
+        let Some(&tag) = self.bytes(offset, HEADER_BYTES as u64).and_then(<[u8]>::first_chunk) else {
+            return false;
+        };
+        let bad_bits = |kind: Kind| (u32::from_le_bytes(tag) ^ u32::from_le_bytes(*kind.tag())).count_ones();
+        bad_bits(Kind::Records).min(bad_bits(Kind::Mark)) <= 1
+            && self.header(offset + HEADER_BYTES as u64).is_some_and(|cell| cell.kind == Kind::Catalogue)
+    }
+
     /// The payload of the frame at `offset`, if it is whole.
     pub fn payload(&mut self, offset: u64, header: Header) -> Option<&[u8]> {
         let payload = &self.bytes(offset, header.frame_bytes())?[HEADER_BYTES..];

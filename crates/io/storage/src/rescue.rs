@@ -31,8 +31,13 @@ pub(crate) fn rescue(
     end: Spot,
 ) -> Result<bool> {
     let segment = Segment { number: end.segment, bytes: listing.segments[&end.segment] };
-    let remnants = Remnants::find(directory, segment, end.offset..segment.bytes)?;
+    let mut remnants = Remnants::find(directory, segment, end.offset..segment.bytes)?;
     let reach = remnants.reach;
+    // The frame that ended the segment may be damaged too.
+    if let Some(&bytes) = listing.segments.get(&(end.segment + 1)).filter(|_| !remnants.is_marked) {
+        let next = Segment { number: end.segment + 1, bytes };
+        remnants.entries.append(&mut Remnants::find(directory, next, 0..bytes)?.entries);
+    }
     let entries = remnants.records(catalogue);
     if entries.is_empty() {
         return Ok(false);
@@ -86,6 +91,8 @@ struct Remnants {
     entries: BTreeMap<(GroupId, Position), Entry>,
     /// Where the last of them ends.
     reach: u64,
+    /// A mark stands where they would begin, so there are none.
+    is_marked: bool,
 }
 
 impl Remnants {
@@ -96,7 +103,7 @@ impl Remnants {
         let mut reader = Reader::open(directory, Name::Segment(segment.number), segment.bytes)?;
         // A frame that had been flushed would have overwritten it.
         if reader.header(offset).is_some_and(|header| header.kind == Kind::Mark) {
-            return Ok(remnants);
+            return Ok(Remnants { is_marked: true, ..remnants });
         }
         while let Some((start, header)) = reader.next_header(offset).filter(|&(start, _)| start < within.end)
         {

@@ -1,7 +1,8 @@
 //! Walks the log's frames, and tells a torn tail from a hole, and both from an end that cannot be seen.
 //!
 //! Frames follow each other without a gap, from segment to segment. Where the next one is damaged, the
-//! walk tries every later block. If it finds a header, then what it skipped had been flushed: that is a hole. If it
+//! walk tries every later block. If it finds a header, even that of a frame's catalogue,
+//! then what it skipped had been flushed: that is a hole. If it
 //! finds none, the log ends there, perhaps with a write that was never flushed. But that follows only from bytes that were
 //! read. If the disk refuses them or any that follow, or the file is gone or cut short, nothing is known.
 
@@ -137,25 +138,28 @@ pub(crate) fn walk(
         while offset < bytes {
             let spot = Spot { segment, offset };
             offset += block_bytes;
-            let Some(header) = reader.header(spot.offset).filter(|it| it.kind.is_log_frame()) else {
+            let header = reader.header(spot.offset).filter(|it| it.kind.is_log_frame());
+            if header.is_none() && !reader.has_headless_frame(spot.offset) {
                 continue;
-            };
+            }
+            let kind = header.map(|header| header.kind);
             // Any other frame proves that those before it were flushed, even if it is torn itself.
-            if header.kind == Kind::Anew && reader.cells(spot.offset, header).is_none() {
+            if header.is_some_and(|it| it.kind == Kind::Anew && reader.cells(spot.offset, it).is_none()) {
                 continue;
             }
             if expected != spot {
                 visit(Found::Hole { from: expected, to: spot })?;
                 expected = spot;
             }
-            if header.kind == Kind::Mark {
+            if kind == Some(Kind::Mark) {
                 marked = Some(spot);
             }
-            if header.kind == Kind::Next {
+            if kind == Some(Kind::Next) {
                 expected = Spot { segment: segment + 1, offset: 0 };
                 break;
             }
-            let Some(cells) = reader.cells(spot.offset, header) else {
+            let Some((header, cells)) = header.and_then(|it| Some((it, reader.cells(spot.offset, it)?)))
+            else {
                 if let Some(catalogue) = reader.frame(spot.offset + HEADER_BYTES as u64, Kind::Catalogue) {
                     visit(Found::Catalogue(catalogue))?;
                 }

@@ -521,3 +521,24 @@ fn a_start_deletes_nothing_that_a_base_replaces_until_a_frame_follows_it() {
         assert_survives_a_bad_bit(&disk, &before, entries);
     }
 }
+
+/// Nothing shows that the log went on in the next segment, except the entries there.
+#[test]
+fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {
+    let disk = MemoryDisk::new(0);
+    let (mut storage, _) = open(&disk);
+    queue_base(&mut storage, 1);
+    let mut last = 50;
+    let first_segment = || names(&disk, "log").remove(0);
+    let find_next = || disk.peek(&first_segment()).windows(4).position(|tag| tag == b"NEXT");
+    while find_next().is_none() {
+        last += 1;
+        storage.log.append(last, vec![Record::Entry { group: GROUP, entry: entry(3, last) }]);
+        storage.run(Default::default()).unwrap();
+    }
+    let next = find_next().unwrap();
+    disk.tamper(&first_segment(), |bytes| bytes[next] ^= 1);
+    disk.tamper(&names(&disk, "log")[1], |bytes| bytes[..64].fill(0));
+    let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
+    assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+}

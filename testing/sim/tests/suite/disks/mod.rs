@@ -97,9 +97,10 @@ impl Scene {
         let disk = self.world.disk(node);
         let names =
             disk.list().unwrap().into_iter().map(|(name, _)| name).filter(|name| name.starts_with(kind));
+        let label = label(commit);
         let places = names.flat_map(|name| {
             let bytes = disk.peek(&name);
-            let starts = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&label(commit)));
+            let starts = (0..bytes.len()).filter(|&at| bytes[at..].first_chunk() == Some(&label));
             starts.map(|at| (name.clone(), at)).collect::<Vec<_>>()
         });
         places.collect()

@@ -145,12 +145,14 @@ impl Survey {
         self.entries.values().filter(|cells| cells.iter().all(is_damaged)).collect()
     }
 
-    /// Whether the cell's frame passes for the last: each later one has a bad bit in its header, and the disk refuses nothing.
+    /// Whether the cell's frame passes for the last: no later one has a catalogue, and each has a bad bit in its header.
     fn passes_for_last(&self, cell: &Place, damage: &[&Place]) -> bool {
         let is_header = |place: &&Place| !matches!(place.tag, "block" | "CTLG" | "CELL");
         let headers = self.places_on(&[cell.node], cell.depth).into_iter().filter(is_header);
         let is_flipped = |header: &Place| damage.iter().any(|it| !it.is_refused && it.touches(header));
-        headers.filter(|header| header.depth < cell.depth).all(is_flipped)
+        headers
+            .filter(|header| header.depth < cell.depth)
+            .all(|header| header.tag == "NEXT" && is_flipped(header))
     }
 }
 
@@ -298,3 +300,22 @@ macro_rules! for_histories {
 }
 
 for_histories!(plain, election, checkpoint, repair);
+
+/// Takes the place with that tag and depth on each node.
+fn assert_holds_for(history: History, wanted: &[(NodeId, &str, usize)]) {
+    let survey = Survey::of(&history().0.world);
+    let find = |&wanted| survey.places.iter().find(|it| (it.node, it.tag, it.depth) == wanted).unwrap();
+    assert!(holds(history, &survey, &wanted.iter().map(find).collect::<Vec<_>>()));
+}
+
+/// The commit is intact on node 0, in a segment of its own.
+#[test]
+fn bad_headers_on_both_sides_of_a_segments_end_hide_no_commit() {
+    assert_holds_for(repair, &[(0, "NEXT", 1), (0, "RECS", 0), (1, "CELL", 1), (1, "RECS", 0)]);
+}
+
+/// On both disks a term begins in the frame before.
+#[test]
+fn bad_headers_of_the_last_frames_let_no_rival_log_win() {
+    assert_holds_for(election, &[(0, "CTLG", 2), (0, "RECS", 0), (2, "CTLG", 1), (2, "RECS", 0)]);
+}
