@@ -572,6 +572,25 @@ On real threads the keeper may still delete the old checkpoint between the two f
 Both tests that the fifth reading changed are as strict as before. We found nothing by reading the comparison, mending, or the rule for a term's first entry
 (restarts between its two frames, entries that replace those of a later term, copies).
 
+## Damaged disks: a seventh reading
+Three readings had each found one more placing of bad bits by hand, so this one enumerated them. `disks/pairs.rs` in the simulator's suite stages four histories: plain commits, an election,
+a checkpoint and a repair. It damages headers, catalogues, cells and checkpoint blocks on the two disks that have the commit, and works out from the bytes whether the group must serve or may block.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A commit was lost in silence though it was intact,** if bad bits hit a segment's `NEXT` and the header of the last frame behind it, and the other disk's copy was bad. A start searched only the segment in which the log seemed to end, and deleted the next. | In every test of the last frame, the damage lay in one segment. | A start searches the next segment too. |
+| **A rival log replaced a commit, or the frame with a healing base was overwritten,** if one bad bit hit that frame and one the header of the frame behind it. Every entry was intact. | It was a stated limit. But the later frame's catalogue had a header of its own, which nobody looked at. | That header shows as much as the frame's. |
+| The keeper deleted the old checkpoint between a base's two flushes. A power loss and one bad bit then cost the replica its whole state. | The simulator's keeper never runs inside a flush. | It deletes nothing while the last frame has a base, unless the disk is full. |
+| So did a start after a stop between those flushes. Only a mark followed the base, and a torn write can destroy that. | No test stopped there. | The start writes the second frame first. |
+
+The first two need two bad places on one disk, and more on the other. They came from 2,000 draws of two places on each disk, in each history. No pair alone lost an entry that was intact somewhere.
+RUNS
+
+**Open.** An entry that is damaged in the last frame of one disk, and in an earlier frame of the other, is lost in silence. It is intact nowhere, so this is outside the third assumption; but the group should block.
+The second disk knows that it lacks the entry, and not that it was committed. The first looks torn, and makes a whole majority with the replica that was behind.
+To block, a replica would have to log that its last frame was not whole, and say so in its account until a new term begins. Blocking without that would let one bad bit in an entry that was never committed stop a group.
+The test still demands that the group blocks, so the two ignored tests of the `repair` history fail on these cases. The sample in `make test` draws none of them.
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 
