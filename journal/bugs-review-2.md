@@ -584,7 +584,8 @@ a checkpoint and a repair. It damages headers, catalogues, cells and checkpoint 
 | So did a start after a stop between those flushes. Only a mark followed the base, and a torn write can destroy that. | No test stopped there. | The start writes the second frame first. |
 
 The first two need two bad places on one disk, and more on the other. They came from 2,000 draws of two places on each disk, in each history. No pair alone lost an entry that was intact somewhere.
-RUNS
+After the fixes we tried 71,419 pairs, those nearest to the ends of the logs: all among 201 of 322 places, 163 of 357, 230 of 882 and 154 of 636, in the four histories.
+Three pairs failed, and 65 of the 8,000 draws. All are the case that follows.
 
 **Open.** An entry that is damaged in the last frame of one disk, and in an earlier frame of the other, is lost in silence. It is intact nowhere, so this is outside the third assumption; but the group should block.
 The second disk knows that it lacks the entry, and not that it was committed. The first looks torn, and makes a whole majority with the replica that was behind.
