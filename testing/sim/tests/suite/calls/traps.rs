@@ -343,12 +343,36 @@ fn nor_can_a_batch_that_was_sent_in_time_commit_it_later() {
     send(&mut world, caller);
     world.run_until_sent(SECOND, is_send).unwrap();
     world.intercept(move |it| silence(it, caller) || is_batch_anywhere(it) || is_settling(it));
-    // The call's echo is older than the batch's, which is still good.
+    // The executor gives this batch up, and no later one may have the call.
     world.run_for(1995 * MILLI);
     let prepares = world.stop_intercepting().into_iter().filter(is_batch_anywhere);
     world.intercept(move |envelope| silence(envelope, caller));
     prepares.for_each(|prepare| world.deliver(&prepare));
     assert_eq!(await_vote(&mut world), Vote::No(Refusal::Stale));
+    world.run_for(P3_BOUND);
+    assert_eq!(count(&mut world), 1);
+}
+
+/// The batch is young and its executor still waits for it, as the other home's yes shows. Only its caller is silent.
+#[test]
+fn a_witness_refuses_a_young_batch_whose_call_has_lapsed_on_the_way() {
+    let (mut world, _, caller, bumper) = warm_stage();
+    bumper.is_stuck.set(true);
+    send(&mut world, caller);
+    world.run_until_sent(SECOND, is_send).unwrap();
+    world.intercept(move |it| silence(it, caller) || is_batch_anywhere(it) || is_settling(it));
+    world.run_for(1500 * MILLI);
+    bumper.is_stuck.set(false);
+    world.run_for(600 * MILLI);
+    let held = world.stop_intercepting();
+    world.intercept(move |envelope| silence(envelope, caller) || is_settling(envelope));
+    let [others, witnesses] = [1, 0].map(|home| {
+        world.deliver(held.iter().find(|it| is_batch(it, home)).expect("the batch was sent in time"));
+        await_vote(&mut world)
+    });
+    assert!(matches!(others, Vote::Yes(_)), "{others:?}");
+    assert_eq!(witnesses, Vote::No(Refusal::Stale));
+    world.intercept(move |envelope| silence(envelope, caller));
     world.run_for(P3_BOUND);
     assert_eq!(count(&mut world), 1);
 }
