@@ -2,25 +2,68 @@
 //!
 //! A call may run in any process that has defined its procedure, so two builds of a program must not be taken for one.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
+use std::mem::MaybeUninit;
 
 use xxhash_rust::xxh3::Xxh3;
 
 const NOTE_HEADER_BYTES: usize = 12;
 const NT_GNU_BUILD_ID: u32 = 3;
+const RTLD_DL_SYMENT: c_int = 1;
+const SHN_UNDEF: u16 = 0;
 
 struct Search {
-    code: usize,
+    code: Vec<usize>,
     is_first: bool,
     hash: Xxh3,
 }
 
 /// A hash of the builds of the executable, and of the shared library that holds the address `code`, if one does.
 pub(crate) fn build_of(code: usize) -> u128 {
+    let code = stubs_name(code).map_or_else(|| vec![code], definitions_of);
     let mut search = Search { code, is_first: true, hash: Xxh3::new() };
     // SAFETY: `visit` takes its last argument for a `Search`, which outlives the call.
     unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
     search.hash.digest128()
+}
+
+/// In an executable with fixed addresses, the address of a library's function is that of a stub which jumps there.
+/// Returns the function's name, if `code` is such a stub.
+fn stubs_name(code: usize) -> Option<&'static CStr> {
+    let mut place = MaybeUninit::<libc::Dl_info>::zeroed();
+    let mut symbol = std::ptr::null_mut();
+    // SAFETY: any address may be asked about. The place is valid as zeroes, and the symbol stays null if there is none.
+    let (place, symbol) = unsafe {
+        libc::dladdr1(code as *const c_void, place.as_mut_ptr(), &raw mut symbol, RTLD_DL_SYMENT);
+        (place.assume_init(), symbol.cast::<libc::Elf64_Sym>().as_ref()?)
+    };
+    // SAFETY: the name is in the executable's table of symbols, which stays mapped.
+    (symbol.st_shndx == SHN_UNDEF).then(|| unsafe { CStr::from_ptr(place.dli_sname) })
+}
+
+/// The addresses that the loaded libraries have for a name. A stub leads to one of them.
+fn definitions_of(name: &CStr) -> Vec<usize> {
+    let mut libraries: Vec<CString> = Vec::new();
+    // SAFETY: `list_library` takes its last argument for such a list, which outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(list_library), (&raw mut libraries).cast()) };
+    // SAFETY: both names are C strings. Nothing is loaded, and the handle is used only while it is open.
+    let look_up = |library: &CString| unsafe {
+        let handle = libc::dlopen(library.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        if handle.is_null() {
+            return None;
+        }
+        let function = libc::dlsym(handle, name.as_ptr());
+        libc::dlclose(handle);
+        (!function.is_null()).then(|| function.addr())
+    };
+    libraries.iter().filter_map(look_up).collect()
+}
+
+unsafe extern "C" fn list_library(module: *mut libc::dl_phdr_info, _size: usize, list: *mut c_void) -> c_int {
+    // SAFETY: the loader passes a live description, whose name is a C string, and `definitions_of` its list.
+    let (name, list) = unsafe { (CStr::from_ptr((*module).dlpi_name), &mut *list.cast::<Vec<CString>>()) };
+    list.push(name.into());
+    0
 }
 
 unsafe extern "C" fn visit(module: *mut libc::dl_phdr_info, _size: usize, search: *mut c_void) -> c_int {
@@ -34,7 +77,8 @@ unsafe extern "C" fn visit(module: *mut libc::dl_phdr_info, _size: usize, search
         |header| unsafe { std::slice::from_raw_parts(start(header) as *const u8, header.p_filesz as usize) };
     let segments = || headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
     let is_executable = std::mem::take(&mut search.is_first);
-    let has_code = segments().any(|it| (start(it)..start(it) + it.p_memsz as usize).contains(&search.code));
+    let holds = |code| segments().any(|it| (start(it)..start(it) + it.p_memsz as usize).contains(code));
+    let has_code = search.code.iter().any(holds);
     if !is_executable && !has_code {
         return 0;
     }

@@ -93,6 +93,19 @@ fn two_builds_never_run_each_others_calls() {
 }
 
 #[test]
+fn nor_do_two_builds_of_a_library_behind_one_executables_stub() {
+    let cluster = Cluster::start(3, 3);
+    for build in [1, 2] {
+        let compiler = format!("gcc -Wextra -shared -fPIC -DBUILD={build}");
+        let library = compile(&cluster, &compiler, &program("c/stub_library.c"), "holdfast");
+        fs::rename(library, cluster.folder().join(format!("libbuild{build}.so"))).unwrap();
+    }
+    let compiler = "gcc -O1 -Wextra -no-pie -fno-pie -Wl,--no-as-needed ./libbuild1.so";
+    let binary = compile(&cluster, compiler, &program("c/stub.c"), "holdfast");
+    run(&cluster, &binary, &["two_builds_of_a_library"]);
+}
+
+#[test]
 fn lambdas_with_gcc_and_clang() {
     let cluster = Cluster::start(1, 2);
     let twin = program("cpp/calls/twin.cpp");
