@@ -2,8 +2,9 @@
 //!
 //! A call may run in any process that has defined its procedure, so two builds of a program must not be taken for one.
 
-use std::ffi::{CStr, CString, c_int, c_void};
+use std::ffi::{CStr, CString, OsStr, c_int, c_void};
 use std::mem::MaybeUninit;
+use std::os::unix::ffi::OsStrExt;
 
 use xxhash_rust::xxh3::Xxh3;
 
@@ -87,12 +88,13 @@ unsafe extern "C" fn visit(module: *mut libc::dl_phdr_info, _size: usize, search
         search.hash.update(id);
         return 0;
     }
-    // It was linked without an id. A library's file may have been replaced since, so only its memory can be trusted.
+    // It was linked without an id. A library's file may have been replaced since it was loaded, so its memory counts too.
+    // That alone would not do: constants that hold pointers lie in a segment which the loader has changed.
     let constant = segments().filter(|header| header.p_flags & (libc::PF_R | libc::PF_W) == libc::PF_R);
     constant.for_each(|header| search.hash.update(bytes(header)));
-    if is_executable {
-        search.hash.update(&std::fs::read("/proc/self/exe").unwrap_or_default());
-    }
+    // SAFETY: a module's name is a C string.
+    let file = if is_executable { c"/proc/self/exe" } else { unsafe { CStr::from_ptr(module.dlpi_name) } };
+    search.hash.update(&std::fs::read(OsStr::from_bytes(file.to_bytes())).unwrap_or_default());
     0
 }
 

@@ -95,14 +95,16 @@ fn two_builds_never_run_each_others_calls() {
 #[test]
 fn nor_do_two_builds_of_a_library_behind_one_executables_stub() {
     let cluster = Cluster::start(3, 3);
-    for build in [1, 2] {
-        let compiler = format!("gcc -Wextra -shared -fPIC -DBUILD={build}");
-        let library = compile(&cluster, &compiler, &program("c/stub_library.c"), "holdfast");
-        fs::rename(library, cluster.folder().join(format!("libbuild{build}.so"))).unwrap();
+    for linking in ["-Wl,--build-id", "-Wl,--build-id=none"] {
+        for build in 0..3 {
+            let compiler = format!("gcc -Wextra -shared -fPIC {linking} -DBUILD={build}");
+            let library = compile(&cluster, &compiler, &program("c/stub_library.c"), "holdfast");
+            fs::rename(library, cluster.folder().join(format!("libbuild{build}.so"))).unwrap();
+        }
+        let compiler = "gcc -O1 -Wextra -no-pie -fno-pie -Wl,--no-as-needed ./libbuild0.so";
+        let binary = compile(&cluster, compiler, &program("c/stub.c"), "holdfast");
+        run(&cluster, &binary, &["two_builds_of_a_library"]);
     }
-    let compiler = "gcc -O1 -Wextra -no-pie -fno-pie -Wl,--no-as-needed ./libbuild1.so";
-    let binary = compile(&cluster, compiler, &program("c/stub.c"), "holdfast");
-    run(&cluster, &binary, &["two_builds_of_a_library"]);
 }
 
 #[test]

@@ -39,6 +39,7 @@ static void do_errand(int errand) { (void)errand; }
 
 /* Every ticket says which build made it, and note_ticket checks that. */
 static void two_builds_of_a_library(void) {
+  CHECK(setenv("LD_PRELOAD", "./libbuild1.so", true) == 0);
   start_crowd(2);
   CHECK(setenv("LD_PRELOAD", "./libbuild2.so", true) == 0);
   start_crowd(2);

@@ -3,9 +3,12 @@
 
 typedef hf_status (*body)(hf_section *section, const void *input, void *output, int build);
 
-int library_build(void) { return BUILD; }
+/* The builds differ in nothing else. For its pointer, this constant lies in a segment that the loader writes to. */
+static const struct { const char *name; int build; } version = {"stub", BUILD};
+
+int library_build(void) { return *(const volatile int *)&version.build; }
 
 hf_status library_procedure(hf_section *section, const void *input, size_t input_len, void *output, void *arg) {
   (void)input_len;
-  return (*(body *)arg)(section, input, output, BUILD);
+  return (*(body *)arg)(section, input, output, library_build());
 }
