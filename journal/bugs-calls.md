@@ -87,6 +87,26 @@ of them plain sections, and `--calls` seed 224 fails again, with 2.17 s. Letting
 `move-slots`, `kill-root` and `mayhem`, gave no wrong answer in 38,277 calls. But 640 sections took over 2 s, and one 7.5 s. In every two seconds some call took 0.9 s or more, where the median was about 0.1 s
 and plain tries mostly stayed under 0.9 s. It grew worse when slots moved. The machine had a load of about 80, and did not stall.
 
+## A reading in order to break them
+The witness and its ledger, the sessions, the executor, the caller and the library were read by somebody who had written none of them. That found two wrong answers,
+both in telling builds apart, and none in the protocol.
+
+**A call ran with another build of its library, behind a stub.** In an executable with fixed addresses (`-fno-pie`), the address of a library's function is that of a stub in the executable. So only
+the executable was hashed, and processes with two builds of the library ran each other's calls. A stub is now followed to the libraries that define its name. The test of two builds varied only the executable.
+
+**So it did if two libraries without a build id differed only in a table.** Only their read-only segments were hashed, and a constant that holds a pointer lies in a writable one.
+The file is now hashed too. One that is replaced between its loading and `hf_define` can still deceive that, so link with a build id.
+
+**A test of the lapse did not stage what it said.** `nor_can_a_batch_that_was_sent_in_time_commit_it_later` holds a batch until the batch's own echo is old and its executor has given it up. Both homes
+then refuse it, with the planted bug too. It does catch that bug, by the next batch, and the test that it replaced passed with the bug. A new test has a young batch, which only the witness refuses.
+
+Followed on paper, with no result: a release, a recall or a revocation that crosses a batch; lines that a batch creates or adds to unread; a slot that moves under an executor; a call that is cancelled and
+handed to the same session again; a closure, an acknowledgement and an early decision in each order across a failover; copies that share a serial; a forced witness; reuse of a block whose free was undone; a runner that wakes after it was left behind.
+
+Left, and not reproduced:
+- An executor that lives can answer a challenge for a batch whose caller has died. So a participant that is cut off from both the root and the witness may accept it later than 5 s after the death. It is still ordered before the fence.
+- `begin_async` is not refused inside a procedure, as `begin` is.
+
 ## What is not covered
 - The simulator has no heap, so its procedures allocate nothing. A hang is staged at the executor's port, without the library's watchdog.
 - Its loads are light: at most 18 callers. It does not reach the long queues in which declined calls crowd an executor out.
