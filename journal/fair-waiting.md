@@ -74,3 +74,8 @@ RACK has not been run.
 - **That a turn which follows a writer's may be long,** because its holder will probably prepare. One that only read ended without a word, and the line stood for 250 ms. Two seeds with calls missed the bound of 2 s
   by that. Now a turn is long only if the home has told the coordinator to release it (`InLine`).
 - **That the line cache had no bearing.** A queued try's commit left the busy line in its process's cache. The next sections took it from there, skipped the line, lost, and brought the limit down to an eighth.
+
+## Open
+Seeds with calls still miss the bound of 2 s. With `--calls --regime one-at-a-time --from 4000 --seeds 800`, ten did at `9df677f`, just before this change, by up to 3.35 s. Nine do at `c59a2c8`, and seed 4654 takes 7.8 s.
+With `--calls --from 5000 --seeds 900`, none did before, and 5180, 5395 and 5779 do now. None of them has been diagnosed.
+Nor has seed 5188 there, a reckless storm in which the oracle finds no commit for a try that was told it had committed.
