@@ -41,7 +41,7 @@ pub use self::crawl::Geometry;
 pub use self::driver::execute;
 use self::queue::{Awaited, Queue};
 use self::sessions::{Report, Sessions};
-use self::store::{LINES_PER_PAGE, LineNo, RunNo, State, Store, Ticket, line_at, numbers};
+use self::store::{LINES_PER_PAGE, LineNo, RunNo, State, Store, Ticket, as_lines, line_at, numbers};
 use self::supply::{Parts, Supply};
 use self::workspace::Stop;
 pub use self::workspace::Workspace;
@@ -471,6 +471,12 @@ impl Executor {
     fn await_lines(&mut self, ticket: Ticket, about: u64, last: LineNo) {
         let age = self.queue.get_mut(ticket).expect("it has just run").age;
         let missing = std::mem::take(&mut self.workspace.missing);
+        // Or the oldest call would wait behind a rival that is younger than it, but older than whoever missed the line first.
+        for line in missing.iter().filter_map(|&number| self.workspace.store.get(number)) {
+            if line.state == State::Fetching && ticket < line.needed_by {
+                self.sessions.order(line.home, Order::Urge(as_lines(line.number), age));
+            }
+        }
         let (supply, mut parts) = self.supply();
         let demanded = missing.iter().try_for_each(|&line| supply.demand(line, age, &mut parts));
         self.keep_for(ticket, &missing);

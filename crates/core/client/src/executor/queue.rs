@@ -34,6 +34,8 @@ pub struct Queued {
 /// The last miss of the calls about one address.
 struct Miss {
     line: LineNo,
+    /// The call that has missed it. An older one is run all the same, so that it keeps its lines and its place.
+    by: Ticket,
     /// A second call has missed it too. The rest probably would, so they wait without being run.
     is_common: bool,
 }
@@ -131,7 +133,9 @@ impl Queue {
             let Reverse(ticket) = self.ready.pop()?;
             let Some(queued) = self.calls.get(&ticket) else { continue };
             match self.misses.get(&queued.call.about) {
-                Some(&Miss { line, is_common: true }) => self.park(ticket, Awaited::Line(line)),
+                Some(&Miss { line, by, is_common: true }) if by < ticket => {
+                    self.park(ticket, Awaited::Line(line))
+                }
                 _ => return Some(ticket),
             }
         }
@@ -154,7 +158,7 @@ impl Queue {
         self.park(ticket, Awaited::Line(line));
         let is_common = self.misses.get(&about).is_some_and(|last| last.line == line);
         self.missed_by.entry(line).or_default().push(about);
-        self.misses.insert(about, Miss { line, is_common });
+        self.misses.insert(about, Miss { line, by: ticket, is_common });
         is_common
     }
 

@@ -244,6 +244,8 @@ pub enum Order {
     },
     /// The call should run in its caller's process.
     Decline(CallId),
+    /// An older call waits for lines that are being fetched. The fetch takes its place in line.
+    Urge(Lines, Age),
 }
 
 /// What a home tells an executor, in order.

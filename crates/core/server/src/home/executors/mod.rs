@@ -358,10 +358,19 @@ impl Session {
             Order::Offer(procedures) => self.procedures = procedures,
             Order::Fetch { lines, needed } if is_valid(lines) => self.fetches.push_back((lines, needed)),
             Order::Fetch { lines, .. } => self.channel.push(Event::Withheld(lines)),
+            Order::Urge(lines, age) => self.urge(lines, age),
             Order::Share(lines) => self.share(lines, notices),
             Order::Release(lines) => _ = self.release(lines, notices),
             Order::Sync { round, at } => self.sync = Some((round, at)),
             Order::Decline(call) => notices.push(Notice::Declined(self.id, call)),
+        }
+    }
+
+    fn urge(&mut self, urged: Lines, age: Age) {
+        for (lines, needed) in &mut self.fetches {
+            if lines.page == urged.page && lines.mask & urged.mask != 0 {
+                *needed = needed.map(|before| before.min(age));
+            }
         }
     }
 
