@@ -7,7 +7,7 @@ use holdfast_sim::world::{Death, Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::generation;
-use holdfast_wire::message::{HomeRequest, RootReply, RootRequest};
+use holdfast_wire::message::{FeedCursor, HomeRequest, Led, RootReply, RootRequest, Subscriber};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::forcing::Survivor;
 use holdfast_wire::view::orders::Step;
@@ -673,4 +673,107 @@ fn a_deposed_leader_does_not_answer_a_contest() {
     world.stop_intercepting();
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+fn led_of(envelope: &Envelope, home: HomeId) -> Option<&Led> {
+    let Message::ToRoot(RootRequest::Report(report)) = &envelope.message else { return None };
+    report.led.iter().find(|led| led.group == GroupId::Home(home))
+}
+
+/// Home 1 has written [`Y`] and given it on. A confused program has put its clock ahead, so the root cannot log the move at once.
+#[test]
+fn a_slot_that_is_given_on_above_the_roots_ceiling_does_not_count_as_unwritten() {
+    let mut world = stage_y_served_for_a_lost_home();
+    world.intercept(reports_strays);
+    force_home_from(&mut world, 2, 8);
+    world.run_for(2 * SECOND);
+    let writer = world.attach();
+    write(&mut world, writer, Y, 20);
+    let report = world.run_until_sent(SECOND, |it| led_of(it, 1).is_some()).expect("home 1 reports");
+    let now = led_of(&report, 1).unwrap().settled_below.time();
+
+    world.intercept(|it| reports_strays(it) || led_of(it, 1).is_some());
+    let ask = HomeRequest::AskChanges {
+        request: 1,
+        cursor: FeedCursor { term: 1, sequence: u64::MAX },
+        at: Time::of_stamp(now.stamp_count() + 50_000),
+        subscriber: Subscriber::of(1),
+    };
+    world.deliver(&Envelope { from: writer, to: report.from, message: Message::ToHome(1, ask) });
+    tell_root(&mut world, writer, RootRequest::MoveSlot { slot: 1, to: 0 });
+    let show_view = |world: &mut World| {
+        let view = RootReply::Hearsay(Box::new(world.view().unwrap().clone()));
+        world.deliver(&Envelope { from: report.to, to: report.from, message: Message::FromRoot(view) });
+    };
+    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|it| !it.moves.is_empty())));
+    show_view(&mut world);
+    let says_given = |it: &Envelope| led_of(it, 1).is_some_and(|led| !led.given.is_empty());
+    assert!(world.run_until(3 * SECOND, |world| world.intercepted().iter().any(says_given)));
+
+    // Of home 1's reports, only one with the answer arrives.
+    world.intercept(|it| led_of(it, 1).is_some());
+    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|it| it.forcing.contested.is_some())));
+    show_view(&mut world);
+    assert!(world.run_until(3 * SECOND, |world| world.intercepted().iter().any(answers_contest)));
+    let answer = world.intercepted().iter().find(|it| answers_contest(it)).unwrap().clone();
+    let Message::ToRoot(request) = answer.message else { unreachable!("it is a report") };
+    tell_root(&mut world, answer.from, request);
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    world.run_for(3 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// Starts the nodes with these disks, and returns the ones that they had.
+fn swap_disks<const N: usize>(
+    world: &mut World,
+    disks: [(NodeId, MemoryDisk); N],
+) -> [(NodeId, MemoryDisk); N] {
+    disks.iter().for_each(|&(node, _)| world.kill(Peer::Node(node), Death::PowerLoss));
+    disks.map(|(node, disk)| {
+        let former = std::mem::replace(&mut world.drive(node).disk, disk);
+        world.start(node);
+        (node, former)
+    })
+}
+
+/// [`Y`] and then [`X`] went to home 2. Homes 1 and 2 are never forced on, but are `LOST` at times, since their nodes start
+/// without their disks. That happens to home 2 while `X` is contested, and the root's next leader has never heard from it.
+#[test]
+fn a_contest_gives_away_no_slot_of_a_home_that_is_lost_for_a_while() {
+    let empty = |node| (node, MemoryDisk::new(1));
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    // For this reader, home 1 keeps the pages that it gives.
+    let reader = world.attach();
+    assert_eq!(read(&mut world, reader, [Y]), Ok([1]));
+    let _open = open_and_get(&mut world, reader, Mode::ReadOnly, Y);
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    write(&mut world, a, Y, 2);
+    tell_root(&mut world, a, RootRequest::MoveSlot { slot: 0, to: 2 });
+    assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.slots[0] == 2)));
+    lose_all_power(&mut world);
+    let disks =
+        [3, 4, 6, 7].map(|node| (node, std::mem::replace(&mut world.drive(node).disk, MemoryDisk::new(1))));
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+
+    swap_disks(&mut world, disks);
+    assert!((0..50_000).any(|_| {
+        world.run_for(100);
+        world.view().is_some_and(|view| view.forcing.contested.is_some())
+    }));
+    let root = world.leader(GroupId::Root).expect("the root has a leader");
+    [root, 8].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    let disks = swap_disks(&mut world, [6, 7].map(empty));
+    start_all(&mut world, [root, 8]);
+    world.run_for(3 * SECOND);
+    // The forced home does not wait for the lost one.
+    let writer = world.attach();
+    write(&mut world, writer, 3 * Y, 20);
+
+    swap_disks(&mut world, disks);
+    world.run_for(5 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 2);
 }

@@ -72,7 +72,13 @@ impl Strays {
             .filter(|(_, stray)| view.lacks_move(stray) && stray.claim != StrayClaim::Arriving)
             .max_by_key(|(_, stray)| (stray.by_move, stray.claim));
         match best {
-            Some(_) if self.heard.len() < view.homes.len() && view.forcing.contested.is_none() => None,
+            // A lost home may know of a later move, and may come back whole. So nothing is settled without it. A contest is
+            // called off, to let its home serve meanwhile, unless that would also end the doubt that holds forced homes back.
+            Some(_) if self.heard.len() < view.homes.len() => {
+                let is_only_contested =
+                    view.forcing.contested.is_some() && view.forcing.map_doubted_since.is_none();
+                is_only_contested.then_some(Change::AllFound)
+            }
             Some((reporter, stray)) => {
                 let slot = stray.slot;
                 let home = if let StrayClaim::WentTo(home) = stray.claim { home } else { reporter };

@@ -246,6 +246,7 @@ pub enum Change {
         since: Time,
     },
     /// Every home that is not lost has told the forced root what it holds, and no slot is left to be found.
+    /// It also calls off a contest that cannot be settled while a home is lost.
     AllFound,
     /// The slot was found at a home that had been lost. Its present home is to stop, and say whether it has written to it since.
     Contested(SlotId),

@@ -442,7 +442,11 @@ impl Moves {
         if !log.has_committed(barrier) || is_locked(slot, locks, state) {
             return None;
         }
-        if !matches!(ownership_table.of_slot(slot), Ownership::Held { .. }) {
+        // Also if the slot has just been given on: the root may settle the contest before it logs that move.
+        if !matches!(
+            ownership_table.of_slot(slot),
+            Ownership::Held { .. } | Ownership::Given { kept: true, .. }
+        ) {
             return Some((version, Time::ZERO));
         }
         let written = state.pages.known().filter(|&(page, _)| ownership_table.slot_of(page) == slot);
