@@ -180,6 +180,8 @@ static void the_rules_hold_in_the_caller_and_in_an_executor(void) {
   CHECK(!look_with_the_largest_input().is_executor);
   bad_calls_are_invalid();
   for (twist with = CANCEL; with <= CALL; ++with) fail_with(with);
+  /* While the counter stands still, the very run that has waited commits. */
+  AWAIT((take_with(OWN_SEAT, WAIT), has_waited == 1));
 
   start_crowd(3);
   AWAIT(take_and_note(OWN_SEAT).where.pid != own_pid);
