@@ -187,6 +187,21 @@ Suspected by reading, and not staged:
 - A home that has just given a contested slot on answers "never written", and relies on the root to log that move first. The root puts that off if the move's time is above its ceiling.
 - During a contest, a root's new leader settles other slots without the word of a `LOST` home. If that home's disks then come back, it was never forced on, and yet may have lost a slot to a former home's kept pages.
 
+## Identity: a tenth reading
+It staged the ninth one's two suspicions, and both lost an acknowledged write. The tests are in `testing/sim/tests/suite/forced.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A home that had just given a contested slot on said "never written", and a write from after every order was lost.** The move's time was above the root's ceiling, so the root settled the contest first. To get there, the test has a confused program put the home's clock ahead, and loses the home's reports. | In the test of a slot that moves on, the move's time was below the ceiling. `--forces` has no confused programs. | The home answers from the pages that it has kept. The order in the root's log no longer matters. |
+| **A slot that only intact homes had had went back to its former home's old pages.** Its present home was `LOST` for a while, as when volumes do not mount, and the root changed leaders during a contest for another slot. | An open contest lifted the rule that all homes must be heard, and did so for every slot. In no test did a `LOST` home get its disks back. | Nothing is settled until all are heard. The contest is called off, so that its home serves meanwhile. |
+
+The second fix has a price. If the map is also still in doubt from `force --root`, the contest stays open, and its home waits with the forced ones until the `LOST` home is back or forced on. No test stages that.
+
+The stricter ledger of `--forces` allows nothing that the former one refused. The changed `WAIT` case of `calls.c` checks executors as before, but no longer needed any run that had waited to commit.
+The test now demands that too, while the line is still quiet.
+
+Left: `--forces` still gives no `LOST` home its disks back, so only the staged test guards the second row.
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 
