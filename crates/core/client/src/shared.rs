@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 use holdfast_wire::activity::Tally;
 use holdfast_wire::ids::{Age, Epoch, HomeId, SlotId, TryId};
 use holdfast_wire::space::{PageNo, slot_of};
-use holdfast_wire::time::Time;
+use holdfast_wire::time::{Now, Time};
 use holdfast_wire::view::{Moved, View};
 
 use crate::cache::Freshness;
@@ -34,6 +34,7 @@ pub struct Shared {
     shut_out: AtomicBool,
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
+    root_heard_at: Mutex<Now>,
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
     pub(super) tally: Tally,
@@ -100,6 +101,7 @@ impl Shared {
             tries: AtomicU64::new(0),
             shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
+            root_heard_at: Mutex::new(Now::ZERO),
             cache,
             freshness: Freshness::new(view.homes.len()),
             tally: Tally::default(),
@@ -219,6 +221,15 @@ impl Shared {
         if self.is_reachable(home) != reachable {
             self.reachable[home as usize].store(reachable, Relaxed);
         }
+    }
+
+    /// When the root's leader last answered a beat.
+    pub(super) fn root_heard_at(&self) -> Now {
+        *self.root_heard_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn note_root_heard(&self, now: Now) {
+        *self.root_heard_at.lock().unwrap_or_else(PoisonError::into_inner) = now;
     }
 
     /// Some home that seems to be up, if any does. Different numbers spread over the homes.

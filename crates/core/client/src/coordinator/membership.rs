@@ -216,6 +216,7 @@ impl Membership {
 
     /// The root has answered a beat, and its view has been taken in.
     pub fn handle_beaten(&mut self, view: &View, clock: &mut Clock) {
+        self.shared.note_root_heard(clock.now());
         if !std::mem::replace(&mut self.knows_time, true) {
             clock.sweep_now();
         }

@@ -143,7 +143,7 @@ impl Executor {
     fn new(shared: Arc<Shared>, epoch: Epoch, config: ExecutorConfig, now: Now) -> Executor {
         let homes = shared.home_count();
         Executor {
-            sessions: Sessions::new(shared.clone(), epoch, homes),
+            sessions: Sessions::new(shared.clone(), epoch, homes, now),
             workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
             supply: Supply::new(config.geometry, config.memory_bytes),
             queue: Queue::default(),
@@ -265,7 +265,7 @@ impl Executor {
         self.supply.forget_home(home, &mut self.workspace);
         self.queue.remove_those_of(home);
         self.workspace.is_connected[home as usize] = false;
-        self.sessions.reopen(home);
+        self.sessions.reopen(home, self.now);
     }
 
     fn distrust_sealed(&mut self) {
@@ -409,6 +409,7 @@ impl Executor {
             while let Some(home) = self.sessions.find_stuck(self.now) {
                 self.lose_home(home);
             }
+            self.sessions.review_reach(self.now);
         }
     }
 

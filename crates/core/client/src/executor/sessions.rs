@@ -9,12 +9,15 @@ use std::time::Duration;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::{Channel, HEARTBEAT};
 use holdfast_wire::ids::{Age, Epoch, HomeId};
-use holdfast_wire::message::{CLAIM_LAPSE, Event, FromExecutor, Order, SessionId, ToExecutor};
+use holdfast_wire::message::{CLAIM_LAPSE, Event, FromExecutor, Order, Reach, SessionId, ToExecutor};
 use holdfast_wire::space::Lines;
 use holdfast_wire::time::{Now, Time};
 
 use super::store::Store;
 use crate::shared::Shared;
+
+/// Longer than a failover takes, since a successor starts cold. Short enough for it to end the calls within the time bound.
+const MAX_ABSENCE: Duration = Duration::from_millis(900);
 
 pub struct Sessions {
     shared: Arc<Shared>,
@@ -24,11 +27,13 @@ pub struct Sessions {
     time: Time,
     /// The time that the homes are being asked to vouch for. `time` does not pass it.
     target: Time,
+    /// What the homes have been told.
+    reach: Reach,
     outbox: Vec<(HomeId, FromExecutor)>,
 }
 
 enum Phase {
-    Opening { attempt: u64, ask_at: Now },
+    Opening { attempt: u64, ask_at: Now, away_since: Now },
     Open(Box<Session>),
 }
 
@@ -54,12 +59,14 @@ pub enum Report {
 }
 
 impl Sessions {
-    pub fn new(shared: Arc<Shared>, epoch: Epoch, homes: usize) -> Sessions {
-        let homes = (0..homes).map(|_| Phase::Opening { attempt: shared.new_try(), ask_at: Now::ZERO });
+    pub fn new(shared: Arc<Shared>, epoch: Epoch, homes: usize, now: Now) -> Sessions {
+        let opening = |_| Phase::Opening { attempt: shared.new_try(), ask_at: Now::ZERO, away_since: now };
+        let homes = (0..homes).map(opening);
         Sessions {
             homes: homes.collect(),
             time: Time::ZERO,
             target: shared.latest_seen(),
+            reach: Reach::Unknown,
             outbox: Vec::new(),
             epoch,
             shared,
@@ -171,6 +178,7 @@ impl Sessions {
                     answered: 0,
                     waiting_since: None,
                 }));
+                self.order(home, Order::Reach(self.reach));
                 Report::Opened
             }
             (Phase::Open(session), ToExecutor::Events(id, segment)) if id == session.id => {
@@ -192,9 +200,30 @@ impl Sessions {
     }
 
     /// Ends the session, and asks for another. The caller drops the home's lines.
-    pub fn reopen(&mut self, home: HomeId) {
+    pub fn reopen(&mut self, home: HomeId, now: Now) {
+        let silence = self.session(home).map_or(Duration::ZERO, |session| session.channel.silence(now));
+        let away_since = now.saturating_sub(silence);
         self.outbox.extend(self.id(home).map(|id| (home, FromExecutor::Close(id))));
-        self.homes[home as usize] = Phase::Opening { attempt: self.shared.new_try(), ask_at: Now::ZERO };
+        self.homes[home as usize] =
+            Phase::Opening { attempt: self.shared.new_try(), ask_at: Now::ZERO, away_since };
+    }
+
+    /// Tells the homes if the executor has lost part of the cluster, or has found it.
+    pub fn review_reach(&mut self, now: Now) {
+        let homes_away_since = self.homes.iter().filter_map(|phase| match phase {
+            Phase::Opening { away_since, .. } => Some(*away_since),
+            Phase::Open(_) => None,
+        });
+        let is_long_ago = |since| now > since + MAX_ABSENCE;
+        let reach = match homes_away_since.min() {
+            _ if is_long_ago(self.shared.root_heard_at()) => Reach::Partial,
+            Some(since) if is_long_ago(since) => Reach::Partial,
+            Some(_) => self.reach,
+            None => Reach::Whole,
+        };
+        if std::mem::replace(&mut self.reach, reach) != reach {
+            (0..self.homes.len() as HomeId).for_each(|home| self.order(home, Order::Reach(reach)));
+        }
     }
 
     /// The round's messages.
@@ -204,7 +233,7 @@ impl Sessions {
                 self.sync(home, now);
             }
             match &mut self.homes[home as usize] {
-                Phase::Opening { attempt, ask_at } if now >= *ask_at => {
+                Phase::Opening { attempt, ask_at, .. } if now >= *ask_at => {
                     *ask_at = now + HEARTBEAT;
                     self.outbox.push((home, FromExecutor::Open { epoch: self.epoch, attempt: *attempt }));
                 }

@@ -246,6 +246,19 @@ pub enum Order {
     Decline(CallId),
     /// An older call waits for lines that are being fetched. The fetch takes its place in line.
     Urge(Lines, Age),
+    /// The executor's reach has changed, or the session is new.
+    Reach(Reach),
+}
+
+/// How much of the cluster an executor reaches. Its witnesses cannot see that for themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// It has just started, and some homes have yet to answer.
+    Unknown,
+    /// The root and every home, unless one has been away for no longer than a failover takes.
+    Whole,
+    /// It is cut off from one of them, or everybody is. Its witnesses look for a process that does better.
+    Partial,
 }
 
 /// What a home tells an executor, in order.

@@ -24,6 +24,8 @@ pub struct Dispatch {
     handed_bytes: BTreeMap<SessionId, usize>,
     /// The one session that may have calls of each procedure.
     chosen: BTreeMap<ProcedureId, SessionId>,
+    /// For each procedure whose executor is cut off, the last caller that was asked to relieve it, and when.
+    asked_for_relief: BTreeMap<ProcedureId, (Epoch, Now)>,
     leader_since: Now,
 }
 
@@ -44,6 +46,7 @@ impl Dispatch {
             backlogs: BTreeMap::new(),
             handed_bytes: BTreeMap::new(),
             chosen: BTreeMap::new(),
+            asked_for_relief: BTreeMap::new(),
             leader_since: now,
         }
     }
@@ -136,14 +139,40 @@ impl Calls {
         if now < since + TIME_TO_OPEN {
             return;
         }
-        let Callers(callers) = &self.callers;
         backlog.keys.retain(|&key| self.callers.get(key).is_some());
+        backlog.asked = Some((self.ask_next(backlog.keys.iter().copied(), last_asked, now), now));
+    }
+
+    /// An executor that is cut off keeps its calls until a better one has appeared. If nobody reaches more than it does,
+    /// none will, and it goes on with the calls that it can run.
+    #[inline]
+    pub fn seek_relief(&mut self, cut_off: impl Fn(SessionId) -> Option<Epoch>, now: Now) {
+        let Dispatch { chosen, asked_for_relief, .. } = &mut self.dispatch;
+        asked_for_relief.retain(|procedure, _| chosen.contains_key(procedure));
+        let stuck =
+            chosen.iter().filter_map(|(&procedure, &session)| Some((procedure, session, cut_off(session)?)));
+        for (procedure, session, executor) in Vec::from_iter(stuck) {
+            let asked = self.dispatch.asked_for_relief.get(&procedure).copied();
+            if asked.is_some_and(|(_, at)| now < at + TIME_TO_OPEN) {
+                continue;
+            }
+            let calls = self.callers.handed_to(session).filter(|it| it.call.procedure == procedure);
+            let keys = calls.map(|waiting| key_of(waiting.call.id)).filter(|&(epoch, _)| epoch != executor);
+            let keys = Vec::from_iter(keys).into_iter();
+            let next = self.ask_next(keys, asked.map_or(0, |(epoch, _)| epoch), now);
+            self.dispatch.asked_for_relief.insert(procedure, (next, now));
+        }
+    }
+
+    /// Asks the next of the calls' callers to volunteer, if any is alive. Returns the last that has been asked.
+    fn ask_next(&mut self, keys: impl Iterator<Item = Key>, last_asked: Epoch, now: Now) -> Epoch {
+        let Callers(callers) = &self.callers;
         let is_heard = |epoch| callers[&epoch].heard.is_some_and(|(_, at)| now < at + VOLUNTEER_HEARD_WITHIN);
-        let candidates = backlog.keys.iter().copied().filter(|&(epoch, _)| is_heard(epoch));
+        let candidates = keys.filter(|&(epoch, _)| is_heard(epoch));
         let next = candidates.min_by_key(|&(epoch, _)| (epoch <= last_asked, epoch));
-        backlog.asked = Some((next.map_or(last_asked, |(epoch, _)| epoch), now));
         if let Some(waiting) = next.and_then(|key| self.callers.get(key)) {
             self.effects.replies.push((waiting.peer, ToCaller::Volunteer(waiting.call.id)));
         }
+        next.map_or(last_asked, |(epoch, _)| epoch)
     }
 }

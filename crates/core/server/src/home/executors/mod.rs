@@ -21,7 +21,7 @@ use holdfast_wire::ceiling::Promised;
 use holdfast_wire::channel::Channel;
 use holdfast_wire::ids::{Age, Epoch, Peer, Term};
 use holdfast_wire::message::{
-    CLAIM_LAPSE, CallId, Event, FromExecutor, Order, ProcedureId, SessionId, ToExecutor,
+    CLAIM_LAPSE, CallId, Event, FromExecutor, Order, ProcedureId, Reach, SessionId, ToExecutor,
 };
 use holdfast_wire::space::{LineMask, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, each_line};
 use holdfast_wire::time::{Now, Time};
@@ -75,6 +75,7 @@ struct Session {
     attempt: u64,
     channel: Channel<Event, Order>,
     procedures: Vec<ProcedureId>,
+    reach: Reach,
     lines: Holdings,
     fetches: VecDeque<(Lines, Option<Age>)>,
     sync: Option<(u64, Time)>,
@@ -107,10 +108,17 @@ impl Executors {
         self.sessions.get(&session).is_some_and(|session| session.peer == peer)
     }
 
-    /// Where calls of the procedure go. Every home chooses the oldest epoch, so that they all come to choose the same.
+    /// Where calls of the procedure go. Every home chooses the oldest epoch among the executors that reach the whole
+    /// cluster, or among the others if none does, so that they all come to choose the same.
     pub fn choose(&self, procedure: ProcedureId) -> Option<SessionId> {
         let able = self.sessions.values().filter(|session| session.procedures.contains(&procedure));
-        able.min_by_key(|session| (session.epoch, std::cmp::Reverse(session.id))).map(|session| session.id)
+        let rank = |it: &&Session| (it.reach != Reach::Whole, it.epoch, std::cmp::Reverse(it.id));
+        able.min_by_key(rank).map(|session| session.id)
+    }
+
+    /// The executor's epoch, if it says that it is cut off from part of the cluster.
+    pub fn cut_off(&self, session: SessionId) -> Option<Epoch> {
+        self.sessions.get(&session).filter(|it| it.reach == Reach::Partial).map(|session| session.epoch)
     }
 
     /// Does nothing if the session has ended.
@@ -163,6 +171,7 @@ impl Executors {
             attempt,
             channel: Channel::new(now),
             procedures: Vec::new(),
+            reach: Reach::Unknown,
             lines: Holdings::default(),
             fetches: VecDeque::new(),
             sync: None,
@@ -358,6 +367,7 @@ impl Session {
             Order::Offer(procedures) => self.procedures = procedures,
             Order::Fetch { lines, needed } if is_valid(lines) => self.fetches.push_back((lines, needed)),
             Order::Fetch { lines, .. } => self.channel.push(Event::Withheld(lines)),
+            Order::Reach(reach) => self.reach = reach,
             Order::Urge(lines, age) => self.urge(lines, age),
             Order::Share(lines) => self.share(lines, notices),
             Order::Release(lines) => _ = self.release(lines, notices),

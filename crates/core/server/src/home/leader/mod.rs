@@ -391,6 +391,7 @@ impl Leader {
     fn serve_calls(&mut self, cx: &mut Host) {
         let executors = &mut self.interests.executors;
         self.calls.hand_out(|procedure| executors.choose(procedure), cx.clock.now);
+        self.calls.seek_relief(|session| executors.cut_off(session), cx.clock.now);
         let effects = &mut self.calls.effects;
         effects.commands.drain(..).for_each(|command| self.log.push(command));
         effects.events.drain(..).for_each(|(session, event)| executors.send(session, event));
