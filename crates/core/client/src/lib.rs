@@ -16,6 +16,7 @@ mod cache;
 mod calls;
 mod coordinator;
 pub mod executor;
+mod leaps;
 mod port;
 mod shared;
 mod stats;

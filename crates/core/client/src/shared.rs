@@ -191,6 +191,7 @@ impl Shared {
     }
 
     pub(super) fn note_seen(&self, time: Time) {
+        self.cache.leaps.note_seen(time);
         if time.stamp_count() > self.cache.stamps_seen.load(Acquire) {
             self.cache.stamps_seen.fetch_max(time.stamp_count(), Release);
         }

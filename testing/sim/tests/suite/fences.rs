@@ -10,8 +10,8 @@ use std::time::Duration;
 use holdfast_client::{Failure, Mode};
 use holdfast_sim::world::{Death, Envelope};
 use holdfast_sim::{MILLI, Micros, SECOND, Setup, World, load};
-use holdfast_wire::message::{ReplicaBody, RootReply, RootRequest};
-use holdfast_wire::space::{PAGE_BYTES, RUN_BYTES};
+use holdfast_wire::message::{HomeReply, HomeRequest, ReplicaBody, RootReply, RootRequest};
+use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, NodeId, Peer, Time};
 
 use crate::stage::*;
@@ -263,6 +263,61 @@ fn what_one_try_saw_of_a_fence_closes_the_homes_for_the_whole_process() {
         assert_eq!(open_and_get(&mut world, lane, Mode::Writing, W).1, 5);
         assert_too_late(&mut world, &prepare);
     }
+}
+
+/// A try that reads `near`, waits for that home's notice, and reads `at`. Returns the word, and whether the cache had it.
+fn look_beside(world: &mut World, peer: Peer, near: u64, at: u64) -> (u64, bool) {
+    world.perform(peer, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        get(&mut attempt, near).await.unwrap();
+        program.sleep(2 * MILLI).await;
+        let before = attempt.footprint().round_trips;
+        (get(&mut attempt, at).await.unwrap(), attempt.footprint().round_trips == before)
+    })
+}
+
+/// A busy process believes a notice for some milliseconds, and a fence can fall within those.
+#[test]
+fn a_word_that_was_cached_before_a_fence_is_not_read_after_it_without_closing_its_home() {
+    let (mut world, a, b) = stage_nine();
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    let near = W + PAGE_BYTES as u64;
+    look_beside(&mut world, b, near, W);
+    assert_eq!(look_beside(&mut world, b, near, W), (5, true));
+    world.intercept(|it| matches!(it.message, Message::FromHome(2, HomeReply::Notice(..))));
+    look_beside(&mut world, b, near, W);
+    world.detach(a);
+    assert!(world.run_until(100 * MILLI, is_fenced));
+    write(&mut world, b, X, 7);
+    let _others = [Z, Y].map(|at| open_and_get(&mut world, b, Mode::Writing, at));
+    let notices = world.stop_intercepting();
+    assert!(!notices.is_empty());
+    notices.iter().for_each(|notice| world.deliver(notice));
+    // The try does not wait for the notice that it asks for.
+    world.intercept(|it| matches!(it.message, Message::ToHome(2, HomeRequest::AskChanges { .. })));
+    world.run_for(MILLI);
+    assert_eq!(open_and_get(&mut world, b, Mode::Writing, W).1, 5);
+    assert_too_late(&mut world, &prepare);
+}
+
+/// The process hears nothing from the root, and the aftermath reaches it as a line that was fetched ahead.
+#[test]
+fn what_a_try_saw_of_a_fence_in_the_cache_closes_the_homes_too() {
+    let (mut world, a, b) = stage_nine();
+    open_and_get(&mut world, b, Mode::Writing, Z + PAGE_BYTES as u64);
+    let prepare = hold_a_prepare(&mut world, a);
+    part_home_2_from_the_root(&mut world);
+    world.kill(a, Death::PowerLoss);
+    world.run_for(2 * SECOND);
+    world.intercept(move |it| it.to == b && matches!(it.message, Message::FromRoot(_)));
+    assert!(world.run_until(P3_BOUND, is_fenced));
+    let heir = world.attach();
+    let taken_over = Z + LINE_BYTES as u64;
+    write(&mut world, heir, taken_over, 7);
+    assert_eq!(look_beside(&mut world, b, Z, taken_over), (7, true));
+    assert_eq!(open_and_get(&mut world, b, Mode::Writing, W).1, 5);
+    assert_too_late(&mut world, &prepare);
 }
 
 /// The stamps get as far as two days of constant fences would take them.

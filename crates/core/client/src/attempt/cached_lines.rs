@@ -100,13 +100,19 @@ impl<P: Port> Try<P> {
         self.shared.freshness.is_fresh(home, since, self.this.doubts, now)
     }
 
+    /// A cached line must reach the try's other pieces, and every fence that the process knows of.
+    #[inline]
+    fn least_cached_time(&self) -> Time {
+        self.this.reads.newest.max(self.shared.cache.leaps.last())
+    }
+
     /// Only a read that is `cacheable` has an old notice replaced.
     fn take_cached(&mut self, extent: Extent, cacheable: bool) -> bool {
         let home = self.this.slot_map.home_of(extent.page);
         let now = self.port.now();
         let is_fresh = self.is_fresh(home, now);
         let cache = &self.shared.cache;
-        let at_least = self.this.reads.newest;
+        let at_least = self.least_cached_time();
         let mut is_behind = false;
         let is_hit = self.this.reads.insert_copy(extent, |into| {
             match cache.look_up_lines(home, extent.into(), is_fresh, at_least, into) {
@@ -116,6 +122,9 @@ impl<P: Port> Try<P> {
             }
             None
         });
+        if is_hit {
+            self.shared.note_seen(self.this.reads.newest);
+        }
         if is_hit && self.shared.freshness.take_due(home, now) {
             self.port.tell(Note(News::WantsNotice { home: Some(home), since: now, at: Time::ZERO }));
         } else if is_behind && cacheable {
@@ -188,7 +197,7 @@ impl<P: Port> Try<P> {
         self.port.tell(Note(News::FetchAhead(home, lines)));
         // Without a fresh notice, the try could not use them.
         if !self.is_fresh(home, self.port.now()) {
-            self.want_notice(Some(home), self.this.reads.newest);
+            self.want_notice(Some(home), self.least_cached_time());
         }
     }
 

@@ -33,6 +33,7 @@ use self::pages::HomeCache;
 pub(crate) use self::pages::Lookup;
 use self::shard::Origin;
 use crate::attached_history::AttachedHistory;
+use crate::leaps::Leaps;
 
 /// A process's cache of pages and lines, which all its coordinators and tries share.
 #[derive(Debug)]
@@ -52,6 +53,7 @@ pub struct Cache {
     pub(super) history: AttachedHistory,
     /// The count of the latest stamp that any of them, or any of their tries, has met.
     pub(super) stamps_seen: AtomicU64,
+    pub(super) leaps: Leaps,
 }
 
 /// Spreads pages evenly, and keeps a page's lines side by side.
@@ -73,6 +75,7 @@ impl Cache {
             doubts: AtomicU64::new(1),
             history: AttachedHistory::default(),
             stamps_seen: AtomicU64::new(0),
+            leaps: Leaps::default(),
         }
     }
 

@@ -615,6 +615,7 @@ impl<T> Coordinator<T> {
         self.membership.follow_root(Some(answer.leader), &self.clock);
         let Some(stamp) = answer.stamp else { return self.fence() };
         self.shared.learn_time(stamp);
+        self.shared.cache.leaps.note_lease(stamp, answer.lease);
         self.serve_stamp_waiters();
         self.recheck_commits(Lack::Stamp);
     }

@@ -65,6 +65,8 @@ pub struct Answer {
     pub map_version: u64,
     /// None if the epoch is fenced.
     pub stamp: Option<Time>,
+    /// The end of the stamp's lease.
+    pub lease: Time,
 }
 
 impl Stamper {
@@ -180,19 +182,19 @@ impl Stamper {
         let ask = &mut self.asks[place];
         let (leader, grant) = ask.tally.count(from, mandate, grant)?;
         let map_version = grant.map_version;
+        let lease = grant.lease.until.time();
         if grant.fenced {
-            return Some(Answer { leader, map_version, stamp: None });
+            return Some(Answer { leader, map_version, stamp: None, lease });
         }
         assert!(
             self.granted.is_none_or(|granted| granted.ask < number),
             "an older stamp is replacing a newer one"
         );
         let stamp = grant.stamp.time();
-        let lease = grant.lease.until.time();
         let view_version = grant.view_version;
         self.granted =
             Some(Granted { ask: number, sent_at: ask.sent_at, stamp, lease, map_version, view_version });
         self.asks.drain(..=place);
-        Some(Answer { leader, map_version, stamp: Some(stamp) })
+        Some(Answer { leader, map_version, stamp: Some(stamp), lease })
     }
 }
