@@ -77,13 +77,15 @@ impl AsyncSection {
         let near = self.placement(near);
         let start = allocator.alloc(self, len as u64, near).await;
         self.heap.0 = Some(allocator);
-        start?.map(Addr::at_offset).ok_or_else(|| {
-            let space_bytes = self.space().len_bytes();
-            self.fail(Error::NoSpace(format!(
-                "no free stretch of {len} bytes is left in this space of {space_bytes}; free some memory, or \
-                 make a cluster with a larger --space"
-            )))
-        })
+        if let Some(start) = start? {
+            return Ok(Addr::at_offset(start));
+        }
+        let space_bytes = self.space().len_bytes();
+        let error = Error::NoSpace(format!(
+            "no free stretch of {len} bytes is left in this space of {space_bytes}; free some memory, or \
+             make a cluster with a larger --space"
+        ));
+        Err(self.refuse_by_books(error).await)
     }
 
     /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
@@ -91,7 +93,12 @@ impl AsyncSection {
         let mut allocator = self.take_allocator()?;
         let taken = allocator.alloc_at(self, offset_of(addr), len as u64).await;
         self.heap.0 = Some(allocator);
-        self.require(taken?, || format!("{len} bytes at {addr} are in use, misaligned or outside the space"))
+        if taken? {
+            return self.check();
+        }
+        let error =
+            Error::Invalid(format!("{len} bytes at {addr} are in use, misaligned or outside the space"));
+        Err(self.refuse_by_books(error).await)
     }
 
     /// Frees the block that starts at `addr`.
@@ -100,11 +107,13 @@ impl AsyncSection {
         self.space().0.heap.books_if_freeing.get_or_init(|| allocator.books());
         let freed = allocator.free(self, offset_of(addr)).await;
         self.heap.0 = Some(allocator);
-        self.require(freed?, || {
-            format!(
-                "cannot free {addr}: it was freed already, or is not an address that an allocation returned"
-            )
-        })
+        if freed? {
+            return self.check();
+        }
+        let error = Error::Invalid(format!(
+            "cannot free {addr}: it was freed already, or is not an address that an allocation returned"
+        ));
+        Err(self.refuse_by_books(error).await)
     }
 
     /// A hint: fetches side by side what these steps will read, so that together they wait once.
@@ -210,6 +219,18 @@ impl AsyncSection {
         self.require((1..=MAX_NAME_BYTES).contains(&name.len()), || {
             format!("a root's name must have 1 to {MAX_NAME_BYTES} bytes, and this one has {}", name.len())
         })
+    }
+
+    /// Fails the try with `error` if what it has read is current, and otherwise so that it is retried. The books may have
+    /// come from the cache, and a program that runs its tries by hand takes such an error for final. An executor's batch
+    /// confirms its runs itself.
+    async fn refuse_by_books(&mut self, error: Error) -> Error {
+        if self.in_executor.is_none()
+            && let Err(failure) = self.attempt.confirm_current().await
+        {
+            return self.explain(failure);
+        }
+        self.fail(error)
     }
 
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) -> Result<()> {

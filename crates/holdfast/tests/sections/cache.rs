@@ -97,3 +97,27 @@ fn stats_count_sections_tries_round_trips_and_lines() {
     assert_eq!((warm.cache_hits - cold.cache_hits, warm.cache_misses), (PAGES, cold.cache_misses));
     assert_eq!((warm.sections, warm.calls_sent, warm.fences), (3, 0, 0));
 }
+
+/// The process is busy, so it believes its cached books for a moment. Nothing confirms a try that is run by hand.
+#[test]
+fn the_heap_refuses_nothing_by_books_that_are_out_of_date() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let by_hand = |step: &dyn Fn(&mut Section) -> Result<()>| {
+        let mut section = space.begin().unwrap();
+        while let Err(error) = step(&mut section).and_then(|()| section.commit()) {
+            assert!(error.is_retryable(), "{error}");
+            section.retry().unwrap();
+        }
+    };
+    let bustle = |thread, _| space.run(|section| bump(section, at((100 + thread) * STRIPE), 1)).unwrap();
+    meanwhile(3, bustle, || {
+        for _ in 0..40 {
+            let block = other.run(|section| section.alloc(512, Addr::NULL)).unwrap();
+            by_hand(&|section| section.free(block));
+            by_hand(&|section| section.alloc_at(block, 512));
+            other.run(|section| section.free(block)).unwrap();
+            by_hand(&|section| section.alloc_at(block, 512));
+        }
+    });
+}
