@@ -380,6 +380,24 @@ A new test contests a written slot that its present home has just given to a thi
 
 Still possible, by reading and not staged: the root puts off ending a move whose cut lies above its ceiling, and would then believe that answer. It keeps its ceiling eight steps ahead, and a cut lies a sixteenth of a step past a home's clock.
 
+## The cache of lines
+We found no way to a torn read or a lost update. The three faults lay in what a try may conclude without committing, and none needs `force`.
+The tests are in the simulator's `fences.rs`, and in `sections/cache.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A valid free was refused as a double free,** in a try that was run by hand in a busy process, just after another process had allocated the block. Likewise `alloc_at` of a block that had just been freed. | The books came from the cache. `hf_run` confirms such an error, and no test passed a block between processes and freed it by hand. | The heap confirms the try's reads before it refuses, also for want of space. If they are old, the try gets a conflict. |
+| **A busy process saw the aftermath of a fence, found a cached word unchanged, and then the fenced write arrived,** at a home that could not hear the root. It was still ordered before the fence. | A read closes its home by raising the clock, and a hit raises none. The oracle judges commits, and the fences' tests have idle processes, which believe no old notice. | A hit must reach the last time at which the stamps may have leapt. |
+| **The same, where the aftermath itself came from the cache.** | Only a home's answer told the process of a later time. | A hit does too. |
+
+For the second we weighed demanding the latest stamp, which few notices reach in a busy process, and a fixed distance in stamps, which a ceiling can undercut. The leases already say where no fence falls.
+
+Followed by reading, without finding a fault: notices that are late, repeated, reordered or of a deposed leader; the filter of subscribers; lines that arrive after their change; lines kept by a commit, with adds, zeroes, parts of lines and
+a failover or a move in between; gaps in the feed; the order of locks between a notice and a look-up; moving up by the cache; executors, whose runs never read it; and the bounds on memory.
+
+Left as it is, since the interface says that a writing try's state is current only once it commits: a try may now begin on a state that is some milliseconds older than what its own process has seen in a read-only section, or got from a call.
+A Rust body that panics on that, or a try by hand that gives up, is not confirmed. And a home that has subscribed 2^20 pages voids all its subscriptions at once, which costs only time.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 
