@@ -202,6 +202,21 @@ The test now demands that too, while the line is still quiet.
 
 Left: `--forces` still gives no `LOST` home its disks back, so only the staged test guards the second row.
 
+## Identity: an eleventh reading
+The tests are in `testing/sim/tests/suite/forced.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A slot that only intact homes had had went back to its former home's old pages.** A forced root had missed its move, and both homes were away or `LOST`. The operator ordered it from the former home to a third, and then forced the third on. Calling that move off made a new entry in the map, which outranked the real holder's claim. | The rule took a move that this root had ordered to begin where the slot was. No staged test ordered a move by a wrong map. | A root that was ever forced on makes no entry when it calls a move off. It finds the slot as it does any stray. |
+
+The price: under such a root, a slot that was given and then called off waits until every home is heard, and so do zeroes at its home. Refusing moves while the map is in doubt
+would not do, since the doubt ends when both homes are `LOST`. The second test is that case. With the fix, 2,000 seeds of `--forces` passed.
+
+Read without a finding, and not staged: the fixes of the ninth and tenth readings, with a contest that is called off and reopened, or that a second forced root finds open;
+and replication's `admission.rs`, `force.rs`, `membership.rs` and `recovery.rs`. Restores and ordinary elections were not read.
+
+The assertion that the tenth reading added to `calls.c` is sound: the body ran once, waited and committed. It only adds to the test.
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

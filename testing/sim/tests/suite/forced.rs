@@ -777,3 +777,38 @@ fn a_contest_gives_away_no_slot_of_a_home_that_is_lost_for_a_while() {
     world.run_for(5 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 2);
 }
+
+/// [`Y`] went to home 2, and the root's copy missed that. Homes 1 and 2 are never forced on. Before the root has found the slot,
+/// it is ordered from home 1 to home 0, and forcing home 0 calls that move off.
+fn read_y_after_a_move_from_the_wrong_home_is_called_off(are_homes_lost: bool) -> u64 {
+    let (mut world, a) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    write(&mut world, a, Y, 2);
+    lose_all_power(&mut world);
+    let disks =
+        [3, 4, 6, 7].map(|node| (node, std::mem::replace(&mut world.drive(node).disk, MemoryDisk::new(1))));
+    force_root_from_node_2(&mut world, if are_homes_lost { 9 } else { 3 });
+    world.run_for(2 * SECOND);
+    let operator = world.attach();
+    tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 0 });
+    force_home_0(&mut world);
+
+    swap_disks(&mut world, disks);
+    if !are_homes_lost {
+        start_all(&mut world, [5, 8]);
+    }
+    world.run_for(5 * SECOND);
+    fresh_read(&mut world, Y)
+}
+
+#[test]
+fn a_move_that_is_called_off_takes_no_slot_from_a_home_that_is_away() {
+    assert_eq!(read_y_after_a_move_from_the_wrong_home_is_called_off(false), 2);
+}
+
+#[test]
+fn a_move_that_is_called_off_takes_no_slot_from_a_home_that_is_lost_for_a_while() {
+    assert_eq!(read_y_after_a_move_from_the_wrong_home_is_called_off(true), 2);
+}

@@ -138,13 +138,15 @@ impl View {
     fn call_off_moves_of(&mut self, home: HomeId) {
         let (called_off, others) = self.moves.iter().partition(|(_, to)| to.from == home || to.home == home);
         self.moves = others;
+        // A root that was forced on may have missed the move's end, or ordered it from a home that no longer had the slot.
+        // A new entry in the map would outrank the home that has it. So it finds such a slot as it does any stray.
+        if self.history.generation() > 0 {
+            return;
+        }
         for (slot, to) in called_off {
-            // A root that was forced on may have missed the move's end. It finds such a slot as it does any stray.
-            if self.is_of_this_history(to.number) {
-                let first = Moved { number: 0, from: to.from, since: Time::ZERO };
-                self.moved.entry(slot).or_insert(first).number = self.version;
-                self.map_version += 1;
-            }
+            let first = Moved { number: 0, from: to.from, since: Time::ZERO };
+            self.moved.entry(slot).or_insert(first).number = self.version;
+            self.map_version += 1;
         }
     }
 
