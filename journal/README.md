@@ -41,6 +41,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [program-cpu](program-cpu.md): what a section costs the program, and the price of waking a thread
 - [copies](copies.md): two processes with one memory, and what cannot be copied
 - [cache](cache.md): a cache of spans
+- [line-cache](line-cache.md): a cache of lines for writing tries
 - [heap](heap.md): allocating inside sections
 - [plain-pointers](plain-pointers.md): ordinary C++ in a section (the first attempt, on `-fgnu-tm`)
 - [compiler-pass](compiler-pass.md): a pass of our own in its place, and why the tests had missed its wrong answers

@@ -18,7 +18,7 @@ These were weighed on paper:
   makes a small section pay for the whole graph. So the number fetched besides grows with the try's own width. Those reads
   are optional: a dead home does not hold up a try that does not need it.
 - *Writing tries.* Using whatever is cached and validating at commit would give conflicts to a program that runs alone. They
-  use the cache as of their stamp, and only once it could have served them twice.
+  use the cache as of their stamp, and only once it could have served them twice. (They now have [a cache of lines](line-cache.md).)
 
 **Measured,** on a busy machine, with 3,000 edges changing a second and the search prefetching the graph: 56.5 ms against
 28.9 ms in local memory (1.95 times), and in a second run 44.3 against 20.7 ms (2.14 times). A search waited for reads once,

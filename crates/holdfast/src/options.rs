@@ -23,7 +23,7 @@ pub struct Options {
     /// For each lane: writing sections beyond this many wait their turn. With None, the limit follows how often tries
     /// conflict. `HOLDFAST_TRIES_IN_FLIGHT`.
     pub tries_in_flight: Option<usize>,
-    /// The page cache's bound. `HOLDFAST_CACHE_MIB`.
+    /// The bound on the cache of pages and lines. `HOLDFAST_CACHE_MIB`.
     pub cache_mib: usize,
     /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
     pub direct: Direct,

@@ -9,7 +9,7 @@ use crate::ids::SlotId;
 
 /// The unit of conflict.
 pub const LINE_BYTES: usize = 64;
-/// The unit of storage and caching.
+/// The unit of storage, and of caching for read-only tries.
 pub const PAGE_BYTES: usize = 4096;
 /// The unit of striping: consecutive runs belong to consecutive slots.
 pub const RUN_BYTES: u64 = 64 << 10;

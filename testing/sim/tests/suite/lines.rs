@@ -303,6 +303,25 @@ fn sections_that_prefetch_all_they_read_pay_nothing_for_the_cache() {
 }
 
 #[test]
+fn nor_do_they_when_a_prefetched_line_changes_before_it_is_read() {
+    let (mut world, a, b) = stage();
+    let messages = count(&mut world, is_about_caching);
+    let mut attempt = world.perform(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        attempt.prefetch(&[(X, 8)]).await.unwrap();
+        attempt
+    });
+    write_both(&mut world, b);
+    world.perform(a, async move |_| {
+        attempt.prefetch(&[(Y, 8)]).await.unwrap();
+        assert_eq!(get(&mut attempt, Y).await, Ok(1));
+        messages.set(0);
+        assert_eq!(get(&mut attempt, X).await, Ok(1));
+        assert_eq!(messages.get(), 0);
+    });
+}
+
+#[test]
 fn a_retry_fetches_in_one_round_what_the_last_try_read() {
     let (mut world, a, b) = stage_with(Setup { cache_bytes: 0, ..Setup::new(5, 2, 3) });
     let mut attempt = world.perform(a, async |program| {

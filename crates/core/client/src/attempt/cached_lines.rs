@@ -12,6 +12,7 @@ use holdfast_wire::time::{Now, Span, Time};
 
 use super::reading::{Extents, covering};
 use super::{Mode, Try};
+use crate::buffers::read_set::Held;
 use crate::cache::{LineLookup, Subscribed};
 use crate::port::{News, Note, Port, Query, Question};
 
@@ -33,6 +34,7 @@ pub struct LineUse {
     companion: Option<Lines>,
     /// How often a notice was too old for it.
     letdowns: usize,
+    /// A home has subscribed some line for it.
     has_subscribed: bool,
 }
 
@@ -54,6 +56,10 @@ impl<P: Port> Try<P> {
     /// Takes from the cache what it can, and leaves the rest in `extents`. Returns whom to subscribe those for, if anybody.
     pub(super) fn take_cached_lines(&mut self, extents: &mut Extents, cacheable: bool) -> Option<Subscriber> {
         self.this.lines.steps += 1;
+        let companion = self.this.lines.companion.take();
+        if !cacheable {
+            return None;
+        }
         // What it read before it queued for its turn would be that much staler when it commits.
         let must_queue = self.this.round_trips == 0 && self.shared.freshness.is_queueing();
         let mut is_any_hot = false;
@@ -68,9 +74,8 @@ impl<P: Port> Try<P> {
                 || must_queue
                 || self.history.was_queued_for(extent.into())
                 || self.history.needs_claim(extent.into())
-                || !self.take_cached(extent, cacheable)
+                || !self.take_cached(extent)
         });
-        let companion = self.this.lines.companion.take();
         if extents.is_empty() {
             self.this.lines.saved_trips += 1;
             return None;
@@ -83,8 +88,7 @@ impl<P: Port> Try<P> {
         }
         let cache = &self.shared.cache;
         let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;
-        let subscribes =
-            cacheable && is_small && !is_any_hot && cache.is_enabled() && cache.lines.policy.may_subscribe();
+        let subscribes = is_small && !is_any_hot && cache.is_enabled() && cache.lines.policy.may_subscribe();
         cache.subscriber().filter(|_| subscribes)
     }
 
@@ -106,8 +110,7 @@ impl<P: Port> Try<P> {
         self.this.reads.newest.max(self.shared.cache.leaps.last())
     }
 
-    /// Only a read that is `cacheable` has an old notice replaced.
-    fn take_cached(&mut self, extent: Extent, cacheable: bool) -> bool {
+    fn take_cached(&mut self, extent: Extent) -> bool {
         let home = self.this.slot_map.home_of(extent.page);
         let now = self.port.now();
         let is_fresh = self.is_fresh(home, now);
@@ -127,7 +130,7 @@ impl<P: Port> Try<P> {
         }
         if is_hit && self.shared.freshness.take_due(home, now) {
             self.port.tell(Note(News::WantsNotice { home: Some(home), since: now, at: Time::ZERO }));
-        } else if is_behind && cacheable {
+        } else if is_behind {
             self.this.lines.letdowns += 1;
             let is_wide = self.this.lines.letdowns > (self.shared.home_count() / HOMES_PER_LETDOWN).max(1);
             self.want_notice((!is_wide).then_some(home), at_least);
@@ -157,7 +160,6 @@ impl<P: Port> Try<P> {
 
     /// Has the reads subscribe their lines, and asks for what is worth fetching with them.
     pub(super) fn subscribe(&mut self, questions: &mut [Question], subscriber: Subscriber) {
-        self.this.lines.has_subscribed = true;
         for Question { home, query, .. } in questions {
             let Query::Read(read) = query else { continue };
             read.subscriber = Some(subscriber);
@@ -167,6 +169,23 @@ impl<P: Port> Try<P> {
                 self.ask_ahead(Lines { page: extent.page, mask });
             }
         }
+    }
+
+    /// Takes in a home's answer to a read that asked to subscribe. Without a `cursor`, the home knows that others want the
+    /// lines, and a try that read them from the cache would miss its turn.
+    pub(super) fn cache_lines(
+        &mut self,
+        home: HomeId,
+        extent: Extent,
+        held: Held,
+        span: Span,
+        cursor: Option<FeedCursor>,
+    ) {
+        let lines = extent.into();
+        let Some(cursor) = cursor else { return self.shared.cache.lines.note_loss(home, lines) };
+        self.this.lines.has_subscribed = true;
+        let bytes = self.this.reads.bytes(held, extent.len.into());
+        self.shared.cache.insert_lines(home, Subscribed { lines, bytes, span, cursor });
     }
 
     /// A hint: has the cache fetch the range, without waiting for it.

@@ -16,7 +16,6 @@ use smallvec::SmallVec;
 use super::{Mode, Progress, Try};
 use crate::buffers::read_set::{ALWAYS, Held};
 use crate::buffers::recycle;
-use crate::cache::Subscribed;
 use crate::port::{self, Failure, Port, Query, Question, Questions, Task};
 
 /// The most that a try asks for at once.
@@ -348,11 +347,8 @@ impl<P: Port> Try<P> {
         let mut held = gathered.unwrap_or_else(|| self.this.reads.hold(data.bytes));
         for &extent in &data.read.extents {
             self.this.reads.insert(extent, held, span);
-            if let Some(cursor) = data.cursor.filter(|_| data.read.subscriber.is_some()) {
-                let bytes = self.this.reads.bytes(held, extent.len.into());
-                self.shared
-                    .cache
-                    .insert_lines(data.home, Subscribed { lines: extent.into(), bytes, span, cursor });
+            if data.read.subscriber.is_some() {
+                self.cache_lines(data.home, extent, held, span, data.cursor);
             }
             held = held.skip(extent.len.into());
         }

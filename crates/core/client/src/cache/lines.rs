@@ -242,7 +242,7 @@ impl LineCache {
         }
     }
 
-    /// A try has lost on one of these lines, so they have changed or are about to.
+    /// Sections contend for one of these lines, so they have changed or are about to.
     pub fn note_loss(&self, home: HomeId, lines: Lines) {
         if self.policy.may_have(lines.page) {
             self.policy.note_loss(lines);

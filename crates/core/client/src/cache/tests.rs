@@ -146,3 +146,58 @@ fn no_page_is_believed_to_hold_past_the_notice_that_lists_it() {
     cache.apply(0, &Notice { since: 0, cursor, until: forged_promise(Time(20)), changed });
     assert_eq!([20, 21].map(|at| content_at(&cache, 0, at)), [Some(1), None]);
 }
+
+/// Line `n` of a page changes at every time that leaves `n` over 4, and holds that time. One thread plays the home and the
+/// coordinator, and keeps the cache overfull.
+#[test]
+fn threads_see_only_true_lines_while_notices_come_and_lines_are_evicted() {
+    const CAPACITY: usize = 512 << 10;
+    const PAGES: u64 = 400;
+    let cache = Cache::new(1, CAPACITY);
+    let content = |line: u64, at: u64| if line < 4 { at - (at - line) % 4 } else { 0 };
+    let is_done = std::sync::atomic::AtomicBool::new(false);
+    let read = || {
+        let mut hits = 0;
+        for page in (0..PAGES).cycle().take_while(|_| !is_done.load(Relaxed)) {
+            let mut bytes = Vec::new();
+            let lines = Lines { page, mask: 1 << (page % 4) };
+            if let LineLookup::Hit(span) = cache.look_up_lines(0, lines, true, Time::ZERO, &mut bytes) {
+                for at in [span.from, span.until] {
+                    assert_eq!(bytes[..8], content(page % 4, at.0).to_le_bytes());
+                }
+                hits += 1;
+            }
+        }
+        hits
+    };
+    std::thread::scope(|scope| {
+        let readers = [(); 2].map(|()| scope.spawn(read));
+        let mut cursor = FeedCursor { term: 1, sequence: 0 };
+        let mut most_held = 0;
+        for now in 4..100 {
+            let until = forged_promise(Time(now));
+            let change = |page| Change {
+                sequence: cursor.sequence + page,
+                lines: Lines { page, mask: 1 << (now % 4) },
+                held_until: until.at_most(Time(now - 1)),
+                proposal: Some(Time(now)),
+            };
+            let changed = Some((0..PAGES).map(change).collect());
+            let since = cursor.sequence;
+            cursor.sequence += PAGES;
+            cache.apply(0, &Notice { since, cursor, until, changed });
+            let bytes: Vec<u8> =
+                (0..64).flat_map(|line| content(line, now).to_le_bytes().repeat(8)).collect();
+            for page in 0..PAGES {
+                let lines = Lines { page, mask: u64::MAX };
+                let span = Span { from: Time(now), until: Time(now) };
+                cache.lines.policy.expect(page);
+                cache.insert_lines(0, Subscribed { lines, bytes: &bytes, span, cursor });
+                most_held = most_held.max(cache.held_bytes());
+            }
+        }
+        is_done.store(true, Relaxed);
+        assert!((CAPACITY / 2..=CAPACITY).contains(&most_held));
+        assert!(readers.map(|reader| reader.join().unwrap()).iter().sum::<u64>() > 0);
+    });
+}
