@@ -58,3 +58,5 @@ taken from a reader's page; the simulator has the second, and only a threaded un
 ## Left open
 - A full cache of 256 MiB adds about 355 MiB to the process. A page's lines are one allocation, which is replaced as it grows and shrinks.
 - A lone thread's allocation waits for one round trip unless the section has already heard from that home, since it takes no chance on a stale line. A free waits if the block's entries are not cached: 0.16 a section in `trees`.
+- `holdfast chaos --seed 2301`, on a machine with a load of 60 to 100, kept every promise but P6: 125 sections were too slow, the slowest with 4.6 s. The three that the report names were calls.
+  It is not known whether the cache has a part in that. An earlier run of that seed was stopped from outside after 200 s, and was not checked.
