@@ -2,8 +2,8 @@
 //!
 //! The checker sees only what reaches a program, and a wrong span may lie in a cache for long before it does. The oracle
 //! collects the spans of reads, the confirmations, the [`notices`], the lines of backups, and all that each cache believes
-//! after each round. When the world ends it rebuilds the [`history`], and judges those, the [`fences`], the [`scribbles`],
-//! executors' [`sessions`] and the [`calls`].
+//! after each round. When the world ends it rebuilds the [`history`] from decisions and [`votes`], and judges those,
+//! the [`fences`], the [`scribbles`], executors' [`sessions`] and the [`calls`].
 //!
 //! It may judge at any moment: a commit that nobody has decided yet still holds its locks, and no claim reaches past those.
 
@@ -14,6 +14,7 @@ mod history;
 mod notices;
 mod scribbles;
 mod sessions;
+mod votes;
 
 use std::hash::BuildHasher;
 
@@ -28,7 +29,7 @@ use holdfast_wire::message::{
 use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
 use holdfast_wire::time::{Span, Time};
 use holdfast_wire::view::SLOTS_PER_HOME;
-use holdfast_wire::{HomeId, Message, Peer, View};
+use holdfast_wire::{GroupId, HomeId, Message, Peer, View};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::calls::{Batches, Judge};
@@ -37,6 +38,7 @@ use self::fences::Fences;
 use self::history::{History, Prepares, Times, ZEROES};
 use self::notices::{LINE_NOTICE, Notices, PAGE_NOTICE};
 use self::sessions::Sessions;
+use self::votes::Votes;
 use super::{Envelope, World};
 use crate::Micros;
 
@@ -45,6 +47,7 @@ use crate::Micros;
 pub struct Oracle {
     prepares: Prepares,
     times: Times,
+    votes: Votes,
     keys: FxHashMap<TryId, TryKey>,
     questions: FxHashMap<(Peer, RequestId), HomeRequest>,
     claims: Vec<Claim>,
@@ -65,7 +68,10 @@ impl World {
     /// Fails unless all that has been claimed so far is true, and checks no more. A world does this when it is dropped. Call
     /// it sooner if the history is about to be given up, or messages to be forged.
     pub fn dismiss_oracle(&mut self) {
-        let Some(oracle) = self.oracle.take() else { return };
+        let Some(mut oracle) = self.oracle.take() else { return };
+        let groups = self.replicas().into_keys().filter(|&group| self.leader(group).is_some());
+        let served = Vec::from_iter(groups);
+        oracle.votes.add_stranded(&mut oracle.times, |home| served.contains(&GroupId::Home(home)));
         let history = History::new(&oracle.prepares, &oracle.times);
         oracle.notices.judge(&history);
         oracle.claims.iter().for_each(|claim| claim.judge(&history));
@@ -106,7 +112,11 @@ impl Oracle {
             Message::FromHome(home, HomeReply::Executor(ToExecutor::Events(session, events))) => {
                 self.sessions.hear_events(from, *home, *session, events, at);
             }
-            Message::FromHome(home, reply) => self.hear_reply(from, to, *home, reply, at),
+            Message::FromHome(home, reply) => {
+                self.votes.hear(from, *home, reply);
+                self.hear_reply(from, to, *home, reply, at);
+            }
+            Message::Leads(GroupId::Home(home), term, _) => self.votes.note_serving(*home, *term),
             Message::FromRoot(RootReply::Stamp { grant: Some(grant), .. }) => self.fences.note_grant(grant),
             _ => {}
         }
@@ -116,6 +126,7 @@ impl Oracle {
         match request {
             HomeRequest::Prepare(prepare) => {
                 self.prepares.entry(prepare.key).or_default().insert(home, prepare.ops.clone());
+                self.votes.note_prepare(prepare);
                 let id = |serial| TryId { epoch: prepare.key.epoch, witness: home, serial };
                 self.keys.extend(prepare.witness.map(|witness| (id(witness.serial), prepare.key)));
                 self.fences.note_writer(prepare.key.epoch);
