@@ -4,6 +4,8 @@
 //! What is left must be made of the adds in flight. Each of those is a 1 in some lane, so unless a lane could
 //! overflow, the remainder says how many of each lane's adds were seen. Where that is all or none, the reader's
 //! place among them is known.
+//!
+//! A dead caller's add may stay in flight for ever. But once it is settled, all later readers must agree on it.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +26,29 @@ struct Add {
     began: Micros,
     /// Never reached by an add that may not have committed.
     latest: Micros,
+    settled_by: Micros,
+}
+
+/// One lane's adds that are settled, nobody knows how.
+#[derive(Clone, Copy, Default)]
+struct Orphans {
+    count: u64,
+    /// How many of them have taken effect, by the sums so far.
+    at_least: u64,
+    at_most: u64,
+}
+
+impl Orphans {
+    /// A reader saw `seen` of `possible` adds, of which `count` are orphans. Returns whether earlier readers allow that.
+    fn narrow(&mut self, count: u64, seen: u64, possible: u64) -> bool {
+        let at_least = self.at_least.max(seen.saturating_sub(possible - count));
+        let at_most = seen.min(self.at_most + count - self.count);
+        let agrees = at_least <= at_most;
+        if agrees {
+            *self = Orphans { count, at_least, at_most };
+        }
+        agrees
+    }
 }
 
 #[derive(Default)]
@@ -40,6 +65,7 @@ pub fn constrain(history: &History, graph: &mut Graph, report: &mut Report) {
         let mut to_come = &adds[..];
         let mut begun = Vec::new();
         let mut certain = 0u64;
+        let mut orphans = [Orphans::default(); LANES];
         for (earliest, reader, sum) in sums {
             let (newly_begun, rest) = to_come.split_at(to_come.partition_point(|add| add.began <= earliest));
             to_come = rest;
@@ -52,7 +78,13 @@ pub fn constrain(history: &History, graph: &mut Graph, report: &mut Report) {
             if begun.len() + meanwhile.len() <= MOST_IN_FLIGHT {
                 let in_flight: Vec<Add> =
                     begun.iter().chain(meanwhile).filter(|add| add.by != reader).copied().collect();
-                Sum { counter, reader, sum, certain }.decode(&in_flight, history, graph, report);
+                Sum { counter, reader, sum, certain }.decode(
+                    &in_flight,
+                    &mut orphans,
+                    history,
+                    graph,
+                    report,
+                );
             }
         }
     }
@@ -63,7 +95,13 @@ fn gather(history: &History) -> BTreeMap<u32, Uses> {
     for (index, entry) in history.numbered() {
         let record = &entry.record;
         for &(counter, lane) in record.adds.iter().filter(|_| entry.fate != Fate::Failed) {
-            let add = Add { by: index, lane, began: record.began, latest: entry.latest };
+            let add = Add {
+                by: index,
+                lane,
+                began: record.began,
+                latest: entry.latest,
+                settled_by: entry.settled_by,
+            };
             counters.entry(counter).or_default().adds.push(add);
         }
         // A writing try that did not commit may have read any old state, so every add is in flight for it.
@@ -83,7 +121,14 @@ struct Sum {
 }
 
 impl Sum {
-    fn decode(&self, in_flight: &[Add], history: &History, graph: &mut Graph, report: &mut Report) {
+    fn decode(
+        &self,
+        in_flight: &[Add],
+        orphans: &mut [Orphans; LANES],
+        history: &History,
+        graph: &mut Graph,
+        report: &mut Report,
+    ) {
         let Sum { counter, reader, sum, certain } = *self;
         let mut possible = [0; LANES];
         in_flight.iter().for_each(|add| possible[usize::from(add.lane)] += 1);
@@ -98,6 +143,20 @@ impl Sum {
                 format!(
                     "{} read counter {counter} as {sum:#018x}, but the adds committed before it began make \
                      {certain:#018x}, and those in flight can add at most {more:#018x}, digit by digit",
+                    history.describe_at(reader),
+                )
+            });
+        }
+        let mut settled = [0; LANES];
+        let earliest = history.tries[reader as usize].earliest;
+        for add in in_flight.iter().filter(|add| add.settled_by < earliest) {
+            settled[usize::from(add.lane)] += 1;
+        }
+        if !(0..LANES).all(|lane| orphans[lane].narrow(settled[lane], seen(lane), possible[lane])) {
+            return report.flag(Anomaly::WrongSum, || {
+                format!(
+                    "{} read counter {counter} as {sum:#018x}, and so disagrees with an earlier reader on the add of a \
+                     dead caller, which was settled before either began",
                     history.describe_at(reader),
                 )
             });

@@ -38,6 +38,8 @@ pub struct Entry {
     pub earliest: Micros,
     /// It had its place in the order by then, on everybody's clock.
     pub latest: Micros,
+    /// For a dead process's call whose fate is open: by then it has taken effect, or never does.
+    pub settled_by: Micros,
 }
 
 impl Entry {
@@ -51,6 +53,7 @@ impl Entry {
             fate: Fate::Open,
             earliest: 0,
             latest: Micros::MAX,
+            settled_by: Micros::MAX,
         }
     }
 
@@ -216,17 +219,17 @@ fn outcome_memory(history: &History, record: &Try) -> Micros {
 }
 
 /// The call of a process that died has taken effect within the bound, or never does (P3, P4). One whose writes nobody has seen
-/// may be of either kind, so its adds stay in flight.
+/// may be of either kind, but cannot change from one to the other afterwards.
 fn bound_orphaned_calls(history: &mut History) {
     let History { tries, faults, outages, .. } = history;
-    for call in tries.iter_mut().filter(|entry| entry.is_call && entry.ended.is_none() && entry.committed()) {
+    for call in tries.iter_mut().filter(|entry| entry.is_call && entry.ended.is_none()) {
         let struck = faults.iter().filter(|fault| fault.victims.contains(&call.record.id.client.process));
         let Some((died, _)) = struck.max_by_key(|fault| fault.from).and_then(|fault| fault.silenced) else {
             continue;
         };
         let deadline = died + Fault::SETTLING_BOUND;
         if call.record.began < died && !outages.iter().any(|it| it.from <= deadline && died <= it.to) {
-            call.latest = deadline;
+            if call.committed() { call.latest = deadline } else { call.settled_by = deadline }
         }
     }
 }

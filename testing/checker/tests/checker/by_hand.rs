@@ -326,3 +326,15 @@ fn a_dead_callers_add_may_be_there_or_not() {
     let with = |sum| found(&TIMED, &[section(2, 8 * SECOND, 8 * SECOND + 10).read_only().sums(sum)], &others);
     assert_eq!([0, 1, 2].map(with), [vec![], vec![], vec![WrongSum]]);
 }
+
+#[test]
+fn a_dead_callers_add_neither_comes_nor_goes_after_the_bound() {
+    let others = [announced(&section(1, 10, 20).adds(0)), fault(&[1], SECOND, 9 * SECOND)];
+    let reader = |process, at, sum| section(process, at, at + 10).read_only().sums(sum);
+    let with = |at, [first, second]: [_; 2]| {
+        found(&TIMED, &[reader(2, at, first), reader(3, 8 * SECOND, second)], &others)
+    };
+    assert_eq!(with(2 * SECOND, [0, 1]), []);
+    let late = [[0, 0], [1, 1], [0, 1], [1, 0]].map(|sums| with(7 * SECOND, sums));
+    assert_eq!(late, [vec![], vec![], vec![WrongSum], vec![WrongSum]]);
+}
