@@ -7,6 +7,7 @@ use holdfast_client::executor::Workspace;
 use holdfast_client::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
+use super::calls::refuse_in_procedure;
 use crate::heap::allocator::Heap;
 use crate::lane::{FORKED, LanePort};
 use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
@@ -174,6 +175,7 @@ impl AsyncSection {
     /// Drops the present try and begins the next, keeping the section's place in line.
     pub async fn retry(&mut self) -> Result<()> {
         self.refuse_if_lent("retry")?;
+        refuse_in_procedure("begin a section")?;
         if self.attempt.has_committed() {
             self.heap = Default::default();
             self.tries = 0;

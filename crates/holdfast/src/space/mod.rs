@@ -217,14 +217,23 @@ impl Space {
         Ok(Section::new(AsyncSection::new(self.clone(), port, mode)))
     }
 
-    /// Never waits: while the compute node is rejoining, the first try fails as fenced.
+    /// Never waits: while the compute node is rejoining, the first try fails as fenced. Inside a procedure every try
+    /// fails as invalid.
     pub fn begin_async(&self) -> AsyncSection {
-        AsyncSection::new(self.clone(), self.0.port(), Mode::Writing)
+        self.begin_without_waiting(Mode::Writing)
     }
 
     /// As [`Space::begin_async`], for a section that reads one snapshot and writes nothing.
     pub fn begin_read_only_async(&self) -> AsyncSection {
-        AsyncSection::new(self.clone(), self.0.port(), Mode::ReadOnly)
+        self.begin_without_waiting(Mode::ReadOnly)
+    }
+
+    fn begin_without_waiting(&self, mode: Mode) -> AsyncSection {
+        let mut section = AsyncSection::new(self.clone(), self.0.port(), mode);
+        if let Err(refusal) = refuse_in_procedure("begin a section") {
+            section.fail(refusal);
+        }
+        section
     }
 
     /// Runs `body` and commits, retrying after conflicts and fences, so that `Ok` means exactly once.

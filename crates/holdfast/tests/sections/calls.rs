@@ -327,3 +327,28 @@ fn unknown_names_and_oversized_inputs_are_invalid_with_a_message() {
     assert!(message(call(b"nothing", &vec![0; holdfast::MAX_CALL_BYTES + 1])).contains("65536"));
     assert_eq!(call(b"nothing", &[0; 8]), Ok(()));
 }
+
+#[test]
+fn a_procedure_cannot_begin_a_section_of_its_own() {
+    let (_cluster, [space, other, _]) = start_three();
+    let next = define_next(&space, move |_, _| {
+        let mut section = other.begin_async();
+        let results = [
+            other.begin().map(drop),
+            other.begin_read_only_async().check(),
+            holdfast::block_on(other.run_async(async |section| section.add(at(STRIPE), 1))),
+            section.add(at(STRIPE), 1),
+            holdfast::block_on(section.retry()),
+            section.add(at(STRIPE), 1),
+            holdfast::block_on(section.commit()),
+        ];
+        for result in results {
+            let is_refused =
+                matches!(&result, Err(Error::Invalid(why)) if why.contains("cannot begin a section"));
+            assert!(is_refused, "{result:?}");
+        }
+        Ok(())
+    });
+    next.call(at(COUNTER), &0).unwrap();
+    assert_eq!([COUNTER, STRIPE].map(|offset| current(&space, at(offset))), [1, 0]);
+}

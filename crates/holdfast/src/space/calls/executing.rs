@@ -6,7 +6,7 @@
 
 use std::os::unix::thread::JoinHandleExt;
 use std::pin::Pin;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::Context;
@@ -41,7 +41,8 @@ const STACK_BYTES: usize = 8 << 20;
 pub(super) struct Executing {
     watcher: Mutex<Option<JoinHandle<()>>>,
     is_closed: AtomicBool,
-    /// How many threads may be in a procedure, those that were left behind included.
+    /// How many threads may be in a procedure, those that were left behind included. Each releases as it leaves, since
+    /// the program may free what its procedures use once detach has seen none.
     runners: AtomicUsize,
     /// By procedure, in the order of definition.
     paces: Mutex<Vec<Pace>>,
@@ -93,7 +94,7 @@ impl Executing {
             thread.join().expect("the watcher does not panic");
         }
         let began = Instant::now();
-        while self.runners.load(Relaxed) > 0 && began.elapsed() < timeout {
+        while self.runners.load(Acquire) > 0 && began.elapsed() < timeout {
             std::thread::sleep(LOOK_EVERY / 10);
         }
     }
@@ -119,7 +120,7 @@ fn watch_one_runner(space: &Space, lane: &Arc<Lane>, overran: Vec<CallId>) -> Op
     let thread = spawn_with_stack("holdfast-calls", STACK_BYTES, move || {
         let _abort = AbortOnPanic;
         run(&its_space, &its_lane, its_watch, overran);
-        its_space.0.calls.executing.runners.fetch_sub(1, Relaxed);
+        its_space.0.calls.executing.runners.fetch_sub(1, Release);
     });
     let Ok(thread) = thread else {
         executing.runners.fetch_sub(1, Relaxed);
