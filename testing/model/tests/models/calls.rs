@@ -90,6 +90,12 @@ mod view {
     }
 
     #[test]
+    #[ignore = "takes minutes; run with --release"]
+    fn two_foreign_tries_hold() {
+        holds(scope(const { &[call(&[0]), call(&[1]), foreign(&[0, 1]), foreign(&[1])] }), 4);
+    }
+
+    #[test]
     fn every_rule_is_needed() {
         for (rule, scope) in [
             (Rule::ForeignPrepareRevokes, BOTH),
