@@ -105,7 +105,6 @@ handed to the same session again; a closure, an acknowledgement and an early dec
 
 Left, and not reproduced:
 - An executor that lives can answer a challenge for a batch whose caller has died. So a participant that is cut off from both the root and the witness may accept it later than 5 s after the death. It is still ordered before the fence.
-- `begin_async` is not refused inside a procedure, as `begin` is.
 
 ## What is not covered
 - The simulator has no heap, so its procedures allocate nothing. A hang is staged at the executor's port, without the library's watchdog.

@@ -6,6 +6,22 @@ Later checks are data, in [bench/results/checks](../bench/results/checks). This 
 [storms of 24 nodes had failed](oracle.md#where-the-simulator-itself-was-wrong) while homes were still being moved. `5b29a02` made a stall fail again, but slow moves still passed, so the test was not as strict.
 `82c0beb` made the moves quicker and put the old limit back. Someone who wrote none of the three read them, and found the limit as it was on `59ff892`.
 
+## Changed tests of calls and fair waiting
+Each was read by someone who had not written it.
+- **A dead caller's add** (`c5d9df1`) **was not as strict.** It rightly stopped counting on an add that may never have committed, but then let one appear at any time.
+  Now all readers that begin after the bound must agree on it.
+- **The oracle and resent segments** (`fc9d853`): as strict. It takes each segment once, by its number, and so drops none that it has not heard.
+  The older rule was never committed, so the new one was compared with [its description](bugs-calls.md).
+- **The larger scopes of the model `view`** (`698f39f`) **are narrower:** three runs for four, fewer ticks, and no scope with two foreign tries. The old test never finished, so
+  no result was lost, and the scopes that always run are unchanged.
+  The two foreign tries are back, with two runs: 32 million states and no counterexample. Four runs remain unchecked.
+- **Four tests of a home's reads that expect `Queued` at once** (`9825c72`): as strict. Each still shows that no data comes early. The wait still ends after exactly 5 s,
+  and a read of a slot that has not arrived is still not called queued.
+- **The deleted test of `IfStarved`** (`9825c72`) went with its rule. What the rule was for, that adders do not starve a wide read, keeps its test, with the same load and timeout.
+- **A young batch whose call has lapsed** (`f70fdc6`) replaces nothing. The other home's yes shows that the batch itself is good. The test fails if calls never lapse.
+- **The coordinator's tests after its break-up** (`55b92a4`): as strict. The accessors reach the same state. One test now demands that no request at all is settling, and another ends
+  its doubt by the program's own note.
+
 ## The check before that
 The last of them was made on `59ff892` by someone who wrote none of the code. Each run was made once.
 **Every run passed. Nothing was found lost, no answer was wrong, and no section that P6 covers took over 1.7 s.**

@@ -40,6 +40,9 @@ with cells. A thousand take about 165 s of one core on a busy machine. They foun
 in the first leases: they have no program that leaves behind a copy, no root with a huge backlog, and no bound on time.
 
 ## Where the simulator itself was wrong
+- **The oracle missed a commit that nobody lived to decide** (`--calls`, seed 5188). A blind add was acknowledged on two reports of `Held`. Two of its home's three disks were emptied, one before and
+  one after, so the home rightly stayed blocked, and the third disk held the entry unapplied. The oracle now takes the time of a section or a batch from its votes, but only while one of its homes has no leader, and
+  never if its sole home has served in a later term. It then judges all claims against that commit too. In 400 reckless seeds it learnt five so, and wherever it knew a time both ways they agreed.
 - **We thought that large clusters had too little time to recover, and were wrong.** With 24 nodes, 6 storms in 100 were "not whole" after 30 s. The operator had replaced most nodes, and the root was
   still moving homes, two at a time. So for a while each eight homes got 30 s. But the moves were mostly idle, and the limit is 30 s for all again. With `--nodes 24 --regime storm`:
 
