@@ -314,6 +314,8 @@ pub trait Replay {
     fn record(&mut self, record: Record);
     /// A [`Record::Loose`] since the group's base, even if earlier records are missing. Or such an entry that lies in a damaged frame still.
     fn loose_entry(&mut self, _group: GroupId, _entry: Entry) {}
+    /// This start or an earlier one found a last frame that was not whole, when the group's log ended in `term`.
+    fn torn_in(&mut self, _group: GroupId, _term: Term) {}
     /// The next part of the checkpoint that the group's base names.
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
     /// In place of a damaged part of a chunk: the pages that it was about.

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use holdfast_wire::GroupId;
 use holdfast_wire::disk::{Entry, FileId, Outline, Record, Remains};
+use holdfast_wire::ids::Term;
 use serde::{Deserialize, Serialize};
 
 use crate::names::SegmentNumber;
@@ -38,6 +39,8 @@ pub(crate) struct Base {
     pub outline: Outline,
     /// The frame with the group's last record.
     pub last_spot: Spot,
+    /// The frame with its last [beginning](Catalogue::is_beginning).
+    pub beginning_spot: Spot,
     /// The group's entries since, which bounds how much it can have outgrown its checkpoint.
     #[serde(skip)]
     pub logged_bytes: u64,
@@ -77,6 +80,8 @@ pub(crate) struct Catalogue {
     pub aside: BTreeMap<GroupId, Base>,
     /// The groups with a [`Record::Forfeit`] since their base, and whether one called the state wrong.
     pub forfeits: BTreeMap<GroupId, bool>,
+    /// The term in which each group's log ended when a start last found a frame that was not whole. It outlasts bases.
+    pub torn_in: BTreeMap<GroupId, Term>,
     pub doubt: Option<Doubt>,
 }
 
@@ -92,15 +97,23 @@ impl Catalogue {
                     state: None,
                     outline: Outline::after(at),
                     last_spot: place.spot,
+                    beginning_spot: place.spot,
                     logged_bytes: 0,
                     is_rotten: false,
                 };
                 self.bases.insert(group, base);
                 return old.filter(|old| Some(*old) != file);
             }
-            Record::Drop { group } => return self.void(group),
+            Record::Drop { group } => {
+                self.torn_in.remove(&group);
+                return self.void(group);
+            }
             Record::Entry { group, ref entry } => {
+                let is_beginning = self.is_beginning(record);
                 let base = self.bases.get_mut(&group)?;
+                if is_beginning {
+                    base.beginning_spot = place.spot;
+                }
                 base.logged_bytes += entry.data.len() as u64;
                 base.outline.put(entry.at);
                 base.last_spot = place.spot;
@@ -120,6 +133,11 @@ impl Catalogue {
             }
         }
         None
+    }
+
+    /// The frame behind all that is noted here is not whole. Any group that was logging may have had entries in it.
+    pub fn note_torn_frame(&mut self) {
+        self.torn_in.extend(self.bases.iter().map(|(&group, base)| (group, base.outline.last.term)));
     }
 
     /// Whether the record does more than continue its group's log: it is a base, or the first entry of a term.

@@ -137,7 +137,7 @@ impl Keeper {
             None => false,
         };
         // On a full disk, only what a base replaces can make room for the frame behind it.
-        let may_delete = !ledger.ends_with_base || has_no_room;
+        let may_delete = !ledger.ends_with_beginning || has_no_room;
 
         if may_delete && let Some(name) = ledger.kept.keys().copied().find(|&name| !ledger.is_set_aside(name))
         {

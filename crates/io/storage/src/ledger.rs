@@ -40,8 +40,9 @@ pub(crate) struct Ledger {
     pub head_offset: u64,
     /// Where the log's end was last marked, unless that mark is known to be damaged.
     pub mark: Option<Spot>,
-    /// The last frame has a base. If that frame were damaged it would pass for torn, and a start would need what the base replaces.
-    pub ends_with_base: bool,
+    /// The last frame has a base, or a start found that it may begin a term.
+    /// If that frame were damaged it would pass for torn, and a start would need what the base replaces.
+    pub ends_with_beginning: bool,
     /// Damage was found in the head segment, so the log should leave it.
     pub head_is_damaged: bool,
     /// Files that the log has no more use for, but that may hold the best copy of something, with their lengths.

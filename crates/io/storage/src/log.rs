@@ -328,7 +328,8 @@ impl Log {
 
     fn queue_frees_room(&self) -> bool {
         let frees = |record: &Record| matches!(record, Record::Base { .. } | Record::Drop { .. });
-        self.queue.iter().flat_map(|(_, records)| records).any(frees) || self.ledger.lock().ends_with_base
+        self.queue.iter().flat_map(|(_, records)| records).any(frees)
+            || self.ledger.lock().ends_with_beginning
     }
 
     fn wait(&mut self, waiting: Waiting) -> Option<DiskEvent> {
@@ -384,12 +385,12 @@ impl Log {
 
         let mut ledger = self.ledger.lock();
         let mut has_beginning = false;
-        ledger.untended |= std::mem::take(&mut ledger.ends_with_base);
+        ledger.untended |= std::mem::take(&mut ledger.ends_with_beginning);
         for record in self.queue.iter().take(batches).flat_map(|(_, records)| records) {
             has_beginning |= ledger.catalogue.is_beginning(record);
             let obsolete = ledger.catalogue.note(place, record);
             ledger.obsolete.extend(obsolete);
-            ledger.ends_with_base |= matches!(record, Record::Base { .. });
+            ledger.ends_with_beginning |= matches!(record, Record::Base { .. });
             ledger.untended |= matches!(record, Record::Drop { .. });
             place.index += 1;
         }

@@ -36,6 +36,10 @@ pub(crate) fn replay(
         into.end_is_unknown();
     }
 
+    for (&group, &term) in &catalogue.torn_in {
+        into.torn_in(group, term);
+    }
+
     let mut damaged = BTreeSet::new();
     let mut readable = BTreeSet::new();
     for (&group, base) in &catalogue.bases {
@@ -166,6 +170,9 @@ fn find_ending(
         catalogue.bases.extend(earlier.catalogue.bases.into_iter().filter(|(group, _)| is_inherited(group)));
         for (group, is_wrong) in earlier.catalogue.forfeits.into_iter().filter(|(it, _)| is_inherited(it)) {
             *catalogue.forfeits.entry(group).or_default() |= is_wrong;
+        }
+        for (group, term) in earlier.catalogue.torn_in.into_iter().filter(|(it, _)| is_inherited(it)) {
+            catalogue.torn_in.entry(group).or_insert(term);
         }
         outdated.extend(earlier.outdated.into_iter().filter(is_inherited));
         if earlier.catalogue.doubt.is_none() {

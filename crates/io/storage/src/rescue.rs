@@ -5,6 +5,8 @@
 //! follow each other, so the log is still a beginning of that leader's.
 //!
 //! The other intact entries are kept as loose ones. Another replica may have the entries that lead up to them.
+//!
+//! The catalogue notes that there was such a frame, since another disk may show an entry that it could have held.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -23,7 +25,8 @@ use crate::log::{Head, Log};
 use crate::names::{Directory, Listing, Name};
 use crate::scan::take;
 
-/// Writes those entries as a whole frame at `end`, where the log seems to end. Returns whether there were any.
+/// Writes those entries as a whole frame at `end`, where the log seems to end. Returns whether it wrote one: it does if
+/// anything of a frame is there, even no entry.
 pub(crate) fn rescue(
     directory: &Directory,
     listing: &Listing,
@@ -36,12 +39,16 @@ pub(crate) fn rescue(
     // The frame that ended the segment may be damaged too.
     if let Some(&bytes) = listing.segments.get(&(end.segment + 1)).filter(|_| !remnants.is_marked) {
         let next = Segment { number: end.segment + 1, bytes };
-        remnants.entries.append(&mut Remnants::find(directory, next, 0..bytes)?.entries);
+        let mut more = Remnants::find(directory, next, 0..bytes)?;
+        remnants.entries.append(&mut more.entries);
+        remnants.has_header |= more.has_header;
     }
-    let entries = remnants.records(catalogue);
-    if entries.is_empty() {
+    if !remnants.has_header || catalogue.bases.is_empty() {
         return Ok(false);
     }
+    let entries = remnants.records(catalogue);
+    let mut catalogue = catalogue.clone();
+    catalogue.note_torn_frame();
     tracing::info!(
         entries = entries.len(),
         "the log's last frame is not whole; keeping the entries that are"
@@ -50,8 +57,7 @@ pub(crate) fn rescue(
     // No frame is written until the one before it is flushed.
     head.flush()?;
     let written = VecDeque::from([segment]);
-    let ledger =
-        Ledger { catalogue: catalogue.clone(), written, head_offset: end.offset, ..Ledger::default() };
+    let ledger = Ledger { catalogue, written, head_offset: end.offset, ..Ledger::default() };
     let mut log = Log::new(directory.clone(), Arc::new(Mutex::new(ledger)), Some(head), false);
     // The new frame overwrites the entries, and may be torn in its turn.
     log.back_up(&entries, reach)?;
@@ -93,6 +99,8 @@ struct Remnants {
     reach: u64,
     /// A mark stands where they would begin, so there are none.
     is_marked: bool,
+    /// The header of some frame or cell is intact, so something was written there.
+    has_header: bool,
 }
 
 impl Remnants {
@@ -108,6 +116,7 @@ impl Remnants {
         while let Some((start, header)) = reader.next_header(offset).filter(|&(start, _)| start < within.end)
         {
             offset = start + 1;
+            remnants.has_header = true;
             if header.kind == Kind::Cell
                 && let Some(mut payload) = reader.payload(start, header)
             {

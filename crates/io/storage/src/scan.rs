@@ -78,14 +78,16 @@ pub(crate) fn last_catalogue(
     Ok((Some(catalogue), open_hole.map_or(tail, Tail::Unknown)))
 }
 
-/// Whether the last frame with records before `end` may hold a base. At a segment's start, that frame is not looked for.
-pub(crate) fn may_end_with_base(
+/// Whether the last frame with records before `end` may hold a base or a term's first entry. At a segment's start, that frame is not looked for.
+pub(crate) fn may_end_with_beginning(
     directory: &Directory,
     listing: &Listing,
     catalogue: &Catalogue,
     end: Spot,
 ) -> Result<bool> {
-    let Some(newest) = catalogue.bases.values().map(|base| base.place.spot).max() else { return Ok(false) };
+    let Some(newest) = catalogue.bases.values().map(|base| base.beginning_spot).max() else {
+        return Ok(false);
+    };
     if newest.segment != end.segment {
         return Ok(end.offset == 0);
     }

@@ -19,7 +19,7 @@ use crate::names::{Listing, Name, SegmentNumber};
 use crate::recall::Recall;
 use crate::replay::{Replayed, replay};
 use crate::rescue::rescue;
-use crate::scan::{Tail, last_catalogue, may_end_with_base};
+use crate::scan::{Tail, last_catalogue, may_end_with_beginning};
 use crate::scrub::Scrubber;
 
 /// After any error from any part, drop it all: only a new [`Storage::open`] knows what is on the disk.
@@ -85,7 +85,8 @@ impl Storage {
             }
         }
         if let Tail::At(end) = tail {
-            ledger.ends_with_base = may_end_with_base(&directory, &listing, &ledger.catalogue, end)?;
+            ledger.ends_with_beginning =
+                may_end_with_beginning(&directory, &listing, &ledger.catalogue, end)?;
         }
 
         // A killed process leaves its last frame readable but perhaps not durable, and the node is about to
@@ -109,8 +110,9 @@ impl Storage {
             directory.remove(Name::Segment(number))?;
         }
         let keeper = Keeper::new(directory.clone(), ledger.clone(), config);
-        // The node stopped between a base's two flushes. The mark will not do for the second, since a torn write can destroy it.
-        if ledger.lock().ends_with_base {
+        // The node stopped between the two flushes of a base or of a term's first entry.
+        // The mark will not do for the second, since a torn write can destroy it.
+        if ledger.lock().ends_with_beginning {
             // The frame may not fit in the head segment.
             keeper.prepare_first_segment()?;
             log.write_empty_frame()?;

@@ -1398,6 +1398,21 @@ fn a_candidate_does_not_win_without_a_commit_that_a_damaged_disk_shows() {
     assert!(!Puppets::around_restarted(0).elect(|_, account| account.unsalvaged_commit = after(last)));
 }
 
+/// A power loss may tear every last frame, and a bad bit may hit an entry that was never committed. Only both together stop a group.
+#[test]
+fn torn_disks_count_as_whole_unless_a_damaged_one_shows_an_entry_that_no_log_has() {
+    let last = Puppets::around(0).last;
+    let wins = |is_torn, entry| {
+        Puppets::around_restarted(0).elect_spoiling(&[1, 2], |_, account| {
+            account.is_torn = is_torn;
+            account.unsalvaged_entry = entry;
+        })
+    };
+    assert!(wins(true, last));
+    assert!(wins(false, after(last)));
+    assert!(!wins(true, after(last)));
+}
+
 /// It would otherwise wait for a member that was removed because it is dead.
 #[test]
 fn a_change_of_members_that_was_applied_is_still_applied_after_a_power_loss() {

@@ -9,41 +9,50 @@
 use std::collections::BTreeMap;
 
 use holdfast_wire::disk::Entry;
-use holdfast_wire::ids::Position;
+use holdfast_wire::ids::{Position, Term};
 
 /// A group's loose entries, by position: one frame's worth at most. They go once a new term begins in the log.
 pub type LooseEntries = BTreeMap<Position, Entry>;
 
 #[derive(Debug, Default)]
-pub(super) struct Loose(LooseEntries);
+pub(super) struct Loose {
+    entries: LooseEntries,
+    /// The term in which the log ended before the damaged frame.
+    torn_in: Option<Term>,
+}
 
 impl Loose {
-    pub fn new(entries: LooseEntries) -> Loose {
-        Loose(entries)
+    pub fn new(entries: LooseEntries, torn_in: Option<Term>) -> Loose {
+        Loose { entries, torn_in }
     }
 
-    pub fn take(&mut self) -> LooseEntries {
-        std::mem::take(&mut self.0)
+    pub fn take(&mut self) -> (LooseEntries, Option<Term>) {
+        (std::mem::take(&mut self.entries), self.torn_in.take())
+    }
+
+    /// Whether the damaged frame may have held a commit that a log which ends at `last` lacks. A later term's leader had them all.
+    pub fn is_torn(&self, last: Position) -> bool {
+        self.torn_in.is_some_and(|term| last.term <= term)
     }
 
     /// `entry` is about to join a log that ends at `last`.
     pub fn note_entry(&mut self, entry: &Entry, last: Position) {
         // It comes from a leader, whose log has all that was acknowledged.
         if entry.at.term > last.term {
-            self.0.clear();
+            self.entries.clear();
         }
     }
 
     /// Those that are ahead of a log that ends at `last`.
     pub fn after(&self, last: Position) -> impl Iterator<Item = &Entry> {
-        self.0.range(last.next()..).map(|(_, entry)| entry)
+        self.entries.range(last.next()..).map(|(_, entry)| entry)
     }
 
     /// From that one on, as many as follow each other and fit in a message.
     pub fn run_from(&self, mut next: Position, most_bytes: usize) -> Vec<Entry> {
         let mut entries = Vec::new();
         let mut bytes = 0;
-        while let Some(entry) = self.0.get(&next).filter(|_| bytes < most_bytes) {
+        while let Some(entry) = self.entries.get(&next).filter(|_| bytes < most_bytes) {
             next = next.next();
             bytes += entry.data.len();
             entries.push(entry.clone());
@@ -53,7 +62,7 @@ impl Loose {
 
     /// For a damaged replica, which knows what term it needs.
     pub fn runs_from_index(&self, index: u64, most_bytes: usize) -> Vec<Entry> {
-        let firsts = self.0.keys().filter(|at| at.index == index);
+        let firsts = self.entries.keys().filter(|at| at.index == index);
         firsts.flat_map(|&first| self.run_from(first, most_bytes)).collect()
     }
 }

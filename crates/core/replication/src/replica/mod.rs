@@ -110,6 +110,7 @@ impl<M: StateMachine> Replica<M> {
             needs_base,
             damage,
             loose,
+            torn_in,
             is_borrowed,
         } = stored;
         assert!(needs_base || damage.is_none(), "nothing is logged on top of damaged files");
@@ -127,7 +128,7 @@ impl<M: StateMachine> Replica<M> {
             core: Core { group, me, policy, raft, membership, admission, peers: Peers::default() },
             election: Election::default(),
             recovery: Recovery::default(),
-            loose: Loose::new(loose),
+            loose: Loose::new(loose, torn_in),
             lineage: Lineage::default(),
             checkpointer: Checkpointer::default(),
             sender: CopySender::default(),
@@ -924,8 +925,8 @@ impl<M: StateMachine> Replica<M> {
 
     fn start_over(&mut self, stored: Stored<M>, cx: &mut Host<M::Shared>) {
         self.stop(cx);
-        let loose = self.loose.take();
-        *self = Replica::start(Stored { loose, ..stored }, cx);
+        let (loose, torn_in) = self.loose.take();
+        *self = Replica::start(Stored { loose, torn_in, ..stored }, cx);
     }
 
     /// Goes on as the group's only member, taking its whole log as committed, and `command` after it. The others rejoin

@@ -148,6 +148,10 @@ pub struct Account {
     pub blank: bool,
     /// A commit that its damaged disk shows, and cannot supply. The group is lost unless another log has it.
     pub unsalvaged_commit: Position,
+    /// The last entry that its damaged disk shows, if it cannot supply the log up to there. It may have been committed.
+    pub unsalvaged_entry: Position,
+    /// It has dropped a last frame that was not whole, and no term has begun in its log since.
+    pub is_torn: bool,
     /// Its [loose entries](crate::disk::Record::Loose).
     pub loose: Vec<Position>,
     /// The term in which it has voted for the asker, durably.

@@ -522,6 +522,50 @@ fn a_start_deletes_nothing_that_a_base_replaces_until_a_frame_follows_it() {
     }
 }
 
+/// The node vouches for the entry once it has started. The next write may be torn, and take the start's mark with it.
+#[test]
+fn a_start_writes_the_frame_behind_a_terms_first_entry() {
+    for entries in 0..40 {
+        let first = entry(4, 51 + entries);
+        let stop_after = |changes| {
+            let disk = MemoryDisk::new(0);
+            let (mut storage, _) = open(&disk);
+            queue_base(&mut storage, 1);
+            storage.run(Default::default()).unwrap();
+            for index in 51..51 + entries {
+                storage.log.append(1, vec![Record::Entry { group: GROUP, entry: entry(3, index) }]);
+                storage.run(Default::default()).unwrap();
+            }
+            storage.log.append(2, vec![Record::Entry { group: GROUP, entry: first.clone() }]);
+            let flushes = storage.meter.usage().flushes;
+            disk.fail_after(changes);
+            assert!(storage.log.flush().is_err());
+            disk.mend();
+            (storage.meter.usage().flushes > flushes).then_some(disk)
+        };
+        let disk = (0..).find_map(stop_after).unwrap();
+        let before = all_files(&disk);
+        drop(open(&disk));
+        for name in names(&disk, "log") {
+            disk.tamper(&name, |bytes| {
+                if let Some(mark) = bytes.windows(4).position(|tag| tag == b"MARK") {
+                    bytes[mark..mark + 64].fill(0);
+                }
+            });
+        }
+        let last_frame = |bytes: &[u8]| bytes.windows(4).rposition(|tag| tag == b"RECS");
+        let (name, at) =
+            before.iter().rev().find_map(|(name, bytes)| Some((name, last_frame(bytes)?))).unwrap();
+        disk.tamper(name, |bytes| bytes[at + 20] ^= 1);
+
+        let mut found = Collected::default();
+        Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut found).unwrap();
+        let is_known = found.remains.get(&GROUP).is_some_and(|it| it.outline.last == first.at);
+        let record = Record::Entry { group: GROUP, entry: first };
+        assert!(is_known || found.contents[&GROUP].records.contains(&record), "after {entries} entries");
+    }
+}
+
 /// Nothing shows that the log went on in the next segment, except the entries there.
 #[test]
 fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {

@@ -319,3 +319,28 @@ fn bad_headers_on_both_sides_of_a_segments_end_hide_no_commit() {
 fn bad_headers_of_the_last_frames_let_no_rival_log_win() {
     assert_holds_for(election, &[(0, "CTLG", 2), (0, "RECS", 0), (2, "CTLG", 1), (2, "RECS", 0)]);
 }
+
+/// The commit is intact nowhere. Node 1's catalogue shows the entry, but not that it was committed, and node 0's frame looks torn.
+#[test]
+fn a_commit_that_is_bad_in_one_last_frame_and_in_an_earlier_frame_blocks_its_home() {
+    for restarts in 0..3 {
+        let (mut scene, commit) = Scene::with_a_commit_beside_a_healing_base();
+        scene.flip_in_the_last_frame(0, commit);
+        scene.flip(1, "log", commit);
+        // The first start overwrites the frame.
+        for _ in 0..restarts {
+            scene.restart_all();
+            scene.world.run_for(2 * SECOND);
+            lose_all_power(&mut scene.world);
+        }
+        scene.restart_all();
+        scene.world.run_for(5 * SECOND);
+        assert_eq!([0, 1, 2].map(|node| scene.replica(node).standing), [Standing::Lost; 3]);
+
+        let deadline = scene.world.now() + 120 * SECOND;
+        while !scene.world.run_until(SECOND, World::is_whole) {
+            assert!(scene.world.now() < deadline, "{}", scene.world.describe());
+            scene.world.force_a_lost_group();
+        }
+    }
+}

@@ -124,6 +124,16 @@ impl<M: StateMachine> Repair<M> {
         }
     }
 
+    /// The last entry that the damaged files show, if the draft does not reach it.
+    pub fn unsalvaged_entry(&self) -> Position {
+        match &self.damage {
+            Some(Damage::Mending(mending)) if mending.last() < Some(mending.remains.outline.last) => {
+                mending.remains.outline.last
+            }
+            _ => Position::default(),
+        }
+    }
+
     /// The force that must be logged with the next base.
     pub fn force_due_with_base(&self) -> Option<u64> {
         let Some(Damage::Zeroed { generation, .. }) = self.damage else { return None };
