@@ -226,7 +226,12 @@ fn holds(history: History, survey: &Survey, damage: &[&Place]) -> bool {
     damage.iter().for_each(|place| place.damage(&scene.world));
     let [first, second] = holders.map(|node| Missing::of(&scene.world, node));
     let lost = survey.lost_entries(damage);
-    let worst = if lost.iter().any(|cells| cells.iter().all(|cell| survey.passes_for_last(cell, damage))) {
+    // A frame that the disk refuses does not look torn.
+    let is_refused = |cell: &Place| damage.iter().any(|place| place.is_refused && place.touches(cell));
+    let may_go_unnoticed = |cells: &[Place]| {
+        cells.iter().all(|cell| survey.passes_for_last(cell, damage)) && !cells.iter().all(is_refused)
+    };
+    let worst = if lost.iter().any(|cells| may_go_unnoticed(cells)) {
         Outcome::Wrong
     } else if !lost.is_empty() || (first.end && second.end) || first.shares_a_page_with(&second) {
         Outcome::Blocked
