@@ -635,10 +635,28 @@ The first two need two bad places on one disk, and more on the other. They came 
 After the fixes we tried 71,419 pairs, those nearest to the ends of the logs: all among 201 of 322 places, 163 of 357, 230 of 882 and 154 of 636, in the four histories.
 Three pairs failed, and 65 of the 8,000 draws. All are the case that follows.
 
-**Open.** An entry that is damaged in the last frame of one disk, and in an earlier frame of the other, is lost in silence. It is intact nowhere, so this is outside the third assumption; but the group should block.
+**Left to the eighth reading.** An entry that is damaged in the last frame of one disk, and in an earlier frame of the other, is lost in silence. It is intact nowhere, so this is outside the third assumption; but the group should block.
 The second disk knows that it lacks the entry, and not that it was committed. The first looks torn, and makes a whole majority with the replica that was behind.
 To block, a replica would have to log that its last frame was not whole, and say so in its account until a new term begins. Blocking without that would let one bad bit in an entry that was never committed stop a group.
 The test still demands that the group blocks, so the two ignored tests of the `repair` history fail on these cases. The sample in `make test` draws none of them.
+
+## Damaged disks: an eighth reading
+| what | why it was missed | fix |
+|---|---|---|
+| **The case above:** a commit that is bad in one disk's last frame, and in an earlier frame of the other, was lost in silence. | The sample in `make test` drew none. | The catalogue records a last frame that was not whole. Such a replica does not count as whole while a damaged one shows an entry that no log has. |
+| After a stop between the two flushes of a term's first entry, only a mark followed it. A torn write and one bad bit then lost the entry without a trace. | The fix at a start looked for bases only. | The catalogue has the frame of each group's last beginning, of either kind. |
+| A pair froze for good. The damaged replica lacked two pages and an entry that was never committed, so it fetched no pages. It could not stand, and would not vote for the shorter log. | No seed had it, until the first fix changed what a start writes, and so seed 110. | A draft that has all known commits takes its pages, even if an entry is missing. |
+
+The first fix has a price. One bad bit in an entry that only one disk had, and a frame on a second disk that a power loss really tore, now block a group of three. The bytes are the same as if a commit were lost.
+
+**Open.** `disks::pairs::repair::two_places_on_each_disk_keep_the_invariant`, which is ignored, still fails on 9 of its 2,000 draws, down from 65. In each, the second disk has lost the catalogue behind the entry too, so its end is unknown and
+nothing names the entry. Counting every unknown end as a missing entry would block groups in which all is intact, which the same test forbids. A frame would have to list its own entries, apart from its cells, so that the torn disk can name what it lost.
+
+**The checker in `pairs.rs`** excused a wrong answer even if every copy of an entry lay in a block that the disk refused. It no longer does. These exemptions are still too wide:
+
+- An entry that is bad in every last frame excuses any wrong answer and any panic, also the loss of an earlier commit or of another group's.
+- Any entry that is intact nowhere excuses blocking, even one that a checkpoint has replaced, or one of another group.
+- Unknown ends and lost pages are asked of the storage code that is under test, and pages are compared without their group or the third disk.
 
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.

@@ -362,11 +362,14 @@ impl<M: StateMachine> Mending<M> {
     }
 
     fn source_of_pages(&mut self, cx: &Host<M::Shared>) -> Option<(NodeId, Vec<PageNo>)> {
-        // Pages are of no use to a draft that cannot get any further.
-        let lost = &self.draft.as_ref().filter(|_| self.next_of_own_log().is_none())?.lost;
+        // A draft that lacks an entry cannot get any further. It still needs its pages if it has all known commits, since it
+        // may have to stand. Only those that are no newer than itself will fit.
+        let is_stuck = self.next_of_own_log().is_some();
+        let Draft { at, lost, .. } =
+            self.draft.as_ref().filter(|draft| !is_stuck || draft.at >= self.last_commit())?;
         let untried = self.sources.iter_mut().filter(|(node, source)| {
             **node != cx.me()
-                && source.inventory.state.is_some()
+                && source.inventory.state.as_ref().is_some_and(|state| !is_stuck || state.at <= *at)
                 && lost.range(source.tried_below..).next().is_some()
         });
         let (&node, source) =
