@@ -1399,3 +1399,30 @@ fn intact_entries_beside_a_healing_base_mend_another_last_frame() {
         scene.assert_all_served();
     }
 }
+
+/// Node 0 votes for no log that is behind its draft. So it must be able to stand, though it can never complete that draft.
+#[test]
+fn a_draft_that_lacks_an_uncommitted_entry_still_takes_its_lost_pages() {
+    let mut scene = Scene::new();
+    let first = scene.commit_to_all();
+    scene.checkpoint(0);
+    scene.world.intercept(|envelope| is_of_home(envelope) && is_raft(envelope, "append"));
+    let uncommitted = [100, 101, 102];
+    for (number, page) in uncommitted.into_iter().zip(0..) {
+        let _job = scene.world.spawn(scene.peer, async move |program| {
+            let body = async |attempt: &mut Try<Program>| attempt.write(place(number, page), &label(number));
+            run(&program, Mode::Writing, body).await
+        });
+        scene.world.run_for(40 * MILLI);
+    }
+    scene.world.kill(scene.peer, Death::Killed);
+    (0..3).for_each(|node| scene.world.kill(Peer::Node(node), Death::Killed));
+    scene.world.stop_intercepting();
+    scene.flip(0, "log", uncommitted[1]);
+    scene.flip(0, "checkpoint", first + 3);
+    scene.restart_all();
+    await_whole(&mut scene.world);
+    for page in 1..PAGES {
+        assert_eq!(scene.has_page(page), Ok(true), "page {page}");
+    }
+}
