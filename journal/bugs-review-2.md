@@ -217,6 +217,25 @@ and replication's `admission.rs`, `force.rs`, `membership.rs` and `recovery.rs`.
 
 The assertion that the tenth reading added to `calls.c` is sound: the body ran once, waited and committed. It only adds to the test.
 
+## Identity: a twelfth reading
+The test is in `testing/sim/tests/suite/forced.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A forced root ended a move that had been called off, and a slot that only an intact home had served read as zeros.** The old home had given the slot up, and the new one was forced on without its pages. The root's copy was from before that, and it heard the old home's "given" first. | The rules for a forced root distrust its map, but took its open moves as they stood. No staged test had the root forget a move's calling off. | A move from before the root's forcing ends only once the new home's leader has reported. If that home was forced on, the move is called off again. |
+
+The price: such a move waits while its new home is away, which could not have served the slot anyway. With the fix, 1,000 seeds of `--forces` passed.
+
+Read without a finding, and not staged: the eleventh reading's fix, the view's rules for restores, `election.rs`, and the root's `members.rs`, `supervisor.rs` and `issuer.rs`.
+Suspected, and not staged: a restore writes everything and dies before it opens the cluster, and a home is then forced on without some of those pages. Run again, the restore finds its
+own note that all is written, and only opens the cluster. The loss is `force`'s, but the backup could have made it good.
+
+**What would end this family.** Each of these losses comes from a root that acts on part of what the homes know, and mixes it with a map that it cannot trust. A simpler forced root would keep
+neither its map nor its open moves. It would stop every home under a new generation, collect each one's whole table of ownership with the time of each slot's last write, and log one new map, which is a pure function of those tables.
+A `LOST` home would have to be forced on or given up for good first, so that none comes back with a claim. That removes contests, held-back homes and the rules about the order of reports.
+It costs a pause of the intact homes, for as long as any home is away. Either design should be model-checked: one slot, three homes, three moves, two forcings of the root and two of homes, each from any prefix of its log,
+with reports delayed at will and the [invariant](../docs/internals/recovery.md#forcing) as the property. One loss of the tenth reading needs a second slot. Neither the design nor the model has been built.
+
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.
 

@@ -812,3 +812,37 @@ fn a_move_that_is_called_off_takes_no_slot_from_a_home_that_is_away() {
 fn a_move_that_is_called_off_takes_no_slot_from_a_home_that_is_lost_for_a_while() {
     assert_eq!(read_y_after_a_move_from_the_wrong_home_is_called_off(true), 2);
 }
+
+/// Home 1 had given [`Y`] up when home 2 was forced on without its pages, and the root called the move off. The root's copy
+/// has the move still under way, and hears from home 1 first. The slot has only been served by home 1, which is never forced on.
+#[test]
+fn a_forced_root_does_not_end_a_move_that_was_called_off() {
+    let (mut world, a) = stage_three_homes();
+    let says_given = |envelope: &Envelope| match &envelope.message {
+        Message::ToRoot(RootRequest::Report(report)) => report.led.iter().any(|led| !led.given.is_empty()),
+        _ => false,
+    };
+    world.intercept(move |envelope| says_given(envelope) || is_between(envelope, &[6, 7], &[8]));
+    world.run_for(2 * SECOND);
+    order_y_moved(&mut world, a);
+    assert!(world.run_until_sent(2 * SECOND, says_given).is_some());
+    world.run_for(200 * MILLI);
+    (2..8).for_each(|node| world.kill(Peer::Node(node), Death::Killed));
+    (6..8).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    world.run_for(2 * SECOND);
+    force_home_from(&mut world, 2, 8);
+    assert!(world.run_until(5 * SECOND, |world| world.view().is_some_and(|view| view.moves.is_empty())));
+    assert!(!has_y_moved(&world));
+    start_all(&mut world, 6..8);
+    world.run_for(10 * SECOND);
+
+    lose_all_power(&mut world);
+    world.stop_intercepting();
+    force_root_from_node_2(&mut world, 6);
+    world.run_for(3 * SECOND);
+    start_all(&mut world, 6..9);
+    world.run_for(5 * SECOND);
+    world.force(GroupId::Home(0));
+    world.run_for(5 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 1);
+}

@@ -180,7 +180,11 @@ impl Leader {
         load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
         for (slot, number, since) in given {
             let ordered = state.view.moves.get(&slot);
-            if !ordered.is_some_and(|to| to.number == number && GroupId::Home(to.from) == group) {
+            let Some(to) = ordered.filter(|to| to.number == number && GroupId::Home(to.from) == group) else {
+                continue;
+            };
+            // A forced root may have forgotten that the new home was forced on without the pages, and the move called off.
+            if !state.view.is_of_this_history(number) && !self.strays.has_heard_leader(to.home, &state.view) {
                 continue;
             }
             if self.issuer.prepare_leap(since, state) {

@@ -61,6 +61,12 @@ impl Strays {
         self.lost.extend(homes);
     }
 
+    /// Whether the home's last report is from the leader that the view shows. The view then knows if that one was forced on.
+    pub fn has_heard_leader(&self, home: HomeId, view: &View) -> bool {
+        let known = view.homes[home as usize].leader;
+        self.heard.get(&home).zip(known).is_some_and(|((term, _), (_, known))| *term == known)
+    }
+
     pub fn next_change(&self, view: &View, forcings: &Forcings, latest: Time) -> Option<Change> {
         let is_known = |home| self.heard.contains_key(&home) || self.lost.contains(&home);
         if !(0..view.homes.len() as HomeId).all(is_known) {
@@ -113,10 +119,9 @@ impl Strays {
     /// Whether the home knows that it lost the slot, in a move which the view lacks. Only its present leader's word
     /// counts, since it may have been forced on from a copy that does not know.
     fn has_let_go(&self, home: HomeId, slot: SlotId, view: &View) -> bool {
-        let Some((term, strays)) = self.heard.get(&home) else { return false };
+        let Some((_, strays)) = self.heard.get(&home) else { return false };
         let is_given_up = |it: &Stray| it.slot == slot && it.claim != StrayClaim::Held && view.lacks_move(it);
-        view.homes[home as usize].leader.is_some_and(|(_, known)| known == *term)
-            && strays.iter().any(is_given_up)
+        self.has_heard_leader(home, view) && strays.iter().any(is_given_up)
     }
 
     fn all(&self) -> impl Iterator<Item = (HomeId, &Stray)> {
