@@ -5,17 +5,20 @@ import argparse
 import bisect
 import collections
 import dataclasses
+import gc
 import gzip
 import json
 import sys
 
 OK, CONFLICT, FENCED, UNAVAILABLE, UNKNOWN, INVALID, NO_SPACE, DENIED, FORGOTTEN, CANCELLED = range(10)
 SHARED, COUNTERS = 64, 8
+GROUPS = [set(range(first, first + 4)) for first in (SHARED, SHARED + 4)]
 SECOND = 1_000_000
 
 Value = collections.namedtuple("Value", "writer version balance added")
 Section = collections.namedtuple("Section", "process kind begin end status home")
 Outcome = collections.namedtuple("Outcome", "tag begin end status")
+Run = collections.namedtuple("Run", "process tag call time status reads writes")
 ZERO = Value(0, 0, 0, 0)
 
 
@@ -33,6 +36,7 @@ class Try:
     counters: list
     end: int | None = None
     status: int | None = None  # None if its process died first
+    call: int | None = None  # for a run of a procedure
 
     @property
     def read_only(self):
@@ -41,6 +45,15 @@ class Try:
     @property
     def in_doubt(self):
         return self.id is not None and self.status in (None, UNKNOWN)
+
+
+@dataclasses.dataclass(slots=True)
+class Call:
+    process: int
+    begin: int
+    end: int | None = None
+    status: int | None = None  # None if its process died first
+    output: int = 0  # the tag of the run that counted
 
 
 def parse_values(text):
@@ -56,9 +69,26 @@ class Record:
         self.machines = {}
         self.stalls = collections.defaultdict(list)
         self.own_write_differs = []
+        self.calls = {}
+        self.runs = []
+        self.statistics = {}
         for path in paths:
             with (gzip.open if path.endswith(".gz") else open)(path, "rt") as lines:
                 self.read(lines)
+        for run in self.runs:
+            self.tries[run.tag] = self.as_try(run)
+
+    def as_try(self, run):
+        """Only the run that the output names has committed. Any whole run of a dead caller's call may have."""
+        call = self.calls[run.call]
+        if run.status != OK:
+            status = run.status
+        elif call.status is None:
+            status = None
+        else:
+            status = OK if call.status == OK and call.output == run.tag else CONFLICT
+        return Try(call.process, run.tag, "call", call.begin, run.time, run.time, "-" if run.status == OK else None,
+                   run.reads, run.writes, [], call.end, status, run.call)
 
     def read(self, lines):
         for line in lines:
@@ -76,6 +106,16 @@ class Record:
                     self.sections.append(Section(process, kind, *map(int, numbers)))
                 case ["outcome", *numbers]:
                     self.outcomes.append(Outcome(*map(int, numbers)))
+                case ["call", tag, begin]:
+                    self.calls[int(tag)] = Call(process, int(begin))
+                case ["run", tag, call, time, status, reads, writes]:
+                    self.runs.append(
+                        Run(process, int(tag), int(call), int(time), int(status), parse_values(reads), parse_values(writes)))
+                case ["returned", tag, *numbers]:
+                    call = self.calls[int(tag)]
+                    call.end, call.status, call.output = map(int, numbers)
+                case ["statistics", *numbers]:
+                    self.statistics[process] = dict(zip(("cache hits", "cache misses", "calls sent"), map(int, numbers)))
                 case ["stall", begin, end]:
                     self.stalls[process].append((int(begin), int(end)))
                 case ["own-write-differs", tag]:
@@ -122,7 +162,7 @@ class Check:
         self.counts = collections.Counter()
         self.by_fault = {fault["name"]: {} for fault in faults}
         self.committed = self.find_committed()
-        for rule in (self.reads, self.versions, self.sums, self.outcomes, self.order, self.statuses,
+        for rule in (self.reads, self.versions, self.sums, self.outcomes, self.order, self.statuses, self.calls,
                      self.time_bound, self.orphans, self.fences, self.lost_homes):
             rule()
 
@@ -131,9 +171,16 @@ class Check:
 
     def find_committed(self):
         """The writing tries that were acknowledged, and those in doubt that were seen or said to have committed."""
-        seen = {value.writer for t in self.tries.values() for value in t.reads.values()}
+        seen = {value.writer for t in self.tries.values() if not t.call or t.status == OK for value in t.reads.values()}
+        # A run may see unsaved runs, so its reads are evidence only once it is known to be saved itself.
+        doubtful = [t for t in self.tries.values() if t.call and t.in_doubt]
+        while more := {value.writer for t in doubtful if t.tag in seen for value in t.reads.values()} - seen:
+            seen |= more
         seen |= {outcome.tag for outcome in self.record.outcomes if outcome.status == OK}
         return {t.tag for t in self.tries.values() if t.id and (t.status == OK or t.in_doubt and t.tag in seen)}
+
+    def undone_run(self, t):
+        return t.call is not None and t.tag not in self.committed
 
     def reads(self):
         for tag in self.record.own_write_differs:
@@ -145,7 +192,7 @@ class Check:
                 writer = self.tries.get(value.writer)
                 if writer is None or writer.writes.get(key) != value:
                     self.fail("whole-values", f"{t.tag} read {value} at {key}, which nobody wrote")
-                elif writer.tag not in self.committed:
+                elif writer.tag not in self.committed and not (writer.call and self.undone_run(t)):
                     self.fail("failed-tries-leave-nothing", f"{t.tag} read from {writer.tag}, status {writer.status}")
 
     def versions(self):
@@ -191,13 +238,15 @@ class Check:
             elif outcome.status != UNAVAILABLE:
                 self.fail("outcomes", f"asking about {t.tag} gave status {outcome.status}")
         for t in self.tries.values():
-            if t.in_doubt and t.tag not in answered:
+            if t.in_doubt and not t.call and t.tag not in answered:
                 self.fail("outcomes", f"{t.tag} is still in doubt")
 
     def order(self):
         """Failed tries are in the graph too, as readers: each must have seen a prefix of the one order."""
         edges = collections.defaultdict(list)
         for t in self.tries.values():
+            if self.undone_run(t):
+                continue  # It may have seen runs that are in no order; `calls` judges its view.
             for key, value in t.reads.items():
                 if value.writer:
                     edges[value.writer].append(t.tag)
@@ -234,6 +283,28 @@ class Check:
         self.counts["committed writing tries"] = len(self.committed)
         self.counts["tries in doubt"] = sum(t.in_doubt for t in self.tries.values())
         self.counts["tries in doubt that committed"] = sum(self.tries[tag].in_doubt for tag in self.committed)
+
+    def calls(self):
+        saved = collections.defaultdict(list)
+        for t in self.tries.values():
+            if t.call and t.tag in self.committed:
+                saved[t.call].append(t.tag)
+            if t.reads.keys() in GROUPS and sum(value.balance for value in t.reads.values()) != 0:
+                self.fail("runs-see-one-state", f"the balances that {t.tag} read do not cancel")
+        for tag, call in self.record.calls.items():
+            self.counts[f"calls with status {call.status}"] += 1
+            if len(saved[tag]) > 1 or call.status == OK and saved[tag] != [call.output]:
+                self.fail("calls-exactly-once", f"{call} has the saved runs {saved[tag]}")
+            if call.status not in (OK, None) and call.output:
+                self.fail("calls-exactly-once", f"{call} failed, but has an output")
+            if call.status not in (OK, CANCELLED, UNAVAILABLE, None):
+                self.fail("statuses", f"{call} has no cause for its status")
+        for run in self.record.runs:
+            elsewhere = run.process != self.record.calls[run.call].process
+            self.counts["calls saved by another process"] += elsewhere and run.tag in self.committed
+            self.counts["runs that were undone"] += run.tag not in self.committed
+        for statistics in self.record.statistics.values():
+            self.counts.update(statistics)
 
     def time_bound(self):
         """A section is excused only if it overlaps a fault that struck its own process, or more than one fault."""
@@ -328,10 +399,13 @@ def arguments():
 
 
 def main():
+    gc.disable()  # A record has millions of objects and no cycles.
     args = arguments()
     record = Record(args.records)
     if args.doubts:
         for t in record.tries.values():
+            if t.call:
+                continue  # A run has no id to ask about.
             if t.in_doubt or t.id and (t.status not in (OK, CONFLICT) or t.tag % 200 == 0):
                 print(t.tag, t.id)
         return 0

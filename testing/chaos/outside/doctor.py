@@ -6,7 +6,7 @@ Takes check.py's arguments. The faults must include a pause or a cut of a record
 import copy
 import sys
 
-from check import CONFLICT, OK, SECOND, SHARED, Check, Outcome, Record, arguments, read_faults
+from check import CONFLICT, GROUPS, OK, SECOND, SHARED, Check, Outcome, Record, arguments, read_faults
 
 
 def some(record, wanted):
@@ -52,7 +52,7 @@ def show_half_a_section(record, faults):
 def show_half_a_section_to_a_failed_try(record, faults):
     writer = transfer(record)
     new, old = list(writer.writes)[:2]
-    failed = some(record, lambda t: t.status == CONFLICT and not t.read_only)
+    failed = some(record, lambda t: t.status == CONFLICT and not t.read_only and not t.call)
     failed.reads = {new: writer.writes[new], old: writer.reads[old]}
 
 
@@ -110,6 +110,38 @@ def commit_at_a_lost_home(record, faults):
     faults[0]["lost_homes"] = [0]
 
 
+def saved_run(record):
+    return some(record, lambda t: t.call and t.status == OK and t.reads.keys() in GROUPS)
+
+
+def hand_over_another_calls_output(record, faults):
+    record.calls[saved_run(record).call].output += 1
+
+
+def save_a_run_that_was_undone(record, faults):
+    saved_run(record).status = CONFLICT
+
+
+def show_half_a_call_to_an_undone_run(record, faults):
+    reads = some(record, lambda t: t.call and t.status != OK and t.reads.keys() in GROUPS).reads
+    key = next(iter(reads))
+    reads[key] = previous(record, key, reads[key])
+
+
+def commit_on_a_stale_cached_line(record, faults):
+    lookup = some(record, lambda t: t.kind == "lookup" and t.status == OK)
+    key = max(list(lookup.reads)[1:], key=lambda key: lookup.reads[key].version)
+    for _ in range(2):
+        lookup.reads[key] = previous(record, key, lookup.reads[key])
+
+
+WIDE_FORGERIES = {
+    hand_over_another_calls_output: "calls-exactly-once",
+    save_a_run_that_was_undone: "failed-tries-leave-nothing",
+    show_half_a_call_to_an_undone_run: "runs-see-one-state",
+    commit_on_a_stale_cached_line: "one-order",
+}
+
 FORGERIES = {
     lose_the_last_write: "saved",
     tear_a_value: "whole-values",
@@ -140,7 +172,8 @@ def main():
     if broken_rules(args, lambda record, faults: None):
         sys.exit("the record must pass before it is falsified")
     missed = 0
-    for forge, rule in FORGERIES.items():
+    forgeries = WIDE_FORGERIES | FORGERIES if Record(args.records).calls else FORGERIES
+    for forge, rule in forgeries.items():
         caught = rule in broken_rules(args, forge)
         missed += not caught
         print(f"{'caught' if caught else 'MISSED'}  {forge.__name__}: {rule}", flush=True)

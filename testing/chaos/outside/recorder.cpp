@@ -2,10 +2,12 @@
 // It judges nothing: check.py does. README.md describes the load and the record.
 #include <holdfast.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <iostream>
 #include <mutex>
 #include <random>
@@ -26,6 +28,13 @@ constexpr int PROCESSES = 32;
 constexpr int REGISTERS = SHARED + PRIVATE * PROCESSES;
 constexpr int WORKERS = 8;
 constexpr int HOLDERS = 3;
+// No process has the number 0, so its registers serve the wide load.
+constexpr int BUSY = SHARED; // the first of two groups that calls fight over; each group's balances cancel
+constexpr int GROUP = 4;
+constexpr int QUIET = BUSY + 2 * GROUP; // the first of those that are read often and seldom written, so get cached
+constexpr int QUIET_COUNT = 32;
+constexpr int CALLERS = 6;
+constexpr int LOOKERS = 3;
 constexpr uint64_t STRIDE = 17 * HF_PAGE_SIZE; // longer than a stripe, so neighbours have different homes
 constexpr int64_t TAGS_PER_PROCESS = 100'000'000;
 
@@ -95,7 +104,7 @@ void ask_until_answered(int64_t tag, hf_section_id id) {
 }
 
 struct Plan {
-  std::string kind; // transfer, run, cancel, probe and hold write; read and snapshot do not
+  std::string kind; // transfer, run, cancel, probe, lookup and hold write; read and snapshot do not
   std::vector<int> keys;
   bool read_only() const { return kind == "read" || kind == "snapshot"; }
 };
@@ -148,19 +157,26 @@ hf_status transfer(hf_section *section, const std::vector<int> &keys, std::vecto
   return HF_OK;
 }
 
+hf_status read_registers(hf_section *section, const std::vector<int> &keys, std::vector<Register> &values, Try &attempt) {
+  values.resize(keys.size());
+  for (size_t i = 0; i < values.size(); i++) {
+    PASS_ON(hf_read(section, address_of(keys[i]), &values[i], sizeof(Register)));
+    attempt.reads += show(keys[i], values[i]);
+  }
+  return HF_OK;
+}
+
 hf_status work(hf_section *section, const Plan &plan, Try &attempt) {
   if (plan.kind == "snapshot") {
     std::vector<hf_range> ranges;
     for (int key : plan.keys) ranges.push_back({address_of(key), sizeof(Register)});
     PASS_ON(hf_prefetch(section, ranges.data(), ranges.size()));
   }
-  std::vector<Register> values(plan.keys.size());
-  for (size_t i = 0; i < values.size(); i++) {
-    PASS_ON(hf_read(section, address_of(plan.keys[i]), &values[i], sizeof(Register)));
-    attempt.reads += show(plan.keys[i], values[i]);
-  }
+  std::vector<Register> values;
+  PASS_ON(read_registers(section, plan.keys, values, attempt));
   if (plan.kind == "snapshot") return read_counters(section, attempt);
   if (plan.read_only()) return HF_OK;
+  if (plan.kind == "lookup") values.resize(1); // It writes only its own register.
   PASS_ON(transfer(section, plan.keys, values, attempt));
   attempt.id = hf_id(section);
   return plan.kind == "cancel" ? HF_CANCELLED : HF_OK;
@@ -247,6 +263,61 @@ Plan draw_plan() {
   return plan;
 }
 
+std::vector<int> draw_keys(int first, int among, size_t count) {
+  std::vector<int> keys;
+  while (keys.size() < count) {
+    int key = first + draw(among);
+    if (std::find(keys.begin(), keys.end(), key) == keys.end()) keys.push_back(key);
+  }
+  return keys;
+}
+
+std::vector<int> draw_group() { return draw_keys(BUSY + GROUP * draw(2), GROUP, GROUP); }
+
+struct Order {
+  int64_t call;
+  int keys[GROUP];
+  int cancel;
+};
+
+// Each run has a tag of its own, which is in its writes and its output. It is recorded wherever it runs.
+hf_status procedure(hf_section *section, const void *input, size_t, void *output, void *) {
+  Order order;
+  std::memcpy(&order, input, sizeof order);
+  std::vector<int> keys(order.keys, order.keys + GROUP);
+  Try attempt;
+  std::vector<Register> values;
+  hf_status status = read_registers(section, keys, values, attempt);
+  if (status == HF_OK) status = transfer(section, keys, values, attempt);
+  if (status == HF_OK && order.cancel) status = HF_CANCELLED;
+  std::memcpy(output, &attempt.tag, sizeof attempt.tag);
+  record("run", attempt.tag, order.call, now_us(), status, attempt.reads, attempt.writes);
+  return status;
+}
+
+void call(const std::vector<int> &keys) {
+  Order order{next_tag++, {}, draw(100) < 2};
+  std::copy(keys.begin(), keys.end(), order.keys);
+  int64_t begin = now_us();
+  int64_t output = 0;
+  record("call", order.call, begin);
+  hf_status status = hf_call(space, "transfer", address_of(keys[0]), &order, sizeof order, &output);
+  int64_t end = now_us();
+  record("returned", order.call, end, status, output);
+  record("section", "call", begin, end, status, hf_home_of(space, address_of(keys[0])));
+}
+
+void look_up(int own_key) {
+  Plan plan{"lookup", draw_keys(QUIET, QUIET_COUNT, 8)};
+  plan.keys.insert(plan.keys.begin(), own_key);
+  section(plan);
+}
+
+void record_statistics() {
+  hf_statistics now;
+  if (hf_stats(space, &now, sizeof now) == HF_OK) record("statistics", now.cache_hits, now.cache_misses, now.calls_sent);
+}
+
 void ask_about_latest() {
   std::unique_lock guard(latest_lock);
   int64_t tag = latest_tag;
@@ -255,7 +326,7 @@ void ask_about_latest() {
   if (tag != 0) ask(tag, id);
 }
 
-void load(int process, int seconds) {
+void load(int process, int seconds, bool wide) {
   std::vector<std::thread> threads;
   auto repeat = [&](int pause_ms, auto step) {
     threads.emplace_back([=] {
@@ -274,6 +345,14 @@ void load(int process, int seconds) {
   std::set<uint32_t> probed;
   for (int key = first + HOLDERS; key < first + PRIVATE; key++)
     if (probed.insert(hf_home_of(space, address_of(key))).second) repeat(100, [key] { section({"probe", {key}}); });
+  repeat(500, record_statistics);
+  if (wide) {
+    for (int i = 0; i < CALLERS; i++) repeat(4, [] { call(draw_group()); });
+    repeat(25, [] { call(draw_keys(0, SHARED, GROUP)); });
+    repeat(200, [] { section({draw(2) ? "transfer" : "read", draw_group()}); });
+    for (int key = first + PRIVATE - LOOKERS; key < first + PRIVATE; key++) repeat(2, [key] { look_up(key); });
+    repeat(150, [] { section({"transfer", draw_keys(QUIET, QUIET_COUNT, 2)}); });
+  }
   // The watchdog tells a stall of this machine from one of the cluster.
   for (int64_t end = now_us() + seconds * 1'000'000LL; now_us() < end;) {
     int64_t before = now_us();
@@ -304,9 +383,10 @@ hf_status find_registers(hf_section *section, void *) {
 } // namespace
 
 int main(int argc, char **argv) {
-  int process = argc == 5 ? std::atoi(argv[3]) : 0;
+  bool wide = argc == 6 && std::string(argv[5]) == "wide";
+  int process = argc == 5 || wide ? std::atoi(argv[3]) : 0;
   if (process < 1 || process >= PROCESSES) {
-    std::cerr << "usage: recorder CLUSTER_FILE MACHINE PROCESS(1-31) SECONDS|finish > RECORD\n";
+    std::cerr << "usage: recorder CLUSTER_FILE MACHINE PROCESS(1-31) SECONDS|finish [wide] > RECORD\n";
     return 2;
   }
   if (hf_attach(argv[1], &space) != HF_OK || hf_run(space, 0, find_registers, nullptr) != HF_OK) {
@@ -315,7 +395,11 @@ int main(int argc, char **argv) {
   }
   next_tag = process * TAGS_PER_PROCESS;
   record("process", process, argv[2], now_us());
+  if (wide && hf_define(space, "transfer", procedure, sizeof(int64_t), nullptr) != HF_OK) {
+    std::cerr << "recorder: " << hf_last_error() << '\n';
+    return 1;
+  }
   if (std::string(argv[4]) == "finish") finish();
-  else load(process, std::atoi(argv[4]));
+  else load(process, std::atoi(argv[4]), wide);
   hf_detach(space);
 }
