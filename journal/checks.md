@@ -1,6 +1,14 @@
 # Checks of the promises
 Later checks are data, in [bench/results/checks](../bench/results/checks). This entry has those from before, and the reviews of changed fault tests.
 
+## With calls and the cache of lines
+Made on `8c235c3` by someone who wrote none of the code, on one machine with a load average of up to 90 and more. Each run was made once ([the data](../bench/results/checks/2027-01-05-calls.json)).
+- **The outside check** now has a wide load, with calls and cached lines. Under ten faults, its 261,053 commits and 93,920 calls broke no rule, and the slowest section took 0.82 s.
+  Another process saved 64,934 of the calls, and 817,139 lines came from the cache. The older load passed too, with 0.62 s.
+- **Chaos with 64 callers** and sixteen faults, seed 2302, kept every promise. The slowest took 1.69 s.
+
+Nothing ran on real machines or with cells, and the known misses of calls were not tried again.
+
 ## A limit that was raised, and put back
 `2116000` gave a simulated cluster 30 s for each eight homes to be whole after an operator's order, where it had 30 s in all, because
 [storms of 24 nodes had failed](oracle.md#where-the-simulator-itself-was-wrong) while homes were still being moved. `5b29a02` made a stall fail again, but slow moves still passed, so the test was not as strict.
