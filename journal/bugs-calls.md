@@ -71,7 +71,7 @@ It does show that a call which takes turns with plain sections needs about three
 Once calls took turns by age, the same command passed, with 26,074 calls and 1.01 s at worst. The machine did not stall in that run, so it does not show which of the two had been the cause.
 
 ## Open
-These break P6, and are not fixed. They were found after calls had begun to take turns by age, when 1,000 `--calls` seeds passed, and 600 with `--cells`, 500 with `--wide` and 200 with `--upheavals`.
+These broke P6. The first three have been fixed since, and those 800 seeds pass ([executor](executor.md#what-failed-and-our-wrong-guesses)); the last is open. They were found after calls had begun to take turns by age, when 1,000 `--calls` seeds passed, and 600 with `--cells`, 500 with `--wide` and 200 with `--upheavals`.
 Of 800 more with `--regime one-at-a-time`, from 4000, four failed.
 
 **An executor that cannot get a stamp keeps everybody's calls** (seed 4080, 2.03 s). It was cut from the root's leader and still reached the homes. So its sessions lived and it stayed their choice, while its

@@ -1,0 +1,53 @@
+# The executor: running everybody's calls on one copy of the busy lines
+
+## The problem
+Linked queues of skewed popularity made 900 sections a second on FLEET, with threads still waiting after 100 s. A busy head serves one section for each turn
+across the network. Fair waiting later showed that ceiling to be 70 to 85 turns a second ([fair-waiting](fair-waiting.md)), so no tuning of plain sections could do.
+A model of the alternatives, made before any code, gave 3,000 a second for plain batching, and over 100,000 for an executor that keeps its lines, runs the next batch
+while the last commits, and fetches ahead along pointers. [docs/internals/calls.md](../docs/internals/calls.md) describes what was built, and
+[calls-exactly-once](calls-exactly-once.md) the witness.
+
+## Choices
+The first three were made by reasoning. Their rivals were not built, so there are no figures for them.
+
+**A call is a try that somebody else prepares.** The executor could have answered callers itself, with a table of results in the space. Then it would have needed a
+fence of its own, and its death a recovery of its own. Making the witness a participant of the batch reuses the commit protocol whole, and no answer depends on who executes.
+
+**Its own store of lines, and ordered sessions, in place of the process's cache.** The cache learns of changes by asking, and tells nobody what it holds. A batch of a
+thousand calls needs the opposite: the home must know the lines, so as to keep other writers off them. With one ordered stream for each home, "what does a procedure see" has a
+one-line answer: the least time that the homes have vouched for.
+
+**One read time for a batch.** The batch waits until each home has vouched for its time. A read time for each line would save that wait, and would change the prepare and its model.
+
+**Holds are advisory.** They lapse on silence or an overdue recall with no agreement at all, because validation still decides.
+
+**Who yields a line.** Four rules were run, in this order.
+
+| rule | what happened |
+|---|---|
+| give a recalled line back at once | Two executors took lines from each other for ever, at 37 calls a second. A call never had all its lines together. |
+| keep it for a fixed time | Two gathering calls each waited for the other's lines, until the time was up. |
+| decline a call after eight setbacks | A declined call is a plain section, which recalls the busy line and sets back the rest. On RACK: p99 19.7 s, slowest 27.5 s. |
+| the older keeps it, and the younger yields at once | Kept. It needed two more fixes before it worked; see below. |
+
+## What failed, and our wrong guesses
+- **Turns by age first made things worse:** 10 of 800 simulated runs missed the 2 s bound, where 4 had. We guessed at read-mostly lines, and that was wrong. A trace showed a priority inversion. A
+  young call missed a line first, so the fetch had its age. The oldest call then waited for that fetch, behind a rival of middle age, which was waiting for the oldest call's lines. Each
+  such knot lasted 150 ms. Now an older call raises the age of the fetch (`Order::Urge`). That left 3 failures of 800, all of the next kind.
+- **An executor that could reach its witnesses, and not some other home, kept everybody's calls** for as long as the cut lasted: 7.8 s and 9.1 s in two runs. Declining those calls would have brought back
+  the collapse above. Resigning would have had executors resign in turn whenever a home is down for everybody. So it only reports its reach, and is replaced by one that does better. 0 of 800 fail.
+- **Holds were broken at once under contention.** The home kept a queue of recalls by time, and an old entry for a line that had been returned and fetched again broke the new hold. The time now lives with the recall.
+- **Two volunteers for one procedure** froze a busy line for 11 s at its start: the younger kept the calls that it had been handed. The witness now takes them back.
+- **Fetching whatever a call's input points to** took lines that calls only add to, and made their owners wait. The executor now learns which words of an input have led to misses.
+- **Crawling everything behind each busy line** fetched 400,000 lines a second on many queues, most of them barely busy. It now goes deep only where eight calls are waiting.
+- **The heap's books were read once,** so after a slot had moved the crawler knew no object's length there, and the rate fell to 8,200 a second with calls of 7.5 s.
+- **We expected the network to be the limit.** It is the executor's one thread: 35 to 57 µs for a call of `queues`, mostly waiting for memory. Huge pages and an index by groups of lines helped. That sets 20,000 to
+  25,000 a second on RACK, and the goal of 100,000 needs several threads, or runs that overlap their cache misses.
+
+## Runs
+They are in [bench/results/linked.csv](../bench/results/linked.csv). Each is a single run.
+
+## Left to do
+- One executor serves all busy lines of a procedure. Many queues need many executors.
+- A C++ call that throws runs again in its caller, and takes the line from the executor meanwhile ([lambdas](lambdas.md)).
+- Nothing has run on FLEET.
