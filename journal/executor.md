@@ -50,4 +50,6 @@ They are in [bench/results/linked.csv](../bench/results/linked.csv). Each is a s
 ## Left to do
 - One executor serves all busy lines of a procedure. Many queues need many executors.
 - A C++ call that throws runs again in its caller, and takes the line from the executor meanwhile ([lambdas](lambdas.md)).
+- One run of `queues --calls` on RACK had a few calls of 6 and 12 s, with no fault. Two more runs, which logged every call that was stopped 100 times or declined, had no such call and none over 1.8 s.
+  The limit of 1,024 stops, at one for each moment of 5 ms, would give those times, but that is a guess.
 - Nothing has run on FLEET.

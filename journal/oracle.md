@@ -58,3 +58,8 @@ in the first leases: they have no program that leaves behind a copy, no root wit
 - **`--upheavals --nodes N` spoiled the only copy of a disk.** It skipped the step that gives every group a second replica. 3 seeds in 60 failed by it, one with a fractured read.
 - **The plot that lets minutes pass did not.** A compute node counts a jump of its clock as a pause of one second at most, so its witnesses never forgot. Once outcomes were [kept until
   acknowledged](outcomes-in-doubt.md), "forgotten" was answered 7 times in 2,000 seeds, and the test of coverage failed. The clock now jumps a second at a time: 3,744 times in 1,000 seeds.
+
+## 200,000 wide seeds at `8c235c3`
+Seeds 0 to 199,999 ran, in 25 parts. None gave a wrong answer, and one failed: in seed 156138 a disk that had rotted was still damaged after the scrubber's time.
+The disk had no hole and no lost page, but a start would not have known where its log ends. So the damage probably lies past the end, in a segment that the scrubber does not read
+and the idle log had not reached. It is not fixed.

@@ -33,4 +33,7 @@ the room (on paper), and three checkpoints of 1.3 GiB did not fit. Even one woul
 is loaded. Loading 4 GiB onto such a disk of 8 GiB, running for 5 s and verifying took 38 s, and 17 s once it measured the real room. On
 real machines, leaders that were loading had handed over for a stuck disk, most likely for this reason.
 
+**A second flush behind each base opened a window.** What a base replaces is now deleted one flush later. After that change the test above failed once, with a full disk, and passed six times
+more. By reading, the keeper could judge the disk in that window, and take room that was about to come back for room that was gone. It now waits for the flush. The failure was not reproduced, so this cause is not proven.
+
 **Left open.** Nodes in separate containers, or under the systemd unit's dynamic users, cannot see each other's notes.

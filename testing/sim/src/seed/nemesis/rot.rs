@@ -251,7 +251,11 @@ impl Nemesis {
         let Some(node) = self.spoiled.filter(|_| self.scrubbed_after.is_some()) else { return };
         let deadline = world.now() + limit;
         while world.is_up(Peer::Node(node)) && !is_sound(world.disk(node)) {
-            assert!(world.now() < deadline, "no progress: n{node}'s disk stays damaged");
+            assert!(
+                world.now() < deadline,
+                "no progress: n{node}'s disk stays damaged: {:?}",
+                inspect(world.disk(node).copy())
+            );
             world.run_for(SECOND);
         }
     }
