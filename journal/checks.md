@@ -2,7 +2,9 @@
 Later checks are data, in [bench/results/checks](../bench/results/checks). This entry has those from before, and the reviews of changed fault tests.
 
 ## With calls and the cache of lines
-Made on `8c235c3` by someone who wrote none of the code, on one machine with a load average of up to 90 and more. Each run was made once ([the data](../bench/results/checks/2027-01-05-calls.json)).
+Made on `8c235c3` by someone who wrote none of the code, on one machine with a load average of 6 to 92. Each run was made once ([the data](../bench/results/checks/2027-01-05-calls.json)).
+- **`holdfast chaos --seed 2301 --seconds 300` broke P6.** One section of 896,517 took 2.57 s, in one try, while a leader lost 20% of what it sent. The cause is not known.
+  No answer was wrong. With no fault the slowest took 1.84 s. The run had only the seed's first 26 faults, so it does not show that [the calls of 4.6 s](line-cache.md) are cured.
 - **The outside check** now has a wide load, with calls and cached lines. Under ten faults, its 261,053 commits and 93,920 calls broke no rule, and the slowest section took 0.82 s.
   Another process saved 64,934 of the calls, and 817,139 lines came from the cache. The older load passed too, with 0.62 s.
 - **Chaos with 64 callers** and sixteen faults, seed 2302, kept every promise. The slowest took 1.69 s.
