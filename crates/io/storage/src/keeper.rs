@@ -96,6 +96,11 @@ impl Keeper {
             }
             let Some(chore) = self.next_chore(&mut ledger, &budget, full) else {
                 ledger.untended = false;
+                // What a base replaces goes after the next flush. Until then the disk would look fuller than it is, to
+                // this node and to its neighbours.
+                if ledger.ends_with_beginning && ledger.waiting.is_none() && !ledger.spare.is_empty() {
+                    return Ok(Vec::new());
+                }
                 ledger.usage.free_bytes = free_bytes;
                 ledger.usage.log_limit_bytes = budget.limit_bytes;
                 let events = self.review(&mut ledger, &budget, now);
