@@ -101,3 +101,7 @@ Eight were right, one was half right, and one was wrong.
 - **Corrected:** the failover's diagram rebuilt the locks before the stamp came. Old versions have a budget. Validation also looks at claims and fences. A witness closes an aborted id too.
   The root's messages raise a home's clock as well. Replicas do not report directly through cells.
 - **Used before they were defined:** term, deposed, add, promise, prepared, proposes, witness, incarnation, claims and subscriptions.
+
+## Is BOX slower?
+By 4%: a median of 68,400 sections a second at `fcb54d7` against 71,500 at `4b9fc77`, before the split, and slower in each of three rounds. Calls, the cache of lines and fair waiting came in between
+too, so this does not say which of them costs it.
