@@ -2,6 +2,7 @@
 
 use std::env;
 use std::str::FromStr;
+use std::time::Duration;
 
 pub use holdfast_client::Direct;
 use holdfast_wire::view::restores::Purpose;
@@ -27,6 +28,8 @@ pub struct Options {
     pub cache_mib: usize,
     /// `HOLDFAST_DIRECT`: `never`, `light` or `always`.
     pub direct: Direct,
+    /// A section or a call that takes this long is described on standard error, wait by wait. `HOLDFAST_LOG_SLOW_MS`.
+    pub log_slow: Option<Duration>,
     pub(crate) purpose: Purpose,
 }
 
@@ -38,6 +41,7 @@ impl Default for Options {
             tries_in_flight: None,
             cache_mib: 256,
             direct: Direct::WhenLight,
+            log_slow: None,
             purpose: Purpose::Program,
         }
     }
@@ -64,6 +68,7 @@ impl Options {
             tries_in_flight: setting("HOLDFAST_TRIES_IN_FLIGHT")?,
             cache_mib: setting("HOLDFAST_CACHE_MIB")?.unwrap_or(defaults.cache_mib),
             direct,
+            log_slow: setting("HOLDFAST_LOG_SLOW_MS")?.map(Duration::from_millis),
             purpose: Purpose::Program,
         })
     }

@@ -64,6 +64,7 @@ pub async fn send_call(
         let reads = std::mem::take(&mut reads);
         let call = NewCall { witness, procedure, about: about_line, input: input.clone(), reads };
         let mut task = Task::Call(Box::new(call));
+        let sent_at = port.now();
         let outcome = loop {
             match port::call(port, port::deadline(port), task).await? {
                 Done::Call(CallNews::Volunteer(id)) => {
@@ -75,6 +76,11 @@ pub async fn send_call(
                 _ => unreachable!("a call was sent"),
             }
         };
+        if let Some(log) = shared.slow_log {
+            let end = if outcome == CallOutcome::Declined { ", and was declined" } else { "" };
+            let details = || format!(" at home {witness}, about offset {about_line:#x}{end}");
+            log.report("a call that was sent", port.now().saturating_sub(sent_at), details);
+        }
         match outcome {
             CallOutcome::Returned { succeeded, result, is_busy } => {
                 // Its writes were made elsewhere, and the caller's next section must see them.

@@ -19,6 +19,7 @@ pub mod executor;
 mod leaps;
 mod port;
 mod shared;
+mod slow_log;
 mod stats;
 
 pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
@@ -27,6 +28,7 @@ pub use calls::{BusyAddresses, Sent, send_call};
 pub use coordinator::{Config, Coordinator, Direct};
 pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome};
 pub use shared::Shared;
+pub use slow_log::SlowLog;
 pub use stats::{Stats, Totals};
 
 /// For tests that play a leader.

@@ -13,7 +13,7 @@ use holdfast_wire::view::{Moved, View};
 
 use crate::cache::Freshness;
 use crate::port::TryNo;
-use crate::{Cache, Totals};
+use crate::{Cache, SlowLog, Totals};
 
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
 const AGE_EPOCH_BITS: u32 = 20;
@@ -38,6 +38,7 @@ pub struct Shared {
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
     pub(super) tally: Tally,
+    pub(super) slow_log: Option<SlowLog>,
     /// For the program. The `tally` is for the operator.
     pub totals: Totals,
 }
@@ -91,7 +92,7 @@ impl SlotMap {
 }
 
 impl Shared {
-    pub(super) fn new(view: &View, cache: Arc<Cache>) -> Shared {
+    pub(super) fn new(view: &View, cache: Arc<Cache>, slow_log: Option<SlowLog>) -> Shared {
         Shared {
             slot_map: RwLock::new(Arc::new(SlotMap::new(0, view))),
             slots: view.slots.iter().copied().map(AtomicU32::new).collect(),
@@ -105,6 +106,7 @@ impl Shared {
             cache,
             freshness: Freshness::new(view.homes.len()),
             tally: Tally::default(),
+            slow_log,
             totals: Totals::default(),
         }
     }

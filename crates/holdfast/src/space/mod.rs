@@ -9,13 +9,14 @@ mod heap;
 mod section;
 mod siblings;
 
+use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_client::{self as client, Cache, Config, Failure, Mode, Stats, Totals};
+use holdfast_client::{self as client, Cache, Config, Failure, Mode, SlowLog, Stats, Totals};
 use holdfast_transport::{ClusterFile, ClusterId, Counters, Refusal, local_node};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::view::restores::Purpose;
@@ -327,8 +328,15 @@ fn config(cluster: &ClusterFile, options: &Options) -> Config {
         tries_in_flight: options.tries_in_flight,
         direct: options.direct,
         local_node,
+        slow_log: options.log_slow.map(|threshold| SlowLog { threshold, write: write_to_stderr }),
         ..defaults
     }
+}
+
+/// In one piece, with the time of day. A closed standard error is no reason to fail a section.
+fn write_to_stderr(report: &str) {
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    _ = std::io::stderr().write_all(format!("holdfast: {:.3}: {report}\n", now.as_secs_f64()).as_bytes());
 }
 
 impl Attachment {

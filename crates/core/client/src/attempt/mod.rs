@@ -36,6 +36,7 @@ use crate::port::{
     Scratch, Task,
 };
 use crate::shared::SlotMap;
+use crate::slow_log::{Step, Timeline};
 use crate::{Shared, Stats};
 
 /// The write buffer's bound. Far more than a try may write, since a line is kept whole for one written byte.
@@ -75,6 +76,8 @@ pub struct Try<P: Port> {
     began: Now,
     /// A home that the section's last try touched: a witness that this one will probably need anyway.
     last_home: Option<HomeId>,
+    /// Of all the section's tries, if the process has a slow log.
+    timeline: Option<Box<Timeline>>,
     this: Progress,
 }
 
@@ -200,6 +203,7 @@ impl<P: Port> Try<P> {
         Try {
             began,
             this: Progress::new(&shared, mode, None, began, port.take_scratch()),
+            timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),
             port,
             shared,
             history: History::default(),
@@ -263,6 +267,9 @@ impl<P: Port> Try<P> {
         if self.this.state == State::Open {
             self.this.state = State::Failed(failure);
             self.this.pinned.clear();
+            if let Some(timeline) = &mut self.timeline {
+                timeline.add(Step::Failed(failure), self.port.now(), self.port.now());
+            }
             if let Failure::Conflict(Some(offset)) | Failure::Busy(offset) = failure {
                 self.note_loss(offset / PAGE_BYTES as u64);
             }
@@ -391,6 +398,7 @@ impl<P: Port> Try<P> {
         let mut was_beaten = false;
         let is_sequel = !self.has_committed();
         if self.has_committed() || self.this.woken {
+            self.report_if_slow();
             (self.history, self.began) = (History::default(), self.port.now());
         } else {
             self.shared.tally.count_retry();
@@ -410,7 +418,7 @@ impl<P: Port> Try<P> {
         let back_off = self.history.back_off().min(self.port.timeout());
         if back_off > Duration::ZERO {
             let until = self.port.now() + back_off;
-            port::call(&mut self.port, until, Task::Sleep).await?;
+            self.wait_for(until, Task::Sleep).await?;
         }
         let joined = if self.shared.epoch().is_none() { port::joined(&mut self.port).await } else { Ok(()) };
         let is_call = age.is_of_call();
@@ -436,7 +444,27 @@ impl<P: Port> Try<P> {
             *self.this.deadline.get_or_insert_with(|| Deadline::Timeout(port::deadline(&self.port)));
         self.this.known = true;
         self.this.stats.round_trips += 1;
-        port::call(&mut self.port, deadline, task).await
+        self.wait_for(deadline, task).await
+    }
+
+    async fn wait_for(&mut self, deadline: Now, task: Task) -> Result<Done, Failure> {
+        let start = self.timeline.is_some().then(|| (Step::of(&task), self.port.now()));
+        let result = port::call(&mut self.port, deadline, task).await;
+        if let (Some(timeline), Some((step, from))) = (&mut self.timeline, start) {
+            timeline.add(step, from, self.port.now());
+        }
+        result
+    }
+
+    /// Call when the section is over.
+    fn report_if_slow(&mut self) {
+        let (Some(log), Some(timeline)) = (self.shared.slow_log, &mut self.timeline) else { return };
+        let now = self.port.now();
+        let timeline = std::mem::replace(&mut **timeline, Timeline::new(now));
+        let what = if self.age().is_of_call() { "a call, in its caller," } else { "a section" };
+        if timeline.has_steps() && !self.this.woken {
+            log.report(what, timeline.age(now), || &timeline);
+        }
     }
 
     /// A stamp that was asked for after the try began or, if `fresh`, after now.
@@ -510,6 +538,7 @@ impl<P: Port> Try<P> {
 
 impl<P: Port> Drop for Try<P> {
     fn drop(&mut self) {
+        self.report_if_slow();
         self.let_go();
         self.port.keep_scratch(self.this.take_scratch());
     }

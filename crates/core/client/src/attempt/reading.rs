@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::{Mode, Progress, Try};
 use crate::buffers::read_set::{ALWAYS, Held};
 use crate::buffers::recycle;
-use crate::port::{self, Failure, Port, Query, Question, Questions, Task};
+use crate::port::{Failure, Port, Query, Question, Questions, Task};
 
 /// The most that a try asks for at once.
 pub const MAX_FETCH_BYTES: usize = 4 << 20;
@@ -293,7 +293,7 @@ impl<P: Port> Try<P> {
                 return Ok(false);
             }
             let until = self.port.now() + MAP_POLL;
-            port::call(&mut self.port, until, Task::Sleep).await?;
+            self.wait_for(until, Task::Sleep).await?;
         }
         let stamp = self.stamp(false).await?;
         self.this.slot_map = self.this.slot_map.as_of(stamp, &self.shared.slot_map());

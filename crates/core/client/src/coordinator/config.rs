@@ -4,6 +4,8 @@ use holdfast_wire::ids::NodeId;
 use holdfast_wire::layout::{Layout, NodeInfo};
 use holdfast_wire::view::restores::Purpose;
 
+use crate::SlowLog;
+
 /// Where the cluster is, and how to treat it.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -23,6 +25,8 @@ pub struct Config {
     pub purpose: Purpose,
     /// A node on this machine. Matters only in a cluster with cells.
     pub local_node: Option<NodeId>,
+    /// Without one, nothing keeps a record of its waits.
+    pub slow_log: Option<SlowLog>,
 }
 
 impl Config {
@@ -37,6 +41,7 @@ impl Config {
             stamp_asks_in_flight: 2,
             direct: Direct::WhenLight,
             local_node: None,
+            slow_log: None,
         }
     }
 }

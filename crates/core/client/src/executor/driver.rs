@@ -47,7 +47,7 @@ pub async fn execute<P: Port>(
         if executor.progress == Progress::Over || procedures.is_dismissed() {
             break;
         }
-        executor.now = port.now();
+        executor.set_now(port.now());
         let orders = executor.flush();
         executor.notes.extend((!orders.is_empty()).then_some(Note(News::Orders(orders))));
         executor.notes.drain(..).for_each(|note| port.tell(note));
@@ -63,7 +63,7 @@ pub async fn execute<P: Port>(
             if has_more || news.0.is_some() || news.1.is_some() { Poll::Ready(news) } else { Poll::Pending }
         })
         .await;
-        executor.now = port.now();
+        executor.set_now(port.now());
         match heard {
             Some(Ok(Done::Events(messages))) => {
                 messages.into_iter().for_each(|(home, message)| executor.handle_message(home, message));

@@ -146,7 +146,7 @@ impl Executor {
             sessions: Sessions::new(shared.clone(), epoch, homes, now),
             workspace: Box::new(Workspace::new(shared.slot_map(), Store::new(homes, &config), homes)),
             supply: Supply::new(config.geometry, config.memory_bytes),
-            queue: Queue::default(),
+            queue: Queue::new(shared.slow_log),
             open: Open::default(),
             sealed: None,
             saved_calls: 0,
@@ -160,6 +160,11 @@ impl Executor {
             epoch,
             now,
         }
+    }
+
+    fn set_now(&mut self, now: Now) {
+        self.now = now;
+        self.queue.now = now;
     }
 
     fn first_undecided(&self) -> RunNo {
@@ -437,7 +442,8 @@ impl Executor {
             (None | Some(Stop::Failed(_)), Ran::Failed(failure)) => (false, failure),
             (stop, _) => return self.set_aside(ticket, stop),
         };
-        queued.is_in_batch = true;
+        let id = queued.call.id;
+        self.queue.note_in_batch(ticket);
         if succeeded {
             self.supply.note_writes_of_run(&self.workspace);
         } else {
@@ -445,7 +451,7 @@ impl Executor {
         }
         self.open.result_bytes += result.len();
         self.open.tickets.push(ticket);
-        self.open.returns.push(Return { call: queued.call.id, succeeded, result });
+        self.open.returns.push(Return { call: id, succeeded, result });
         self.follow_hints();
     }
 

@@ -6,10 +6,14 @@ use std::collections::hash_map::Entry;
 
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
+use holdfast_wire::space::LINE_BYTES;
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::store::{LineNo, Ticket};
+use crate::SlowLog;
+use crate::slow_log::{Step, Timeline};
 
 const CROWD: u32 = 8;
 
@@ -29,6 +33,23 @@ pub struct Queued {
     /// The most accesses that a run of it has made before it was stopped.
     pub farthest: u32,
     pub is_in_batch: bool,
+    /// If the process has a slow log.
+    trace: Option<Box<Trace>>,
+}
+
+struct Trace {
+    timeline: Timeline,
+    /// What the call is doing, and since when.
+    step: (Step, Now),
+}
+
+impl Queued {
+    fn begin(&mut self, next: Step, now: Now) {
+        if let Some(Trace { timeline, step }) = self.trace.as_deref_mut() {
+            let (last, since) = std::mem::replace(step, (next, now));
+            timeline.add(last, since, now);
+        }
+    }
 }
 
 /// The last miss of the calls about one address.
@@ -54,9 +75,16 @@ pub struct Queue {
     misses: FxHashMap<u64, Miss>,
     /// The other way round, and with some addresses that have missed another line since.
     missed_by: FxHashMap<LineNo, SmallVec<[u64; 1]>>,
+    slow_log: Option<SlowLog>,
+    /// For the slow log.
+    pub now: Now,
 }
 
 impl Queue {
+    pub fn new(slow_log: Option<SlowLog>) -> Queue {
+        Queue { slow_log, ..Queue::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
     }
@@ -72,10 +100,13 @@ impl Queue {
         }
         *self.backlogs.entry(call.about).or_default() += 1;
         self.last_ticket += 1;
+        let new_trace =
+            |_| Box::new(Trace { timeline: Timeline::new(self.now), step: (Step::Turn, self.now) });
+        let trace = self.slow_log.map(new_trace);
         self.tickets.insert(call.id, self.last_ticket);
         self.calls.insert(
             self.last_ticket,
-            Queued { call, age, stops: 0, farthest: 0, losses: 0, is_in_batch: false },
+            Queued { call, age, stops: 0, farthest: 0, losses: 0, is_in_batch: false, trace },
         );
         self.ready.push(Reverse(self.last_ticket));
         true
@@ -99,7 +130,12 @@ impl Queue {
     }
 
     pub fn remove(&mut self, ticket: Ticket) -> Option<Queued> {
-        let queued = self.calls.remove(&ticket)?;
+        let mut queued = self.calls.remove(&ticket)?;
+        queued.begin(Step::Turn, self.now);
+        if let (Some(log), Some(trace)) = (self.slow_log, &queued.trace) {
+            let details = || format!(" about offset {:#x}{}", queued.call.about, trace.timeline);
+            log.report("a call, in the executor,", trace.timeline.age(self.now), details);
+        }
         self.tickets.remove(&queued.call.id);
         if let Entry::Occupied(mut backlog) = self.backlogs.entry(queued.call.about) {
             *backlog.get_mut() -= 1;
@@ -141,15 +177,32 @@ impl Queue {
         }
     }
 
+    /// It has run to its end.
+    pub fn note_in_batch(&mut self, ticket: Ticket) {
+        if let Some(queued) = self.calls.get_mut(&ticket) {
+            queued.is_in_batch = true;
+            queued.begin(Step::Batch, self.now);
+        }
+    }
+
     /// Its batch has been undone.
     pub fn put_back(&mut self, ticket: Ticket) {
         if let Some(queued) = self.calls.get_mut(&ticket) {
             queued.is_in_batch = false;
+            queued.begin(Step::Turn, self.now);
             self.ready.push(Reverse(ticket));
         }
     }
 
     pub fn park(&mut self, ticket: Ticket, awaited: Awaited) {
+        if let Some(queued) = self.slow_log.and_then(|_| self.calls.get_mut(&ticket)) {
+            let step = match awaited {
+                Awaited::Line(line) => Step::Line(line * LINE_BYTES as u64),
+                Awaited::Home(home) => Step::Session(home),
+                Awaited::Moment => Step::Heap,
+            };
+            queued.begin(step, self.now);
+        }
         self.parked.entry(awaited).or_default().push(ticket);
     }
 
