@@ -42,14 +42,21 @@ struct Room {
   T &value() { return *std::launder(reinterpret_cast<T *>(bytes)); }
 };
 
-// Whether the compiler can tell that a T holds no pointer and no reference: only then can a constant be cast to it. It
-// cannot tell for a union, for one.
+// Whether the compiler finds no pointer and no reference in a T: only then can a constant be cast to it. It cannot tell
+// for a union, for one.
 template <class T, bool = std::is_trivially_copyable_v<T>, class = void>
-inline constexpr bool has_no_pointer = false;
+inline constexpr bool shows_no_pointer = false;
 #if __has_builtin(__builtin_bit_cast)
 template <class T>
-inline constexpr bool has_no_pointer<T, true, std::enable_if_t<(static_cast<void>(__builtin_bit_cast(T, Room<T>{})), true)>> = true;
+inline constexpr bool shows_no_pointer<T, true, std::enable_if_t<(static_cast<void>(__builtin_bit_cast(T, Room<T>{})), true)>> = true;
 #endif
+
+// GCC 12 does not look into arrays, so only a search can clear a class there.
+struct ArrayOfPointers {
+  void *elements[1];
+};
+template <class T>
+inline constexpr bool has_no_pointer = shows_no_pointer<T> && (std::is_scalar_v<T> || !shows_no_pointer<ArrayOfPointers>);
 
 inline bool is_mapped(std::uintptr_t word) {
   const auto page_bytes = static_cast<std::uintptr_t>(getpagesize());
@@ -61,15 +68,16 @@ inline bool is_mapped(std::uintptr_t word) {
 }
 
 // As a conservative garbage collector would, this takes a number that looks like a pointer for one. That costs only speed.
-inline bool has_word_that_is_mapped(const unsigned char *bytes, std::size_t len) {
+inline bool has_word_that_is_mapped(const unsigned char *bytes, std::size_t len, bool is_probably_numbers) {
   // A packed struct may have a pointer at any offset. But most words between two fields are small numbers, and asking
   // about each would be slow. A position-independent program has no memory that low, unless it has asked for some.
+  // In any other, such words would often keep a struct of numbers from travelling: 0 and then 64 spell the program's address.
   const std::uintptr_t low = std::uintptr_t{1} << 44;
-  const bool has_low_memory = _r_debug.r_map->l_addr < low;
+  const bool suspects_small_words = _r_debug.r_map->l_addr < low && !is_probably_numbers;
   for (std::size_t offset = 0; offset + sizeof(void *) <= len; ++offset) {
     std::uintptr_t word;
     std::memcpy(&word, bytes + offset, sizeof word);
-    const std::uintptr_t lowest = has_low_memory || offset % sizeof word == 0 ? 4096 : low;
+    const std::uintptr_t lowest = suspects_small_words || offset % sizeof word == 0 ? 4096 : low;
     const bool may_be_ours = word >= lowest && word >> 56 == 0 && word - HF_SPACE_BASE >= largest_space_bytes;
     if (may_be_ours && is_mapped(word)) return true;
   }
@@ -93,7 +101,7 @@ bool may_point_into_process([[maybe_unused]] const T &value) {
     // Padding often holds a pointer that was on the stack before.
     if constexpr (std::is_trivially_copyable_v<T>) __builtin_clear_padding(&copy.value());
 #endif
-    return has_word_that_is_mapped(copy.bytes, sizeof(T));
+    return has_word_that_is_mapped(copy.bytes, sizeof(T), shows_no_pointer<T>);
   }
 }
 
@@ -126,7 +134,7 @@ constexpr bool check_callable() {
   static_assert(is_just_bytes<Body>,
                 "a call's lambda is sent as bytes, so it may capture only trivially copyable values: no string, container "
                 "or smart pointer");
-  static_assert(!is_just_bytes<Body> || has_no_pointer<Body> || std::is_standard_layout_v<Body>,
+  static_assert(!is_just_bytes<Body> || shows_no_pointer<Body> || std::is_standard_layout_v<Body>,
                 "a call's lambda may run in another process, so it must capture by value, as with [=]; if it does, one of "
                 "the values has no standard layout, so capture its fields instead");
   static_assert(is_just_bytes<Result<Value>>, "a call's result is sent as bytes, so it must be trivially copyable");
@@ -187,19 +195,41 @@ class Procedure {
     Dl_info unused;
     void *found = nullptr;
     const auto *const module = dladdr1(this, &unused, &found, RTLD_DL_LINKMAP) ? static_cast<link_map *>(found) : _r_debug.r_map;
-    const char *const slash = std::strrchr(module->l_name, '/');
     const std::size_t offset = reinterpret_cast<std::uintptr_t>(this) - module->l_addr;
-    std::snprintf(name_, sizeof name_, "lambda at %#zx in %.90s", offset, slash ? slash + 1 : module->l_name);
-    // A definition cannot be taken back, so its library must stay loaded.
-    if (*module->l_name && !dlopen(module->l_name, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE)) dlerror();
+    // A definition cannot be taken back.
+    keep_loaded(*module);
+    const unsigned namesakes = count_older_namesakes(*module);
+    std::snprintf(name_, sizeof name_, "lambda at %#zx in %.*s (%u)", offset, longest_file_name, file_name(*module), namesakes);
   }
 
+  // Without its folder, which may differ between machines.
+  static const char *file_name(const link_map &module) {
+    const char *const slash = std::strrchr(module.l_name, '/');
+    return slash ? slash + 1 : module.l_name;
+  }
+
+  // A process may load libraries of one name from several folders. They are kept loaded, so that no later one gets the same count.
+  static unsigned count_older_namesakes(const link_map &module) {
+    unsigned count = 0;
+    for (const link_map *older = module.l_prev; older; older = older->l_prev) {
+      if (std::strncmp(file_name(*older), file_name(module), longest_file_name) != 0) continue;
+      keep_loaded(*older);
+      ++count;
+    }
+    return count;
+  }
+
+  static void keep_loaded(const link_map &module) {
+    if (*module.l_name && !dlopen(module.l_name, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE)) dlerror();
+  }
+
+  static constexpr int longest_file_name = 90;
   static inline std::atomic<const Procedure *> newest_{nullptr};
 
   const hf_procedure serve_;
   const std::size_t output_len_;
   const Procedure *next_;
-  char name_[128];
+  char name_[longest_file_name + 48];
 };
 
 // The procedure of `Server::serve`.

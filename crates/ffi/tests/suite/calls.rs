@@ -111,14 +111,18 @@ fn nor_do_two_builds_of_a_library_behind_one_executables_stub() {
 fn lambdas_with_gcc_and_clang() {
     let cluster = Cluster::start(1, 2);
     let twin = program("cpp/calls/twin.cpp");
+    fs::create_dir(cluster.folder().join("namesake")).unwrap();
     for compiler in
         ["g++ -std=c++17 -O0 -no-pie -fno-pie", "g++ -std=c++17 -O2 -fno-rtti", "clang++ -std=c++20 -O2"]
     {
         let compiler = format!("{compiler} -Wextra -pedantic");
-        let library = compile(&cluster, &format!("{compiler} -shared -fPIC -DNUMBER=3"), &twin, "holdfast");
-        fs::rename(library, cluster.folder().join("libtwin.so")).unwrap();
+        for (number, path) in [(3, "libtwin.so"), (4, "namesake/libtwin.so")] {
+            let compiler = format!("{compiler} -shared -fPIC -DNUMBER={number}");
+            fs::rename(compile(&cluster, &compiler, &twin, "holdfast"), cluster.folder().join(path)).unwrap();
+        }
         let compiler = format!("{compiler} '{}'", twin.display());
         let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
+        run(&cluster, &binary, &["libraries_of_one_name_keep_their_own_lambdas"]);
         run(&cluster, &binary, &["lambdas_in_the_caller_and_in_an_executor"]);
     }
 }

@@ -1,4 +1,5 @@
 // plain::call, among separate processes.
+#include <array>
 #include <holdfast/plain.hpp>
 #include <numeric>
 #include <vector>
@@ -122,6 +123,8 @@ static void the_processs_own_memory_is_the_callers() {
     std::vector<pid_t> pids{getpid()};
     call([pids = &pids] { pids->push_back(pids->front()); });
     CHECK(pids == std::vector({getpid(), getpid()}));
+    const std::array in_an_array{pids.data()};
+    CHECK(call([in_an_array] { return *in_an_array[0] + pure_here().pid; }) == 2 * getpid());
   }
   // So large that freeing it leaves a hole.
   repeat([] {

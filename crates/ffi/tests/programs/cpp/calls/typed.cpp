@@ -1,7 +1,8 @@
-// Space::call, among separate processes. It is built with twin.cpp, and that once more as a library.
+// Space::call, among separate processes. It is built with twin.cpp, and that twice more as a library.
 #include <dlfcn.h>
 
 #include <array>
+#include <string_view>
 
 #include "../../c/crowd.h"
 #include "../check.hpp"
@@ -92,6 +93,15 @@ static void pointers_into_the_process_stay_in_it() {
   repeat([] { CHECK(call([](Section &) { return std::optional(&own_pid); }) == &own_pid); });
 }
 
+static void so_do_pointers_in_arrays() {
+  for (int round = 0; round < 10; ++round) {
+    const std::string text = std::to_string(getpid());
+    const std::array<std::string_view, 2> views{"", text};
+    CHECK(call([views](Section &) { return views[0].size() + here().pid; }) == 0u + getpid());
+  }
+  repeat([] { CHECK(call([](Section &) { return std::array{&errno}; })[0] == &errno); });
+}
+
 struct alignas(64) Wide {
   explicit Wide(int number) : number(number) {}
   int number;
@@ -140,15 +150,27 @@ static void each_lambda_is_a_procedure_of_its_own() {
   const holdfast::Space another(cluster_file);
 }
 
+// Their lambdas lie at the same offset, too.
+static void libraries_of_one_name_keep_their_own_lambdas() {
+  int number = 3;
+  for (const char *path : {"./libtwin.so", "./namesake/libtwin.so"}) {
+    void *const library = dlopen(path, RTLD_NOW);
+    CHECK(library);
+    const auto its_answer = reinterpret_cast<decltype(&twins_answer)>(dlsym(library, "twins_answer"));
+    CHECK(its_answer(*attached, board->counter).number == number++);
+  }
+}
+
 static void lambdas_in_the_caller_and_in_an_executor() {
   for (const int workers : {0, 3}) {
     start_crowd(workers);
     plain_values_travel();
     exceptions_reach_the_caller_as_they_are();
     pointers_into_the_process_stay_in_it();
+    so_do_pointers_in_arrays();
     if (workers > 0) each_lambda_is_a_procedure_of_its_own();
   }
   await_progress();
 }
 
-CROWD_MAIN(CASE(lambdas_in_the_caller_and_in_an_executor))
+CROWD_MAIN(CASE(lambdas_in_the_caller_and_in_an_executor), CASE(libraries_of_one_name_keep_their_own_lambdas))
