@@ -64,7 +64,10 @@ impl std::ops::Deref for Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        if self.is_programs && !self.is_inherited() {
+        if self.is_inherited() {
+            // It has handles of the parent's threads, which may by now name threads of this process.
+            std::mem::forget(self.attachment.clone());
+        } else if self.is_programs {
             self.calls.close(Duration::from_micros(self.timeout_us.load(Relaxed)));
             self.lanes().for_each(|lane| lane.stop());
         }

@@ -352,3 +352,42 @@ fn a_procedure_cannot_begin_a_section_of_its_own() {
     next.call(at(COUNTER), &0).unwrap();
     assert_eq!([COUNTER, STRIPE].map(|offset| current(&space, at(offset))), [1, 0]);
 }
+
+/// The C library gives a child's new threads the identities of its parent's.
+#[test]
+fn a_forked_child_that_drops_a_former_executors_space_keeps_its_own_threads() {
+    extern "C" fn sleep(_: *mut libc::c_void) -> *mut libc::c_void {
+        loop {
+            thread::sleep(Duration::MAX);
+        }
+    }
+    // SAFETY: zeroes are valid for both types, and each is initialised before it is used.
+    let start_sleeper = || unsafe {
+        let (mut sleeper, mut attributes) = std::mem::zeroed();
+        libc::pthread_attr_init(&mut attributes);
+        libc::pthread_attr_setstacksize(&mut attributes, 256 << 10);
+        let error = libc::pthread_create(&mut sleeper, &attributes, sleep, std::ptr::null_mut());
+        (error == 0).then_some(sleeper)
+    };
+    let (_cluster, space) = start();
+    let procedures = [define_next(&space, |_, _| Ok(()))];
+    let numbers = Numbers::default();
+    crowd(&procedures, || numbers.executed() > 0, |next| numbers.note(next.call(at(COUNTER), &0).unwrap()));
+    // An idle executor ends.
+    thread::sleep(Duration::from_secs(4));
+    // SAFETY: the child ends with `_exit`, and the C library keeps its allocator usable across a fork.
+    let child = unsafe { libc::fork() };
+    if child == 0 {
+        let sleepers = [(); 64].map(|()| start_sleeper());
+        drop((procedures, space));
+        // SAFETY: the threads are alive. Detaching one fails if that has been done before.
+        let is_joinable = |sleeper| unsafe { libc::pthread_detach(sleeper) == 0 };
+        let are_intact = sleepers.into_iter().all(|sleeper| sleeper.is_some_and(is_joinable));
+        // SAFETY: no conditions.
+        unsafe { libc::_exit(i32::from(!are_intact)) };
+    }
+    let mut status = -1;
+    // SAFETY: the pointer is to a live number.
+    unsafe { libc::waitpid(child, &mut status, 0) };
+    assert_eq!(status, 0);
+}
