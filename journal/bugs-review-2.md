@@ -704,3 +704,24 @@ The 16 MiB in strewn single bytes were looked at again, and stay a known miss. S
 Higher limits are two constants, but a home would then take in 160 MiB and millions of pages in one turn, without a beat. We did not try that, and would not trade a clean refusal for an untested failover.
 
 Left as it is: only the write buffer's growth survives a failed allocation. Packing a commit, or `Array::to_vec`, still ends a process that is out of memory.
+
+## The interfaces, with calls
+Three wrong answers, none of which needs a fault or `force`. The tests are in `cpp/calls/typed.cpp` and `plain.cpp` under `crates/ffi/tests/programs`, and in `sections/calls.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **With GCC, a lambda that captured or returned pointers in an array was sent to another process,** which followed them in its own memory. `std::array<std::string_view, 2>` is enough. | We took a constant `bit_cast` for proof that a type holds no pointer, and GCC 12 does not look into arrays. The tests' only array held numbers. | A probe asks whether the compiler sees a pointer in an array. If not, every class is searched when it is sent. |
+| **A call from one library ran the lambda of another,** if both had one file name in different folders and the lambdas lay at one offset, as in two versions of a plug-in. | A name left out the folder, so that machines may differ in it. The second was never defined, since the call found the first. The test had one library. | The name counts the older libraries of that name. |
+| **A process that exited without detaching went on executing calls while its static objects were destroyed.** Other processes got what a body made of a destroyed constant table, and that was saved. | The tests' executors detached or were killed. The guide allows globals that are the same everywhere, and advises an old static `Space`. | A run that ends after the exit has begun is declined. The main thread's thread-locals tell of that first, and an exit handler does for other threads. |
+| A forked child that dropped a Rust `Space` detached one of its own threads, if the parent had once been an executor. | The handle of an ended watcher stays in the space, and the C library reuses threads' identities in a child. No test had both. | A child never frees the attachment. |
+
+The search costs a system call, 0.27 µs here, for each word that might be an address. With GCC that now applies to structs of numbers too, though not to a single number.
+
+Still open:
+- With GCC 12 and `-no-pie`, a misaligned pointer in an array is missed. Such a program has memory at small addresses, and searching its structs of numbers at every offset would keep `{0, 64}` from ever travelling.
+  We found no way to make the compiler tell.
+- An exit that the main thread does not announce is noticed only after the function statics that are younger than the first executor have been destroyed.
+
+Followed by reading, without finding a fault: a call that meets the busy line as it throws, confirms or commits; the second call after `HF_INVALID`; nested calls and blocks, and their inverses with blocks that a try frees and takes again;
+the undo log between a caller's tries; runs that miss, fail or are declined in the middle of an allocation or a collection's operation; an executor's recycled blocks, which are hints that `Block::take` checks; detaching during a run; and the signal
+masks of the new threads. The heap keeps no reserves, so a dead process leaves none.

@@ -13,6 +13,7 @@ mod build_id;
 mod chance;
 pub mod collections;
 mod error;
+mod exits;
 mod forks;
 mod heap;
 mod id;

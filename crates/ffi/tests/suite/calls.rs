@@ -128,6 +128,14 @@ fn lambdas_with_gcc_and_clang() {
 }
 
 #[test]
+fn no_run_counts_once_its_process_has_begun_to_exit() {
+    let cluster = Cluster::start(1, 2);
+    let compiler = format!("g++ -std=c++17 -O1 '{}'", program("cpp/calls/twin.cpp").display());
+    let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
+    run(&cluster, &binary, &["executors_exit_without_detaching"]);
+}
+
+#[test]
 #[cfg(target_arch = "x86_64")]
 fn blocks_with_plain_pointers() {
     let cluster = Cluster::start(1, 2);

@@ -103,6 +103,7 @@ impl Space {
             return Err(Error::Invalid("there must be at least one lane, and one try in flight".into()));
         }
         crate::chance::reseed();
+        crate::exits::watch_main_thread();
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
         let cache = Arc::new(Cache::new(cluster.layout.homes, options.cache_mib.saturating_mul(1 << 20)));
         let timeout_us = Arc::new(AtomicU64::new(DEFAULT_TIMEOUT.as_micros() as u64));

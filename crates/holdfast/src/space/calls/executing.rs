@@ -23,7 +23,7 @@ use crate::heap::allocator::Heap;
 use crate::heap::books::Books;
 use crate::lane::{AbortOnPanic, Lane, LanePort};
 use crate::lock::lock;
-use crate::{AsyncSection, SPACE_BASE, Section, Space, block_on};
+use crate::{AsyncSection, SPACE_BASE, Section, Space, block_on, exits};
 
 /// A run has overrun once the watcher has seen it this many times, which is before the homes give the executor up. Time
 /// that the whole process was paused for does not count.
@@ -77,6 +77,7 @@ impl Executing {
         if self.is_closed.load(Relaxed) || watcher.as_ref().is_some_and(|thread| !thread.is_finished()) {
             return;
         }
+        exits::watch_any_thread();
         let (space, lane) = (space.for_library(), lane.clone());
         *watcher = spawn_with_stack("holdfast-watch", 256 << 10, move || watch(&space, &lane)).ok();
     }
@@ -215,7 +216,8 @@ impl Procedures for Runner {
         let Some(place) = self.ids.iter().position(|&id| id == call.procedure) else { return Ran::Declined };
         let began = Instant::now();
         let pace = self.with_pace(place, |pace| *pace);
-        if pace.declined_until > Some(began) || self.overran.contains(&call.id) || self.is_dismissed() {
+        let is_unfit = pace.declined_until > Some(began) || self.overran.contains(&call.id);
+        if is_unfit || self.is_dismissed() || exits::has_begun() {
             return Ran::Declined;
         }
         self.runs += 1;
@@ -237,6 +239,7 @@ impl Procedures for Runner {
             self.with_pace(place, |pace| *pace = Pace::default());
         }
         match result {
+            _ if exits::has_begun() => Ran::Declined,
             Ok(()) => Ran::Succeeded(output.into()),
             Err(error) if error.is_retryable() => Ran::Declined,
             Err(error) => Ran::Failed(encode_failure(&error).into()),

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <string_view>
+#include <thread>
 
 #include "../../c/crowd.h"
 #include "../check.hpp"
@@ -16,10 +17,30 @@ static std::optional<holdfast::Space> attached;
 
 static void begin_work() { space = attached.emplace(cluster_file).handle(); }
 static void do_errand(int) {}
-static void end_work() { attached.reset(); }
+
+enum { DETACH, RETURN_FROM_MAIN, EXIT_IN_A_THREAD };
+static std::int64_t &way_out() { return board->marks[1]; }
+
+// Stands for a constant table that bodies use, and that is destroyed at exit. The exit then takes a while.
+static std::atomic<int> build_in_table{BUILD};
+struct Table {
+  ~Table() {
+    if (LOAD(way_out()) == DETACH) return;
+    build_in_table = 0;
+    usleep(200'000);
+  }
+};
+static const Table global_table;
+
+static void end_work() {
+  if (LOAD(way_out()) == DETACH) return attached.reset();
+  if (LOAD(way_out()) == EXIT_IN_A_THREAD) std::thread([] { std::exit(0); }).join();
+  static const Table table_that_is_younger_than_the_executor;
+}
 
 static ticket next(Word counter, Word seat) {
-  const ticket got{*counter, *seat, here()};
+  ticket got{*counter, *seat, here()};
+  got.where.build = build_in_table;
   *counter = got.number + 1;
   *seat = got.earlier_calls + 1;
   return got;
@@ -161,6 +182,16 @@ static void libraries_of_one_name_keep_their_own_lambdas() {
   }
 }
 
+static void executors_exit_without_detaching() {
+  start_crowd(4);
+  for (const int way : {RETURN_FROM_MAIN, EXIT_IN_A_THREAD}) {
+    STORE(way_out(), way);
+    dismiss(find_worker(true));
+    await_progress();
+  }
+  STORE(way_out(), DETACH);
+}
+
 static void lambdas_in_the_caller_and_in_an_executor() {
   for (const int workers : {0, 3}) {
     start_crowd(workers);
@@ -173,4 +204,5 @@ static void lambdas_in_the_caller_and_in_an_executor() {
   await_progress();
 }
 
-CROWD_MAIN(CASE(lambdas_in_the_caller_and_in_an_executor), CASE(libraries_of_one_name_keep_their_own_lambdas))
+CROWD_MAIN(CASE(lambdas_in_the_caller_and_in_an_executor), CASE(libraries_of_one_name_keep_their_own_lambdas),
+           CASE(executors_exit_without_detaching))
