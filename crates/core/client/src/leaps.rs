@@ -3,6 +3,8 @@
 //! A read at a home raises that home's clock past every fence that the process knows of. A cached line raises nothing, so
 //! it may stand in for such a read only if its span ends past those fences. To demand the latest stamp would leave few hits.
 //! But a lease says that no fence falls between its stamp and its end, so only a time beyond all leases can hide one.
+//!
+//! The stamps also leap when a slot moves, though within the leases. That counts once the process has committed after it.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -28,6 +30,14 @@ impl Leaps {
         let stamp = Time::of_stamp(time.stamp_count());
         if stamp.0 >= self.leased_until.load(Acquire) && stamp > self.last() {
             self.last.fetch_max(stamp.0, Release);
+        }
+    }
+
+    /// A line that holds at `since` or later is not one of a slot that had left its home by then.
+    #[inline]
+    pub fn note_move(&self, since: Time) {
+        if since > self.last() {
+            self.last.fetch_max(since.0, Release);
         }
     }
 

@@ -395,7 +395,7 @@ pub(super) async fn outcome_by(port: &mut impl Port, id: TryId, deadline: Now) -
         port.tell(Note(News::Learnt(id)));
     }
     match answers.questions.pop().and_then(|question| question.answer) {
-        Some(HomeReply::Outcome(_, outcome, _)) => Ok(outcome),
+        Some(HomeReply::Outcome(_, outcome, ..)) => Ok(outcome),
         Some(HomeReply::Failed(_, Refusal::Malformed)) => {
             Err(Failure::Invalid("no section of this cluster has had this id"))
         }

@@ -53,7 +53,7 @@ pub(super) struct SlotMap {
     pub map_version: u64,
     moved: BTreeMap<SlotId, Moved>,
     /// No slot has moved at a later time.
-    moved_until: Time,
+    pub moved_until: Time,
 }
 
 impl SlotMap {

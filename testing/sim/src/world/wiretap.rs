@@ -181,8 +181,8 @@ impl Wiretap {
                 }
                 return self.decided(key, Decision::Abort);
             }
-            HomeReply::Outcome(_, Outcome::Forgotten, _) => coverage.note(Seen::OutcomeForgotten),
-            HomeReply::Outcome(request, outcome, _) => {
+            HomeReply::Outcome(_, Outcome::Forgotten, ..) => coverage.note(Seen::OutcomeForgotten),
+            HomeReply::Outcome(request, outcome, ..) => {
                 let committed = outcome == Outcome::Committed;
                 coverage.note(if committed { Seen::OutcomeCommitted } else { Seen::OutcomeAborted });
                 let id = self.questions[&(to, request)];
@@ -198,7 +198,7 @@ impl Wiretap {
                 let changed = notice.changed.as_ref().is_some_and(|pages| !pages.is_empty());
                 coverage.note(if changed { Seen::CachedPageChanged } else { Seen::CacheNotice });
             }
-            HomeReply::Caller(ToCaller::Ended(_, ref outcome)) => match outcome {
+            HomeReply::Caller(ToCaller::Ended(_, ref outcome), _) => match outcome {
                 CallOutcome::Returned { .. } => coverage.note(Seen::CallReturned),
                 CallOutcome::Declined => coverage.note(Seen::CallDeclined),
                 CallOutcome::Withdrawn => coverage.note(Seen::CallWithdrawn),
@@ -222,7 +222,7 @@ impl Wiretap {
             | HomeReply::InLine(_)
             | HomeReply::Challenge(_)
             | HomeReply::Executor(_)
-            | HomeReply::Caller(_)
+            | HomeReply::Caller(..)
             | HomeReply::Failed(..) => {}
         }
         Ok(())

@@ -162,7 +162,7 @@ pub fn a_copy_in_doubt_does_not_take_the_others_commit() {
 #[test]
 fn a_copy_that_was_told_forgotten_does_not_take_a_late_answer_for_its_own() {
     fn answer_in(envelope: &Envelope) -> Option<(u64, Outcome)> {
-        let Message::FromHome(_, HomeReply::Outcome(request, outcome, _)) = envelope.message else {
+        let Message::FromHome(_, HomeReply::Outcome(request, outcome, ..)) = envelope.message else {
             return None;
         };
         Some((request, outcome))

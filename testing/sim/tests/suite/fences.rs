@@ -17,7 +17,7 @@ use holdfast_wire::{GroupId, Message, NodeId, Peer, Time};
 use crate::stage::*;
 
 /// A word on home 2.
-const W: u64 = 2 * RUN_BYTES;
+pub const W: u64 = 2 * RUN_BYTES;
 /// The first compute node's.
 const EPOCH: u64 = 1;
 /// Together, more than a node lets wait for its disk.
@@ -34,7 +34,7 @@ fn stage_nine() -> (World, Peer, Peer) {
     stage_word(nine_without_clocks())
 }
 
-fn stage_word(setup: Setup) -> (World, Peer, Peer) {
+pub fn stage_word(setup: Setup) -> (World, Peer, Peer) {
     let (mut world, a, b) = stage_with(setup);
     write(&mut world, a, W, 5);
     (world, a, b)
@@ -45,12 +45,12 @@ fn is_news_from_root(envelope: &Envelope) -> bool {
         && matches!(envelope.to, Peer::Node(_))
 }
 
-fn is_fenced(world: &World) -> bool {
+pub fn is_fenced(world: &World) -> bool {
     world.view().unwrap().is_fenced(EPOCH)
 }
 
 /// Home 2's nodes and the others cannot reach each other. Compute nodes reach both sides.
-fn part_home_2_from_the_root(world: &mut World) -> Vec<(Peer, Peer)> {
+pub fn part_home_2_from_the_root(world: &mut World) -> Vec<(Peer, Peer)> {
     let view = world.view().unwrap();
     let (home, others): (Vec<NodeId>, Vec<NodeId>) =
         world.nodes().partition(|node| view.homes[2].members.contains(node));
@@ -63,7 +63,7 @@ fn part_home_2_from_the_root(world: &mut World) -> Vec<(Peer, Peer)> {
 }
 
 /// Has `peer` commit a 1 to [`W`], and returns the prepare, which has not arrived.
-fn hold_a_prepare(world: &mut World, peer: Peer) -> Envelope {
+pub fn hold_a_prepare(world: &mut World, peer: Peer) -> Envelope {
     world.intercept(|envelope| is_prepare(envelope, 2));
     world.spawn(peer, async |program| {
         let mut attempt = program.begin(Mode::Writing);
@@ -74,7 +74,7 @@ fn hold_a_prepare(world: &mut World, peer: Peer) -> Envelope {
     world.stop_intercepting().remove(0)
 }
 
-fn assert_too_late(world: &mut World, prepare: &Envelope) {
+pub fn assert_too_late(world: &mut World, prepare: &Envelope) {
     assert_eq!(world.leader(GroupId::Home(2)).map(Peer::Node), Some(prepare.to), "its leader still leads");
     world.deliver(prepare);
     let yes = world.run_until_sent(SECOND, is_yes);

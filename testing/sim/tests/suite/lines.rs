@@ -250,6 +250,33 @@ pub fn a_busy_process_sees_its_own_commit_before_any_notice() {
     }
 }
 
+/// Two coordinators of one process share the cache, and each has a map of its own.
+#[test]
+fn a_process_sees_its_own_commit_to_a_slot_that_has_just_moved() {
+    let (mut world, ahead, behind) = stage_with(Setup { shares_cache: true, ..Setup::new(5, 2, 3) });
+    warm(&mut world, behind, X);
+    world.intercept(move |it| it.to == behind && is_notice(it));
+    look(&mut world, behind, X);
+    let notices = world.stop_intercepting();
+    assert!(!notices.is_empty());
+
+    world.intercept(move |it| {
+        it.to == behind && (is_notice(it) || matches!(it.message, Message::FromRoot(_)))
+    });
+    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
+    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 });
+    world.deliver(&Envelope { from: ahead, to: root, message });
+    assert!(world.run_until(200 * MILLI, |world| world.view().unwrap().slots[0] == 1));
+    write(&mut world, ahead, X, 1);
+
+    let _others = [Y, Y + 9 * LINE].map(|at| open_and_get(&mut world, behind, Mode::Writing, at));
+    world.stop_intercepting();
+    notices.iter().for_each(|notice| world.deliver(notice));
+    world.run_for(MILLI);
+    let seen = world.perform(behind, async |program| get(&mut program.begin(Mode::Writing), X).await);
+    assert!(matches!(seen, Ok(1) | Err(Failure::Conflict(_))), "{seen:?}");
+}
+
 /// They take turns as if through a pipe, so neither has a rival.
 #[test]
 fn programs_that_take_turns_never_lose_to_their_caches() {

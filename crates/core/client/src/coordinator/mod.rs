@@ -49,7 +49,7 @@ use holdfast_overlay::Uplink;
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, GroupId, HomeId, NodeId, Peer, TryId, TryKey};
 use holdfast_wire::message::{
-    Contents, HomeReply, HomeRequest, Message, MessageBatch, Refusal, RequestId, RootReply, Vote,
+    Contents, HomeReply, HomeRequest, Message, MessageBatch, Refusal, RequestId, RootReply, ToCaller, Vote,
 };
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::time::{Now, Reading};
@@ -497,6 +497,13 @@ impl<T> Coordinator<T> {
 
     fn handle_home(&mut self, from: NodeId, home: HomeId, reply: HomeReply) {
         self.router.heard_from(from, home, &self.clock);
+        // The program is about to hear of a commit whose time it does not know. Its later reads must pass that time, or
+        // a deposed leader could answer them, and they would close no home to the fences that the commit has seen.
+        if let HomeReply::Outcome(_, Outcome::Committed, _, time)
+        | HomeReply::Caller(ToCaller::Ended(..), time) = reply
+        {
+            self.shared.note_seen(time);
+        }
         match reply {
             HomeReply::Vote(key, vote) => self.handle_vote(home, key, vote),
             HomeReply::Held { key, proposal, quorum } => {
@@ -504,7 +511,7 @@ impl<T> Coordinator<T> {
                     self.handle_vote(home, key, Vote::Yes(proposal));
                 }
             }
-            HomeReply::Outcome(request, outcome, tag) if self.voting.is_settling(request) => {
+            HomeReply::Outcome(request, outcome, tag, _) if self.voting.is_settling(request) => {
                 let live = self.membership.epoch();
                 let ended = self.voting.handle_outcome(
                     request,
@@ -524,7 +531,7 @@ impl<T> Coordinator<T> {
             HomeReply::Ahead(ahead) => self.shared.cache.insert_ahead(home, &ahead),
             HomeReply::Challenge(reading) => self.handle_challenge(from, home, reading),
             HomeReply::Executor(message) => self.listener.receive(home, message, self.clock.now()),
-            HomeReply::Caller(message) => {
+            HomeReply::Caller(message, _) => {
                 let (calls, mut around) = self.calling();
                 calls.receive(home, message, &mut around);
             }
@@ -546,7 +553,7 @@ impl<T> Coordinator<T> {
             self.membership.beat_now(&self.clock);
         }
         let mut ends_doubt = false;
-        if let HomeReply::Outcome(_, outcome, tag) = &mut answer
+        if let HomeReply::Outcome(_, outcome, tag, _) = &mut answer
             && let Some(id) = self.rounds.outcome_asked_for(request)
         {
             let progress = || progress_of(id, &self.tries, &self.waiting, &self.voting);

@@ -440,7 +440,11 @@ impl Bench {
         assert!(asking.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
         let coordinator = &mut self.0.borrow_mut().coordinator;
         let request = coordinator.rounds.any_request().unwrap();
-        coordinator.handle_answer(id.witness, request, HomeReply::Outcome(request, Outcome::Committed, tag));
+        coordinator.handle_answer(
+            id.witness,
+            request,
+            HomeReply::Outcome(request, Outcome::Committed, tag, Time::ZERO),
+        );
         let ((), Completion(result)) = coordinator.drain_completions().next().unwrap();
         move || {
             self.0.borrow_mut().coordinator.completions.push((), result);

@@ -227,8 +227,9 @@ pub enum HomeReply {
         /// How many voters make a majority of the home.
         quorum: u8,
     },
-    /// With the [tag](TryKey::tag) of the try that committed under the id, unless that has been acknowledged.
-    Outcome(RequestId, Outcome, Option<u32>),
+    /// With the [tag](TryKey::tag) of the try that committed under the id, unless that has been acknowledged, and
+    /// a time that no commit here has passed so far. It promises nothing about later ones.
+    Outcome(RequestId, Outcome, Option<u32>, Time),
     /// The slots that the home answers for `at` the stamp, and their runs, each with a bit for each page. In the
     /// `vague` ones, a page that is not listed may have been zeroed.
     Listing {
@@ -261,8 +262,8 @@ pub enum HomeReply {
     Challenge(Reading),
     /// Part of an executor's session.
     Executor(ToExecutor),
-    /// About calls of which this home is the witness.
-    Caller(ToCaller),
+    /// About calls of which this home is the witness. With a time, as for an outcome.
+    Caller(ToCaller, Time),
     /// Not the answer. A read without a claim waits among other sections, so its try is to renew and release its place
     /// as it would a claim.
     InLine(RequestId),

@@ -3,6 +3,7 @@
 //! The usual procedure adds 1 to [`X`] and to [`Y`], and returns the new value, then its input. Its calls are about [`X`], so home 0 is their
 //! witness, and home 1 only takes part. The values that calls return show how often each took effect, and in what order.
 
+mod aftermath;
 mod busy;
 mod steps;
 pub mod traps;
@@ -219,5 +220,5 @@ fn is_batch(envelope: &Envelope, home: HomeId) -> bool {
 }
 
 fn is_answer(envelope: &Envelope) -> bool {
-    matches!(envelope.message, Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(..))))
+    matches!(envelope.message, Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(..), _)))
 }

@@ -55,7 +55,7 @@ fn await_vote(world: &mut World) -> Vote {
 
 fn await_outcome(world: &mut World) -> CallOutcome {
     match world.run_until_sent(SECOND, is_answer).expect("the witness answers").message {
-        Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, outcome))) => outcome,
+        Message::FromHome(_, HomeReply::Caller(ToCaller::Ended(_, outcome), _)) => outcome,
         _ => unreachable!(),
     }
 }

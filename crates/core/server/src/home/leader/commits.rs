@@ -309,6 +309,9 @@ impl Leader {
         if !self.tries.close(key, |access| self.reads.stir(access, &mut self.interests)) {
             return;
         }
+        if let Decision::Commit(time) = decision {
+            self.witness.note_commit(time);
+        }
         // Whoever writes next what this try only read must come after it too.
         if let Decision::Commit(time) = decision
             && !planted(Bug::ClockNotRaisedByCommit)

@@ -117,7 +117,7 @@ impl Leader {
             second_look: SecondLook::default(),
             orders: Orders::default(),
             tries: Tries::default(),
-            witness: Witness::new(home),
+            witness: Witness::new(home, stamp),
             settler: Settler { home, term },
             calls: Calls::new(home, cx.clock.now),
             reads: Reads::default(),
@@ -395,10 +395,9 @@ impl Leader {
         let effects = &mut self.calls.effects;
         effects.commands.drain(..).for_each(|command| self.log.push(command));
         effects.events.drain(..).for_each(|(session, event)| executors.send(session, event));
-        effects
-            .replies
-            .drain(..)
-            .for_each(|(to, message)| reply(self.home, to, HomeReply::Caller(message), cx));
+        effects.replies.drain(..).for_each(|(to, message)| {
+            reply(self.home, to, HomeReply::Caller(message, self.witness.latest_commit()), cx)
+        });
     }
 
     fn serve_executors(&mut self, state: &State, cx: &mut Host) {

@@ -10,6 +10,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, HomeId, TryId, TryKey};
 use holdfast_wire::message::{Decision, HomeReply, Prepare};
 use holdfast_wire::outcome::Outcome;
+use holdfast_wire::time::Time;
 use rustc_hash::FxHashMap;
 
 use super::acks::UnloggedAcks;
@@ -29,19 +30,32 @@ pub(super) struct Witness {
     witnessed: FxHashMap<(Epoch, u64), TryKey>,
     /// Who asked for the outcome of which id, while the answer is on its way through the log. No such id gets a yes.
     askers: BTreeMap<(Epoch, u64), Vec<Waiter>>,
+    /// No commit here has a later time. Outcomes are kept without their times, so this goes with each in its place.
+    latest_commit: Time,
     pub strangers: Strangers,
     pub acks: UnloggedAcks,
 }
 
 impl Witness {
-    pub fn new(home: HomeId) -> Witness {
+    /// `stamp` was asked for after this leader was elected.
+    pub fn new(home: HomeId, stamp: Time) -> Witness {
         Witness {
             home,
             witnessed: FxHashMap::default(),
             askers: BTreeMap::new(),
+            latest_commit: stamp,
             strangers: Strangers::default(),
             acks: UnloggedAcks::default(),
         }
+    }
+
+    pub fn latest_commit(&self) -> Time {
+        self.latest_commit
+    }
+
+    /// Call before anybody is told of it.
+    pub fn note_commit(&mut self, time: Time) {
+        self.latest_commit = self.latest_commit.max(time);
     }
 
     /// Whether the prepare's id is witnessed here, and is closed or in use.
@@ -131,7 +145,7 @@ impl Witness {
             key.and_then(|&key| tries.get(key).map(|open| (key, open.settling.is_none() && !open.decided)));
         if let (None, Some((outcome, tag))) = (open, answer) {
             let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
-            reply(self.home, asker.0, HomeReply::Outcome(asker.1, outcome, tag), cx);
+            reply(self.home, asker.0, HomeReply::Outcome(asker.1, outcome, tag, self.latest_commit), cx);
             return None;
         }
         if open.is_none() && epoch >= cx.view.next_epoch {
@@ -162,7 +176,7 @@ impl Witness {
         let Some(outcome) = outcome else { return };
         let outcome = cx.view.vouched_outcome(self.home, epoch, outcome);
         for (peer, request) in self.askers.remove(&(epoch, serial)).unwrap_or_default() {
-            reply(self.home, peer, HomeReply::Outcome(request, outcome, tag), cx);
+            reply(self.home, peer, HomeReply::Outcome(request, outcome, tag, self.latest_commit), cx);
         }
     }
 }

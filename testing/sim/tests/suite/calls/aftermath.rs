@@ -1,0 +1,78 @@
+//! A call's result and a try's outcome tell a process of a commit that it had no part in. Its later tries must not fall behind that.
+
+use holdfast_client::outcome;
+use holdfast_sim::Setup;
+use holdfast_wire::outcome::Outcome;
+
+use super::*;
+use crate::fences::{W, assert_too_late, hold_a_prepare, is_fenced, part_home_2_from_the_root, stage_word};
+
+/// The caller hears nothing from the root, so only the result can tell it how late it is.
+#[test]
+fn what_a_call_saw_of_a_fence_closes_the_homes_for_its_caller() {
+    let (mut world, worker, caller) = stage_word(Setup::new(9, 3, 3));
+    let heir = attach(&mut world);
+    start_executor(&mut world, heir);
+    let prepare = hold_a_prepare(&mut world, worker);
+    part_home_2_from_the_root(&mut world);
+    world.intercept(move |it| {
+        let is_to_home_2 = matches!(it.message, Message::ToHome(2, _));
+        it.to == caller && matches!(it.message, Message::FromRoot(_)) || it.from == heir && is_to_home_2
+    });
+    world.detach(worker);
+    assert!(world.run_until(100 * MILLI, is_fenced));
+    assert_eq!(world.perform(heir, async |program| run_here(&program, false).await), Ok(1));
+    assert_eq!(call(&mut world, caller), Ok(Some(2)));
+    assert_eq!(open_and_get(&mut world, caller, Mode::Writing, W).1, 5);
+    assert_too_late(&mut world, &prepare);
+}
+
+/// Home 1's leader sleeps while it is replaced. `behind` has [`Y`] in its cache, and hears neither of that nor of the time.
+fn depose_unbeknown_to(world: &mut World, behind: Peer, other: Peer) -> Peer {
+    let deposed = Peer::Node(2);
+    let far_side = [Peer::Node(3), Peer::Node(4), other];
+    world.cut(&Vec::from_iter(far_side.into_iter().flat_map(|peer| [(deposed, peer), (peer, deposed)])));
+    world.pause(deposed);
+    world.intercept(move |it| it.to == behind && !matches!(it.message, Message::FromHome(..)));
+    deposed
+}
+
+/// What a writing try sees at [`Y`], once it has had time to get a notice from the deposed leader.
+fn look_at_y(world: &mut World, peer: Peer, deposed: Peer) -> u64 {
+    world.resume(deposed);
+    let job = world.spawn(peer, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        get(&mut attempt, Y + LINE_BYTES as u64).await.unwrap();
+        program.sleep(2 * MILLI).await;
+        get(&mut attempt, Y).await.unwrap()
+    });
+    world.run_for(20 * MILLI);
+    world.stop_intercepting();
+    world.finish(job)
+}
+
+fn stage_with_real_ceilings() -> (World, Peer, Peer) {
+    stage_with(Setup { ceiling_step: 1 << 20, ..Setup::new(5, 2, 3) })
+}
+
+#[test]
+fn a_deposed_leader_does_not_hide_a_call_from_its_caller() {
+    let (mut world, caller, executor) = stage_with_real_ceilings();
+    start_executor(&mut world, executor);
+    let deposed = depose_unbeknown_to(&mut world, caller, executor);
+    assert_eq!(call(&mut world, caller), Ok(Some(1)));
+    assert_eq!(look_at_y(&mut world, caller, deposed), 1);
+}
+
+#[test]
+fn nor_a_commit_from_one_who_was_told_its_outcome() {
+    let (mut world, asker, writer) = stage_with_real_ceilings();
+    let deposed = depose_unbeknown_to(&mut world, asker, writer);
+    write(&mut world, writer, Y, 0);
+    let mut attempt = write_both(&mut world, writer);
+    let id = attempt.id();
+    assert_eq!(commit(&mut world, writer, attempt), Ok(()));
+    let told = world.perform(asker, async move |mut program| outcome(&mut program, id).await);
+    assert_eq!(told, Ok(Outcome::Committed));
+    assert_eq!(look_at_y(&mut world, asker, deposed), 1);
+}
