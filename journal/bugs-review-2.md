@@ -432,6 +432,22 @@ a failover or a move in between; gaps in the feed; the order of locks between a 
 Left as it is, since the interface says that a writing try's state is current only once it commits: a try may now begin on a state that is some milliseconds older than what its own process has seen in a read-only section, or got from a call.
 A Rust body that panics on that, or a try by hand that gives up, is not confirmed. And a home that has subscribed 2^20 pages voids all its subscriptions at once, which costs only time.
 
+### A second reading of the cache, and of fair waiting
+Again we found no torn read and no lost update. Four faults broke what the documents say of a try that has not committed yet. None needs `force`, and no try that met one could have committed.
+The tests are in the simulator's `calls/aftermath.rs` and `lines.rs`, and in `sections/cache.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A call's result showed the aftermath of a fence, its caller found a word unchanged, and then the fenced write arrived,** at a home that could not hear the root. | A result had no time. The first reading followed the ways in which bytes reach a try, and a result reaches the program. | The witness sends the time of its latest commit along, and the caller's reads carry it. |
+| **A try missed its process's own call, or a commit whose outcome it had been told.** A deposed leader answered its reads, and sent the new notice that the cache demands. | The same. A stamp or a beat soon tells the time anyway, and the oracle asks only that a try's state was true once. | The same. |
+| **A try got a cached line from before its process's own commit,** just after the slot had moved. Another coordinator had the old map, and the commit dropped the line only under its new home. | The test of own commits had one coordinator, and no move. | After such a commit, a hit must reach the move. |
+| **An intact map was called damaged,** in a try that was run by hand in a busy process, whose cache still had what that memory held before. | The first reading's fix was the heap's alone. | Collections and roots confirm the try's reads before they refuse, as the heap does. |
+
+We weighed having every try that follows a call wait for a stamp before it reads. That needs no new field in a message, but costs a round trip to the root.
+
+Followed by reading, without finding a fault: the leaps against the root's leases; the opening prefetch and refused subscriptions; a queued round that ends without its answers; reads that are dismissed from a line, which still wait
+for locks; fetching ahead from a deposed leader or a frozen slot; kept lines across a failover; and a feed that starts afresh. Claims, turns and places in line decide only who waits, and no span depends on them.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

@@ -117,7 +117,7 @@ impl Contents {
 }
 
 /// Runs an operation so that half of it can never be committed: if it fails, panics or is dropped unfinished,
-/// the try fails.
+/// the try fails. What it finds wrong in a state that is out of date is a conflict.
 pub async fn whole<T>(
     section: &mut AsyncSection,
     operation: impl AsyncFnOnce(&mut AsyncSection) -> Result<T>,
@@ -129,10 +129,15 @@ pub async fn whole<T>(
                 .fail(invalid("an operation on a collection was left unfinished: retry or end the section"));
         }
     }
+    let was_open = section.check().is_ok();
     let unfinished = Unfinished(section);
     let result = operation(unfinished.0).await;
     std::mem::forget(unfinished);
-    result.map_err(|error| section.fail(error))
+    match result {
+        // Boxed, so that the rare path does not make every operation's future larger.
+        Err(error) if was_open => Err(Box::pin(section.refuse_by_reads(error)).await),
+        result => result.map_err(|error| section.fail(error)),
+    }
 }
 
 #[cold]

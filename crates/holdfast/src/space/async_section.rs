@@ -221,6 +221,23 @@ impl AsyncSection {
         self.error.insert(error).clone()
     }
 
+    /// Fails the try with `error` if what it has read is current, and otherwise so that it is retried. Its lines may have
+    /// come from the cache, and a program that runs its tries by hand takes such an error for final. An executor's batch
+    /// confirms its runs itself.
+    ///
+    /// Only for a try whose program has not been told of a failure yet, since this may replace that.
+    pub(crate) async fn refuse_by_reads(&mut self, error: Error) -> Error {
+        let error = self.fail(error);
+        if matches!(error, Error::Invalid(_) | Error::NoSpace(_))
+            && self.in_executor.is_none()
+            && let Err(failure) = self.attempt.confirm_current().await
+        {
+            self.error = None;
+            return self.explain(failure);
+        }
+        error
+    }
+
     /// Whether the try is still open; if not, why.
     pub fn check(&self) -> Result<()> {
         let checked =

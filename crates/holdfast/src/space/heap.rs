@@ -85,7 +85,7 @@ impl AsyncSection {
             "no free stretch of {len} bytes is left in this space of {space_bytes}; free some memory, or \
              make a cluster with a larger --space"
         ));
-        Err(self.refuse_by_books(error).await)
+        Err(self.refuse_by_reads(error).await)
     }
 
     /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
@@ -98,7 +98,7 @@ impl AsyncSection {
         }
         let error =
             Error::Invalid(format!("{len} bytes at {addr} are in use, misaligned or outside the space"));
-        Err(self.refuse_by_books(error).await)
+        Err(self.refuse_by_reads(error).await)
     }
 
     /// Frees the block that starts at `addr`.
@@ -113,7 +113,7 @@ impl AsyncSection {
         let error = Error::Invalid(format!(
             "cannot free {addr}: it was freed already, or is not an address that an allocation returned"
         ));
-        Err(self.refuse_by_books(error).await)
+        Err(self.refuse_by_reads(error).await)
     }
 
     /// A hint: fetches side by side what these steps will read, so that together they wait once.
@@ -173,7 +173,8 @@ impl AsyncSection {
         match roots::set(&self.books(), self, name.as_ref(), RootValue { addr: addr.0, tag }).await? {
             true => Ok(()),
             false => {
-                Err(self.fail(Error::NoSpace("there are too many roots; keep names in a hash map".into())))
+                let error = Error::NoSpace("there are too many roots; keep names in a hash map".into());
+                Err(self.refuse_by_reads(error).await)
             }
         }
     }
@@ -219,18 +220,6 @@ impl AsyncSection {
         self.require((1..=MAX_NAME_BYTES).contains(&name.len()), || {
             format!("a root's name must have 1 to {MAX_NAME_BYTES} bytes, and this one has {}", name.len())
         })
-    }
-
-    /// Fails the try with `error` if what it has read is current, and otherwise so that it is retried. The books may have
-    /// come from the cache, and a program that runs its tries by hand takes such an error for final. An executor's batch
-    /// confirms its runs itself.
-    async fn refuse_by_books(&mut self, error: Error) -> Error {
-        if self.in_executor.is_none()
-            && let Err(failure) = self.attempt.confirm_current().await
-        {
-            return self.explain(failure);
-        }
-        self.fail(error)
     }
 
     fn require(&mut self, holds: bool, otherwise: impl FnOnce() -> String) -> Result<()> {

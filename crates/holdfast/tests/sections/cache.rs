@@ -1,6 +1,7 @@
 //! The page cache saves messages, and never shows an old or a mixed state.
 
 use holdfast::Options;
+use holdfast::collections::Map;
 
 use super::*;
 
@@ -118,6 +119,30 @@ fn the_heap_refuses_nothing_by_books_that_are_out_of_date() {
             by_hand(&|section| section.alloc_at(block, 512));
             other.run(|section| section.free(block)).unwrap();
             by_hand(&|section| section.alloc_at(block, 512));
+        }
+    });
+}
+
+/// Likewise for a map whose memory held something else a moment ago.
+#[test]
+fn a_collection_is_not_called_damaged_by_lines_that_are_out_of_date() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let map = other.run(|section| Map::<u64, u64>::create(section, 1)).unwrap();
+    let fill = |byte| other.run(|section| section.write(map.addr(), &[byte; PAGE as usize])).unwrap();
+    let bustle = |thread, _| space.run(|section| bump(section, at((100 + thread) * STRIPE), 1)).unwrap();
+    meanwhile(3, bustle, || {
+        for _ in 0..40 {
+            fill(0xff);
+            for _ in 0..4 {
+                space.run(|section| section.read(map.addr(), &mut [0; PAGE as usize])).unwrap();
+            }
+            fill(0);
+            let mut section = space.begin().unwrap();
+            while let Err(error) = map.get(&mut section, &1).and_then(|_| section.commit()) {
+                assert!(error.is_retryable(), "{error}");
+                section.retry().unwrap();
+            }
         }
     });
 }
