@@ -15,8 +15,6 @@ use holdfast_wire::{GroupId, HomeId, Layout, Message, NodeId};
 
 use crate::options::ClusterOption;
 
-/// A group that is without a leader for this many failover times is not merely holding an election.
-const FAILOVERS_TO_WAIT: u32 = 4;
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const EXAMPLES: &str = "\
 First try to start the missing nodes: a node that comes back with its disk loses nothing, and this command may.
@@ -64,7 +62,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut survey = surveyor.reach()?;
     let mut stuck = leaderless(layout, &survey, |group| named.is_empty() || named.contains(&group));
     if !stuck.is_empty() {
-        thread::sleep(layout.timing.failover() * FAILOVERS_TO_WAIT);
+        // A group that is without a leader for this long is not merely holding an election.
+        thread::sleep(layout.timing.timers().probation);
         survey = surveyor.reach()?;
         stuck = leaderless(layout, &survey, |group| stuck.iter().any(|it| it.group == group));
     }

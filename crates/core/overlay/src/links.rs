@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_wire::ids::{NodeId, Peer};
-use holdfast_wire::layout::Timing;
 use holdfast_wire::message::{Body, Label, Message, MessageBatch, Offer};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 use rustc_hash::FxHashMap;
 
 use crate::receipts::{ECHO_DELAY, Receipts};
@@ -53,11 +53,11 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(timing: &Timing) -> Links {
+    pub fn new(timers: &Timers) -> Links {
         Links {
             links: FxHashMap::default(),
-            heartbeat: timing.failover() * 3 / 20,
-            silence: timing.link_silence(),
+            heartbeat: timers.heartbeat * 3 / 2,
+            silence: timers.link_silence(),
         }
     }
 

@@ -8,18 +8,16 @@
 //!
 //! It holds nothing that is not sent again within a beat, so any gateway can take over at any time.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_wire::ids::{Epoch, NodeId, Peer};
-use holdfast_wire::layout::Timing;
 use holdfast_wire::message::{Address, Gathered, Grant, Mandate, Pulse, RootReply, RootRequest};
 use holdfast_wire::time::{Now, Time};
+use holdfast_wire::timers::Timers;
 use holdfast_wire::view::{RecentChanges, View, ViewUpdate};
 
 use crate::stamps::Tally;
 
-const GATHER_FOR: Duration = Duration::from_millis(25);
 /// Unanswered asks that are remembered, in case the root is only slow.
 const MAX_OPEN_ASKS: usize = 64;
 /// Of each kind. More are dropped, and are sent again.
@@ -41,8 +39,9 @@ struct Ask {
 }
 
 /// What a gateway has gathered from its cell for the root, and who waits for the answers.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Relay {
+    timers: Timers,
     /// Waiting for the next ask.
     askers: Vec<Asker>,
     /// The highest that any asker has named, so that a later ask's stamp will do for the earlier ones too.
@@ -53,7 +52,7 @@ pub struct Relay {
     asks: VecDeque<Ask>,
     gathered: Gathered,
     /// Who waits for a pulse, with their views' versions.
-    listeners: std::collections::BTreeMap<Peer, (Address, u64)>,
+    listeners: BTreeMap<Peer, (Address, u64)>,
     sent_at: Option<Now>,
     /// A grant waits for a newer view.
     is_hurried: bool,
@@ -64,9 +63,27 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// With nothing gathered.
+    pub fn new(timers: Timers) -> Relay {
+        Relay {
+            timers,
+            askers: Vec::new(),
+            above: Time::ZERO,
+            latest: Time::ZERO,
+            asks: VecDeque::new(),
+            gathered: Gathered::default(),
+            listeners: BTreeMap::new(),
+            sent_at: None,
+            is_hurried: false,
+            answered_at: None,
+            recent: RecentChanges::default(),
+            replies: Vec::new(),
+        }
+    }
+
     /// Whether the root has answered lately.
-    pub fn is_answered(&self, timing: &Timing, now: Now) -> bool {
-        self.answered_at.is_some_and(|at| now < at + timing.link_silence())
+    pub fn is_answered(&self, now: Now) -> bool {
+        self.answered_at.is_some_and(|at| now < at + self.timers.link_silence())
     }
 
     /// Takes in a request for the root from a process of the cell. Beyond a limit it is dropped, since its
@@ -142,7 +159,7 @@ impl Relay {
     pub fn gathers_until(&self) -> Option<Now> {
         let is_empty = self.gathered.beats.is_empty() && self.gathered.reports.is_empty();
         match self.sent_at {
-            Some(at) if !self.is_hurried => (!is_empty).then_some(at + GATHER_FOR),
+            Some(at) if !self.is_hurried => (!is_empty).then_some(at + self.timers.tick),
             _ => (self.is_hurried || !is_empty).then_some(Now::ZERO),
         }
     }

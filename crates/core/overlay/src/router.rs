@@ -12,14 +12,13 @@
 //!
 //! Envelopes keep their order for as long as no link changes.
 
-use std::time::Duration;
-
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::{Grid, Layout, Place};
 use holdfast_wire::message::{
     Address, Body, HomeRequest, Label, Message, MessageBatch, Offer, read_envelopes,
 };
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 use holdfast_wire::view::View;
 use holdfast_wire::view::orders::Duty;
 use rustc_hash::FxHashMap;
@@ -27,17 +26,11 @@ use rustc_hash::FxHashMap;
 use crate::links::Links;
 use crate::stragglers::Stragglers;
 
-/// Longer than any request waits for its answer.
-const KEEP_ADDRESSES_FOR: Duration = Duration::from_secs(60);
-/// The nodes that a compute node has written to within this long are told when its connection closes.
-const KEEP_CONTACTS_FOR: Duration = Duration::from_secs(1);
-/// For this long after a node's connection closed or was refused, compute nodes that write to it are told so.
-const REPORT_DOWN_FOR: Duration = Duration::from_millis(100);
-
 /// Chooses each envelope's next link, from what this node alone knows of its links.
 #[derive(Debug)]
 pub struct Router {
     me: NodeId,
+    timers: Timers,
     grid: Grid,
     place: Option<Place>,
     /// This machine's gateway, if that is another node.
@@ -58,10 +51,11 @@ pub struct Router {
     /// `own_gateway`, while it will do. Without one, this node acts as a gateway.
     gateway: Option<NodeId>,
     reaches_most: bool,
-    /// Where each compute node's last envelope was handed in, and when it came.
+    /// Where each compute node's last envelope was handed in, and when it came. Kept for longer than any request waits.
     addresses: FxHashMap<u64, (NodeId, Now)>,
-    /// When each of the compute nodes that are attached here last wrote to each node.
+    /// When each of the compute nodes that are attached here last wrote to each node. Those are told when its connection closes.
     contacts: FxHashMap<(u64, NodeId), Now>,
+    /// The nodes whose connections have just closed or been refused. Compute nodes that write to them are told so.
     down_until: FxHashMap<NodeId, Now>,
     tidy_at: Now,
 }
@@ -90,11 +84,12 @@ impl Router {
         let grid = Grid::of(layout)?;
         let mut router = Router {
             me,
+            timers: layout.timing.timers(),
             place: grid.place_of(me),
             own_gateway: None,
             neighbours: Vec::new(),
             grid,
-            links: Links::new(&layout.timing),
+            links: Links::new(&layout.timing.timers()),
             stragglers: Stragglers::default(),
             sidesteps: Vec::new(),
             ways: FxHashMap::default(),
@@ -145,10 +140,10 @@ impl Router {
         let up = self.neighbours.iter().filter(|&&node| self.is_up(node, now)).count();
         self.reaches_most = self.gateway.is_some() || 2 * up >= self.neighbours.len();
         if now >= self.tidy_at {
-            self.tidy_at = now + KEEP_CONTACTS_FOR;
-            self.addresses.retain(|_, (_, at)| now < *at + KEEP_ADDRESSES_FOR);
-            self.contacts.retain(|_, at| now < *at + KEEP_CONTACTS_FOR);
-            for (node, _) in self.straight.extract_if(|_, at| now >= *at + KEEP_CONTACTS_FOR) {
+            self.tidy_at = now + self.timers.outage;
+            self.addresses.retain(|_, (_, at)| now < *at + self.timers.memory * 3);
+            self.contacts.retain(|_, at| now < *at + self.timers.outage);
+            for (node, _) in self.straight.extract_if(|_, at| now >= *at + self.timers.outage) {
                 self.links.unwatch(Peer::Node(node));
             }
             self.down_until.retain(|_, until| now < *until);
@@ -327,7 +322,7 @@ impl Router {
         self.links.lose(peer);
         match peer {
             Peer::Node(node) => {
-                self.down_until.insert(node, now + REPORT_DOWN_FOR);
+                self.down_until.insert(node, now + self.timers.retry);
                 self.tick(now);
             }
             Peer::Compute(compute) => {

@@ -4,23 +4,16 @@
 //! nodes evenly over the gateways. When that node fails it, it goes on to the next, and comes back when it can. A node that
 //! still answers is left only for one that has answered too, since envelopes to a dead one would be lost.
 
-use std::time::Duration;
-
 use holdfast_wire::ids::{NodeId, Peer};
 use holdfast_wire::layout::{Grid, Layout, Place};
 use holdfast_wire::message::{Address, Body, Label, Message, MessageBatch, Offer};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 use holdfast_wire::view::View;
 use holdfast_wire::view::orders::Duty;
 
 use crate::links::Links;
 
-/// Each node is tried for at least this long, so that a cluster which is down is not dialled without pause.
-const SHORTEST_TRY: Duration = Duration::from_millis(20);
-/// How long a candidate has to show that it is better. While the root is down, none is.
-const CANDIDACY: Duration = Duration::from_millis(250);
-/// The first choice must have been good for this long to be gone back to: each change may reorder some envelopes.
-const PROBATION: Duration = Duration::from_secs(1);
 /// The first two may share a machine. If the next two lose packets as well, they probably all do.
 const CHOICES_WHEN_LOSSY: usize = 4;
 
@@ -36,6 +29,7 @@ enum Worth {
 /// Chooses the node that carries all of a compute node's envelopes, and watches the link to it.
 #[derive(Debug)]
 pub struct Uplink {
+    timers: Timers,
     grid: Grid,
     /// This machine, if a node runs on it.
     local: Option<Place>,
@@ -57,8 +51,9 @@ impl Uplink {
         let grid = Grid::of(layout)?;
         let mut uplink = Uplink {
             local: local.and_then(|node| grid.place_of(node)),
+            timers: layout.timing.timers(),
             grid,
-            links: Links::new(&layout.timing),
+            links: Links::new(&layout.timing.timers()),
             lot,
             choices: Vec::new(),
             node: 0,
@@ -144,11 +139,13 @@ impl Uplink {
         };
         if let Some(better) = [first].into_iter().chain(candidate.map(|it| it.0)).find(is_better) {
             self.choose(better, now);
-        } else if self.node != first && now >= self.first_failed_at + PROBATION {
+        } else if self.node != first && now >= self.first_failed_at + self.timers.outage {
+            // Not sooner, since each change may reorder some envelopes.
             self.choose(first, now);
         } else {
             match worth {
-                Worth::Silent if now >= self.chosen_at + SHORTEST_TRY => {
+                // A cluster that is down must not be dialled without pause.
+                Worth::Silent if now >= self.chosen_at + self.timers.tick => {
                     self.choose(self.after(self.node, usize::MAX), now)
                 }
                 Worth::Useless => self.sound_out(candidate, usize::MAX, now),
@@ -161,9 +158,10 @@ impl Uplink {
         }
     }
 
+    /// Gives each candidate a while to show that it is better. While the root is down, none is.
     fn sound_out(&mut self, last: Option<(NodeId, Now)>, among: usize, now: Now) {
         let (node, since) = match last {
-            Some((node, since)) if now < since + CANDIDACY => (node, since),
+            Some((node, since)) if now < since + self.timers.stall / 2 => (node, since),
             _ => (self.after(last.map_or(self.node, |it| it.0), among), now),
         };
         self.links.watch(Peer::Node(node), now);

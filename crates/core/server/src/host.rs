@@ -24,17 +24,17 @@ pub(crate) fn new_host(config: Config) -> Host {
     let settings = Settings {
         node: config.id,
         seed: config.seed,
-        failover: config.layout.timing.failover(),
         chunk_bytes: config.chunk_bytes,
         checkpoint_bytes_per_s: config.checkpoint_bytes_per_s,
         copy_bytes_per_s: config.copy_bytes_per_s,
     };
     let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
     let view = View::knowing(&config.layout, added);
+    let timers = config.layout.timing.timers();
     let note = config.note.clone();
     let budget_bytes = config.memory_budget_bytes;
     let shared = Shared { config, lease: HeldLease::default(), version_budget_bytes: budget_bytes / 4 };
-    Host::new(settings, budget_bytes / 16, note, view, shared)
+    Host::new(settings, timers, budget_bytes / 16, note, view, shared)
 }
 
 /// How much of its log a follower applies at a time.

@@ -1,7 +1,5 @@
 //! How a home's leader gets a stamp. [`Tally`] says when the answers are enough.
 
-use std::time::Duration;
-
 use holdfast_overlay::Tally;
 use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::message::{Grant, Mandate, Message, RootRequest};
@@ -20,8 +18,6 @@ pub(crate) struct StampAsk {
 }
 
 impl StampAsk {
-    const RETRY: Duration = Duration::from_millis(20);
-
     pub fn new(above: Time, cx: &mut Host) -> StampAsk {
         StampAsk { ask: cx.random(), above, tally: Tally::default(), send_at: cx.clock.now, granted: None }
     }
@@ -40,7 +36,7 @@ impl StampAsk {
                 return Some(grant.stamp.time());
             }
             None if cx.clock.now >= self.send_at => {
-                self.send_at = cx.clock.now + Self::RETRY;
+                self.send_at = cx.clock.now + cx.timers.tick;
                 let request = RootRequest::AskStamp { ask: self.ask, epoch: None, above: self.above };
                 cx.send_to_hosts(GroupId::Root, &Message::ToRoot(request));
             }

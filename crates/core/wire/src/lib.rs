@@ -2,7 +2,7 @@
 //!
 //! The types come with the rules that every reader must apply alike, and with no role's state. Each line uses only those above:
 //!
-//! - [`time`], [`ids`], [`space`], [`serials`], [`outcome`], [`activity`], [`links`], [`prefetch`]: the basics
+//! - [`time`], [`timers`], [`ids`], [`space`], [`serials`], [`outcome`], [`activity`], [`links`], [`prefetch`]: the basics
 //! - [`ceiling`] and [`lease`]: why a deposed leader and a fenced program can do no harm
 //! - [`ops`]: what a try did at one home
 //! - [`identity`] and [`copies`]: telling processes and histories apart
@@ -37,6 +37,7 @@ pub mod serials;
 pub mod space;
 pub mod status;
 pub mod time;
+pub mod timers;
 pub mod view;
 
 pub use ids::{Epoch, GroupId, HomeId, NodeId, Peer, Term};

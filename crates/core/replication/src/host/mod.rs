@@ -6,13 +6,13 @@ mod health;
 mod identity;
 mod outbox;
 
-use std::time::Duration;
-
 use holdfast_wire::View;
 use holdfast_wire::identity::ProcessId;
 use holdfast_wire::ids::{GroupId, NodeId, Peer, Position};
 use holdfast_wire::message::Message;
 use holdfast_wire::note::Note;
+use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use smallvec::SmallVec;
@@ -30,8 +30,6 @@ pub struct Settings {
     pub node: NodeId,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
-    /// Followers replace a leader that has been silent for this long.
-    pub failover: Duration,
     /// The size of one piece of a checkpoint or copy.
     pub chunk_bytes: usize,
     /// Throttles, so that checkpoints and copies do not crowd out commits.
@@ -55,6 +53,8 @@ pub struct Budget {
 pub struct Host<S> {
     /// Fixed while the process runs.
     pub settings: Settings,
+    /// Likewise.
+    pub timers: Timers,
     /// Set by the node before each input.
     pub clock: Clock,
     /// Which process this is.
@@ -78,10 +78,18 @@ pub struct Host<S> {
 
 impl<S> Host<S> {
     /// For a process that is just starting. `note` and `view` are what it knows from its disk and its configuration.
-    pub fn new(settings: Settings, log_budget_bytes: usize, note: Note, view: View, shared: S) -> Host<S> {
+    pub fn new(
+        settings: Settings,
+        timers: Timers,
+        log_budget_bytes: usize,
+        note: Note,
+        view: View,
+        shared: S,
+    ) -> Host<S> {
         let mut rng = SmallRng::seed_from_u64(settings.seed);
         Host {
-            clock: Clock::default(),
+            timers,
+            clock: Clock::starting_at(Now::ZERO, &timers),
             identity: Identity::new(ProcessId(rng.random()), note),
             health: Health::new(),
             budget: Budget { replica_count: 1, log_bytes: log_budget_bytes, receiving: None },
@@ -99,12 +107,6 @@ impl<S> Host<S> {
     #[inline]
     pub fn me(&self) -> NodeId {
         self.settings.node
-    }
-
-    /// Short for [`Settings::failover`].
-    #[inline]
-    pub fn failover(&self) -> Duration {
-        self.settings.failover
     }
 
     /// From the node's one generator, so that a seed replays exactly.

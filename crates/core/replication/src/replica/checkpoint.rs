@@ -33,6 +33,7 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// How far a stream may make up for lost time. More at once would be felt by the commits beside it.
     const BURST: Duration = Duration::from_millis(5);
 
     /// Whether a chunk is due. If so, it is counted as sent.

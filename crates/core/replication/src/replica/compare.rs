@@ -11,7 +11,6 @@
 //! so once all voters have agreed on each of its pages, since no replica then knows better.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use holdfast_wire::disk::Record;
 use holdfast_wire::ids::NodeId;
@@ -19,12 +18,12 @@ use holdfast_wire::message::{CompareMessage, Digest, Sample};
 use holdfast_wire::space::PageNo;
 use holdfast_wire::status::Comparisons;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 
 use super::core::Core;
 use crate::host::{DiskQueue, Host};
 use crate::machine::StateMachine;
 
-const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// What a node logs when replicas differ, for fault tests to look for.
 pub const DIFFERENCE: &str = "the replicas' contents differ";
 
@@ -100,10 +99,10 @@ impl Comparison {
             self.tally.is_disputed = false;
             return Verdict::Stands;
         }
-        if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + SAMPLE_EVERY) {
+        if cx.clock.now < *self.next_at.get_or_insert(cx.clock.now + CHORE_INTERVAL) {
             return Verdict::Stands;
         }
-        self.next_at = Some(cx.clock.now + SAMPLE_EVERY);
+        self.next_at = Some(cx.clock.now + CHORE_INTERVAL);
         let mut agreed = None;
         if let Some((sample, digests)) = self.round.take() {
             let digest_of = |voter: &NodeId| digests.get(voter).map(|answer| answer.digest);

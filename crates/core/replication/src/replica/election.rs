@@ -56,7 +56,7 @@ pub(super) struct Election {
 }
 
 pub(super) fn heartbeat_interval<S>(cx: &Host<S>) -> Duration {
-    cx.failover() / HEARTBEATS_PER_FAILOVER
+    cx.timers.stall / HEARTBEATS_PER_FAILOVER
 }
 
 /// A leader has stepped down of its own accord, and is to stand again at that time.
@@ -67,15 +67,15 @@ pub(super) struct SteppedDown {
 
 /// How long `node` must be silent to count as gone.
 fn timeout_of<S>(core: &Core, node: NodeId, cx: &Host<S>) -> Duration {
-    let own_slack = core.peers.get(node).map(|peer| peer.heartbeats.slack(cx.failover()));
-    cx.failover() + cx.health.slack.max(own_slack.unwrap_or_default())
+    let own_slack = core.peers.get(node).map(|peer| peer.heartbeats.slack(cx.timers.stall));
+    cx.timers.stall + cx.health.slack.max(own_slack.unwrap_or_default())
 }
 
 fn live_followers<'a, S>(core: &'a Core, cx: &Host<S>) -> impl Iterator<Item = (NodeId, &'a PeerState)> {
     let others = core.members().voters.iter().filter(|&&node| node != core.me);
     others
         .filter_map(|&node| Some((node, core.peers.get(node)?)))
-        .filter(|(_, peer)| peer.has_answered_within(cx.failover() * 2, cx.clock.now))
+        .filter(|(_, peer)| peer.has_answered_within(cx.timers.outage, cx.clock.now))
 }
 
 fn has_sound_follower<S>(core: &Core, cx: &Host<S>) -> bool {
@@ -93,7 +93,7 @@ fn abdicate<S>(core: &mut Core, cx: &Host<S>) -> Option<SteppedDown> {
     tracing::info!(group = %core.group, "stepping down because of lost packets");
     core.raft.tell_to_stand(best);
     core.raft.step_down();
-    Some(SteppedDown { stand_at: cx.clock.now + cx.failover() * 2 })
+    Some(SteppedDown { stand_at: cx.clock.now + cx.timers.outage })
 }
 
 /// As a follower or candidate.
@@ -120,7 +120,7 @@ impl Election {
 
     /// This replica has just been admitted.
     pub fn begin_standing<S>(&mut self, core: &Core, cx: &Host<S>) {
-        let wait = if core.members().voters == [cx.me()] { Duration::ZERO } else { cx.failover() };
+        let wait = if core.members().voters == [cx.me()] { Duration::ZERO } else { cx.timers.stall };
         self.stand_at = self.stand_at.max(cx.clock.now + wait + self.stagger(core, cx));
     }
 
@@ -143,13 +143,13 @@ impl Election {
 
     pub fn has_live_leader<S>(&self, core: &Core, cx: &Host<S>) -> bool {
         core.is_leader()
-            || self.leader_heard.is_some_and(|heard| cx.clock.now < heard + cx.failover() * 3 / 4)
+            || self.leader_heard.is_some_and(|heard| cx.clock.now < heard + cx.timers.stall * 3 / 4)
     }
 
     pub fn stands_at<S>(&self, core: &Core, cx: &Host<S>) -> Option<Now> {
         let is_admitted = core.is_confirmed() && core.admission.admitted_at() == core.own_entry();
         let eligible = is_admitted && core.is_member();
-        let deference = cx.failover() * if core.members().voters.contains(&cx.me()) { 0 } else { 3 };
+        let deference = cx.timers.stall * if core.members().voters.contains(&cx.me()) { 0 } else { 3 };
         (eligible && !core.is_leader() && core.raft.flushed() == core.raft.last_index())
             .then_some(self.stand_at + deference)
     }
@@ -207,7 +207,7 @@ impl Election {
                 || core.peers.get(voter).is_some_and(|peer| peer.has_answered_within(timeout, cx.clock.now))
         };
         let voters = &core.members().voters;
-        if cx.clock.now >= elected_at + cx.failover() + cx.health.slack
+        if cx.clock.now >= elected_at + cx.timers.stall + cx.health.slack
             && voters.iter().filter(answering).count() <= voters.len() / 2
         {
             core.raft.step_down();
@@ -270,9 +270,9 @@ impl Election {
         // Only the first choice is worth a hand-over from a leader that is sound and wanted.
         let stays = impairment.is_none() && wanted.contains(&cx.me());
         let probation = match impairment {
-            Some(_) => cx.failover(),
+            Some(_) => cx.timers.stall,
             // The lead cannot swing back to a replica that is leaving, and other groups wait for this move to end.
-            None if !stays => cx.failover(),
+            None if !stays => cx.timers.stall,
             // A hand-over loses the old versions, and with them the read-only tries that need them.
             None if machine.read_since().is_some_and(|since| cx.clock.now >= since + LONG_READER) => {
                 READERS_PROBATION
@@ -317,7 +317,7 @@ impl Election {
         let committed_lately = self.commits.front().copied().unwrap_or(0).max(1);
         let heard = core.peers.get(node).and_then(|peer| peer.follower_heard);
         node == cx.me()
-            || (heard.is_some_and(|heard| cx.clock.now < heard + cx.failover())
+            || (heard.is_some_and(|heard| cx.clock.now < heard + cx.timers.stall)
                 && core.raft.matched(node).is_some_and(|matched| matched >= committed_lately))
     }
 

@@ -65,9 +65,6 @@ use crate::consensus::{Kind, Outgoing, Raft};
 use crate::host::{Ending, Host};
 use crate::machine::{Leadership, StateMachine};
 
-/// Less than the time between two heartbeats.
-const PROBE_GAP: Now = Now::from_millis(20);
-
 /// One node's member of a group that replicates an `M`.
 pub struct Replica<M> {
     /// The state as of the last applied entry.
@@ -339,16 +336,11 @@ impl<M: StateMachine> Replica<M> {
                     self.receiver.handle_part(&self.core, from, part, cx);
                 }
             }
-            ReplicaBody::CopyProgress { copy, parts } => self.sender.handle_progress(
-                &mut self.core,
-                &mut self.machine,
-                from,
-                copy,
-                parts,
-                cx.clock.now,
-            ),
+            ReplicaBody::CopyProgress { copy, parts } => {
+                self.sender.handle_progress(&mut self.core, &mut self.machine, from, copy, parts, cx)
+            }
             ReplicaBody::CopyRefused { copy } => {
-                self.sender.handle_refusal(&mut self.core, &mut self.machine, from, copy, cx.clock.now)
+                self.sender.handle_refusal(&mut self.core, &mut self.machine, from, copy, cx)
             }
         }
     }
@@ -373,14 +365,14 @@ impl<M: StateMachine> Replica<M> {
             peer.follower_heard = Some(cx.clock.now);
         }
         if matches!(kind, Kind::Heartbeat | Kind::HeartbeatAnswer) {
-            peer.heartbeats.note(cx.clock.now, election::heartbeat_interval(cx), cx.failover());
+            peer.heartbeats.note(cx.clock.now, election::heartbeat_interval(cx), cx.timers.stall);
         }
         // Raft meets each with an append, and a node that wakes from a pause answers hundreds at once.
         if kind == Kind::HeartbeatAnswer && term == self.core.raft.term() {
             if cx.clock.now < peer.probe_after {
                 return;
             }
-            peer.probe_after = cx.clock.now + PROBE_GAP;
+            peer.probe_after = cx.clock.now + cx.timers.tick * 4 / 5;
         }
         if kind == Kind::Append && cx.health.disk_behind {
             return;
@@ -589,7 +581,7 @@ impl<M: StateMachine> Replica<M> {
         let limit = self.checkpointer.end_index().unwrap_or(self.core.applied());
         let limit = limit.min(self.core.raft.flushed());
         let unwanted = self.all_hold;
-        let needed_after = CopySender::needed_after(&self.core, cx.clock.now);
+        let needed_after = CopySender::needed_after(&self.core, cx);
         let log = self.core.raft.log_mut();
         log.trim(unwanted, limit.min(needed_after), budget_bytes);
         // Trimming what follows a copy wastes the whole copy, so that gets more room.
@@ -876,7 +868,7 @@ impl<M: StateMachine> Replica<M> {
 
     fn advance_repair(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
         if tick {
-            self.repair.end_idle_loans(&mut self.machine, cx.clock.now);
+            self.repair.end_idle_loans(&mut self.machine, cx);
         }
         if !self.repair.has_damage() {
             return;

@@ -9,7 +9,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::disk::Members;
@@ -27,8 +26,6 @@ use super::membership;
 use super::repair::Repair;
 use crate::host::Host;
 use crate::machine::StateMachine;
-
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
 type Accounts = BTreeMap<NodeId, Account>;
 
@@ -321,7 +318,7 @@ impl Recovery {
             return;
         }
         self.round += 1;
-        self.probe_at = cx.clock.now + PROBE_INTERVAL;
+        self.probe_at = cx.clock.now + cx.timers.heartbeat;
         // A leader hears of this incarnation by these probes too, wherever the group has moved.
         let members: BTreeSet<NodeId> = configurations(core).iter().flat_map(Members::all).collect();
         let mut peers = members.clone();
@@ -402,7 +399,7 @@ impl Recovery {
     ) -> Accounts {
         let is_current = |&(&node, answer): &(&NodeId, &Answer)| {
             members.contains(&node)
-                && (self.has_vote_of(node) || cx.clock.now < answer.heard_at + cx.failover())
+                && (self.has_vote_of(node) || cx.clock.now < answer.heard_at + cx.timers.stall)
         };
         let others = self.answers.iter().filter(is_current);
         let others = others.map(|(&node, answer)| (node, answer.account.clone()));

@@ -4,17 +4,15 @@
 //! about it. Once a line is *busy*, a call that meets it is refused, and goes to an executor instead. When few calls come any
 //! more, the line cools and they run where they are made again. This decides where a call runs, never what it does.
 
-use std::time::Duration;
-
 use holdfast_wire::message::{Read, Refusal, When};
 use holdfast_wire::ops::Ops;
 use holdfast_wire::space::{LineMask, Lines, MAX_SPACE_BYTES, PAGE_BYTES, PageNo, each_line};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 use rustc_hash::FxHashMap;
 
 use super::locks::{Access, Mode, accesses};
 
-const PERIOD: Duration = Duration::from_secs(1);
 /// Calls in a period that make a line busy, and that keep it so. A line serves some tens of sections a second across a
 /// network, and an executor loses little by having a line too many.
 const CALLS_TO_BECOME_BUSY: u32 = 10;
@@ -109,7 +107,7 @@ impl BusyLines {
         if now < self.period_ends_at {
             return;
         }
-        self.period_ends_at = now + PERIOD;
+        self.period_ends_at = now + CHORE_INTERVAL;
         self.busy.retain(|&page, mask| {
             for line in each_line(*mask) {
                 if self.counts.get(&(page, line as u8)).is_none_or(|&count| count < CALLS_TO_STAY_BUSY) {

@@ -16,21 +16,13 @@ use holdfast_wire::ids::{Age, Peer};
 use holdfast_wire::message::{CLAIM_LAPSE, Claim, RequestId};
 use holdfast_wire::space::{LineMask, Lines, PageNo};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::Timers;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::locks::Mode;
 use super::pages::keys_in;
 
-/// How long a turn lasts once it has come. A try that writes nothing ends without a word.
-const TURN_LAPSE: Duration = Duration::from_millis(50);
-/// Adds and blind writes take no turns, and could keep a line locked for ever. After this they give way.
-const STARVED_AFTER: Duration = Duration::from_millis(50);
-/// A claim's first renewal is due within a beat. One that never gets it was made by a late copy of a read, or by a compute node
-/// that has died since, and after a fault a section may meet several of those in a row.
-const UNRENEWED_LAPSE: Duration = Duration::from_millis(250);
-/// How long a turn lasts whose coordinator will say when the try ends.
-const LONG_TURN_LAPSE: Duration = Duration::from_millis(250);
 /// With each unused turn in a row, this many times as many readers are let through together.
 const READERS_GROWTH: usize = 4;
 const MAX_LINES_REPORTED: usize = 16;
@@ -98,6 +90,13 @@ impl Queue {
 
 #[derive(Debug, Default)]
 pub struct Claims {
+    /// How long a turn lasts once it has come, since a try that writes nothing ends without a word. Adds and blind writes take no
+    /// turns, and could keep a line locked for ever, so they give way to a turn that has waited as long.
+    turn_lapse: Duration,
+    /// A claim's first renewal is due within a beat. One that never gets it was made by a late copy of a read, or by a compute node
+    /// that has died since, and after a fault a section may meet several of those in a row. A turn whose coordinator will say
+    /// when the try ends lasts as long.
+    unrenewed_lapse: Duration,
     queues: FxHashMap<PageNo, Queue>,
     holders: BTreeMap<Age, Holder>,
     /// Compute nodes whose connection closed less than [`CLAIM_LAPSE`] ago, and when.
@@ -109,6 +108,10 @@ pub struct Claims {
 }
 
 impl Claims {
+    pub fn new(timers: &Timers) -> Claims {
+        Claims { turn_lapse: timers.heartbeat, unrenewed_lapse: timers.stall / 2, ..Claims::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
@@ -176,7 +179,9 @@ impl Claims {
                 Claim::Exclusive => return true,
                 Claim::Shared if mode != Mode::Read => return true,
                 Claim::Shared => {}
-                Claim::IfContended => starving |= place.waiter.is_some() && now > place.since + STARVED_AFTER,
+                Claim::IfContended => {
+                    starving |= place.waiter.is_some() && now > place.since + self.turn_lapse
+                }
             }
         }
         starving && mode != Mode::Read && !has_waited()
@@ -193,7 +198,7 @@ impl Claims {
     pub fn place(&mut self, lines: Lines, age: Age, claim: Claim, waiter: Option<Waiter>, now: Now) {
         let holder = self.holders.entry(age).or_default();
         if claim != Claim::IfContended {
-            holder.lapses_at.get_or_insert(now + UNRENEWED_LAPSE);
+            holder.lapses_at.get_or_insert(now + self.unrenewed_lapse);
         }
         let Queue { places: queue, moved_at, .. } = self.queues.entry(lines.page).or_default();
         let own = places_of(queue, age);
@@ -221,7 +226,7 @@ impl Claims {
     /// The section's coordinator is being told to renew and release its places.
     pub fn expect_renewal(&mut self, age: Age, peer: Peer, now: Now) {
         if let Some(holder) = self.holders.get_mut(&age) {
-            holder.lapses_at.get_or_insert(now + UNRENEWED_LAPSE);
+            holder.lapses_at.get_or_insert(now + self.unrenewed_lapse);
             holder.peer = Some(peer);
         }
     }
@@ -363,9 +368,9 @@ impl Claims {
         let mut over = Vec::new();
         for (&page, queue) in &self.queues {
             let is_over = |place: &&Place| match place.waiter {
-                _ if !place.is_turn() || now <= place.since + TURN_LAPSE => false,
+                _ if !place.is_turn() || now <= place.since + self.turn_lapse => false,
                 Some(waiter) => !is_waiting(waiter),
-                None => now > place.since + LONG_TURN_LAPSE || !self.will_be_released(place.age),
+                None => now > place.since + self.unrenewed_lapse || !self.will_be_released(place.age),
             };
             over.extend(queue.places.iter().filter(is_over).map(|place| (page, place.age, place.mask)));
         }

@@ -1,14 +1,11 @@
 //! A node's part in the operator's orders: restarting in its turn, and telling others where the root has gone.
 
-use std::time::Duration;
-
 use holdfast_wire::ids::{GroupId, Peer};
 use holdfast_wire::message::{Message, RootReply, RootRequest};
+use holdfast_wire::timers::CHORE_INTERVAL;
 use holdfast_wire::view::orders::{Duty, Step};
 
 use super::Node;
-
-const CALL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Whether the driver should now stop this node and start it again.
@@ -40,7 +37,7 @@ impl Node {
         if cx.clock.now < self.call_at || cx.view.nodes.len() == cx.shared.config.layout.nodes.len() {
             return;
         }
-        self.call_at = cx.clock.now + CALL_INTERVAL;
+        self.call_at = cx.clock.now + CHORE_INTERVAL;
         let Some(replica) = self.replicas.get_mut(&GroupId::Root) else { return };
         let (Some(term), Some(root)) = (replica.serving(), replica.machine.as_root()) else { return };
         for node in cx.view.node_ids().filter(|&node| root.misses(node, cx)).collect::<Vec<_>>() {

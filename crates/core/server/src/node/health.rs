@@ -118,8 +118,8 @@ impl HealthMonitor {
     }
 
     pub fn note_pulse(&mut self, cx: &mut Host) {
-        self.pulses.note(cx.clock.now, BEAT_INTERVAL, cx.failover());
-        cx.health.slack = self.pulses.slack(cx.failover());
+        self.pulses.note(cx.clock.now, BEAT_INTERVAL, cx.timers.stall);
+        cx.health.slack = self.pulses.slack(cx.timers.stall);
     }
 
     pub fn note_losing(&mut self, node: NodeId, bad_samples: u8, now: Now) {
@@ -181,7 +181,7 @@ impl HealthMonitor {
 
     /// `is_linked`: other messages do come the way that the root's pulses should.
     pub fn judge(&mut self, is_resting: bool, is_linked: bool, root_silence: Duration, cx: &mut Host) {
-        let failover = cx.failover();
+        let failover = cx.timers.stall;
         let flush_wait = self.unflushed.front().map_or(Duration::ZERO, |first| cx.clock.now - first.1);
         if flush_wait > failover {
             self.disk_slow_until = cx.clock.now + BREATHER;

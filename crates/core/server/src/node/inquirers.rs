@@ -3,7 +3,6 @@
 //! During an election they are turned away, and would have to poll. So a node that wins tells them at once.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use holdfast_wire::ids::{GroupId, Peer};
 use holdfast_wire::message::Message;
@@ -14,8 +13,6 @@ use crate::machine::Replica;
 
 /// How many compute nodes a new leader announces itself to.
 const MAX_INQUIRERS: usize = 4096;
-/// By then the inquirer has asked again, if it still cares.
-const KEEP_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Inquirers {
@@ -30,8 +27,9 @@ impl Inquirers {
         }
     }
 
-    pub fn expire(&mut self, now: Now) {
-        self.asked_at.retain(|_, asked_at| now < *asked_at + KEEP_FOR);
+    /// Forgets those that would have asked again by now, if they still cared.
+    pub fn expire(&mut self, cx: &Host) {
+        self.asked_at.retain(|_, asked_at| cx.clock.now < *asked_at + cx.timers.outage);
     }
 
     pub fn announce_leaders(&mut self, replicas: &BTreeMap<GroupId, Replica>, cx: &mut Host) {

@@ -15,7 +15,6 @@ mod root_link;
 mod upkeep;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 pub use holdfast_replication::DIFFERENCE;
 use holdfast_replication::host::Clock;
@@ -45,8 +44,6 @@ use crate::host::{Host, task_bytes};
 pub use crate::machine::CONTRADICTION;
 use crate::machine::{Machine, Replica};
 
-const TICK: Duration = Duration::from_millis(25);
-
 /// The replicas that one process hosts, and the parts that look after them. [`Restore`] makes one.
 pub struct Node {
     cx: Host,
@@ -70,7 +67,7 @@ pub struct Node {
 
 impl Node {
     fn new(mut cx: Host, replicas: BTreeMap<GroupId, Replica>, now: Now) -> Node {
-        cx.clock = Clock::starting_at(now);
+        cx.clock = Clock::starting_at(now, &cx.timers);
         Node {
             post: Post::new(&cx),
             cx,
@@ -88,7 +85,7 @@ impl Node {
     }
 
     fn set_clock(&mut self, now: Now) {
-        if self.cx.clock.follow(now) > self.cx.failover() {
+        if self.cx.clock.follow(now) > self.cx.timers.stall {
             self.health.note_strain(&mut self.cx);
         }
     }
@@ -295,7 +292,7 @@ impl Node {
         self.set_clock(now);
         let mut tick = self.cx.clock.now >= self.tick_at;
         if tick {
-            self.tick_at = self.cx.clock.now + TICK;
+            self.tick_at = self.cx.clock.now + self.cx.timers.tick;
             self.check_health();
             self.call_the_silent();
             self.post.iter_mut().for_each(|post| post.router.tick(self.cx.clock.now));
@@ -352,7 +349,7 @@ impl Node {
         cx.shared.version_budget_bytes = cx.shared.config.memory_budget_bytes / 2 / led.count().max(1);
         cx.budget.replica_count = self.replicas.len().max(1);
         cx.budget.log_bytes = cx.shared.config.memory_budget_bytes / 4 / cx.budget.replica_count;
-        self.inquirers.expire(cx.clock.now);
+        self.inquirers.expire(cx);
     }
 
     fn report(&mut self) {

@@ -22,7 +22,7 @@ impl Post {
     pub fn new(cx: &Host) -> Option<Post> {
         Some(Post {
             router: Router::new(cx.me(), &cx.shared.config.layout, &cx.view, cx.clock.now)?,
-            relay: Relay::default(),
+            relay: Relay::new(cx.timers),
             lag: Lag::default(),
         })
     }
@@ -93,13 +93,13 @@ impl Node {
         // While the root elects a leader nobody hears it, and that is no reason to leave a gateway that is well linked.
         // One that is not must show that it hears the root from elsewhere: a leader that is cut off still hears itself.
         let timeout = match router.reaches_most() {
-            true => cx.failover() * 2,
+            true => cx.timers.outage,
             false if self.root.leader() == Some(cx.me()) => Now::ZERO,
-            false => cx.shared.config.layout.timing.link_silence(),
+            false => cx.timers.link_silence(),
         };
         let offer = Offer {
             gateway: cx.clock.now < self.root.heard_at() + timeout,
-            relay: relay.is_answered(&cx.shared.config.layout.timing, cx.clock.now) && !cx.health.lossy,
+            relay: relay.is_answered(cx.clock.now) && !cx.health.lossy,
             lossy: cx.health.lossy || router.is_poorly_linked(cx.clock.now),
             lag_us: lag.as_micros(),
         };

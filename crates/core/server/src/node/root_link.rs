@@ -2,17 +2,12 @@
 //!
 //! All of this is hearsay, and may be wrong at the price of a lost report. A node that gets no answer asks ever more widely.
 
-use std::time::Duration;
-
 use holdfast_wire::ids::{GroupId, NodeId, Peer};
 use holdfast_wire::message::{BEAT_INTERVAL, Message, RootRequest};
 use holdfast_wire::time::Now;
 
 use crate::host::Host;
 use crate::machine::Replica;
-
-/// How often the root is asked while somebody waits for a newer view.
-const HURRIED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct RootLink {
@@ -38,7 +33,7 @@ impl RootLink {
 
     /// Whether the leader's node gets through, though it may no longer lead.
     pub fn hears_its_node(&self, cx: &Host) -> bool {
-        cx.clock.now < self.node_heard_at + cx.failover()
+        cx.clock.now < self.node_heard_at + cx.timers.stall
     }
 
     #[inline]
@@ -71,7 +66,7 @@ impl RootLink {
 
     pub fn report_at(&self, cx: &Host) -> Now {
         let interval =
-            if cx.awaiting_view && self.leader.is_some() { HURRIED_REPORT_INTERVAL } else { BEAT_INTERVAL };
+            if cx.awaiting_view && self.leader.is_some() { BEAT_INTERVAL / 10 } else { BEAT_INTERVAL };
         self.reported_at.map_or(Now::ZERO, |at| at + interval)
     }
 
@@ -96,7 +91,7 @@ impl RootLink {
     /// The view may be as old as the cluster, and the root may since have moved to any node.
     fn search_for_root(&mut self, report: &Message, own: Option<&Replica>, cx: &mut Host) {
         let mut nodes = cx.hosts(GroupId::Root);
-        let is_lost = cx.clock.now > self.heard_at + cx.failover();
+        let is_lost = cx.clock.now > self.heard_at + cx.timers.stall;
         let anyone = is_lost.then(|| cx.random()).and_then(|number| cx.view.any_node(number));
         let local_hint = own.and_then(Replica::leader_hint);
         nodes.extend([self.hint.take(), local_hint, anyone].into_iter().flatten());

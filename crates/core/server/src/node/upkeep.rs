@@ -1,14 +1,9 @@
 //! What a node as a whole does about damage on its disk.
 
-use std::time::Duration;
-
 use holdfast_wire::disk::{DiskEvent, DiskOp, Scrub};
 use holdfast_wire::time::Now;
 
 use super::Node;
-
-/// Peers usually repair a replica within this time, and then a restart would gain nothing.
-const REREAD_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -40,7 +35,9 @@ impl Node {
             (self.cx.health.disk_in_doubt && !self.knows_all_its_groups())
                 || self.replicas.values().any(|replica| replica.is_stranded())
         };
-        self.upkeep.readable_at.is_some_and(|at| self.cx.clock.now >= at + REREAD_AFTER) && is_stranded()
+        // Peers usually repair a replica meanwhile, and then a restart would gain nothing.
+        self.upkeep.readable_at.is_some_and(|at| self.cx.clock.now >= at + self.cx.timers.probation)
+            && is_stranded()
     }
 
     /// An unreadable part of the log may hide any group. Only a fresh view can tell that all of this node's are accounted for.

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use holdfast_wire::ids::{HomeId, SlotId};
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 use holdfast_wire::view::{Change, View};
 
-const WINDOW: Duration = Duration::from_millis(500);
 /// A home must be swamped for this many windows in a row, so that a burst or a failover moves nothing.
 const PATIENCE_WINDOWS: u32 = 6;
 /// A home starts to shed slots at this multiple of the average load, and stops at the second.
 const SWAMPED: f64 = 1.4;
 const RELIEVED: f64 = 1.1;
-/// A slot that has moved stays for this long.
+/// A slot that has moved stays for this long. It goes by how fast loads shift, and not by failures.
 const REST: Duration = Duration::from_secs(120);
 const MAX_MOVES: usize = 16;
 
@@ -51,7 +51,7 @@ impl Balancer {
         self.rates.resize(view.slots.len(), 0.0);
         self.swamped_for.resize(view.homes.len(), 0);
         let took = now - *self.window_began.get_or_insert(now);
-        if took < WINDOW {
+        if took < CHORE_INTERVAL / 2 {
             return;
         }
         self.window_began = Some(now);

@@ -5,13 +5,11 @@
 //! where programs come and go all the time, their epochs end in batches.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 
-/// Between two batches, in the long run.
-const INTERVAL: Duration = Duration::from_secs(1);
 /// After a quiet spell, this many need not wait.
 const BURST: u32 = 16;
 
@@ -29,10 +27,10 @@ impl Leavers {
 
     /// The epochs to end now.
     pub fn take_batch(&mut self, now: Now) -> BTreeSet<Epoch> {
-        if self.waiting.is_empty() || self.paid_until >= now + INTERVAL * BURST {
+        if self.waiting.is_empty() || self.paid_until >= now + CHORE_INTERVAL * BURST {
             return BTreeSet::new();
         }
-        self.paid_until = self.paid_until.max(now) + INTERVAL;
+        self.paid_until = self.paid_until.max(now) + CHORE_INTERVAL;
         std::mem::take(&mut self.waiting)
     }
 }

@@ -35,7 +35,7 @@ impl Marks {
 
     /// Whether the home has a leader that gets its tries decided.
     pub fn is_served(&self, home: HomeId, cx: &Host) -> bool {
-        self.settled_below.get(&home).is_some_and(|&(_, at)| cx.clock.now < at + cx.failover())
+        self.settled_below.get(&home).is_some_and(|&(_, at)| cx.clock.now < at + cx.timers.stall)
     }
 
     /// A home whose mark has been stuck for a while is named apart, so that it holds back only its own tries.

@@ -53,7 +53,7 @@ impl Supervisor {
             grid: Grid::of(&cx.shared.config.layout),
             elected_at: cx.clock.now,
             // By then every node that is up has reported.
-            plan_at: cx.clock.now + cx.failover(),
+            plan_at: cx.clock.now + cx.timers.stall,
             heard: BTreeMap::new(),
             noted_versions: BTreeMap::new(),
             health: BTreeMap::new(),
@@ -77,7 +77,7 @@ impl Supervisor {
 
     fn presence(&self, node: NodeId, cx: &Host) -> Presence {
         let heard = self.heard.get(&node).copied();
-        match heard.filter(|&(_, last)| cx.clock.now < last + cx.failover() * 2) {
+        match heard.filter(|&(_, last)| cx.clock.now < last + cx.timers.outage) {
             Some((since, last)) if last >= since + STEADY_AFTER => Presence::Steady,
             Some(_) => Presence::Up,
             None if cx.clock.now
@@ -110,7 +110,7 @@ impl Supervisor {
     fn health(&self, group: GroupId, cx: &Host) -> Option<&Health> {
         self.health
             .get(&group)
-            .filter(|health| cx.clock.now < health.until + BEAT_INTERVAL * 2 + cx.failover() / 2)
+            .filter(|health| cx.clock.now < health.until + BEAT_INTERVAL * 2 + cx.timers.stall / 2)
     }
 
     pub fn next_change(&mut self, view: &View, cx: &Host) -> Option<Change> {
@@ -168,7 +168,7 @@ impl Supervisor {
         }
         // A leader takes a while to notice that the nodes before these have a new incarnation to catch up.
         let is_sound = |health: &Health| {
-            health.behind.is_empty() && health.until >= health.since.max(self.ordered.1) + cx.failover()
+            health.behind.is_empty() && health.until >= health.since.max(self.ordered.1) + cx.timers.stall
         };
         with(Duty::DueToRestart).next()?;
         let are_sound =

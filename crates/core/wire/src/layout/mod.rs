@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::grid::{Grid, Place};
 use crate::ids::NodeId;
+use crate::timers::Timers;
 
 /// The root has this many replicas where there are enough nodes.
 pub const ROOT_REPLICAS: usize = 5;
@@ -33,7 +34,8 @@ impl NodeInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timing {
-    /// Followers replace a leader that has been silent for this long.
+    /// Followers replace a leader that has been silent for this long, or longer where machines have been late. Most other
+    /// waits follow from it; see [`Timers`].
     pub failover_ms: u64,
     /// A home settles a prepared try that has had no decision for this long.
     pub settle_ms: u64,
@@ -48,7 +50,7 @@ pub struct Timing {
 impl Default for Timing {
     fn default() -> Timing {
         Timing {
-            failover_ms: 500,
+            failover_ms: 200,
             settle_ms: 400,
             fence_ms: 3_000,
             repair_ms: 120_000,
@@ -58,15 +60,9 @@ impl Default for Timing {
 }
 
 impl Timing {
-    /// [`Timing::failover_ms`], as a duration.
-    #[inline]
-    pub fn failover(&self) -> Duration {
-        Duration::from_millis(self.failover_ms)
-    }
-    /// A link between cells counts as down after this: a little less than it takes for a lost request to be sent again.
-    #[inline]
-    pub fn link_silence(&self) -> Duration {
-        self.failover() * 7 / 10
+    /// The waits that follow from [`Timing::failover_ms`].
+    pub fn timers(&self) -> Timers {
+        Timers::new(Duration::from_millis(self.failover_ms))
     }
     /// [`Timing::settle_ms`], as a duration.
     #[inline]

@@ -7,16 +7,12 @@
 mod receive;
 mod send;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use holdfast_wire::disk::Members;
 use holdfast_wire::ids::{Position, Term};
 
 pub(super) use self::receive::CopyReceiver;
 pub(super) use self::send::CopySender;
-
-const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub(super) struct Part {

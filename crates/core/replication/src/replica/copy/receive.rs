@@ -5,7 +5,7 @@ use holdfast_wire::ids::{NodeId, Position, Term};
 use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::time::Now;
 
-use super::{GIVE_UP_AFTER, Part};
+use super::Part;
 use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::checkpoint::Sealed;
@@ -114,7 +114,7 @@ impl<M: StateMachine> CopyReceiver<M> {
 
     pub fn abandon_if_silent(&mut self, core: &Core, cx: &mut Host<M::Shared>) {
         let is_silent =
-            |copy: &Inbound<M>| copy.end.is_none() && cx.clock.now > copy.heard_at + GIVE_UP_AFTER;
+            |copy: &Inbound<M>| copy.end.is_none() && cx.clock.now > copy.heard_at + cx.timers.give_up;
         if self.inbound.as_ref().is_some_and(is_silent) {
             self.abandon(core, cx);
         }

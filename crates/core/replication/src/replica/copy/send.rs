@@ -1,13 +1,12 @@
 //! The leader's side of a copy. A follower acknowledges the parts that it has written, and the rest of the window is sent again.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message::ReplicaBody;
 use holdfast_wire::time::Now;
 
-use super::{GIVE_UP_AFTER, Part};
+use super::Part;
 use crate::host::Host;
 use crate::machine::{StateMachine, Streamed};
 use crate::replica::checkpoint::Pace;
@@ -15,8 +14,6 @@ use crate::replica::core::Core;
 
 /// Parts sent and not yet written by the follower. They queue ahead of commits on the same connection.
 const MAX_PARTS_IN_FLIGHT: usize = 8;
-const RESEND_AFTER: Duration = Duration::from_millis(500);
-const RETRY_AFTER_REFUSAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 struct Outbound {
@@ -63,7 +60,7 @@ impl Outbound {
 
     fn send_parts<S>(&mut self, core: &Core, follower: NodeId, cx: &mut Host<S>) {
         if cx.clock.now >= self.resend_at {
-            self.resend_at = cx.clock.now + RESEND_AFTER;
+            self.resend_at = cx.clock.now + cx.timers.stall;
             self.sent = 0;
         }
         for part in self.parts.iter().take(MAX_PARTS_IN_FLIGHT).skip(self.sent) {
@@ -92,14 +89,14 @@ impl CopySender {
         }
         for follower in core.raft.followers_needing_copy() {
             let peer = core.peers.get(follower);
-            let answers = peer.is_some_and(|peer| peer.has_answered_within(cx.failover(), cx.clock.now));
+            let answers = peer.is_some_and(|peer| peer.has_answered_within(cx.timers.stall, cx.clock.now));
             let welcome = peer.is_some_and(|peer| !peer.disk_low && cx.clock.now >= peer.copy_after);
             if answers && welcome && !self.outbound.contains_key(&follower) {
                 self.begin(core, machine, follower, cx);
             }
         }
         for (follower, mut copy) in std::mem::take(&mut self.outbound) {
-            if cx.clock.now < copy.progressed_at + GIVE_UP_AFTER && copy.make_parts(core, machine, cx) {
+            if cx.clock.now < copy.progressed_at + cx.timers.give_up && copy.make_parts(core, machine, cx) {
                 copy.send_parts(core, follower, cx);
                 core.peers.entry(follower).copied_to = copy.end.map(|end| end.index);
                 self.outbound.insert(follower, copy);
@@ -125,7 +122,7 @@ impl CopySender {
             pace: Pace { next_at: cx.clock.now },
             end: None,
             progressed_at: cx.clock.now,
-            resend_at: cx.clock.now + RESEND_AFTER,
+            resend_at: cx.clock.now + cx.timers.stall,
         };
         machine.open_stream(copy.copy);
         self.outbound.insert(follower, copy);
@@ -138,17 +135,17 @@ impl CopySender {
         from: NodeId,
         id: u64,
         parts: u64,
-        now: Now,
+        cx: &Host<M::Shared>,
     ) {
         let Some(copy) = self.outbound.get_mut(&from).filter(|copy| copy.copy == id) else { return };
         // Late parts can make a follower start over, and then it waits for parts that are no longer kept.
         if copy.parts.front().is_none_or(|part| part.number <= parts) {
-            copy.progressed_at = now;
+            copy.progressed_at = cx.clock.now;
         }
         while copy.parts.front().is_some_and(|part| part.number < parts) {
             copy.parts.pop_front();
             copy.sent = copy.sent.saturating_sub(1);
-            copy.resend_at = now + RESEND_AFTER;
+            copy.resend_at = cx.clock.now + cx.timers.stall;
         }
         if let (Some(end), true) = (copy.end, copy.parts.is_empty()) {
             self.close(machine, from);
@@ -162,11 +159,11 @@ impl CopySender {
         machine: &mut M,
         from: NodeId,
         id: u64,
-        now: Now,
+        cx: &Host<M::Shared>,
     ) {
         if self.outbound.get(&from).is_some_and(|copy| copy.copy == id) {
             self.close(machine, from);
-            core.peers.entry(from).copy_after = now + RETRY_AFTER_REFUSAL;
+            core.peers.entry(from).copy_after = cx.clock.now + cx.timers.failover;
         }
     }
 
@@ -183,10 +180,10 @@ impl CopySender {
     }
 
     /// The entries after this index are still to be taken by a follower that was sent a copy, and that answers.
-    pub fn needed_after(core: &Core, now: Now) -> u64 {
+    pub fn needed_after<S>(core: &Core, cx: &Host<S>) -> u64 {
         let needs = core.peers.iter().filter_map(|(node, peer)| {
             let copied_to = peer.copied_to?;
-            let answers = peer.has_answered_within(GIVE_UP_AFTER, now);
+            let answers = peer.has_answered_within(cx.timers.give_up, cx.clock.now);
             let matched = core.raft.matched(node).filter(|_| answers && core.is_leader())?;
             Some(matched.max(copied_to)).filter(|&index| index >= core.log().base().index)
         });

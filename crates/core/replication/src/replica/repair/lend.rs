@@ -2,7 +2,6 @@
 //! has a checksum, and pages from its memory, with word of which are wrong.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use holdfast_wire::disk::DiskOp;
 use holdfast_wire::ids::{GroupId, NodeId};
@@ -14,7 +13,6 @@ use crate::host::Host;
 use crate::machine::{StateMachine, StreamId, Streamed};
 use crate::replica::core::reply_as_absent;
 
-const IDLE_LOAN_TIMEOUT: Duration = Duration::from_secs(4);
 /// How many pages one message names at most.
 pub(super) const MAX_NAMED_PAGES: usize = 16 << 10;
 
@@ -162,8 +160,8 @@ impl Lender {
         }
     }
 
-    pub fn end_idle_loans<M: StateMachine>(&mut self, mut machine: Option<&mut M>, now: Now) {
-        let is_idle = |loan: &Loan| now > loan.asked_at + IDLE_LOAN_TIMEOUT;
+    pub fn end_idle_loans<M: StateMachine>(&mut self, mut machine: Option<&mut M>, cx: &Host<M::Shared>) {
+        let is_idle = |loan: &Loan| cx.clock.now > loan.asked_at + cx.timers.give_up;
         while let Some((&peer, _)) = self.loans.iter().find(|(_, loan)| is_idle(loan)) {
             self.end_loan(peer, machine.as_deref_mut());
         }

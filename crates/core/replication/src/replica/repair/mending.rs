@@ -10,7 +10,6 @@
 //! peer's whole state takes the draft's place, with that peer's lost pages.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use holdfast_wire::disk::{Entry, Outline, Record, Remains};
 use holdfast_wire::identity::generation;
@@ -25,10 +24,6 @@ use super::{Damage, Draft};
 use crate::host::Host;
 use crate::machine::StateMachine;
 use crate::replica::Stored;
-
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// A peer that is silent for this long is not waited for. As often, what was asked in vain is asked again.
-const FORGET_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Mending<M> {
     group: GroupId,
@@ -271,7 +266,8 @@ impl<M: StateMachine> Mending<M> {
 
     /// Returns the messages to send.
     pub(super) fn advance(&mut self, cx: &mut Host<M::Shared>) -> Vec<(NodeId, RepairMessage)> {
-        self.sources.retain(|&node, source| node == cx.me() || cx.clock.now < source.heard_at + FORGET_AFTER);
+        self.sources
+            .retain(|&node, source| node == cx.me() || cx.clock.now < source.heard_at + cx.timers.probation);
         self.fetch.take_if(|fetch| !self.sources.contains_key(&fetch.source));
         self.catch_up(cx);
 
@@ -291,7 +287,7 @@ impl<M: StateMachine> Mending<M> {
         if let Some(fetch) = &mut self.fetch
             && let Some(part) = fetch.next_part.filter(|_| cx.clock.now >= fetch.ask_at)
         {
-            fetch.ask_at = cx.clock.now + ASK_AGAIN_AFTER;
+            fetch.ask_at = cx.clock.now + cx.timers.retry;
             let only = if part == 0 { fetch.only.clone() } else { Vec::new() };
             messages.push((fetch.source, RepairMessage::Fetch { stream: fetch.stream, part, only }));
         }
@@ -306,7 +302,7 @@ impl<M: StateMachine> Mending<M> {
     fn rest(&mut self, cx: &Host<M::Shared>) {
         self.has_done_what_it_can |= self.lacks_nothing() || self.is_led() || self.has_heard_all(cx);
         if cx.clock.now >= self.retry_at {
-            self.retry_at = cx.clock.now + FORGET_AFTER;
+            self.retry_at = cx.clock.now + cx.timers.probation;
             for source in self.sources.values_mut() {
                 source.lacks = None;
                 source.tried_below = 0;
@@ -390,7 +386,7 @@ impl<M: StateMachine> Mending<M> {
         for node in nodes {
             let from = wanted.filter(|_| !lacks(node) && (node == cx.me() || lacks(cx.me()))).unwrap_or(0);
             let is_due = |&(at, before): &(Now, u64)| {
-                cx.clock.now >= at + ASK_AGAIN_AFTER || (from != 0 && from != before)
+                cx.clock.now >= at + cx.timers.retry || (from != 0 && from != before)
             };
             if self.asked.get(&node).is_none_or(is_due) {
                 self.asked.insert(node, (cx.clock.now, from));

@@ -23,7 +23,6 @@ use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message::{HeldState, Inventory, RepairMessage, ReplicaBody};
 use holdfast_wire::space::PageNo;
 use holdfast_wire::status::{RepairStatus, ReplicaStatus};
-use holdfast_wire::time::Now;
 
 pub(super) use self::draft::Draft;
 pub use self::lend::offer_nothing;
@@ -280,8 +279,8 @@ impl<M: StateMachine> Repair<M> {
         }
     }
 
-    pub fn end_idle_loans(&mut self, machine: &mut M, now: Now) {
-        self.lender.end_idle_loans(lent_machine(&mut self.damage, machine), now);
+    pub fn end_idle_loans(&mut self, machine: &mut M, cx: &Host<M::Shared>) {
+        self.lender.end_idle_loans(lent_machine(&mut self.damage, machine), cx);
     }
 }
 

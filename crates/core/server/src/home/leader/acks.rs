@@ -1,17 +1,15 @@
 //! Logging the coordinators' acknowledgements, a batch at a time. They are repeated, so a failover may lose some.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::message::Acks;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Now;
+use holdfast_wire::timers::CHORE_INTERVAL;
 
 use crate::home::state::Command;
 use crate::host::Host;
-
-const LOG_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct UnloggedAcks {
@@ -36,7 +34,7 @@ impl UnloggedAcks {
         if cx.clock.now < self.due_at {
             return Vec::new();
         }
-        self.due_at = cx.clock.now + LOG_EVERY;
+        self.due_at = cx.clock.now + CHORE_INTERVAL;
         let mut commands = Vec::new();
         // The ledger of an invented epoch would never age.
         let begun =

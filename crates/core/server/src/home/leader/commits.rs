@@ -9,6 +9,8 @@
 //!
 //! This file holds the order of the steps. The state belongs to the parts that each step calls.
 
+use std::time::Duration;
+
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, Peer, TryKey};
 use holdfast_wire::message::{Decision, HomeReply, Prepare, Refusal, SETTLE_DELAY_STEP, Vote};
@@ -221,7 +223,10 @@ impl Leader {
             _ => None,
         };
         let yes = Yes { key, proposal, participants, witness, report, returns, ops };
+        // The witness settles first, so that usually only one participant does.
+        let deference = if witness.is_some() { Duration::ZERO } else { cx.timers.retry };
         let settle_at = cx.clock.now
+            + deference
             + cx.shared.config.layout.timing.settle()
             + SETTLE_DELAY_STEP * u32::from(settle_delay);
         self.tries.open(&yes, from, settle_at, |access| {

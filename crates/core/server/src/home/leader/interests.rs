@@ -34,7 +34,7 @@ pub(super) struct Interests {
 impl Interests {
     pub fn new(term: Term, cx: &Host) -> Interests {
         Interests {
-            claims: Claims::default(),
+            claims: Claims::new(&cx.timers),
             feed: Feed::new(term, cx.shared.config.feed_changes),
             executors: Executors::new(term),
             busy: BusyLines::default(),

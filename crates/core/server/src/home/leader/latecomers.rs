@@ -16,7 +16,6 @@ use holdfast_wire::time::{Now, Reading};
 use super::reply;
 use crate::host::Host;
 
-const CHALLENGE_INTERVAL: Duration = Duration::from_millis(200);
 /// The echo may be queued behind other large tries.
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// For each coordinator. Any more are dropped.
@@ -57,7 +56,7 @@ impl Latecomers {
         self.held.retain(|_, held| !held.prepares.is_empty() && cx.clock.now < held.since + MAX_WAIT);
         for (&coordinator, held) in &mut self.held {
             if cx.clock.now >= held.challenge_at {
-                held.challenge_at = cx.clock.now + CHALLENGE_INTERVAL;
+                held.challenge_at = cx.clock.now + cx.timers.failover;
                 reply(self.home, coordinator, HomeReply::Challenge(cx.clock.reading), cx);
             }
         }

@@ -12,7 +12,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
@@ -33,15 +32,6 @@ use crate::home::state::{Command, State};
 use crate::host::Host;
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
-const RESEND_AFTER: Duration = Duration::from_millis(200);
-/// The new home may have been forced on without the parts that it had acknowledged.
-const START_OVER_AFTER: Duration = Duration::from_secs(5);
-/// How often new writes are looked for once the stream has caught up.
-const PATCH_INTERVAL: Duration = Duration::from_millis(2);
-/// If the slot is not handed over this soon after it was frozen, it thaws for as long again.
-const FREEZE_LIMIT: Duration = Duration::from_millis(250);
-/// A section that waits out one move must have time to commit before the next, or it could lose to each in turn.
-const BETWEEN_MOVES: Duration = Duration::from_millis(500);
 
 /// The slot that this home is sending away.
 struct Departure {
@@ -227,7 +217,7 @@ impl Moves {
             acknowledged: 0,
             sent: 0,
             receiver: None,
-            resend_at: cx.clock.now + RESEND_AFTER,
+            resend_at: cx.clock.now + cx.timers.failover,
             progressed_at: cx.clock.now,
             phase: Phase::Streaming { freeze_after: self.next_freeze_at },
         });
@@ -246,7 +236,8 @@ impl Moves {
         }
         // A forced root may have found the slot elsewhere.
         let is_called_off = cx.view.moves.get(&it.slot).is_none_or(|to| to.number != it.shipment.by_move);
-        if is_called_off || cx.clock.now > it.progressed_at + START_OVER_AFTER {
+        // The new home may have been forced on without the parts that it had acknowledged.
+        if is_called_off || cx.clock.now > it.progressed_at + cx.timers.give_up {
             state.pages.close_stream(SLOT_STREAM);
             self.has_changed = true;
             return false;
@@ -264,13 +255,14 @@ impl Moves {
             caught_up = ended;
         }
         if caught_up {
-            it.pace.next_at = it.pace.next_at.max(cx.clock.now + PATCH_INTERVAL);
+            it.pace.next_at = it.pace.next_at.max(cx.clock.now + cx.timers.tick / 12);
         }
         match it.phase {
             Phase::Streaming { freeze_after }
                 if caught_up && cx.clock.now >= freeze_after && it.receiver.is_some() =>
             {
-                it.phase = Phase::Frozen { until: cx.clock.now + FREEZE_LIMIT };
+                // If the slot is not handed over by then, it thaws for as long again.
+                it.phase = Phase::Frozen { until: cx.clock.now + cx.timers.stall / 2 };
             }
             Phase::Frozen { .. }
                 if caught_up && it.parts.is_empty() && !is_locked(it.slot, leader.locks, state) =>
@@ -278,13 +270,13 @@ impl Moves {
                 self.give(it, leader, state, cx);
             }
             Phase::Frozen { until } if cx.clock.now > until => {
-                it.phase = Phase::Streaming { freeze_after: cx.clock.now + FREEZE_LIMIT };
+                it.phase = Phase::Streaming { freeze_after: cx.clock.now + cx.timers.stall / 2 };
                 self.has_changed = true;
             }
             _ => {}
         }
         if cx.clock.now >= it.resend_at {
-            it.resend_at = cx.clock.now + RESEND_AFTER;
+            it.resend_at = cx.clock.now + cx.timers.failover;
             if !it.parts.is_empty() {
                 it.sent = 0;
                 it.receiver = None;
@@ -328,7 +320,8 @@ impl Moves {
         self.giving = Some((it.slot, ownership));
         state.pages.close_stream(SLOT_STREAM);
         it.phase = Phase::Giving;
-        self.next_freeze_at = cx.clock.now + BETWEEN_MOVES;
+        // A section that waits out one move must have time to commit before the next, or it could lose to each in turn.
+        self.next_freeze_at = cx.clock.now + cx.timers.stall;
     }
 
     /// The slot's ownership as of the end of the log, where that is less than what is applied.
@@ -345,7 +338,7 @@ impl Moves {
             it.acknowledged += 1;
             it.progressed_at = cx.clock.now;
             it.sent = it.sent.saturating_sub(1);
-            it.resend_at = cx.clock.now + RESEND_AFTER;
+            it.resend_at = cx.clock.now + cx.timers.failover;
         }
     }
 

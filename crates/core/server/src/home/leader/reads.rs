@@ -22,9 +22,9 @@ use crate::home::state::State;
 use crate::host::Host;
 
 /// After this long in a line that stands still a read stops waiting for older sections, and any other request is dropped, to be sent again.
+/// It bounds the wait behind a slow section, which has nothing to do with failures.
 const MAX_WAIT: Duration = Duration::from_secs(5);
-/// A lock on a line that has moved this lately is not in doubt.
-const LATELY: Duration = Duration::from_millis(500);
+/// A watch is answered by then, changed or not. Its coordinator counts on that, to tell a quiet line from a lost request.
 const MAX_WATCH: Duration = Duration::from_secs(1);
 pub(super) const MAX_WAITING_REQUESTS: usize = 1 << 17;
 
@@ -62,7 +62,7 @@ impl Parked {
         let all_lines = || read.extents.iter().map(|&extent| Lines::from(extent));
         // A section that is ahead is alive, but a lock may be in doubt at a home that is lost, and the read must then time out.
         let may_be_in_doubt = |lines: &Lines| {
-            claims.moved_at(lines.page).is_none_or(|at| now >= at + LATELY)
+            claims.moved_at(lines.page).is_none_or(|at| now >= at + cx.timers.stall)
                 && all_lines().any(|lines| source.locks.blocks(lines, Mode::Write))
         };
         let behind = all_lines().find(|&lines| claims.is_behind_older(lines, *age, *claim));

@@ -19,10 +19,6 @@ use super::tries::{Settling, Tries};
 use crate::home::state::State;
 use crate::host::Host;
 
-/// Inquiries are repeated, less and less often, until the asked home has a leader again.
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const LAST_RETRY: Duration = Duration::from_millis(200);
-
 /// Who is asking or answering. The progress of each inquiry is kept with its try, and goes with it.
 pub(super) struct Settler {
     pub home: HomeId,
@@ -34,7 +30,7 @@ pub(super) fn hurry_tries_of(coordinator: Peer, tries: &mut Tries, cx: &Host) {
     for open in tries.of_coordinator(coordinator) {
         open.settle_at = open
             .settle_at
-            .min(cx.clock.now + if open.serial.is_some() { Duration::ZERO } else { FIRST_RETRY });
+            .min(cx.clock.now + if open.serial.is_some() { Duration::ZERO } else { cx.timers.heartbeat });
     }
 }
 
@@ -67,11 +63,12 @@ impl Settler {
         };
         let settling = open.settling.get_or_insert_with(|| {
             let unheard = yes.participants.iter().filter(|other| other.home != self.home).collect();
-            Box::new(Settling { unheard, largest_proposal: yes.proposal, retry: FIRST_RETRY })
+            Box::new(Settling { unheard, largest_proposal: yes.proposal, retry: cx.timers.heartbeat })
         });
         open.settle_at = cx.clock.now + settling.retry;
-        let way = if settling.retry == FIRST_RETRY { Way::Straight } else { Way::AnyWay };
-        settling.retry = LAST_RETRY.min(settling.retry * 2);
+        let way = if settling.retry == cx.timers.heartbeat { Way::Straight } else { Way::AnyWay };
+        // Inquiries are repeated, less and less often, until the asked home has a leader again.
+        settling.retry = cx.timers.failover.min(settling.retry * 2);
         // A home that was forced on may have lost a decision that its mark once vouched for, and that the others have
         // since forgotten. Their silence would keep the lines locked for ever; their "aborted" is part of the loss.
         let was_forced =

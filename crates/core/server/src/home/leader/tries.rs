@@ -17,9 +17,6 @@ use rustc_hash::FxHashMap;
 use crate::home::locks::{Access, Locks, accesses};
 use crate::home::state::{State, Yes};
 
-/// The witness settles first, so that usually only one participant does.
-const WITNESS_HEAD_START: Duration = Duration::from_millis(100);
-
 /// A try that holds locks here.
 pub(super) struct Open {
     pub proposal: Time,
@@ -40,7 +37,6 @@ pub(super) struct Open {
 impl Open {
     fn new(yes: &Yes, coordinator: Option<Peer>, settle_at: Now) -> Open {
         let serial = yes.witness.map(|witness| witness.serial);
-        let settle_at = if serial.is_some() { settle_at } else { settle_at + WITNESS_HEAD_START };
         Open {
             proposal: yes.proposal,
             ops: yes.ops.clone(),
@@ -102,7 +98,7 @@ impl Tries {
 
     /// Takes over a try that an earlier leader prepared. It is settled at once.
     pub fn inherit(&mut self, yes: &Yes, now: Now) {
-        let mut open = Open { settle_at: now, ..Open::new(yes, None, now) };
+        let mut open = Open::new(yes, None, now);
         if planted(Bug::ReadLocksLostOnFailover) {
             open.ops = crate::planted::without_reads(&open.ops);
         }
