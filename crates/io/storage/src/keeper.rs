@@ -134,6 +134,12 @@ impl Keeper {
 
     /// Picks the most urgent chore, and takes what it will use up out of the ledger.
     fn next_chore(&self, ledger: &mut Ledger, budget: &Budget, full: bool) -> Option<Chore> {
+        if ledger.bad_spare.is_some_and(|bad| bad < ledger.next_number)
+            && let Some(spare) = ledger.take_last_spare()
+        {
+            return Some(Chore::RemoveSegment(spare));
+        }
+        ledger.bad_spare = None;
         let short_of_spares = ledger.spare.len() < SPARE_SEGMENTS;
         let over_limit = ledger.log_bytes() > budget.limit_bytes;
         let has_no_room = match ledger.waiting {
@@ -182,8 +188,7 @@ impl Keeper {
             return Some(Chore::RemoveCheckpoint(file));
         }
         if over_limit && ledger.spare.len() > SPARE_SEGMENTS {
-            ledger.next_number -= 1;
-            return ledger.spare.pop_back().map(Chore::RemoveSegment);
+            return ledger.take_last_spare().map(Chore::RemoveSegment);
         }
         None
     }

@@ -4,6 +4,7 @@
 //! follows the last base. Nobody holds its lock across a call to the disk.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use holdfast_wire::disk::FileId;
@@ -49,6 +50,8 @@ pub(crate) struct Ledger {
     pub kept: BTreeMap<Name, u64>,
     /// Segments that are durably named and ready, numbered on from the head without a gap.
     pub spare: VecDeque<Segment>,
+    /// This spare has a bad block, so it is to go, with those behind it.
+    pub bad_spare: Option<SegmentNumber>,
     /// The number of the next segment to become spare.
     pub next_number: SegmentNumber,
     /// The length of every checkpoint file, be it unfinished, named by a base, or obsolete.
@@ -107,6 +110,40 @@ impl Ledger {
     pub fn segment_bytes(&self, number: SegmentNumber) -> Option<u64> {
         let written = self.written.iter().find(|segment| segment.number == number);
         written.map(|segment| segment.bytes).or(self.kept.get(&Name::Segment(number)).copied())
+    }
+
+    /// What the log has yet to fill of the head segment or a spare. None for any other.
+    pub fn unwritten_part(&self, number: SegmentNumber) -> Option<Range<u64>> {
+        let head = self.written.back().map(|head| (head, self.head_offset));
+        let mut ahead = head.into_iter().chain(self.spare.iter().map(|spare| (spare, 0)));
+        ahead.find(|(segment, _)| segment.number == number).map(|(segment, start)| start..segment.bytes)
+    }
+
+    /// The unwritten part of a segment has a bad block. Returns whether that is news.
+    pub fn avoid(&mut self, number: SegmentNumber) -> bool {
+        if self.unwritten_part(number).is_none() {
+            return false;
+        }
+        self.untended = true;
+        // The log may be ending its head for the first spare just now, so that one must stay. Its first frame there overwrites
+        // the one block that a start minds in a spare. Any other is found again in the head.
+        if self.spare.front().is_none_or(|first| number <= first.number) {
+            return !std::mem::replace(&mut self.head_is_damaged, true);
+        }
+        let is_news = self.bad_spare.is_none_or(|bad| number < bad);
+        if is_news {
+            self.bad_spare = Some(number);
+        }
+        is_news
+    }
+
+    /// Takes the last spare, unless it is the only one.
+    pub fn take_last_spare(&mut self) -> Option<Segment> {
+        if self.spare.len() < 2 {
+            return None;
+        }
+        self.next_number -= 1;
+        self.spare.pop_back()
     }
 
     /// Whether a damaged group may need the file.

@@ -2,6 +2,9 @@
 //!
 //! A running node has its state in memory. So damage is healed by a new checkpoint of each group that it touches, which the
 //! [keeper](crate::keeper) asks for.
+//!
+//! A start also reads what the log has yet to reach, to see that no frame is there. If the disk refused a block of that, the start
+//! could not tell where the log ends. So that is read too, and a segment with such a block is left behind.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,13 +27,15 @@ const LEAST_REST: Duration = Duration::from_secs(2);
 enum Task {
     Checkpoint(GroupId, FileId),
     Segment(SegmentNumber),
+    /// A spare segment, or the rest of the head. Any bytes will do there, as long as they can be read.
+    Unwritten(SegmentNumber),
 }
 
 impl Task {
     fn name(self) -> Name {
         match self {
             Task::Checkpoint(_, file) => Name::Checkpoint(file),
-            Task::Segment(number) => Name::Segment(number),
+            Task::Segment(number) | Task::Unwritten(number) => Name::Segment(number),
         }
     }
 }
@@ -135,6 +140,8 @@ impl Scrubber {
         if let (Some((_, oldest)), Some(head)) = (ledger.catalogue.oldest(), ledger.written.back()) {
             self.tasks.extend((oldest.place.spot.segment..=head.number).map(Task::Segment));
         }
+        let ahead = ledger.written.back().into_iter().chain(&ledger.spare);
+        self.tasks.extend(ahead.map(|segment| Task::Unwritten(segment.number)));
     }
 
     fn begin(&mut self, task: Task) {
@@ -144,6 +151,11 @@ impl Scrubber {
                 (Name::Checkpoint(file), ledger.checkpoint_bytes.get(&file).copied())
             }
             Task::Segment(number) => (Name::Segment(number), ledger.segment_bytes(number)),
+            Task::Unwritten(number) => {
+                let unwritten = ledger.unwritten_part(number);
+                self.progress = unwritten.map(|part| Progress { task, file_bytes: part.end, offset: part.start });
+                return;
+            }
         };
         // Only what is flushed now is read, since the reader looks ahead.
         let is_head = ledger.written.back().is_some_and(|head| name == Name::Segment(head.number));
@@ -169,13 +181,20 @@ impl Scrubber {
     }
 
     fn check_frame(&mut self, reader: &mut Reader, Progress { task, offset, .. }: &mut Progress) -> Outcome {
-        if matches!(task, Task::Segment(_)) && *offset >= reader.file_bytes() {
+        if !matches!(task, Task::Checkpoint(..)) && *offset >= reader.file_bytes() {
             return Outcome::Done;
+        }
+        if let Task::Unwritten(_) = task {
+            let part = *offset..reader.file_bytes().min(*offset + STEP_BYTES);
+            reader.bytes(part.start, part.end - part.start);
+            self.scrub.checked_bytes += part.end - part.start;
+            *offset = part.end;
+            return if reader.was_refused(part) { Outcome::Damaged } else { Outcome::More };
         }
         let Some(header) = reader.header(*offset) else { return Outcome::Damaged };
         let (is_whole, bytes) = match task {
             Task::Checkpoint(..) => (reader.payload(*offset, header).is_some(), header.frame_bytes()),
-            Task::Segment(_) => (
+            Task::Segment(_) | Task::Unwritten(_) => (
                 header.kind != Kind::Mark && reader.cells(*offset, header).is_some(),
                 header.frame_bytes().next_multiple_of(self.directory.block_bytes()),
             ),
@@ -210,9 +229,16 @@ impl Scrubber {
                 Task::Checkpoint(of, file) => of == group && base.file() == Some(file),
                 // The rest of the segment goes unchecked. A group whose records end before the damage will log behind it.
                 Task::Segment(segment) => base.place.spot.segment <= segment,
+                Task::Unwritten(_) => false,
             };
             is_news |= is_hit && !base.is_rotten;
             base.is_rotten |= is_hit;
+        }
+        if let Task::Unwritten(number) = task
+            && ledger.avoid(number)
+        {
+            tracing::warn!(file = %task.name(), "a bad block lies ahead of the log, which goes round it");
+            self.scrub.damage_found += 1;
         }
         if !is_news {
             return;

@@ -1,6 +1,7 @@
 //! What is kept of a damaged directory, and what can still be read of it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_storage::{Config, Disk, MemoryDisk, Storage};
 use holdfast_wire::GroupId;
@@ -585,4 +586,36 @@ fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {
     disk.tamper(&names(&disk, "log")[1], |bytes| bytes[..64].fill(0));
     let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
     assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+}
+
+/// A start after a power loss finds no mark. It then cannot tell a block that it is refused, behind the last frame, from a later frame.
+#[test]
+fn a_bad_block_that_the_log_has_yet_to_reach_is_found_and_left_behind() {
+    let loaded = || {
+        let disk = MemoryDisk::new(0);
+        let mut driver = Driver::open(disk.clone(), Config::tiny(), 1).unwrap();
+        driver.entry_bytes = 20;
+        driver.checkpoint_all().unwrap();
+        driver.load(40).unwrap();
+        driver.checkpoint_all().unwrap();
+        driver.load(1).unwrap();
+        (disk, driver)
+    };
+    let end_is_unknown = |disk: &MemoryDisk| holdfast_storage::inspect(disk.copy()).unwrap().end_is_unknown;
+    let (disk, _) = loaded();
+    let segments = names(&disk, "log");
+    let mut harmful = 0;
+    for (name, is_first_block) in segments.iter().flat_map(|name| [(name, true), (name, false)]) {
+        let (disk, mut driver) = loaded();
+        disk.refuse_block(name, if is_first_block { 0 } else { disk.peek(name).len() - 1 });
+        harmful += u32::from(end_is_unknown(&disk));
+        for pass in 0..3 {
+            driver.storage.scrubber.step(Duration::from_secs(10 * pass));
+            driver.load(1).unwrap();
+        }
+        assert!(!end_is_unknown(&disk), "{name}, in its first block: {is_first_block}");
+        disk.crash();
+        assert!(Driver::open(disk, Config::tiny(), 0).unwrap().contents() == driver.contents());
+    }
+    assert!(harmful >= 4, "the head segment and three spares should each matter, and {harmful} did");
 }
