@@ -153,7 +153,8 @@ impl Scrubber {
             Task::Segment(number) => (Name::Segment(number), ledger.segment_bytes(number)),
             Task::Unwritten(number) => {
                 let unwritten = ledger.unwritten_part(number);
-                self.progress = unwritten.map(|part| Progress { task, file_bytes: part.end, offset: part.start });
+                self.progress =
+                    unwritten.map(|part| Progress { task, file_bytes: part.end, offset: part.start });
                 return;
             }
         };
