@@ -56,11 +56,13 @@ pub async fn send_call(
         stats.calls_sent = 1;
         stats.round_trips = 1;
     });
+    let mut first_witness = None;
     loop {
         if shared.epoch().is_none() {
             port::joined(port).await?;
         }
-        let witness = shared.home_of(about_line / PAGE_BYTES as u64);
+        // Even if the line has moved. An executor then hears that the last sending is cancelled before it gets the next.
+        let witness = *first_witness.get_or_insert_with(|| shared.home_of(about_line / PAGE_BYTES as u64));
         let reads = std::mem::take(&mut reads);
         let call = NewCall { witness, procedure, about: about_line, input: input.clone(), reads };
         let mut task = Task::Call(Box::new(call));

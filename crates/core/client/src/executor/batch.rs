@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, HomeId, TryId};
-use holdfast_wire::message::{BatchPart, Return};
+use holdfast_wire::message::{BatchPart, CallId, Return};
 use holdfast_wire::ops::{Op, OpsBuilder};
 use holdfast_wire::prefetch::prefetch;
 use holdfast_wire::space::{LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::{Now, Time};
+use rustc_hash::FxHashSet;
 
 use super::sessions::Sessions;
 use super::store::{LINES_PER_PAGE, Line, LineNo, RunNo, Store, Ticket, as_lines, line_at};
@@ -29,6 +30,10 @@ pub struct Open {
 /// A batch that takes no more calls.
 pub struct Sealed {
     pub tickets: Vec<Ticket>,
+    /// The same calls, by witness.
+    pub calls: Vec<(HomeId, FxHashSet<CallId>)>,
+    /// One of them was cancelled after the batch had gone out. It may come back, and must not run on its own writes.
+    pub has_lost_a_call: bool,
     pub log: Log,
     pub caller: Caller,
     pub id: TryId,
@@ -88,6 +93,10 @@ impl Sealed {
             let place = shares.binary_search_by_key(&returned.call.id.witness, |&(home, _)| home);
             parts[place.expect("every witness takes part")].returns.push(returned);
         }
+        let witnesses = shares.iter().zip(&parts).filter(|(_, part)| !part.returns.is_empty());
+        let calls =
+            witnesses.map(|(&(home, _), part)| (home, part.returns.iter().map(|it| it.call).collect()));
+        let calls = calls.collect();
         let not_before = sessions.aim_at(Time::ZERO);
         let syncs = shares.iter().map(|&(home, _)| (home, sessions.sync(home, now))).collect();
         let map = workspace.map();
@@ -101,7 +110,8 @@ impl Sealed {
             batch: parts.into(),
             kept: Vec::new(),
         };
-        Sealed { tickets: open.tickets, log, caller, id, unsent: Some(Unsent { commit, not_before, syncs }) }
+        let unsent = Some(Unsent { commit, not_before, syncs });
+        Sealed { tickets: open.tickets, calls, has_lost_a_call: false, log, caller, id, unsent }
     }
 
     pub fn first_run(&self) -> RunNo {

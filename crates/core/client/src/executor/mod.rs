@@ -218,7 +218,10 @@ impl Executor {
                 self.supply.note_recall(home, lines, by, is_busy, self.now)
             }
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
-            Event::Synced { round, until } => self.sessions.note_synced(home, round, until.time(), self.now),
+            Event::Synced { round, until } => {
+                self.sessions.note_synced(home, round, until.time(), self.now);
+                self.queue.wake(Awaited::Home(home));
+            }
         }
     }
 
@@ -235,7 +238,6 @@ impl Executor {
         self.queue.add(call, age);
     }
 
-    /// A batch that is out with the call will be refused. Its runs were whole all the same, so the next may go on.
     fn cancel(&mut self, id: CallId) {
         let Some(ticket) = self.queue.ticket_of(id) else { return };
         if !self.queue.remove(ticket).is_some_and(|queued| queued.is_in_batch) {
@@ -245,6 +247,8 @@ impl Executor {
             self.undo_open();
         } else if self.sealed.as_ref().is_some_and(|sealed| sealed.unsent.is_some()) {
             self.undo_sealed();
+        } else if let Some(sealed) = &mut self.sealed {
+            sealed.has_lost_a_call = true;
         }
     }
 
@@ -325,7 +329,7 @@ impl Executor {
         let sealed = self.sealed.take().expect("a batch that is out stays sealed");
         self.workspace.keep_sealed_batch(&sealed.log);
         self.saved_calls += sealed.tickets.len();
-        sealed.tickets.into_iter().for_each(|ticket| drop(self.queue.remove(ticket)));
+        self.queue.remove_saved(sealed.calls);
     }
 
     fn lose_sealed(&mut self, failure: Failure) {
@@ -369,12 +373,12 @@ impl Executor {
         if matches!(self.progress, Progress::AwaitingDecision | Progress::Over) {
             return false;
         }
-        self.sessions.advance_time(&self.workspace.store);
+        self.sessions.advance_time(&self.workspace.store, &self.queue);
         let (supply, mut parts) = self.supply();
         supply.admit(&mut parts);
         self.wake_for_changed_lines();
         for _ in 0..MAX_RUNS_PER_ROUND {
-            let is_over = self.is_batch_full() || clock() > self.now + MAX_ROUND;
+            let is_over = !self.may_run() || clock() > self.now + MAX_ROUND;
             let Some(ticket) = (!is_over).then(|| self.queue.next()).flatten() else { break };
             self.run(ticket, procedures);
         }
@@ -386,7 +390,7 @@ impl Executor {
         let is_crawling = self.supply.replenish(&mut parts);
         self.supply.evict(&self.queue, &mut parts);
         self.wake_for_changed_lines();
-        is_crawling || (self.queue.has_ready() && !self.is_batch_full())
+        is_crawling || (self.queue.has_ready() && self.may_run())
     }
 
     fn keep_house(&mut self, procedures: &mut impl Procedures) {
@@ -422,6 +426,10 @@ impl Executor {
         self.supply.changed.drain(..).for_each(|line| self.queue.wake(Awaited::Line(line)));
     }
 
+    fn may_run(&self) -> bool {
+        !self.is_batch_full() && !self.sealed.as_ref().is_some_and(|sealed| sealed.has_lost_a_call)
+    }
+
     fn is_batch_full(&self) -> bool {
         self.workspace.log.len() >= MAX_BATCH_LINES || self.open.result_bytes >= MAX_BATCH_RESULT_BYTES
     }
@@ -435,6 +443,11 @@ impl Executor {
     fn run(&mut self, ticket: Ticket, procedures: &mut impl Procedures) {
         procedures.note_vantage(self.vantage());
         let queued = self.queue.get_mut(ticket).expect("the queue has just named it");
+        // Another executor may have committed the call by now. Its witness cancels it here before it vouches for that time.
+        let witness = queued.call.id.id.witness;
+        if !self.sessions.has_vouched(witness) {
+            return self.queue.park(ticket, Awaited::Home(witness));
+        }
         self.workspace.begin_run();
         let ran = procedures.run(&queued.call, &mut self.workspace);
         let (succeeded, result) = match (self.workspace.stopped(), ran) {
@@ -548,7 +561,7 @@ impl Executor {
     }
 
     fn flush(&mut self) -> Vec<(HomeId, FromExecutor)> {
-        self.sessions.flush(&self.workspace.store, self.now)
+        self.sessions.flush(&self.workspace.store, &self.queue, self.now)
     }
 
     /// Its last words to the coordinator.
@@ -557,7 +570,11 @@ impl Executor {
             self.notes.push(Note(News::Ended { number: sealed.caller.number, urgent: false }));
             self.notes.push(Note(News::Unasked(sealed.id)));
         }
-        self.notes.push(Note(News::Orders(self.sessions.close(&self.workspace.store, self.now))));
+        self.notes.push(Note(News::Orders(self.sessions.close(
+            &self.workspace.store,
+            &self.queue,
+            self.now,
+        ))));
         self.notes
     }
 }

@@ -8,7 +8,7 @@ use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{Call, CallId};
 use holdfast_wire::space::LINE_BYTES;
 use holdfast_wire::time::Now;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::store::{LineNo, Ticket};
@@ -68,6 +68,11 @@ pub struct Queue {
     tickets: FxHashMap<CallId, Ticket>,
     /// How many calls are about each address. None is zero.
     backlogs: FxHashMap<u64, u32>,
+    /// By witness: how many of the calls are its.
+    counts: FxHashMap<HomeId, usize>,
+    /// By witness: its calls in the last batch that committed with any. It may have handed one out again before it got that
+    /// batch. Such an event comes before its answer to the next batch's sync, so no older ones need be kept.
+    saved: FxHashMap<HomeId, FxHashSet<CallId>>,
     last_ticket: Ticket,
     ready: BinaryHeap<Reverse<Ticket>>,
     parked: FxHashMap<Awaited, Vec<Ticket>>,
@@ -93,11 +98,18 @@ impl Queue {
         !self.ready.is_empty()
     }
 
-    /// Returns false, and adds nothing, if the call is here already.
+    pub fn has_calls_of(&self, witness: HomeId) -> bool {
+        self.counts.get(&witness).is_some_and(|&count| count > 0)
+    }
+
+    /// Returns false, and adds nothing, if the call is here already or has just committed.
     pub fn add(&mut self, call: Call, age: Age) -> bool {
-        if self.tickets.contains_key(&call.id) {
+        let witness = call.id.id.witness;
+        let is_saved = self.saved.get(&witness).is_some_and(|saved| saved.contains(&call.id));
+        if is_saved || self.tickets.contains_key(&call.id) {
             return false;
         }
+        *self.counts.entry(witness).or_default() += 1;
         *self.backlogs.entry(call.about).or_default() += 1;
         self.last_ticket += 1;
         let new_trace =
@@ -137,6 +149,7 @@ impl Queue {
             log.report("a call, in the executor,", trace.timeline.age(self.now), details);
         }
         self.tickets.remove(&queued.call.id);
+        self.counts.entry(queued.call.id.id.witness).and_modify(|count| *count -= 1);
         if let Entry::Occupied(mut backlog) = self.backlogs.entry(queued.call.about) {
             *backlog.get_mut() -= 1;
             if *backlog.get() == 0 {
@@ -144,6 +157,18 @@ impl Queue {
             }
         }
         Some(queued)
+    }
+
+    /// A batch has committed with these calls. One that was cancelled meanwhile may be back, with another ticket.
+    pub fn remove_saved(&mut self, calls_by_witness: Vec<(HomeId, FxHashSet<CallId>)>) {
+        for (witness, calls) in calls_by_witness {
+            for &id in &calls {
+                if let Some(ticket) = self.ticket_of(id) {
+                    self.remove(ticket);
+                }
+            }
+            self.saved.insert(witness, calls);
+        }
     }
 
     pub fn remove_those_of(&mut self, witness: HomeId) {

@@ -13,6 +13,7 @@ use holdfast_wire::message::{CLAIM_LAPSE, Event, FromExecutor, Order, Reach, Ses
 use holdfast_wire::space::Lines;
 use holdfast_wire::time::{Now, Time};
 
+use super::queue::Queue;
 use super::store::Store;
 use crate::shared::Shared;
 
@@ -58,6 +59,11 @@ pub enum Report {
     Ended,
 }
 
+/// Whether the executor has lines or calls of the home's, which hold only for as long as that vouches for them.
+fn is_relied_on(home: HomeId, store: &Store, queue: &Queue) -> bool {
+    store.has_lines_of(home) || queue.has_calls_of(home)
+}
+
 impl Sessions {
     pub fn new(shared: Arc<Shared>, epoch: Epoch, homes: usize, now: Now) -> Sessions {
         let opening = |_| Phase::Opening { attempt: shared.new_try(), ask_at: Now::ZERO, away_since: now };
@@ -91,8 +97,12 @@ impl Sessions {
 
     /// Whether bytes that the home says hold `since` a time are part of the state at the executor's time.
     pub fn covers(&self, home: HomeId, since: Time) -> bool {
-        (since <= self.time || planted(Bug::EarlyLineAdmitted))
-            && self.session(home).is_some_and(|session| session.until >= self.time)
+        (since <= self.time || planted(Bug::EarlyLineAdmitted)) && self.has_vouched(home)
+    }
+
+    /// Whether the home has reported all that it had to, up to the executor's time.
+    pub fn has_vouched(&self, home: HomeId) -> bool {
+        self.session(home).is_some_and(|session| session.until >= self.time)
     }
 
     /// Without a session there is nothing left to order.
@@ -156,10 +166,10 @@ impl Sessions {
         session.waiting_since = (round < session.round).then_some(now);
     }
 
-    /// A home of which the executor has no line does not hold its time back.
-    pub fn advance_time(&mut self, store: &Store) {
-        let homes = (0..self.homes.len() as HomeId).filter(|&home| store.has_lines_of(home));
-        let untils = homes.map(|home| self.session(home).expect("lines end with their session").until);
+    /// A home of which the executor has no line and no call does not hold its time back.
+    pub fn advance_time(&mut self, store: &Store, queue: &Queue) {
+        let homes = (0..self.homes.len() as HomeId).filter(|&home| is_relied_on(home, store, queue));
+        let untils = homes.map(|home| self.session(home).expect("they end with their session").until);
         self.time = self.time.max(untils.fold(self.target, Time::min));
     }
 
@@ -227,9 +237,10 @@ impl Sessions {
     }
 
     /// The round's messages.
-    pub fn flush(&mut self, store: &Store, now: Now) -> Vec<(HomeId, FromExecutor)> {
+    pub fn flush(&mut self, store: &Store, queue: &Queue, now: Now) -> Vec<(HomeId, FromExecutor)> {
         for home in 0..self.homes.len() as HomeId {
-            if store.has_lines_of(home) && self.session(home).is_some_and(|it| it.asked < self.target) {
+            if is_relied_on(home, store, queue) && self.session(home).is_some_and(|it| it.asked < self.target)
+            {
                 self.sync(home, now);
             }
             match &mut self.homes[home as usize] {
@@ -250,8 +261,8 @@ impl Sessions {
     }
 
     /// The last messages. What has been ordered goes first, since it may decline calls.
-    pub fn close(mut self, store: &Store, now: Now) -> Vec<(HomeId, FromExecutor)> {
-        let mut messages = self.flush(store, now);
+    pub fn close(mut self, store: &Store, queue: &Queue, now: Now) -> Vec<(HomeId, FromExecutor)> {
+        let mut messages = self.flush(store, queue, now);
         messages.retain(|(_, message)| !matches!(message, FromExecutor::Open { .. }));
         let homes = 0..self.homes.len() as HomeId;
         messages.extend(homes.filter_map(|home| Some((home, FromExecutor::Close(self.id(home)?)))));

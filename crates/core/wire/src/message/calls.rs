@@ -266,7 +266,7 @@ pub enum Reach {
 pub enum Event {
     /// Run this.
     Call(Call),
-    /// No batch of this session can commit the call any more.
+    /// No batch that the home has yet to accept can commit the call, unless it is handed to this session again.
     Cancel(CallId),
     /// Lines that were fetched.
     Lines {

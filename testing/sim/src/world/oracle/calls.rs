@@ -2,6 +2,7 @@
 //!
 //! - **Every run**, also one that was stopped or undone, saw what whole sections and whole earlier calls had produced. Its
 //!   executor names the time and the calls. That is no proof, only where to look: all of them are replayed on the true history.
+//!   None is another run of its own call.
 //! - **A batch that commits** did what its runs would do, one after another, on the state just before its commit.
 //! - **A call** has at most one run that commits, between its start and its end. Its caller got that run's output, or a
 //!   failure if there is none.
@@ -81,6 +82,7 @@ impl<'a> Judge<'a> {
             self.judge_commit(time, runs, (commits_at[&time] == 1).then(|| written.collect()));
         }
         (0..self.books.runs.len()).for_each(|run| self.judge_view(run));
+        self.judge_reruns();
     }
 
     fn name(&self, run: usize) -> String {
@@ -166,6 +168,20 @@ impl<'a> Judge<'a> {
             );
         }
         assert!(self.replay(run, &mut pages, time), "false view: {} saw another state", self.name(run));
+    }
+
+    /// No run in an executor, even one that was dropped, had another run of its own call in its state.
+    fn judge_reruns(&self) {
+        let call_of = |run: usize| self.books.runs[run].call;
+        let saved_at = FxHashMap::from_iter(self.saved_at.iter().map(|(&run, &time)| (call_of(run), time)));
+        for (run, &ProcedureRun { call, place, .. }) in self.books.runs.iter().enumerate() {
+            let Place::Executor { time, previous } = place else { continue };
+            let is_past = |&saved_at: &Time| saved_at <= time;
+            let earlier = std::iter::successors(previous, |&run| self.previous(run));
+            let mut unsaved = earlier.take_while(|run| !self.saved_at.get(run).is_some_and(is_past));
+            let is_rerun = saved_at.get(&call).is_some_and(is_past) || unsaved.any(|it| call_of(it) == call);
+            assert!(!is_rerun, "false view: {} ran on another run of its call", self.name(run));
+        }
     }
 
     fn saw_some_state(&self, run: usize, floor: Time) -> bool {

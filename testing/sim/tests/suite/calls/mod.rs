@@ -5,6 +5,7 @@
 
 mod aftermath;
 mod busy;
+mod reruns;
 mod steps;
 pub mod traps;
 
@@ -27,6 +28,8 @@ use crate::stage::*;
 const BUMP: ProcedureId = ProcedureId(1);
 /// Adds to [`Y`] alone, for a scenario in which it must never take effect.
 const BUMP_Y: ProcedureId = ProcedureId(2);
+/// Reads and raises [`Y`] alone, so its witness need have none of its lines.
+const RAISE_Y: ProcedureId = ProcedureId(3);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -51,6 +54,8 @@ impl Geometry for NoPointers {
 struct Bumper {
     /// The runs that came to their end, whatever became of them.
     runs: Rc<Cell<u64>>,
+    /// The greatest value that any of those wrote.
+    highest: Rc<Cell<u64>>,
     declines: Rc<Cell<bool>>,
     /// Its runs get nowhere, as if somebody kept taking its lines.
     is_stuck: Rc<Cell<bool>>,
@@ -66,9 +71,17 @@ fn bump(workspace: &mut Workspace) -> Result<u64, Failure> {
     Ok(value)
 }
 
+fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
+    let mut word = [0; 8];
+    workspace.read(Y, &mut word)?;
+    let value = u64::from_le_bytes(word) + 1;
+    workspace.write(Y, &value.to_le_bytes())?;
+    Ok(value)
+}
+
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y]
+        &[BUMP, BUMP_Y, RAISE_Y]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -81,7 +94,9 @@ impl Procedures for Bumper {
         if call.procedure == BUMP_Y {
             return workspace.add(Y, 1).map_or(Ran::Failed(Bytes::new()), |()| Ran::Succeeded(Bytes::new()));
         }
-        let Ok(value) = bump(workspace) else { return Ran::Failed(Bytes::new()) };
+        let procedure = if call.procedure == RAISE_Y { raise_y } else { bump };
+        let Ok(value) = procedure(workspace) else { return Ran::Failed(Bytes::new()) };
+        self.highest.set(self.highest.get().max(value));
         self.runs.set(self.runs.get() + 1);
         Ran::Succeeded([&value.to_le_bytes()[..], &call.input].concat().into())
     }
@@ -108,7 +123,10 @@ fn attach(world: &mut World) -> Peer {
 
 /// Has the process execute until it dies, and waits for its sessions to open.
 fn start_executor(world: &mut World, peer: Peer) -> Bumper {
-    let bumper = Bumper::default();
+    start_executor_with(world, peer, Bumper::default())
+}
+
+fn start_executor_with(world: &mut World, peer: Peer, bumper: Bumper) -> Bumper {
     let mut its_bumper = bumper.clone();
     world.spawn(peer, async move |program| {
         loop {
