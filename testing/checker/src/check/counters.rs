@@ -6,6 +6,7 @@
 //! place among them is known.
 //!
 //! A dead caller's add may stay in flight for ever. But once it is settled, all later readers must agree on it.
+//! And once anybody has seen it, it stays.
 
 use std::collections::BTreeMap;
 
@@ -51,6 +52,32 @@ impl Orphans {
     }
 }
 
+/// What one counter's readers have shown of the adds that stay in flight for ever.
+#[derive(Default)]
+struct Evidence {
+    orphans: [Orphans; LANES],
+    /// By lane: how many of them were seen by readers that are over.
+    seen: [u64; LANES],
+    /// The same for each reader that may not be over yet, with its latest time.
+    sightings: Vec<(Micros, [u64; LANES])>,
+}
+
+impl Evidence {
+    /// Readers must come in the order of their earliest times.
+    fn seen_before(&mut self, earliest: Micros) -> [u64; LANES] {
+        for (_, sighting) in self.sightings.extract_if(.., |&mut (latest, _)| latest < earliest) {
+            self.seen = std::array::from_fn(|lane| self.seen[lane].max(sighting[lane]));
+        }
+        self.seen
+    }
+
+    fn note_sighting(&mut self, latest: Micros, sighting: [u64; LANES]) {
+        if (0..LANES).any(|lane| sighting[lane] > self.seen[lane]) {
+            self.sightings.push((latest, sighting));
+        }
+    }
+}
+
 #[derive(Default)]
 struct Uses {
     adds: Vec<Add>,
@@ -65,7 +92,7 @@ pub fn constrain(history: &History, graph: &mut Graph, report: &mut Report) {
         let mut to_come = &adds[..];
         let mut begun = Vec::new();
         let mut certain = 0u64;
-        let mut orphans = [Orphans::default(); LANES];
+        let mut evidence = Evidence::default();
         for (earliest, reader, sum) in sums {
             let (newly_begun, rest) = to_come.split_at(to_come.partition_point(|add| add.began <= earliest));
             to_come = rest;
@@ -80,7 +107,7 @@ pub fn constrain(history: &History, graph: &mut Graph, report: &mut Report) {
                     begun.iter().chain(meanwhile).filter(|add| add.by != reader).copied().collect();
                 Sum { counter, reader, sum, certain }.decode(
                     &in_flight,
-                    &mut orphans,
+                    &mut evidence,
                     history,
                     graph,
                     report,
@@ -124,7 +151,7 @@ impl Sum {
     fn decode(
         &self,
         in_flight: &[Add],
-        orphans: &mut [Orphans; LANES],
+        evidence: &mut Evidence,
         history: &History,
         graph: &mut Graph,
         report: &mut Report,
@@ -152,7 +179,7 @@ impl Sum {
         for add in in_flight.iter().filter(|add| add.settled_by < earliest) {
             settled[usize::from(add.lane)] += 1;
         }
-        if !(0..LANES).all(|lane| orphans[lane].narrow(settled[lane], seen(lane), possible[lane])) {
+        if !(0..LANES).all(|lane| evidence.orphans[lane].narrow(settled[lane], seen(lane), possible[lane])) {
             return report.flag(Anomaly::WrongSum, || {
                 format!(
                     "{} read counter {counter} as {sum:#018x}, and so disagrees with an earlier reader on the add of a \
@@ -161,6 +188,21 @@ impl Sum {
                 )
             });
         }
+        let seen_before = evidence.seen_before(earliest);
+        if (0..LANES).any(|lane| seen(lane) < seen_before[lane]) {
+            return report.flag(Anomaly::WrongSum, || {
+                format!(
+                    "{} read counter {counter} as {sum:#018x}, and so lacks an add that a reader had seen before it began",
+                    history.describe_at(reader),
+                )
+            });
+        }
+        let mut sighting = std::array::from_fn(seen);
+        for add in in_flight.iter().filter(|add| add.latest != Micros::MAX) {
+            let lane = usize::from(add.lane);
+            sighting[lane] = sighting[lane].saturating_sub(1);
+        }
+        evidence.note_sighting(history.tries[reader as usize].latest, sighting);
         for add in in_flight.iter().filter(|add| history.tries[add.by as usize].committed()) {
             let lane = usize::from(add.lane);
             if seen(lane) == 0 {

@@ -338,3 +338,12 @@ fn a_dead_callers_add_neither_comes_nor_goes_after_the_bound() {
     let late = [[0, 0], [1, 1], [0, 1], [1, 0]].map(|sums| with(7 * SECOND, sums));
     assert_eq!(late, [vec![], vec![], vec![WrongSum], vec![WrongSum]]);
 }
+
+#[test]
+fn a_dead_callers_add_that_was_seen_before_the_bound_stays() {
+    let others = [announced(&section(1, 10, 20).adds(0)), fault(&[1], SECOND, 9 * SECOND)];
+    let reader = |process, at, sum| section(process, at, at + 10).read_only().sums(sum);
+    let with = |at, sum| found(&TIMED, &[reader(2, 2 * SECOND, 1), reader(3, at, sum)], &others);
+    assert_eq!([with(8 * SECOND, 1), with(2 * SECOND, 0)], [[], []]);
+    assert_eq!([with(3 * SECOND, 0), with(8 * SECOND, 0)], [[WrongSum], [WrongSum]]);
+}
