@@ -741,3 +741,25 @@ Still open:
 Followed by reading, without finding a fault: a call that meets the busy line as it throws, confirms or commits; the second call after `HF_INVALID`; nested calls and blocks, and their inverses with blocks that a try frees and takes again;
 the undo log between a caller's tries; runs that miss, fail or are declined in the middle of an allocation or a collection's operation; an executor's recycled blocks, which are hints that `Block::take` checks; detaching during a run; and the signal
 masks of the new threads. The heap keeps no reserves, so a dead process leaves none.
+
+## Calls: a second reading
+[The first](bugs-calls.md#a-reading-in-order-to-break-them) is with the other bugs of calls. The tests are in `testing/sim/tests/suite/calls/reruns.rs`.
+
+**A run in an executor could see another run of its own call.** It never committed, and no caller got its output. But a procedure that asserts that its key is new would have killed
+its executor, and the calls after it saw the call twice. The oracle took the earlier run for a whole earlier call like any other. It now checks this, and 3 of the first 200 `--calls` seeds failed.
+
+| how | fix |
+|---|---|
+| The witness took a call away while its batch was out, and handed it to the same session again. It ran on that batch's writes. | Nothing runs until a batch that has lost a call is decided. |
+| That batch committed before the call was back. | The executor remembers each witness's calls in the last batch that had any. |
+| Another executor committed the call, and this one's time passed that commit before the cancellation came. It had no line of the witness's to hold it back. | A witness holds the executor's time back as the home of a line does. |
+| By reading: a call that is sent again under a new id went to another witness if its line had moved, and could overtake the cancellation of the first. | A call keeps its first witness. |
+
+Numbering each handing-out would let the witness refuse the old batch in the second case, but would throw away a batch that is good, and does nothing for the others.
+
+**The checker let a dead caller's add vanish,** if the only reader that saw it had begun before the bound. The rule that it had at first caught that. Now an add that anybody has seen must stay.
+
+Followed on paper, with no result: the ages and recalls of fetches, and relief of an executor that is cut off, none of which touches what is watched; savepoints with created lines, blind adds and failed runs;
+blocks that are reused after an undone free; a batch's stamp; the ledger across failovers, a restore and a force; and what goes into a procedure's identity.
+
+Left as it is: a run that is dropped may see a state from before its call began, as a writing try may, or come after its caller has been told of a failure. Only a round trip before each run could prevent that.
