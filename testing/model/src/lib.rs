@@ -11,6 +11,7 @@
 //! | [`moves`] | a slot's new home has every committed write, and spans stay true across the move | `commit`, `stamps` |
 //! | [`calls`] | a call takes effect once, and every run of a procedure sees one state | `commit`, `fences` |
 //! | [`recovery`] | a group has one leader in a term and keeps what it committed, through old, empty and twin disks | |
+//! | [`census`] | forcing the root on loses no write, among moves and forced homes | `moves`, `recovery` |
 //!
 //! Each model is a module with a `Scope`, which bounds it and is given to [`check`]. Those that have pages in them share
 //! the homes of [`cluster`]. The rules on which safety rests can be left out one by one, and the tests demand a
@@ -20,6 +21,7 @@
 
 pub mod cache;
 pub mod calls;
+pub mod census;
 pub mod cluster;
 pub mod commit;
 pub mod fences;

@@ -2,6 +2,7 @@
 
 mod cache;
 mod calls;
+mod census;
 mod commit;
 mod fences;
 mod lines;
