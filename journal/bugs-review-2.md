@@ -234,7 +234,7 @@ own note that all is written, and only opens the cluster. The loss is `force`'s,
 neither its map nor its open moves. It would stop every home under a new generation, collect each one's whole table of ownership with the time of each slot's last write, and log one new map, which is a pure function of those tables.
 A `LOST` home would have to be forced on or given up for good first, so that none comes back with a claim. That removes contests, held-back homes and the rules about the order of reports.
 It costs a pause of the intact homes, for as long as any home is away. Either design should be model-checked: one slot, three homes, three moves, two forcings of the root and two of homes, each from any prefix of its log,
-with reports delayed at will and the [invariant](../docs/internals/recovery.md#forcing) as the property. One loss of the tenth reading needs a second slot. Neither the design nor the model has been built.
+with reports delayed at will and the [invariant](../docs/internals/recovery.md#forcing) as the property. One loss of the tenth reading needs a second slot. Both were built afterwards: see [forced-root.md](forced-root.md).
 
 ## Outcomes, copies and restores
 The tests are in `testing/sim/tests/suite/{doubts,restores}.rs`, `home/outcomes.rs` and `backup/restore.rs`.

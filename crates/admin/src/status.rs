@@ -33,6 +33,8 @@ pub struct Status {
     pub used_bytes: u64,
     /// A restore has begun and not ended, so programs cannot attach.
     pub restoring: bool,
+    /// The root was forced on, and some home has yet to tell it which slots it has. Nothing is served until all have.
+    pub awaiting_homes: bool,
     /// Those that were removed are left out.
     pub nodes: Vec<Node>,
     /// The group that issues stamps and keeps the view.
@@ -178,13 +180,15 @@ impl Status {
         let infos = survey.view.node_ids().map(|id| &survey.view.nodes[id as usize]);
         Status {
             healthy: groups().all(|group| group.state == GroupState::Healthy)
-                && survey.statuses().all(|status| status.scrub.unhealed == 0),
+                && survey.statuses().all(|status| status.scrub.unhealed == 0)
+                && !survey.view.forcing.is_in_census,
             machines_may_fail: groups().map(|group| group.machines_may_fail).min().unwrap_or(0),
             nodes_may_fail: groups().map(|group| group.nodes_may_fail).min().unwrap_or(0),
             machines: tally(infos.map(NodeInfo::machine)).len(),
             space_bytes: layout.space_bytes,
             used_bytes: homes.iter().map(|home| home.pages * PAGE_BYTES as u64).sum(),
             nodes: survey.view.node_ids().map(|id| Node::new(id, survey)).collect(),
+            awaiting_homes: survey.view.forcing.is_in_census,
             restoring: survey.view.restoring.is_some(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
             root,

@@ -120,6 +120,19 @@ fn a_lost_home_comes_first() {
 }
 
 #[test]
+fn a_forced_root_says_that_it_waits_for_every_home() {
+    let mut scene = Scene::new(6, 6, 6);
+    scene.survey.view.begin_census();
+    assert!(!scene.status().healthy && scene.status().verdict().starts_with("UNAVAILABLE"));
+    (0..3).for_each(|node| scene.of_home_0(node).standing = Standing::Lost);
+    let verdict = scene.status().verdict();
+    assert!(
+        verdict.starts_with("LOST") && verdict.contains("until every home has answered it. 1 of 6"),
+        "{verdict}"
+    );
+}
+
+#[test]
 fn a_copy_shows_its_progress() {
     let mut scene = Scene::new(3, 3, 1);
     scene.of_home_0(2).standing = Standing::CatchingUp;

@@ -30,6 +30,13 @@ impl Status {
             "UNAVAILABLE: no node answers.".into()
         } else if self.root.state == GroupState::Lost {
             "LOST: too many copies of the root are gone. See `holdfast force --help`.".into()
+        } else if self.awaiting_homes && self.root.leader.is_some() {
+            let word = if lost > 0 { "LOST" } else { "UNAVAILABLE" };
+            format!(
+                "{word}: the root was forced on, and nothing is served until every home has answered it. {} of {all} have \
+                 no leader. Bring their nodes back, or see `holdfast force --help`.",
+                lost + leaderless
+            )
         } else if lost > 0 {
             format!("LOST: too many copies of {lost} of {all} homes are gone. See `holdfast force --help`.")
         } else if self.groups().any(|(_, group)| group.state == GroupState::Disputed) {

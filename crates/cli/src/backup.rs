@@ -150,13 +150,13 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let mut operator = Operator::new(&file)?;
     let turn =
         take_turn(&mut operator, &args.cluster.path, summary.checksum, file.layout.timing.fence() * 3)?;
-    close(&mut operator, &turn, summary.checksum)?;
-    let has_written = restore.write(&turn, &meter("restored")).context(UNFINISHED)?;
+    let may_have_opened = close(&mut operator, &turn, summary.checksum)?;
+    let has_written = restore.write(&turn, may_have_opened, &meter("restored")).context(UNFINISHED)?;
     open(&mut operator, &turn).context(UNFINISHED)?;
     if !has_written {
         return crate::print(&format!(
-            "Restored {from} already: an earlier run wrote it all, so this one only opened the cluster. Whatever was \
-             committed since stays, and whatever `holdfast force` gave up since stays lost.\n"
+            "Restored {from} already: an earlier run wrote it all, and the root was forced on since, so this one only \
+             opened the cluster. Whatever was committed since stays, and whatever `holdfast force` gave up since stays lost.\n"
         ));
     }
     crate::print(&format!("Restored {from} in {:.1?}: {}.\n", began.elapsed(), describe(summary)))
@@ -209,14 +209,14 @@ fn take_turn(
     }
 }
 
-/// Closes the cluster to programs, if it is empty or holds part of this very backup.
-fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()> {
+/// Closes the cluster to programs, if it is empty or holds part of this very backup. Returns whether it may have been open since.
+fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<bool> {
     let restorer = turn.epoch();
     // Nobody else can close or open it during the turn, but an older view says nothing.
     let view = operator.await_view(|view| view.next_epoch > restorer)?;
     ensure!(view.is_restorer(restorer), BackupError::LostTurn);
     if has_begun(&view, backup).map_err(Error::msg)? {
-        return Ok(());
+        return Ok(view.forcing.doubts_restore);
     }
     ensure!(turn.finds_space_empty()?, NOT_EMPTY);
     operator.order(|view, _| match view.restoring {
@@ -224,7 +224,7 @@ fn close(operator: &mut Operator, turn: &Turn, backup: u64) -> anyhow::Result<()
         None => Ok(vec![Step::BeginRestore { restorer, backup }]),
         Some(_) => Ok(Vec::new()),
     })?;
-    Ok(())
+    Ok(false)
 }
 
 fn open(operator: &mut Operator, turn: &Turn) -> anyhow::Result<()> {

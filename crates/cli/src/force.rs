@@ -88,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !steps.is_empty() {
         Operator::new(&cluster)?.order(|_, _| Ok(steps.clone()))?;
     }
+    let is_root = stuck[0].group == GroupId::Root;
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !stuck.is_empty() && Instant::now() < deadline {
         // Repeating is safe: the message names the replica as we saw it, and forcing changes that.
@@ -111,6 +112,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let names: Vec<String> = stuck.iter().map(|remains| remains.group.to_string()).collect();
     ensure!(names.is_empty(), "still no leader for {}. See `holdfast status`", names.join(", "));
+    if is_root {
+        crate::print(
+            "Programs can attach once every home has answered the root. `holdfast status` says if some cannot.\n",
+        )?;
+    }
     crate::print("Done. Other replicas are copied from these; `holdfast status` shows the progress.\n")
 }
 
@@ -163,8 +169,10 @@ impl fmt::Display for Remains {
         match (group, entry) {
             (GroupId::Root, _) => write!(
                 f,
-                "{group}: goes on from node {node}, at log entry {entry}. It learns where the homes are from the \
-                 nodes that answer, and no home's data is touched. It may forget orders, and a restore that none of them heard of."
+                "{group}: goes on from node {node}, at log entry {entry}. It learns from the homes where the data is, and \
+                 NOTHING IS SERVED until every home has answered or has been forced on. No home's data is touched. It may \
+                 forget orders and restores that none of the answering nodes heard of. If it forgets that a home was forced \
+                 on, and the replicas which that discarded answer first, the home goes on from those."
             )?,
             (_, 0) => write!(
                 f,

@@ -3,8 +3,12 @@
 use std::fs;
 use std::io::{self, Write};
 
+use holdfast::backup::{Backup, Turn};
 use holdfast::{Addr, Allocation, Error, SPACE_BASE, Space};
-use holdfast_testbed::{Cluster, Status};
+use holdfast_admin::Operator;
+use holdfast_testbed::{Cluster, GroupState, Status};
+use holdfast_transport::ClusterFile;
+use holdfast_wire::view::orders::Step;
 
 use crate::load::{audit, under_load};
 use crate::mistakes::Stepped;
@@ -201,4 +205,40 @@ fn a_bad_file_writes_nothing_and_a_restore_that_is_cut_short_keeps_programs_out(
     );
     succeeds(&folder, &restore_words(&file));
     walk(&attach(&folder));
+}
+
+/// The first restore's note that all is written outlives the pages of a home that is lost afterwards.
+#[test]
+fn a_restore_that_never_opened_the_cluster_makes_good_what_a_forced_home_has_lost() {
+    let source = Cluster::start(1, 2);
+    build(&attach(source.folder()));
+    succeeds(source.folder(), "backup --cluster cluster.toml --out a.backup");
+    let file = source.folder().join("a.backup");
+
+    // The note is at one of the homes, so at least one of these rounds spares it.
+    for lost in 1..3 {
+        let mut target = Cluster::start_with(3, 3, |layout| layout.replicas = 1);
+        let folder = target.folder().to_owned();
+        let backup = Backup::check(&file, &|_, _| {}).unwrap();
+        let turn = Turn::take(target.cluster_file(), 0).unwrap();
+        let begin = Step::BeginRestore { restorer: turn.epoch(), backup: backup.summary().checksum };
+        let mut operator = Operator::new(&ClusterFile::load(target.cluster_file()).unwrap()).unwrap();
+        operator.await_view(|view| view.is_restorer(turn.epoch())).unwrap();
+        operator
+            .order(|view, _| Ok(Vec::from_iter(view.restoring.is_none().then(|| begin.clone()))))
+            .unwrap();
+        backup.fit(target.layout()).unwrap().write(&turn, false, &|_, _| {}).unwrap();
+        drop(turn);
+
+        let node = target.leader_of(lost);
+        target.wipe(node);
+        target.start_node(node);
+        target.wait_for("the loss", |it| {
+            it.homes[lost as usize].state == GroupState::Lost && it.root.leader.is_some()
+        });
+        succeeds(&folder, &format!("force --cluster cluster.toml --homes {lost} --accept-loss"));
+        target.wait_healthy();
+        succeeds(&folder, &restore_words(&file));
+        walk(&attach(&folder));
+    }
 }

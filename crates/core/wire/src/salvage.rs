@@ -1,6 +1,6 @@
 //! What `holdfast force` makes of the nodes' statuses.
 
-use crate::identity::generation;
+use crate::identity::{Kinship, generation};
 use crate::ids::{GroupId, NodeId};
 use crate::status::{NodeStatus, ReplicaStatus};
 use crate::view::View;
@@ -28,10 +28,15 @@ impl View {
     }
 
     /// For a root that is about to be forced on: puts each home where its replicas say that it is, and takes
-    /// the latest mark of a restore and the latest time.
+    /// the latest history, mark of a restore and time.
     pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
         let statuses: Vec<_> = statuses.collect();
-        statuses.iter().for_each(|status| self.take_in_mark(status.restore_mark));
+        for status in &statuses {
+            self.take_in_mark(status.restore_mark);
+            if self.history.kinship(&status.history) == Kinship::Later {
+                self.history.clone_from(&status.history);
+            }
+        }
         self.forcing.salvaged_time = statuses.iter().map(|status| status.milestone).max().unwrap_or_default();
         for replica in statuses.iter().flat_map(|status| &status.replicas) {
             let members: Vec<NodeId> = replica.members.all().collect();

@@ -162,21 +162,35 @@ fn explain(error: BackupError) -> BackupError {
 }
 
 impl Restore {
-    /// Replaces all that the space holds, unless an earlier restore got to its end: then it returns false.
-    /// The caller first marks the cluster as being restored, as `holdfast restore` does.
-    pub fn write(self, turn: &Turn, progress: Progress<'_>) -> Result<bool, BackupError> {
-        self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, progress).map_err(explain)
+    /// Replaces all that the space holds. The caller first marks the cluster as being restored, as `holdfast restore` does.
+    ///
+    /// `may_have_opened`: the root was forced on since that mark was set, and may have forgotten its end. If an earlier restore
+    /// then got to its end, programs may have written since, so this one writes nothing and returns false.
+    pub fn write(
+        self,
+        turn: &Turn,
+        may_have_opened: bool,
+        progress: Progress<'_>,
+    ) -> Result<bool, BackupError> {
+        self.fill(&turn.space, Stage { epoch: turn.epoch, pass: 0 }, may_have_opened, progress)
+            .map_err(explain)
     }
 
-    fn fill(self, space: &Space, mut stage: Stage, progress: Progress<'_>) -> Result<bool, BackupError> {
+    fn fill(
+        self,
+        space: &Space,
+        mut stage: Stage,
+        may_have_opened: bool,
+        progress: Progress<'_>,
+    ) -> Result<bool, BackupError> {
         // An earlier restore may have read other bytes: its file may have been overwritten after it was checked.
         let is_written = space.run(|section| {
             let found = Stage::read(section)?;
             if found.epoch == stage.epoch {
                 return Err(BackupError::LostTurn);
             }
-            // Only the cluster's opening is left. If a forced root has merely forgotten that, programs have written since.
-            if found.pass == WRITTEN {
+            // Otherwise it is all written again, since a home may have been forced on without some of it.
+            if found.pass == WRITTEN && may_have_opened {
                 return Ok(true);
             }
             section.as_async().zero_pages(0, OFFSET_LIMIT / PAGE)?;
@@ -264,9 +278,9 @@ mod tests {
         writer.end(&Contents::default()).unwrap();
         let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(cluster.layout()).unwrap();
         let turn = Turn::take(cluster.cluster_file(), 0).unwrap();
-        restore().write(&turn, &|_, _| {}).unwrap();
+        restore().write(&turn, true, &|_, _| {}).unwrap();
 
-        let from_the_start = restore().write(&turn, &|_, _| {});
+        let from_the_start = restore().write(&turn, true, &|_, _| {});
         assert!(matches!(from_the_start, Err(BackupError::LostTurn)));
         let first_pass = Stage { epoch: turn.epoch, pass: 0 };
         let in_mid_pass = first_pass.run(&turn.space, |section| section.as_async().write_at(0, &[1]));
@@ -285,14 +299,14 @@ mod tests {
         Writer::begin(File::create(&path).unwrap()).unwrap().end(&Contents::default()).unwrap();
         let restore = || Backup::check(&path, &|_, _| {}).unwrap().fit(&layout).unwrap();
         let first = Turn::take(cluster.cluster_file(), 0).unwrap();
-        restore().write(&first, &|_, _| {}).unwrap();
+        restore().write(&first, true, &|_, _| {}).unwrap();
         first.space.run(|section| section.as_async().write_at(0, &[7])).unwrap();
         let after = first.epoch;
         drop(first);
         cluster.wait_for("the first to leave", |status| status.computes.is_empty());
 
         let second = Turn::take(cluster.cluster_file(), after).unwrap();
-        assert!(!restore().write(&second, &|_, _| {}).unwrap());
+        assert!(!restore().write(&second, true, &|_, _| {}).unwrap());
         let mut byte = [0];
         second.space.run_read_only(|section| block_on(section.as_async().read_at(0, &mut byte))).unwrap();
         assert_eq!(byte, [7]);

@@ -3,7 +3,7 @@
 //! The root and home 0 are on nodes 0 to 2, home 1 on nodes 3 to 5, and home 2 on nodes 6 to 8.
 
 use holdfast_client::{Failure, Mode, Try};
-use holdfast_sim::world::{Death, Envelope, Program};
+use holdfast_sim::world::{Death, Envelope, Job, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::generation;
@@ -41,14 +41,37 @@ fn has_y_moved(world: &World) -> bool {
     world.view().is_some_and(|view| view.slots[1] == 2)
 }
 
-fn reports_strays(envelope: &Envelope) -> bool {
+fn answers_census(envelope: &Envelope) -> bool {
     let Message::ToRoot(RootRequest::Report(report)) = &envelope.message else { return false };
-    report.led.iter().any(|led| !led.strays.is_empty())
+    report.led.iter().any(|led| led.holdings.is_some())
 }
 
-fn answers_contest(envelope: &Envelope) -> bool {
-    let Message::ToRoot(RootRequest::Report(report)) = &envelope.message else { return false };
-    report.led.iter().any(|led| led.contested.is_some())
+fn home_2_answers(envelope: &Envelope) -> bool {
+    matches!(envelope.from, Peer::Node(6..)) && answers_census(envelope)
+}
+
+fn is_in_census(world: &World) -> bool {
+    world.view().is_some_and(|view| view.forcing.is_in_census)
+}
+
+/// A new program runs the section as soon as it is let in. That must not be yet, since some home has not answered the root.
+fn begin_waiting<T: 'static>(
+    world: &mut World,
+    mode: Mode,
+    body: impl AsyncFn(&mut Try<Program>) -> Result<T, Failure> + 'static,
+) -> Job<Result<T, Failure>> {
+    let newcomer = world.attach();
+    let section = world.spawn(newcomer, async move |program| {
+        holdfast_sim::load::join(&program).await;
+        run(&program, mode, body).await
+    });
+    world.run_for(SECOND);
+    assert!(is_in_census(world) && !section.is_done(), "a program is served before there is a map");
+    section
+}
+
+fn begin_waiting_write(world: &mut World, at: u64, value: u64) -> Job<Result<(), Failure>> {
+    begin_waiting(world, Mode::Writing, async move |attempt| attempt.write(at, &value.to_le_bytes()))
 }
 
 fn fresh_read(world: &mut World, at: u64) -> u64 {
@@ -206,16 +229,13 @@ fn a_forced_root_issues_no_stamp_from_before_an_intact_homes_writes() {
     assert_eq!(read_after_forcing_a_stale_root(6), Ok(2));
 }
 
-/// The test above passes on low stamps too, since the home refuses them. A home that has just started could not.
+/// The test above passes on the times that the homes tell the root. A home that is forced on may have lost those.
 #[test]
 fn a_forced_root_starts_above_the_times_that_the_nodes_have_noted() {
     let mut world = force_a_stale_root(6);
     world.run_for(SECOND);
     let newcomer = world.attach();
-    world.spawn(newcomer, async |program| {
-        holdfast_sim::load::join(&program).await;
-        run(&program, Mode::ReadOnly, async |attempt| get(attempt, W).await).await
-    });
+    tell_root(&mut world, newcomer, RootRequest::AskStamp { ask: 0, epoch: None, above: Time::ZERO });
     let stamp_in = |envelope: &Envelope| match &envelope.message {
         Message::FromRoot(RootReply::Stamp { grant: Some(grant), .. }) => Some(grant.stamp.time()),
         _ => None,
@@ -255,12 +275,10 @@ fn force_a_stale_root(reached: NodeId) -> World {
 fn read_after_forcing_a_stale_root(reached: NodeId) -> Result<u64, Failure> {
     let mut world = force_a_stale_root(reached);
     world.run_for(SECOND);
-    let newcomer = world.attach();
-    let reader = world.spawn(newcomer, async |program| {
-        holdfast_sim::load::join(&program).await;
-        run(&program, Mode::ReadOnly, async |attempt| get(attempt, W).await).await
-    });
-    world.run_for(500 * MILLI);
+    force_home_0(&mut world);
+    let reader = begin_waiting(&mut world, Mode::ReadOnly, async |attempt| get(attempt, W).await);
+    world.stop_intercepting();
+    start_all(&mut world, reached..6);
     (6..9).for_each(|node| world.resume(Peer::Node(node)));
     world.finish(reader)
 }
@@ -276,21 +294,14 @@ fn a_forced_home_takes_no_write_to_a_slot_that_may_yet_be_found_elsewhere() {
     (6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     force_root_from_node_2(&mut world, 6);
     force_home_0(&mut world);
-    assert_eq!(fresh_read(&mut world, Y), 1, "an intact home does not wait");
-
-    let newcomer = world.attach();
-    let adder = world.spawn(newcomer, async |program| {
-        let body = async |attempt: &mut Try<Program>| {
-            let value = get(attempt, X).await?;
-            attempt.write(X, &(value + 1).to_le_bytes())
-        };
-        run(&program, Mode::Writing, body).await
+    let adder = begin_waiting(&mut world, Mode::Writing, async |attempt| {
+        let value = get(attempt, X).await?;
+        attempt.write(X, &(value + 1).to_le_bytes())
     });
-    world.run_for(SECOND);
     start_all(&mut world, 6..9);
     assert_eq!(world.finish(adder), Ok(()));
     world.run_for(3 * SECOND);
-    assert_eq!(fresh_read(&mut world, X), 11);
+    assert_eq!([X, Y].map(|at| fresh_read(&mut world, at)), [11, 1]);
 }
 
 /// Node 2 missed the move of [`X`] to home 2, where it is 10. That home is lost, and the root and home 0 are forced on.
@@ -311,9 +322,9 @@ fn stage_slot_at_a_lost_home() -> World {
 #[test]
 fn forcing_a_lost_home_brings_back_a_slot_that_nobody_has_written_meanwhile() {
     let mut world = stage_slot_at_a_lost_home();
-    let newcomer = world.attach();
-    write(&mut world, newcomer, 3 * Y, 20);
+    let writer = begin_waiting_write(&mut world, 3 * Y, 20);
     force_home_from(&mut world, 2, 8);
+    assert_eq!(world.finish(writer), Ok(()));
     world.run_for(3 * SECOND);
     assert_eq!([X, 3 * Y].map(|at| fresh_read(&mut world, at)), [10, 20]);
 }
@@ -335,73 +346,51 @@ fn a_write_that_races_with_the_return_of_a_lost_home_is_not_lost() {
 #[test]
 fn forcing_a_lost_home_takes_back_no_slot_that_was_written_meanwhile() {
     let mut world = stage_slot_at_a_lost_home();
-    let newcomer = world.attach();
-    write(&mut world, newcomer, X, 20);
+    let writer = begin_waiting_write(&mut world, X, 20);
     force_home_from(&mut world, 2, 8);
+    assert_eq!(world.finish(writer), Ok(()));
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, X), 20);
 }
 
-/// Home 1 serves [`Y`] for the lost home 2. When it is asked whether that was written, it has given the slot on, unknown to the root.
+/// Home 2 has written [`Y`] and given it on, unknown to the root, which is then forced on again. Home 1 once believed it had the slot.
 #[test]
-fn forcing_a_lost_home_takes_back_no_written_slot_that_is_moving_on() {
-    let (mut world, a) = stage_three_homes();
-    [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
-    order_y_moved(&mut world, a);
-    assert!(world.run_until(2 * SECOND, has_y_moved));
+fn forcing_the_root_takes_back_no_written_slot_that_is_moving_on() {
+    let mut world = stage_y_found_at_home_2();
+    write_y(&mut world);
+    world.intercept(|it| led_of(it, 2).is_some_and(|led| !led.given.is_empty()));
+    let operator = world.attach();
+    tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 0 });
+    assert!(world.run_until(2 * SECOND, |world| !world.intercepted().is_empty()));
     lose_all_power(&mut world);
-    [3, 4, 6, 7].into_iter().for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    world.stop_intercepting();
     force_root_from_node_2(&mut world, 9);
     force_home_0(&mut world);
-    force_home_from(&mut world, 1, 5);
-    world.run_for(3 * SECOND);
-    let writer = world.attach();
-    write(&mut world, writer, Y, 20);
-    world.intercept(|envelope| match &envelope.message {
-        Message::ToRoot(RootRequest::Report(report)) => {
-            report.led.iter().any(|led| !led.given.is_empty() && led.contested.is_none())
-        }
-        _ => false,
-    });
-    tell_root(&mut world, writer, RootRequest::MoveSlot { slot: 1, to: 0 });
-    assert!(world.run_until(2 * SECOND, |world| !world.intercepted().is_empty()));
-    force_home_from(&mut world, 2, 8);
-    assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
-    world.run_for(SECOND);
-    world.stop_intercepting();
-    world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 20);
 }
 
-/// Nodes 2 and 5 missed the move of [`Y`] to home 2, which is lost. The reader has the page from home 1, and neither hears that it went back.
+/// Home 1 was forced on with an old page of [`Y`], and never hears that the slot is home 2's.
 #[test]
-fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {
-    let (mut world, a) = stage_three_homes();
-    [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
-    order_y_moved(&mut world, a);
-    assert!(world.run_until(2 * SECOND, has_y_moved));
-    lose_all_power(&mut world);
-    [3, 4, 6, 7].into_iter().for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
-    force_root_from_node_2(&mut world, 9);
-    force_home_0(&mut world);
-    force_home_from(&mut world, 1, 5);
-    world.run_for(3 * SECOND);
-    world.intercept(reports_strays);
-    force_home_from(&mut world, 2, 8);
-    world.run_for(300 * MILLI);
+fn a_sealed_home_gives_no_page_to_a_cache() {
+    let mut world = stage_y_at_a_lost_home();
     let reader = world.attach();
-    assert_eq!(read(&mut world, reader, [X, Z, Y]), Ok([0, 0, 1]));
-    world.stop_intercepting();
-
-    assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
+    let first_read = world.spawn(reader, async |program| {
+        holdfast_sim::load::join(&program).await;
+        let body = async |attempt: &mut Try<Program>| {
+            Ok([get(attempt, X).await?, get(attempt, Z).await?, get(attempt, Y).await?])
+        };
+        run(&program, Mode::ReadOnly, body).await
+    });
+    world.run_for(SECOND);
+    world.intercept(|it| matches!((it.to, &it.message), (Peer::Node(3..6), Message::FromRoot(_))));
+    force_home_from(&mut world, 2, 8);
+    assert_eq!(world.finish(first_read), Ok([0, 0, 2]));
     world.intercept(move |envelope| match envelope.message {
         Message::FromRoot(RootReply::Beaten { .. }) => envelope.to == reader,
         Message::FromRoot(_) => matches!(envelope.to, Peer::Node(3..6)),
         _ => false,
     });
-    assert!(world.run_until(SECOND, has_y_moved));
-    let writer = world.attach();
-    write(&mut world, writer, Y, 2);
+    write_y(&mut world);
     let section = world.spawn(reader, async |program| {
         let body = async |attempt: &mut Try<Program>| {
             get(attempt, X).await?;
@@ -412,19 +401,16 @@ fn a_home_whose_slot_is_contested_keeps_no_cached_page_current() {
     });
     world.run_for(SECOND);
     world.stop_intercepting();
-    assert_eq!(world.finish(section), Ok(2));
+    assert_eq!(world.finish(section), Ok(20));
 }
 
-/// The home that serves the slot meanwhile has no page there, so it has nothing to erase.
+/// The forced home has no page there, so it would have nothing to erase.
 #[test]
 fn forcing_a_lost_home_takes_back_no_slot_that_was_zeroed_meanwhile() {
     let mut world = stage_slot_at_a_lost_home();
-    let newcomer = world.attach();
-    let zeroed = world.perform(newcomer, async |program| {
-        run(&program, Mode::Writing, async |attempt| attempt.zero(0, 1)).await
-    });
-    assert_eq!(zeroed, Ok(()));
+    let zeroer = begin_waiting(&mut world, Mode::Writing, async |attempt| attempt.zero(0, 1));
     force_home_from(&mut world, 2, 8);
+    assert_eq!(world.finish(zeroer), Ok(()));
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, X), 0);
 }
@@ -482,7 +468,7 @@ fn a_home_that_was_forced_on_just_before_the_root_serves_no_slot_that_may_be_els
 }
 
 /// Nodes 2 and 5 missed the move of [`Y`] to home 2, where it is 2. That home is lost, and the other groups are forced on.
-fn stage_y_served_for_a_lost_home() -> World {
+fn stage_y_at_a_lost_home() -> World {
     let (mut world, a) = stage_three_homes();
     [2, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
     order_y_moved(&mut world, a);
@@ -497,21 +483,30 @@ fn stage_y_served_for_a_lost_home() -> World {
     world
 }
 
-/// Home 1 serves [`Y`] for the lost home 2, which is forced on, and goes away before the root has heard of its slot. Then the root
-/// is forced on a second time. It knows that home 1 was forced on, so that home does not wait for the others.
-fn stage_a_second_forced_root(before_it: impl FnOnce(&mut World)) -> World {
-    let mut world = stage_y_served_for_a_lost_home();
-    before_it(&mut world);
+/// The lost home is forced on too, and the root finds [`Y`] there.
+fn stage_y_found_at_home_2() -> World {
+    let mut world = stage_y_at_a_lost_home();
+    force_home_from(&mut world, 2, 8);
+    assert!(world.run_until(5 * SECOND, |world| world.is_whole() && !is_in_census(world)));
+    world
+}
 
-    world.intercept(reports_strays);
+/// The lost home 2 is forced on, and the root does not get its answer.
+fn stage_home_2_unheard() -> World {
+    let mut world = stage_y_at_a_lost_home();
+    world.intercept(home_2_answers);
     force_home_from(&mut world, 2, 8);
     world.run_for(SECOND);
-    lose_all_power(&mut world);
-    world.stop_intercepting();
-    force_root_from_node_2(&mut world, 6);
-    force_home_0(&mut world);
-    assert!(world.view().is_some_and(|view| view.forcing.map_doubted_since == Some(2)));
     world
+}
+
+/// The root is forced on a second time, while home 2 is away.
+fn force_root_again(world: &mut World) {
+    lose_all_power(world);
+    world.stop_intercepting();
+    force_root_from_node_2(world, 6);
+    force_home_0(world);
+    assert!(is_in_census(world) && world.view().is_some_and(|view| view.history.generation() == 2));
 }
 
 fn write_y(world: &mut World) {
@@ -525,21 +520,35 @@ fn read_y_once_home_2_is_back(mut world: World) -> u64 {
     fresh_read(&mut world, Y)
 }
 
+/// A write is begun while home 2 is away. It must end well once that is back, and stay.
+fn assert_y_is_written_once_home_2_is_back(mut world: World) {
+    let writer = begin_waiting_write(&mut world, Y, 20);
+    start_all(&mut world, 6..9);
+    assert_eq!(world.finish(writer), Ok(()));
+    world.run_for(5 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
 #[test]
 fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_written_since() {
-    let mut world = stage_a_second_forced_root(|_| {});
-    write_y(&mut world);
-    assert_eq!(read_y_once_home_2_is_back(world), 20);
+    let mut world = stage_home_2_unheard();
+    force_root_again(&mut world);
+    assert_y_is_written_once_home_2_is_back(world);
 }
 
 #[test]
 fn a_root_that_is_forced_on_again_takes_back_no_slot_that_was_written_in_between() {
-    assert_eq!(read_y_once_home_2_is_back(stage_a_second_forced_root(write_y)), 20);
+    let mut world = stage_y_found_at_home_2();
+    write_y(&mut world);
+    force_root_again(&mut world);
+    assert_eq!(read_y_once_home_2_is_back(world), 20);
 }
 
 #[test]
 fn a_root_that_is_forced_on_again_brings_back_a_slot_that_nobody_has_written() {
-    assert_eq!(read_y_once_home_2_is_back(stage_a_second_forced_root(|_| {})), 2);
+    let mut world = stage_home_2_unheard();
+    force_root_again(&mut world);
+    assert_eq!(read_y_once_home_2_is_back(world), 2);
 }
 
 /// [`Y`] went to home 2, and had begun to come back. The root and home 2 lose both moves, so the map names a home that has only
@@ -566,10 +575,7 @@ fn a_slot_that_was_on_its_way_back_is_served_once_all_who_had_it_are_forced_on()
 /// The root's next copy is empty, so its log knows of no earlier forcing. The view that it salvages from home 1's nodes does.
 #[test]
 fn a_root_that_is_forced_on_again_from_nothing_takes_back_no_slot_that_was_written_since() {
-    let mut world = stage_y_served_for_a_lost_home();
-    world.intercept(reports_strays);
-    force_home_from(&mut world, 2, 8);
-    world.run_for(SECOND);
+    let mut world = stage_home_2_unheard();
     (0..3).chain(6..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     (0..3).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
     world.stop_intercepting();
@@ -577,27 +583,21 @@ fn a_root_that_is_forced_on_again_from_nothing_takes_back_no_slot_that_was_writt
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
     force_home_0(&mut world);
-    write_y(&mut world);
-    assert_eq!(read_y_once_home_2_is_back(world), 20);
+    assert_y_is_written_once_home_2_is_back(world);
 }
 
-/// The slot went back to home 2, but neither home 1 nor the root's next copy heard. So home 1 serves it once more.
+/// The root has found the slot at home 2, but neither home 1 nor the root's next copy heard. So home 1 still claims it.
 #[test]
-fn a_root_that_has_forgotten_a_contest_takes_back_no_slot_that_was_written_since() {
-    let mut world = stage_y_served_for_a_lost_home();
+fn a_root_that_has_forgotten_a_census_takes_back_no_slot_that_was_written_since() {
+    let mut world = stage_y_at_a_lost_home();
     world.kill(Peer::Node(2), Death::Killed);
     world.run_for(SECOND);
+    world.intercept(|it| matches!((it.to, &it.message), (Peer::Node(3..6), Message::FromRoot(_))));
     force_home_from(&mut world, 2, 8);
-    assert!(world.run_until_sent(5 * SECOND, answers_contest).is_some());
-    world.run_for(MILLI);
-    (3..6).for_each(|node| world.kill(Peer::Node(node), Death::Killed));
-    assert!(world.run_until(SECOND, has_y_moved));
+    assert!(world.run_until(5 * SECOND, |world| has_y_moved(world) && !is_in_census(world)));
     world.run_for(SECOND);
-    lose_all_power(&mut world);
-    force_root_from_node_2(&mut world, 6);
-    force_home_0(&mut world);
-    write_y(&mut world);
-    assert_eq!(read_y_once_home_2_is_back(world), 20);
+    force_root_again(&mut world);
+    assert_y_is_written_once_home_2_is_back(world);
 }
 
 /// Homes 1 and 2 are never forced on. The root finds [`Y`] at home 2, which is the only one not to hear, and then forgets that again.
@@ -615,15 +615,11 @@ fn a_root_that_has_forgotten_where_it_found_a_slot_finds_it_there_again() {
     world.kill(Peer::Node(2), Death::Killed);
     world.run_for(SECOND);
     start_all(&mut world, 6..9);
-    assert!(
-        world
-            .run_until_sent(5 * SECOND, |it| matches!(it.from, Peer::Node(6..)) && reports_strays(it))
-            .is_some()
-    );
+    assert!(world.run_until_sent(5 * SECOND, home_2_answers).is_some());
     let mut is_found = false;
     world.intercept(move |envelope| {
         let Message::FromRoot(reply) = &envelope.message else { return false };
-        is_found |= format!("{reply:?}").contains("Found {");
+        is_found |= format!("{reply:?}").contains("Mapped {");
         is_found && matches!(envelope.to, Peer::Node(6..))
     });
     assert!(world.run_until(5 * SECOND, has_y_moved));
@@ -635,15 +631,10 @@ fn a_root_that_has_forgotten_where_it_found_a_slot_finds_it_there_again() {
     assert_eq!(fresh_read(&mut world, Y), 2);
 }
 
-/// Home 1 has a new leader, whose reports are lost. The former one still thinks that it leads, and is asked whether [`Y`] was written.
+/// Home 1 has a new leader, whose reports are lost. The former one still thinks that it leads when it hears of the census.
 #[test]
-fn a_deposed_leader_does_not_answer_a_contest() {
-    let mut world = stage_y_served_for_a_lost_home();
-    world.intercept(reports_strays);
-    force_home_from(&mut world, 2, 8);
-    world.run_for(2 * SECOND);
-    let writer = world.attach();
-    assert_eq!(read(&mut world, writer, [Y]), Ok([1]));
+fn a_deposed_leader_does_not_answer_a_census() {
+    let (mut world, a) = stage_three_homes();
     world.run_for(200 * MILLI);
 
     // It wakes up to its followers' answers, so it does not step down at once.
@@ -655,21 +646,25 @@ fn a_deposed_leader_does_not_answer_a_contest() {
     );
     world.pause(Peer::Node(former));
     world.run_for(5 * MILLI);
-    let is_cut = move |envelope: &Envelope| match &envelope.message {
+    world.intercept(move |envelope| match &envelope.message {
         Message::ToRoot(RootRequest::Report(report)) => {
             !report.led.is_empty() && is_between(envelope, &others, &[0, 1, 2])
         }
         _ => is_between(envelope, &others, &[former]),
-    };
-    let was_cut = is_cut.clone();
-    world.intercept(move |envelope| was_cut(envelope) || reports_strays(envelope));
+    });
     assert!(world.run_until(2 * SECOND, |world| world.leader(GroupId::Home(1)) != Some(former)));
-    write(&mut world, writer, Y, 20);
+    write(&mut world, a, Y, 20);
 
-    world.intercept(is_cut);
-    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|it| it.forcing.contested.is_some())));
+    force_root_from_node_2(&mut world, 3);
+    force_home_0(&mut world);
     world.resume(Peer::Node(former));
-    world.run_for(SECOND);
+    let view = RootReply::Hearsay(Box::new(world.view().unwrap().clone()));
+    world.deliver(&Envelope {
+        from: Peer::Node(2),
+        to: Peer::Node(former),
+        message: Message::FromRoot(view),
+    });
+    assert!(!world.run_until(SECOND, |world| !is_in_census(world)));
     world.stop_intercepting();
     world.run_for(3 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 20);
@@ -680,19 +675,15 @@ fn led_of(envelope: &Envelope, home: HomeId) -> Option<&Led> {
     report.led.iter().find(|led| led.group == GroupId::Home(home))
 }
 
-/// Home 1 has written [`Y`] and given it on. A confused program has put its clock ahead, so the root cannot log the move at once.
+/// Home 1 has written [`Y`] and given it on. A confused program has put its clock ahead, and the root has heard of neither.
 #[test]
-fn a_slot_that_is_given_on_above_the_roots_ceiling_does_not_count_as_unwritten() {
-    let mut world = stage_y_served_for_a_lost_home();
-    world.intercept(reports_strays);
-    force_home_from(&mut world, 2, 8);
-    world.run_for(2 * SECOND);
-    let writer = world.attach();
+fn a_slot_that_is_given_on_above_the_roots_ceiling_outlasts_the_root() {
+    let (mut world, writer) = stage_three_homes();
     write(&mut world, writer, Y, 20);
     let report = world.run_until_sent(SECOND, |it| led_of(it, 1).is_some()).expect("home 1 reports");
     let now = led_of(&report, 1).unwrap().settled_below.time();
 
-    world.intercept(|it| reports_strays(it) || led_of(it, 1).is_some());
+    world.intercept(|it| led_of(it, 1).is_some());
     let ask = HomeRequest::AskChanges {
         request: 1,
         cursor: FeedCursor { term: 1, sequence: u64::MAX },
@@ -710,17 +701,10 @@ fn a_slot_that_is_given_on_above_the_roots_ceiling_does_not_count_as_unwritten()
     let says_given = |it: &Envelope| led_of(it, 1).is_some_and(|led| !led.given.is_empty());
     assert!(world.run_until(3 * SECOND, |world| world.intercepted().iter().any(says_given)));
 
-    // Of home 1's reports, only one with the answer arrives.
-    world.intercept(|it| led_of(it, 1).is_some());
-    assert!(world.run_until(SECOND, |world| world.view().is_some_and(|it| it.forcing.contested.is_some())));
-    show_view(&mut world);
-    assert!(world.run_until(3 * SECOND, |world| world.intercepted().iter().any(answers_contest)));
-    let answer = world.intercepted().iter().find(|it| answers_contest(it)).unwrap().clone();
-    let Message::ToRoot(request) = answer.message else { unreachable!("it is a report") };
-    tell_root(&mut world, answer.from, request);
-    world.run_for(SECOND);
+    (0..3).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.stop_intercepting();
-    world.run_for(3 * SECOND);
+    force_root_from_node_2(&mut world, 3);
+    force_home_0(&mut world);
     assert_eq!(fresh_read(&mut world, Y), 20);
 }
 
@@ -738,9 +722,9 @@ fn swap_disks<const N: usize>(
 }
 
 /// [`Y`] and then [`X`] went to home 2. Homes 1 and 2 are never forced on, but are `LOST` at times, since their nodes start
-/// without their disks. That happens to home 2 while `X` is contested, and the root's next leader has never heard from it.
+/// without their disks. That happens to home 2 just as it answers, and the root's next leader has never heard from it.
 #[test]
-fn a_contest_gives_away_no_slot_of_a_home_that_is_lost_for_a_while() {
+fn a_census_gives_away_no_slot_of_a_home_that_is_lost_for_a_while() {
     let empty = |node| (node, MemoryDisk::new(1));
     let (mut world, a) = stage_three_homes();
     world.kill(Peer::Node(2), Death::Killed);
@@ -760,20 +744,18 @@ fn a_contest_gives_away_no_slot_of_a_home_that_is_lost_for_a_while() {
     force_home_0(&mut world);
 
     swap_disks(&mut world, disks);
-    assert!((0..50_000).any(|_| {
-        world.run_for(100);
-        world.view().is_some_and(|view| view.forcing.contested.is_some())
-    }));
+    world.intercept(home_2_answers);
+    assert!(world.run_until(5 * SECOND, |world| !world.intercepted().is_empty()));
     let root = world.leader(GroupId::Root).expect("the root has a leader");
     [root, 8].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::Killed));
     let disks = swap_disks(&mut world, [6, 7].map(empty));
     start_all(&mut world, [root, 8]);
     world.run_for(3 * SECOND);
-    // The forced home does not wait for the lost one.
-    let writer = world.attach();
-    write(&mut world, writer, 3 * Y, 20);
+    world.stop_intercepting();
+    let writer = begin_waiting_write(&mut world, 3 * Y, 20);
 
     swap_disks(&mut world, disks);
+    assert_eq!(world.finish(writer), Ok(()));
     world.run_for(5 * SECOND);
     assert_eq!(fresh_read(&mut world, Y), 2);
 }
@@ -844,5 +826,51 @@ fn a_forced_root_does_not_end_a_move_that_was_called_off() {
     world.run_for(5 * SECOND);
     world.force(GroupId::Home(0));
     world.run_for(5 * SECOND);
+    assert_eq!(fresh_read(&mut world, Y), 1);
+}
+
+/// Nodes 3 and 4 sleep while home 1 is forced on from node 5. That node goes away, and the root is forced on without a trace of the
+/// order. The sleepers wake up and answer its census, so they are the home from then on.
+#[test]
+fn an_order_that_the_root_has_forgotten_does_not_undo_later_writes() {
+    let (mut world, _) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    [3, 4].into_iter().for_each(|node| world.pause(Peer::Node(node)));
+    world.intercept(|it| is_between(it, &[3, 4], &[5]));
+    world.run_for(2 * SECOND);
+    force_home_from(&mut world, 1, 5);
+    assert!(world.run_until(2 * SECOND, |world| world.view().is_some_and(|view| view.forcing.losses == 1)));
+    (5..9).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    (0..2).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    force_root_from_node_2(&mut world, 3);
+    start_all(&mut world, 6..9);
+    force_home_0(&mut world);
+    [3, 4].into_iter().for_each(|node| world.resume(Peer::Node(node)));
+    assert!(world.run_until(5 * SECOND, |world| !is_in_census(world)));
+    write_y(&mut world);
+
+    world.stop_intercepting();
+    world.start(5);
+    world.run_for(5 * SECOND);
+    assert!(world.is_whole(), "{}", world.describe());
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// The root's nodes are empty, and have heard from no other when the order comes. The operator has.
+#[test]
+fn a_root_that_is_forced_on_from_an_empty_node_goes_on_from_the_others_history() {
+    let (mut world, _) = stage_three_homes();
+    lose_all_power(&mut world);
+    for node in 0..3 {
+        world.drive(node).disk = MemoryDisk::new(1);
+        world.lose_note(node);
+    }
+    let links = world.isolate(&[0, 1, 2].map(Peer::Node));
+    start_all(&mut world, 0..9);
+    world.run_for(2 * SECOND);
+    world.force(GroupId::Root);
+    world.run_for(SECOND);
+    world.mend(&links);
+    force_home_0(&mut world);
     assert_eq!(fresh_read(&mut world, Y), 1);
 }

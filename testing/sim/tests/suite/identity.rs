@@ -442,10 +442,12 @@ fn a_forced_root_keeps_the_homes_that_it_had_forgotten() {
         world.force(GroupId::Root);
         world.run_for(5 * SECOND);
         assert!(holds_y(&world), "{}", world.describe());
-        if world.leader(GroupId::Home(1)).is_none() {
-            world.force(GroupId::Home(1));
+        for home in [1, 0].map(GroupId::Home) {
+            if world.leader(home).is_none() {
+                world.force(home);
+            }
+            world.run_for(SECOND);
         }
-        world.run_for(SECOND);
         assert_eq!(fresh_read(&mut world, Y), Ok(7), "{}", world.describe());
     }
 }
@@ -467,6 +469,8 @@ fn stage_a_forgotten_home() -> World {
     start_all(&mut world, 0..6);
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
+    world.run_for(2 * SECOND);
+    world.force(HOME);
     world.run_for(2 * SECOND);
     assert_eq!(world.view().unwrap().nodes.len(), 6);
     world
@@ -538,6 +542,8 @@ fn a_pair_recovers_with_an_emptied_member_that_a_forced_root_has_forgotten() {
     start_all(&mut world, 0..6);
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
+    world.run_for(2 * SECOND);
+    world.force(HOME);
     world.run_for(2 * SECOND);
 
     start_all(&mut world, 6..9);

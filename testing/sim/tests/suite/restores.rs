@@ -142,7 +142,12 @@ fn a_forced_root_keeps_a_half_restored_cluster_closed() {
     let (restore, _) = begin_restore(&mut world);
     write(&mut world, restore, Y, 1);
     force_the_root_from_node_0(&mut world);
+    // Or the program would be kept out for want of a map.
+    world.run_for(SECOND);
+    world.force(GroupId::Home(0));
+    assert!(world.run_until(10 * SECOND, |world| !world.view().unwrap().forcing.is_in_census));
     assert_eq!(world.view().unwrap().restoring, Some(BACKUP));
+    assert!(world.view().unwrap().forcing.doubts_restore);
     let program = world.attach();
     assert!(join(&mut world, program).is_err());
 }

@@ -214,16 +214,20 @@ fn a_process_that_a_forced_root_has_forgotten_registers_again() {
     }));
 }
 
-/// A forced root gives away the slots that a lost home may have held, and must wait for one that is only away.
+/// It may know of a later move than any other home.
 #[test]
-fn a_home_whose_majority_is_away_is_not_reported_lost() {
+fn a_forced_root_waits_for_a_home_whose_majority_is_away() {
     // The root is on nodes 0 to 2, and home 1 on the other three.
     let (mut world, ..) = stage_with(Setup::new(6, 2, 3).on_machines(3));
     [1, 2, 4, 5].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
     world.run_for(2 * SECOND);
     world.force(GroupId::Root);
-    let tells_of_a_loss = |envelope: &Envelope| matches!(&envelope.message, Message::ToRoot(RootRequest::Report(report)) if !report.lost.is_empty());
-    assert!(world.run_until_sent(3 * SECOND, tells_of_a_loss).is_none());
+    world.run_for(2 * SECOND);
+    world.force(HOME);
+    world.run_for(3 * SECOND);
+    assert!(world.leader(HOME).is_some() && world.view().unwrap().forcing.is_in_census);
+    start_all(&mut world, [4, 5]);
+    assert!(world.run_until(5 * SECOND, |world| !world.view().unwrap().forcing.is_in_census));
 }
 
 /// The driver lets in the peers of the note's history, and a root must not serve those of another.

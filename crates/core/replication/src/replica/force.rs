@@ -40,6 +40,13 @@ impl Lineage {
         theirs >= ours && !self.obsolete
     }
 
+    /// The same for a leader or a candidate. One whose forcing the root has forgotten voids nobody, since the root may yet void it.
+    pub fn shares_history_in(&mut self, core: &Core, term: Term, view: &View) -> bool {
+        let theirs = generation(term);
+        let would_void = theirs > generation(core.term()) && core.last().index > 0;
+        !(would_void && view.is_forgotten(core.group, theirs)) && self.shares_history(core, term)
+    }
+
     /// The same for a peer that need not lead. It may have been forced on by an order that the root has not seen take effect,
     /// and may yet withdraw. So it voids this replica only if a view as new as its own shows no such order.
     pub fn shares_history_with(&mut self, core: &Core, account: &Account, view: &View) -> bool {

@@ -202,7 +202,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Whether the group has no leader, and too few whole disks to elect one. It then waits for a disk or for the operator.
-    pub fn is_lost(&self, cx: &Host<M::Shared>) -> bool {
+    fn is_lost(&self, cx: &Host<M::Shared>) -> bool {
         self.recovery.is_lost() && !self.election.has_live_leader(&self.core, cx)
     }
 
@@ -330,7 +330,7 @@ impl<M: StateMachine> Replica<M> {
                 }
             }
             ReplicaBody::Copy { term, copy, part, bytes, end } => {
-                if self.shares_history(term) && term >= self.core.term() {
+                if self.lineage.shares_history_in(&self.core, term, &cx.view) && term >= self.core.term() {
                     self.core.admission.note_rejoined();
                     let part = copy::Part { term, copy, number: part, bytes, end };
                     self.receiver.handle_part(&self.core, from, part, cx);
@@ -348,7 +348,7 @@ impl<M: StateMachine> Replica<M> {
     fn handle_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Host<M::Shared>) {
         let Some(kind) = Kind::of(&message) else { return };
         let RaftMessage { term, all_hold, .. } = message;
-        if !self.shares_history(term) || !self.core.heeds(from, kind) {
+        if !self.lineage.shares_history_in(&self.core, term, &cx.view) || !self.core.heeds(from, kind) {
             return;
         }
         // A leader names in a heartbeat only what this very incarnation has acknowledged.

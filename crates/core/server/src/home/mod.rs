@@ -145,7 +145,8 @@ impl Home {
         {
             // Nothing is acknowledged before the root knows that this home may hold data, or that it has given some up.
             let known = cx.view.group(GroupId::Home(self.id)).and_then(|group| group.leader);
-            if known.is_some_and(|(_, known)| generation(known) == generation(*term)) {
+            let is_known = known.is_some_and(|(_, known)| generation(known) == generation(*term));
+            if is_known && cx.view.history.generation() >= self.state.get().books.sealed_in {
                 self.role = Role::Leader(Box::new(Leader::new(self.id, *term, stamp, self.state.get(), cx)));
             } else {
                 cx.awaiting_view = true;

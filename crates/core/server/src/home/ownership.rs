@@ -10,6 +10,7 @@ use holdfast_wire::message::Shipment;
 use holdfast_wire::space::{PAGES_PER_RUN, PageNo, slot_of};
 use holdfast_wire::time::Time;
 use holdfast_wire::view::SLOTS_PER_HOME;
+use holdfast_wire::view::census::{Claim, Stage};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -64,12 +65,6 @@ impl OwnershipTable {
         first_run + runs_ahead < pages.end.div_ceil(PAGES_PER_RUN)
     }
 
-    /// For each slot that has pages in the range, the first of them.
-    pub fn first_of_each_slot(&self, pages: Range<PageNo>) -> impl Iterator<Item = PageNo> {
-        let runs = (pages.start / PAGES_PER_RUN..).take(self.slot_count());
-        runs.map(move |run| pages.start.max(run * PAGES_PER_RUN)).take_while(move |&page| page < pages.end)
-    }
-
     pub fn of_slot(&self, slot: SlotId) -> Ownership {
         match self.changed.get(&slot) {
             Some(&ownership) => ownership,
@@ -84,6 +79,24 @@ impl OwnershipTable {
 
     pub fn changed(&self) -> impl Iterator<Item = (SlotId, Ownership)> + '_ {
         self.changed.iter().map(|(&slot, &ownership)| (slot, ownership))
+    }
+
+    /// What the home tells a census.
+    pub fn claims(&self) -> Vec<Claim> {
+        let claims = (0..self.slot_count() as SlotId).filter_map(|slot| {
+            let (number, stage) = match self.of_slot(slot) {
+                Ownership::Never => return None,
+                Ownership::Arriving { shipment, .. } => (shipment.by_move, Stage::Arriving),
+                Ownership::Held { by_move, .. } => (by_move, Stage::Held),
+                // One that only caught up with the map held the slot at no time, and has kept nothing of worth.
+                Ownership::Given { by_move, from, since, kept: true, .. } if from < since => {
+                    (by_move, Stage::Kept)
+                }
+                Ownership::Given { by_move, to, .. } => (by_move, Stage::WentTo(to)),
+            };
+            Some(Claim { slot, number, stage })
+        });
+        claims.collect()
     }
 
     pub fn set(&mut self, slot: SlotId, ownership: Ownership) {
@@ -118,9 +131,6 @@ mod tests {
             for slot in 0..ownership_table.slot_count() as SlotId {
                 let expected = pages.clone().any(|page| ownership_table.slot_of(page) == slot);
                 assert_eq!(ownership_table.has_page_in(slot, &pages), expected, "slot {slot} in {pages:?}");
-                let is_in_slot = |&page: &PageNo| ownership_table.slot_of(page) == slot;
-                let firsts = ownership_table.first_of_each_slot(pages.clone()).filter(is_in_slot);
-                assert!(firsts.eq(pages.clone().find(is_in_slot)), "slot {slot} in {pages:?}");
             }
         }
     }

@@ -1,7 +1,5 @@
 //! A home's replicated state, and the commands of its log.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
 use holdfast_replication::{StreamId, Streamed};
@@ -15,7 +13,7 @@ use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::serials::Serials;
 use holdfast_wire::space::{Extent, PAGE_BYTES, PageNo};
 use holdfast_wire::time::Time;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -67,6 +65,8 @@ pub enum Command<O = Ops> {
         epoch: Epoch,
         ended: Serials,
     },
+    /// Stops the home for the [census](holdfast_wire::view::census) of the history of this generation.
+    Seal(u64),
 }
 
 /// A logged yes.
@@ -127,6 +127,8 @@ pub struct Books {
     pub calls: CallLedger,
     pub commits: Commits,
     pub ownership_table: OwnershipTable,
+    /// The generation of the last history that sealed this home. No leader acts on a view of an earlier one.
+    pub sealed_in: u64,
 }
 
 impl Books {
@@ -165,6 +167,7 @@ impl State {
             calls,
             commits,
             ownership_table: OwnershipTable::new(home, homes),
+            sealed_in: 0,
         };
         State {
             pages: Pages::default(),
@@ -204,6 +207,7 @@ impl State {
                 }
             }
             Command::Ownership(slot, ownership) => self.books.ownership_table.set(slot, ownership),
+            Command::Seal(generation) => self.books.sealed_in = generation,
             Command::Purge { slot, by_move: number } => {
                 if let Ownership::Given { by_move, to, from, since, kept: true } =
                     self.books.ownership_table.of_slot(slot)
@@ -338,26 +342,16 @@ fn enact(
                 write(pages, extent, &sum, Some(delta));
             }
             Op::Zero { first, count } => {
-                for page in pages_to_zero(first..first + count, pages, ownership_table) {
+                for page in pages
+                    .held_in(first..first + count)
+                    .into_iter()
+                    .filter(|&page| ownership_table.holds(page))
+                {
                     write(pages, Extent::whole(page), &[], None);
                 }
             }
         }
     }
-}
-
-/// Those that hold bytes, and one of each slot that has none in the range. That one only shows that the slot was written:
-/// after `force`, a home that was lost may come back with pages there, and must not get the slot.
-fn pages_to_zero(range: Range<PageNo>, pages: &Pages, ownership_table: &OwnershipTable) -> Vec<PageNo> {
-    let mut zeroed = pages.held_in(range.clone());
-    let written: FxHashSet<SlotId> = zeroed.iter().map(|&page| ownership_table.slot_of(page)).collect();
-    zeroed.extend(
-        ownership_table
-            .first_of_each_slot(range)
-            .filter(|&page| !written.contains(&ownership_table.slot_of(page))),
-    );
-    zeroed.retain(|&page| ownership_table.holds(page));
-    zeroed
 }
 
 /// Adds, wrapping, to the little-endian number in the first eight bytes.
@@ -434,19 +428,6 @@ mod tests {
         let shipment = Shipment { by_move: 6, from: 1, term: 1, attempt: 1 };
         state.apply(Command::<Ops>::Load(SlotPart { slot: 0, shipment, part: 0, bytes: Bytes::new() }));
         assert_eq!(state.pages.held_in(0..PageNo::MAX), [PAGES_PER_RUN]);
-    }
-
-    #[test]
-    fn a_zero_leaves_one_record_in_each_held_slot() {
-        let mut state = after_giving_a_slot();
-        let mut ops = OpsBuilder::default();
-        ops.push(Op::Zero { first: 1, count: 1 << 30 });
-        state.enact(ops.finish().borrowed(), Time(3));
-        let ownership_table = &state.books.ownership_table;
-        let zeroed = state.pages.known().filter(|&(_, time)| time == Time(3));
-        let mut slots: Vec<SlotId> = zeroed.map(|(page, _)| ownership_table.slot_of(page)).collect();
-        slots.sort_unstable();
-        assert_eq!(slots, Vec::from_iter(1..ownership_table.slot_count() as SlotId));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use holdfast_replication::{answer_as_absent, offer_nothing};
 use holdfast_wire::disk::Record;
 use holdfast_wire::identity::{first_term_of, generation};
-use holdfast_wire::ids::{GroupId, HomeId, NodeId};
+use holdfast_wire::ids::{GroupId, NodeId};
 use holdfast_wire::message::{ReplicaBody, ReplicaMessage};
 use holdfast_wire::view::View;
 use holdfast_wire::view::forcing::Survivor;
@@ -61,10 +61,11 @@ impl Node {
             if let Some(term) = term {
                 replica.shares_history(term);
             }
-            if cx.view.is_withdrawn(id, generation(replica.term())) { replica.make_obsolete(); }
+            if cx.view.is_withdrawn(id, generation(replica.term())) {
+                replica.make_obsolete();
+            }
             // Damaged files may not show that the home had come to this node.
-            let may_be_forgotten =
-                matches!(id, GroupId::Home(home) if cx.view.forcing.unplaced.contains(&home)) && replica.is_damaged();
+            let may_be_forgotten = cx.view.forcing.is_in_census && replica.is_damaged();
             // The root's is small, and kept for good: its log outlives a note that is lost.
             let moved_away = id != GroupId::Root
                 && cx.identity.is_registered()
@@ -85,26 +86,20 @@ impl Node {
     }
 
     pub(super) fn force_root(&mut self, survivor: &Survivor, salvaged: Box<View>) {
-        let cx = &mut self.cx;
-        if let Some(replica) = self.replicas.get_mut(&GroupId::Root)
-            && replica.is_as_shown(survivor, cx)
-            && salvaged.homes.len() == cx.view.homes.len()
-        {
-            let mut history = cx.identity.note.history.clone();
-            while history.generation() <= cx.identity.note.history.generation() {
-                history = history.branch(cx.random());
-            }
-            replica.force(history.generation(), Root::forced_entry(history, salvaged), cx);
+        let is_as_shown =
+            self.replicas.get(&GroupId::Root).is_some_and(|it| it.is_as_shown(survivor, &self.cx));
+        if !is_as_shown || salvaged.homes.len() != self.cx.view.homes.len() {
+            return;
         }
-    }
-
-    pub(super) fn lost_homes(&self) -> Vec<HomeId> {
-        let is_asked = self.cx.view.forcing.is_map_in_doubt();
-        let lost = self.replicas.iter().filter_map(|(&group, replica)| match group {
-            GroupId::Home(home) if is_asked && replica.is_lost(&self.cx) => Some(home),
-            _ => None,
-        });
-        lost.collect()
+        // This node may be empty, or may have missed a branch. The others would never follow a branch of its own.
+        self.handle_history(&salvaged.history);
+        let cx = &mut self.cx;
+        let mut history = cx.identity.note.history.clone();
+        while history.generation() <= cx.identity.note.history.generation() {
+            history = history.branch(cx.random());
+        }
+        let replica = self.replicas.get_mut(&GroupId::Root).expect("it is as it was shown");
+        replica.force(history.generation(), Root::forced_entry(history, salvaged), cx);
     }
 
     pub(super) fn force_homes(&mut self) {

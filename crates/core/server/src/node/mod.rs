@@ -370,8 +370,7 @@ impl Node {
                 settled_below: Promised::NOTHING,
                 load: Vec::new(),
                 given: Vec::new(),
-                strays: Vec::new(),
-                contested: None,
+                holdings: None,
             };
             if let Some(home) = replica.machine.as_home() {
                 home.report(&mut led, &self.cx);
@@ -381,10 +380,9 @@ impl Node {
         let led = led.collect();
         let unregistered = self.process_to_register();
         let added = self.forgotten_nodes();
-        let lost = self.lost_homes();
         let view_version = self.cx.view.version;
         let noted_version = self.noted_version;
-        let report = Report { view_version, noted_version, unregistered, added, led, lost };
+        let report = Report { view_version, noted_version, unregistered, added, led };
         match &mut self.post {
             Some(post) => post.report(report, &self.cx),
             None => self.tell_root(RootRequest::Report(report)),

@@ -25,7 +25,7 @@ impl Upkeep {
 impl Node {
     /// Whether the view is fresh, and not that of a forced root which may have forgotten where a home is.
     fn knows_all_its_groups(&self) -> bool {
-        self.cx.identity.is_registered() && self.cx.view.forcing.unplaced.is_empty()
+        self.cx.identity.is_registered() && !self.cx.view.forcing.is_in_census
     }
 
     /// Whether read errors have passed that some replica cannot get over, so that the node should read its disk again.

@@ -13,11 +13,11 @@ use holdfast_wire::view::Change;
 use holdfast_wire::view::restores::Purpose;
 
 use super::balance::Balancer;
+use super::census::Census;
 use super::issuer::Issuer;
 use super::marks::Marks;
 use super::members::Members;
 use super::proposals::Proposals;
-use super::strays::Strays;
 use super::supervisor::Supervisor;
 use super::{Command, State};
 use crate::host::Host;
@@ -30,7 +30,7 @@ pub(super) struct Leader {
     marks: Marks,
     pub supervisor: Supervisor,
     balancer: Balancer,
-    strays: Strays,
+    census: Census,
     /// What the compute nodes have done during this term, for the operator.
     pub activity: Activity,
 }
@@ -44,7 +44,7 @@ impl Leader {
             marks: Marks::new(cx.clock.now),
             supervisor: Supervisor::new(cx),
             balancer: Balancer::default(),
-            strays: Strays::default(),
+            census: Census::default(),
             activity: Activity::default(),
         };
         if !state.view.history.is_founded() {
@@ -59,6 +59,9 @@ impl Leader {
             Command::Change(change) => {
                 self.issuer.note_change(change, state);
                 self.log.note_applied(change);
+                if let Change::Mapped { .. } = change {
+                    self.census = Census::default();
+                }
                 if let Change::Joined(compute, _) = change {
                     self.members.note_joined(compute.peer, state, cx);
                 }
@@ -122,6 +125,10 @@ impl Leader {
         if let Some(joined) = state.joined(peer, view_version) {
             return Some(joined);
         }
+        // There is no map to give it. It asks again, as when the root has no leader.
+        if state.view.forcing.is_in_census {
+            return None;
+        }
         if !state.view.admits(purpose) {
             return Some(RootReply::Beaten {
                 latest: self.issuer.promised(state),
@@ -145,7 +152,6 @@ impl Leader {
             return;
         }
         self.supervisor.hear_node(node, report.noted_version, cx);
-        self.strays.hear_of_losses(&report.lost);
         let after = state.view.registered_at(node);
         if let Some(process) = report.unregistered
             && after.is_none_or(|version| version <= report.view_version)
@@ -154,12 +160,12 @@ impl Leader {
             self.log.propose(Change::Started { node, process, after });
         }
         for led in report.led {
-            self.handle_led(node, report.view_version, led, state, cx);
+            self.handle_led(node, led, state, cx);
         }
     }
 
     /// `node` says that it leads a group. It may be deposed, and its view may be old.
-    fn handle_led(&mut self, node: NodeId, view_version: u64, led: Led, state: &State, cx: &Host) {
+    fn handle_led(&mut self, node: NodeId, led: Led, state: &State, cx: &Host) {
         let Led {
             group,
             term,
@@ -170,8 +176,7 @@ impl Leader {
             settled_below,
             load,
             given,
-            strays,
-            contested,
+            holdings,
         } = led;
         if state.view.is_withdrawn(group, generation(term)) {
             return;
@@ -180,14 +185,9 @@ impl Leader {
         load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
         for (slot, number, since) in given {
             let ordered = state.view.moves.get(&slot);
-            let Some(to) = ordered.filter(|to| to.number == number && GroupId::Home(to.from) == group) else {
-                continue;
-            };
-            // A forced root may have forgotten that the new home was forced on without the pages, and the move called off.
-            if !state.view.is_of_this_history(number) && !self.strays.has_heard_leader(to.home, &state.view) {
-                continue;
-            }
-            if self.issuer.prepare_leap(since, state) {
+            if ordered.is_some_and(|to| to.number == number && GroupId::Home(to.from) == group)
+                && self.issuer.prepare_leap(since, state)
+            {
                 self.log.propose(Change::Moved { slot, number, since });
             }
         }
@@ -207,18 +207,9 @@ impl Leader {
             {
                 self.log.propose(Change::ForceWithdrawn { home, term, generation });
             }
-            // Strays are told by the leader's own view and state. One that has committed a ceiling since was not deposed then.
-            if state.view.history.generation() > 0
-                && state.view.is_of_this_history(view_version)
-                && settled_below >= state.forcings.last_at()
-            {
-                self.strays.hear(home, term, strays);
-                if let Some((version, written_at)) = contested {
-                    self.strays.hear_answer(version, written_at);
-                }
-                if state.view.forcing.unplaced.contains(&home) && changed_at <= known.changed_at {
-                    self.log.propose(Change::Placed(home));
-                }
+            // The census also finds out which nodes each home is on, so the view must show those first.
+            if let Some(holdings) = holdings.filter(|_| changed_at <= known.changed_at) {
+                self.census.hear(home, term, holdings, &state.view);
             }
             self.issuer.catch_up_with(settled_below, state);
             self.marks.hear(home, settled_below, self.issuer.latest(), cx);
@@ -251,16 +242,20 @@ impl Leader {
                 tracing::info!(?change, "tending the nodes");
                 self.log.propose(change);
             }
-            if self.log.is_idle()
-                && let Some(change) =
-                    self.strays.next_change(&state.view, &state.forcings, self.issuer.latest())
-            {
-                tracing::warn!(?change, "putting the map right");
-                self.log.propose(change);
-            }
+            self.end_census(state);
             self.balance(state, cx);
         }
         self.log.take_entries(leadership)
+    }
+
+    fn end_census(&mut self, state: &State) {
+        if self.log.is_idle()
+            && let Some((slots, since)) = self.census.result(&state.view)
+            && self.issuer.prepare_leap(since, state)
+        {
+            tracing::warn!("every home has said which slots it has");
+            self.log.propose(Change::Mapped { slots, since });
+        }
     }
 
     fn balance(&mut self, state: &State, cx: &Host) {

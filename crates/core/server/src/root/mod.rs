@@ -4,6 +4,7 @@
 //! the homes have settled is known only to the [`leader`], and is soon told again to the next one.
 
 mod balance;
+mod census;
 mod issuer;
 mod leader;
 mod leases;
@@ -12,10 +13,8 @@ mod marks;
 mod members;
 mod proposals;
 mod silences;
-mod strays;
 mod supervisor;
 
-use self::strays::Forcings;
 use bytes::Bytes;
 use holdfast_replication::Leadership;
 use holdfast_wire::ceiling::Ceiling;
@@ -49,7 +48,6 @@ struct State {
     view: View,
     /// No leader has issued a later stamp, or given a longer lease.
     ceiling: Ceiling,
-    forcings: Forcings,
     silences: silences::Steps,
     #[serde(skip)]
     recent: RecentChanges,
@@ -72,12 +70,12 @@ impl State {
                 // Each fence skips stamps, so the leap alone covers only some hours.
                 self.ceiling.raise(salvaged.forcing.salvaged_time);
                 self.ceiling.raise(Time::of_stamp(leap(self.ceiling_count())));
-                self.forcings.note(history.generation(), self.ceiling.time());
                 self.view.version = leap(self.view.version);
+                self.view.map_version = leap(self.view.map_version);
                 self.view.next_epoch = leap(self.view.next_epoch);
                 self.view.computes.clear();
-                self.view.forcing.map_doubted_since.get_or_insert(history.generation());
-                self.view.forcing.unplaced = (0..).take(self.view.homes.len()).collect();
+                self.view.begin_census();
+                self.view.forcing.doubts_restore = self.view.restoring.is_some();
                 // A node that was away may have noted a step that this branch has given up.
                 self.view.set_restoring(self.view.restoring);
                 self.recent.clear();
@@ -111,7 +109,6 @@ impl Root {
         let state = State {
             view: View::initial(layout),
             ceiling: Ceiling::default(),
-            forcings: Forcings::default(),
             silences: silences::Steps::new(),
             recent: RecentChanges::default(),
         };

@@ -10,9 +10,10 @@ use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
 use crate::layout::NodeInfo;
 use crate::lease::Lease;
 use crate::time::Time;
+use crate::view::census::Holdings;
 use crate::view::orders::Order;
 use crate::view::restores::Purpose;
-use crate::view::{Stray, View, ViewUpdate};
+use crate::view::{View, ViewUpdate};
 
 /// How often compute nodes send a [`Beat`], and nodes a [`Report`].
 pub const BEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
@@ -166,8 +167,6 @@ pub struct Report {
     pub added: Vec<NodeInfo>,
     /// One for each group that the sender leads now.
     pub led: Vec<Led>,
-    /// The homes that it knows to be lost, while a forced root waits to hear from them all.
-    pub lost: Vec<HomeId>,
 }
 
 /// A cell's signs of life.
@@ -204,10 +203,8 @@ pub struct Led {
     pub load: Vec<(SlotId, u32)>,
     /// The slots given up in moves that the view still lists: each with its move's number, and from when.
     pub given: Vec<(SlotId, u64, Time)>,
-    /// The slots that it got or gave up in moves which the view lacks.
-    pub strays: Vec<Stray>,
-    /// The version that contested one of its slots, and when that slot was last written. It writes no more meanwhile.
-    pub contested: Option<(u64, Time)>,
+    /// The home's answer to a [census](crate::view::census), once it is sealed.
+    pub holdings: Option<Holdings>,
 }
 
 /// The root's answer to a node's report.

@@ -6,15 +6,16 @@
 //!
 //! A home's order takes effect when the root hears from the forced replica. If the home first shows that it has a majority after
 //! all, the order is withdrawn. Otherwise a survivor that fell silent could come back days later, and undo all that was done since.
+//! For the same reason, an order that a forced root has forgotten is void unless the [census](super::census) finds it in effect.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::orders::{Order, Step};
 use super::{Moved, View};
 use crate::identity::{ProcessId, generation};
-use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, SlotId, Term};
+use crate::ids::{Epoch, GroupId, HomeId, NodeId, Position, Term};
 use crate::layout::NodeInfo;
 use crate::outcome::Outcome;
 use crate::time::Time;
@@ -57,19 +58,10 @@ pub struct Forcing {
     lost_below: BTreeMap<HomeId, Epoch>,
     /// How far the stamps had got when the root was last forced on, by the nodes' notes.
     pub salvaged_time: Time,
-    /// The generation of the history since which the map may lack moves, until the root has heard from every home.
-    pub map_doubted_since: Option<u64>,
-    /// The homes that have had no leader since the root was forced on. They may be on other nodes than the view says.
-    pub unplaced: BTreeSet<HomeId>,
-    /// A slot that a home which was lost turns out to have, and the version that said so.
-    pub contested: Option<(SlotId, u64)>,
-}
-
-impl Forcing {
-    /// Whether some slot may be at another home than the map says, since the root was forced on.
-    pub fn is_map_in_doubt(&self) -> bool {
-        self.map_doubted_since.is_some() || self.contested.is_some()
-    }
+    /// The root was forced on, and has yet to hear from every home. Until then, slots and homes may not be where the view says.
+    pub is_in_census: bool,
+    /// The root was forced on with [`View::restoring`] set. It may have forgotten that the restore ended, and programs have written since.
+    pub doubts_restore: bool,
 }
 
 impl View {
@@ -89,10 +81,16 @@ impl View {
     /// Whether the generation is that of an order which has not taken effect, and perhaps never will.
     pub fn is_unconfirmed(&self, group: GroupId, ordered: u64) -> bool {
         let GroupId::Home(home) = group else { return false };
-        self.forcing
-            .pending
-            .get(&home)
-            .is_some_and(|&(_, last)| self.generation_of(group) < ordered && ordered <= last)
+        let pending = self.forcing.pending.get(&home);
+        pending.is_some_and(|&(_, last)| self.generation_of(group) < ordered && ordered <= last)
+            || self.is_forgotten(group, ordered)
+    }
+
+    /// Whether the generation is that of a former root's order, which this one has not seen in effect.
+    pub fn is_forgotten(&self, group: GroupId, ordered: u64) -> bool {
+        ordered <= self.history.generation() << ORDER_BITS
+            && group != GroupId::Root
+            && self.generation_of(group) < ordered
     }
 
     /// Whether an order of at least this generation still asks that process to force the group on.
@@ -106,13 +104,13 @@ impl View {
     /// Whether the generation is that of an order which never will take effect.
     pub fn is_withdrawn(&self, group: GroupId, ordered: u64) -> bool {
         let GroupId::Home(home) = group else { return false };
-        self.forcing
-            .withdrawn
-            .get(&home)
-            .is_some_and(|&last| self.generation_of(group) < ordered && ordered <= last)
+        let withdrawn = self.forcing.withdrawn.get(&home);
+        withdrawn.is_some_and(|&last| self.generation_of(group) < ordered && ordered <= last)
+            || (self.is_forgotten(group, ordered) && !self.forcing.is_in_census)
     }
 
-    fn generation_of(&self, group: GroupId) -> u64 {
+    /// That of the group's last leader that the root has heard of.
+    pub fn generation_of(&self, group: GroupId) -> u64 {
         self.group(group).and_then(|group| group.leader).map_or(0, |(_, term)| generation(term))
     }
 
@@ -138,49 +136,11 @@ impl View {
     fn call_off_moves_of(&mut self, home: HomeId) {
         let (called_off, others) = self.moves.iter().partition(|(_, to)| to.from == home || to.home == home);
         self.moves = others;
-        // A root that was forced on may have missed the move's end, or ordered it from a home that no longer had the slot.
-        // A new entry in the map would outrank the home that has it. So it finds such a slot as it does any stray.
-        if self.history.generation() > 0 {
-            return;
-        }
         for (slot, to) in called_off {
             let first = Moved { number: 0, from: to.from, since: Time::ZERO };
             self.moved.entry(slot).or_insert(first).number = self.version;
             self.map_version += 1;
         }
-    }
-
-    /// Whether the home's leader of `term` may hold a slot that is yet to be found elsewhere: both it and the root may have lost the move.
-    pub fn may_hold_strays(&self, home: HomeId, term: Term) -> bool {
-        self.forcing.map_doubted_since.is_some_and(|since| self.is_forced_since(home, term, since))
-            || self.contest_at(home).is_some()
-    }
-
-    /// Whether the doubt keeps the home from serving, and has lasted since the forcing of that generation.
-    pub fn has_held_back(&self, home: HomeId, since: u64) -> bool {
-        let term = self.homes[home as usize].leader.map_or(0, |(_, term)| term);
-        let doubted_since = self.forcing.map_doubted_since;
-        doubted_since.is_some_and(|doubted| doubted <= since && self.is_forced_since(home, term, doubted))
-    }
-
-    /// Whether the home's forcing is news to the root since that generation of the history began. The order itself may be older:
-    /// a home can be forced on just before the root is lost, and lose power before it has logged what the map said.
-    fn is_forced_since(&self, home: HomeId, term: Term, since: u64) -> bool {
-        let has_ordered = generation(term) >= since << ORDER_BITS;
-        let is_yet_to_hear = generation(term) > self.generation_of(GroupId::Home(home));
-        // Epochs leap when the root is forced on, so they tell when it heard.
-        let has_heard = self.forcing.lost_below.get(&home).is_some_and(|&epoch| epoch >= FORCED_LEAP * since);
-        has_ordered || is_yet_to_hear || has_heard
-    }
-
-    /// The [contested](Forcing::contested) slot and its version, if the map puts that slot at this home.
-    pub fn contest_at(&self, home: HomeId) -> Option<(SlotId, u64)> {
-        self.forcing.contested.filter(|&(slot, _)| self.slots.get(slot as usize) == Some(&home))
-    }
-
-    /// Whether the root made that version of the view since it was last forced on.
-    pub fn is_of_this_history(&self, version: u64) -> bool {
-        version >= FORCED_LEAP * self.history.generation()
     }
 
     /// What a witness may say of a try, given what its ledger says. One that was forced on cannot tell "no" from "lost".
@@ -338,24 +298,23 @@ mod tests {
     }
 
     #[test]
-    fn a_move_from_before_the_root_was_forced_is_not_called_off_by_a_new_map() {
+    fn no_move_outlasts_the_forcing_of_the_root_or_begins_during_its_census() {
         let mut view = view();
-        view.slots[0] = 1;
-        view.apply(&Change::MoveBegan { slot: 0, to: 0 });
-        view.history = view.history.branch(2);
-        assert_eq!([FORCED_LEAP - 1, FORCED_LEAP].map(|it| view.is_of_this_history(it)), [false, true]);
-        let map_version = view.map_version;
-        view.note_forced(0, 1);
-        assert!(view.moves.is_empty() && view.moved.is_empty());
-        assert_eq!(view.map_version, map_version);
+        view.apply(&Change::MoveBegan { slot: 1, to: 0 });
+        view.begin_census();
+        view.apply(&Change::MoveBegan { slot: 3, to: 0 });
+        assert!(view.moves.is_empty());
     }
 
     #[test]
-    fn the_map_is_in_doubt_while_a_slot_is_contested() {
-        let mut forcing = Forcing::default();
-        assert!(!forcing.is_map_in_doubt());
-        forcing.contested = Some((0, 1));
-        assert!(forcing.is_map_in_doubt());
+    fn a_census_ends_once_and_gives_every_slot_a_new_number() {
+        let mut view = view();
+        view.begin_census();
+        let slots = view.slots.clone();
+        view.apply(&Change::Mapped { slots: slots.clone(), since: Time(5) });
+        view.apply(&Change::Mapped { slots: vec![0; slots.len()], since: Time(6) });
+        assert_eq!((&view.slots, view.moved.len()), (&slots, slots.len()));
+        assert!(view.moved.values().all(|moved| moved.number == view.version - 1));
     }
 
     #[test]
@@ -430,21 +389,16 @@ mod tests {
         assert_eq!(own, salvaged);
     }
 
-    /// One that was not forced on knows of its moves, and must not wait for homes that are away. So does one whose forcing the root's
-    /// copy knows of: that copy has the moves from before, and the home those from after.
     #[test]
-    fn only_a_home_whose_forcing_is_news_to_a_forced_root_may_hold_strays() {
+    fn a_former_roots_order_is_void_unless_the_census_finds_it_in_effect() {
         let mut view = view();
-        lead(&mut view, 1);
         view.history = view.history.branch(2);
-        view.next_epoch = FORCED_LEAP;
-        view.forcing.map_doubted_since = Some(view.history.generation());
-        assert!(!view.may_hold_strays(1, 1));
-        assert!(!view.may_hold_strays(0, first_term_of(1)));
-        assert!(view.may_hold_strays(0, first_term_of(2)));
-        lead(&mut view, 2);
-        assert!(view.may_hold_strays(0, first_term_of(2)));
-        view.apply(&Change::AllFound);
-        assert!(!view.may_hold_strays(0, first_term_of(2)));
+        view.begin_census();
+        lead(&mut view, 1);
+        assert!(view.is_unconfirmed(HOME, 2) && !view.is_withdrawn(HOME, 2));
+        view.apply(&Change::Mapped { slots: view.slots.clone(), since: Time(5) });
+        view.order_force(0, SURVIVOR);
+        let (_, own) = view.forcing.pending[&0];
+        assert_eq!([1, 2, own].map(|ordered| view.is_withdrawn(HOME, ordered)), [false, true, false]);
     }
 }

@@ -3,6 +3,7 @@
 //! The root's log is a sequence of [`Change`]s. Every node and compute node keeps a copy of the [`View`],
 //! and brings it up to date by applying the same changes, so a copy may be old but is never wrong.
 
+pub mod census;
 pub mod forcing;
 pub mod orders;
 pub mod restores;
@@ -82,37 +83,13 @@ pub struct Move {
 /// A slot's last move. One that was called off changes only the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moved {
-    /// The [number](Move::number) of the move, or the view's version when it was called off or the slot was
-    /// found.
+    /// The [number](Move::number) of the move, or the view's version when it was called off or a
+    /// [`census`] ended.
     pub number: u64,
     /// This home answers for the times before `since`.
     pub from: HomeId,
     /// The slot's present home answers for this time and later.
     pub since: Time,
-}
-
-/// A slot that a home got or gave up in a move which the view lacks, since the root was forced on without it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stray {
-    /// The slot that the map may be wrong about.
-    pub slot: SlotId,
-    /// The [number](Move::number) of the last move of it that the home took part in.
-    pub by_move: u64,
-    /// How far that move got at this home.
-    pub claim: StrayClaim,
-}
-
-/// What a home has of a slot by one move. The better claim is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum StrayClaim {
-    /// It was sent some of the pages, which says nothing of where the slot is.
-    Arriving,
-    /// The slot went to that home. This one has dropped its pages, or only read of the move in the map.
-    WentTo(HomeId),
-    /// It gave the slot, and still has its pages.
-    Kept,
-    /// The slot became its own, and it has not given it up since.
-    Held,
 }
 
 /// The cluster as of one entry of the root's log: its nodes, where the replicas and the slots are, and the
@@ -155,7 +132,7 @@ pub struct View {
     pub map_version: u64,
     /// The moves that are under way, at most one for each slot.
     pub moves: BTreeMap<SlotId, Move>,
-    /// The last move of each slot that has ever moved.
+    /// The last move of each slot that has ever moved. A [`census`] counts as a move of every slot.
     pub moved: BTreeMap<SlotId, Moved>,
     /// The epochs that have begun and not ended.
     pub computes: BTreeMap<Epoch, ComputeView>,
@@ -219,7 +196,7 @@ pub enum Change {
         /// The generation that the order would have begun.
         generation: u64,
     },
-    /// Starts moving a slot, unless it is moving already or is at that home.
+    /// Starts moving a slot, unless it is moving already, is at that home, or a [`census`] is open.
     MoveBegan {
         /// The slot stays its old home's until `Moved`.
         slot: SlotId,
@@ -236,22 +213,13 @@ pub enum Change {
         /// The new home answers for this time and later.
         since: Time,
     },
-    /// A forced root had lost track of the slot, and this home had it last.
-    Found {
-        /// The slot that the map was wrong about.
-        slot: SlotId,
-        /// The home that the map names for it from now on.
-        home: HomeId,
-        /// The new home answers for this time and later.
+    /// Ends a forced root's [`census`].
+    Mapped {
+        /// Each slot's home from now on.
+        slots: Vec<HomeId>,
+        /// Above every time that a home knew of. Every later stamp is at least this.
         since: Time,
     },
-    /// Every home that is not lost has told the forced root what it holds, and no slot is left to be found.
-    /// It also calls off a contest that cannot be settled while a home is lost.
-    AllFound,
-    /// The slot was found at a home that had been lost. Its present home is to stop, and say whether it has written to it since.
-    Contested(SlotId),
-    /// The home's leader has told the forced root who its members are.
-    Placed(HomeId),
 }
 
 /// Brings a copy of the view up to date.
@@ -376,14 +344,6 @@ impl View {
         std::iter::once((GroupId::Root, &self.root)).chain(homes)
     }
 
-    /// Whether a home has got further with a move than this view, and no later move has overtaken it. A slot is given
-    /// while its move is under way, but held only once that is done.
-    pub fn lacks_move(&self, &Stray { slot, by_move, claim }: &Stray) -> bool {
-        by_move > self.moved.get(&slot).map_or(0, |moved| moved.number)
-            && (claim == StrayClaim::Held || self.moves.get(&slot).is_none_or(|to| to.number != by_move))
-            && (slot as usize) < self.slots.len()
-    }
-
     /// The version of the view that registered the node's latest process. None if it has never started.
     pub fn registered_at(&self, node: NodeId) -> Option<u64> {
         self.processes.get(&node).map(|registration| registration.version)
@@ -468,23 +428,12 @@ impl View {
             &Change::MoveBegan { slot, to } => {
                 if let Some(&from) = self.slots.get(slot as usize).filter(|&&home| home != to)
                     && (to as usize) < self.homes.len()
+                    && !self.forcing.is_in_census
                 {
                     self.moves.entry(slot).or_insert(Move { number: self.version, from, home: to });
                 }
             }
-            Change::AllFound => {
-                self.forcing.map_doubted_since = None;
-                self.forcing.contested = None;
-            }
-            &Change::Contested(slot) => self.forcing.contested = Some((slot, self.version)),
-            Change::Placed(home) => _ = self.forcing.unplaced.remove(home),
-            &Change::Found { slot, home, since } => {
-                self.forcing.contested = None;
-                self.moves.remove(&slot);
-                let from = std::mem::replace(&mut self.slots[slot as usize], home);
-                self.moved.insert(slot, Moved { number: self.version, from, since });
-                self.map_version += 1;
-            }
+            Change::Mapped { slots, since } => self.end_census(slots, *since),
             &Change::Moved { slot, number, since } => {
                 if let Some(&to) = self.moves.get(&slot).filter(|to| to.number == number) {
                     self.moves.remove(&slot);

@@ -211,6 +211,7 @@ impl View {
                 Step::BeginRestore { backup, .. } => self.set_restoring(Some(backup)),
                 Step::EndRestore { restorer } => {
                     self.set_restoring(None);
+                    self.forcing.doubts_restore = false;
                     self.computes.remove(&restorer);
                 }
             }

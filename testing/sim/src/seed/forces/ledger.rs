@@ -4,11 +4,9 @@
 //! earlier value only once one of these has happened since that write:
 //!
 //! - The home that has the word's slot is forced on.
-//! - The root was forced on, and then so is a home that has had the slot since the write.
-//! - The root is forced on, and the slot has ever been at a home that was forced on.
-//! - The root was forced on, and a home that has had the slot since the write is `LOST`. The former home then serves it.
+//! - The root is forced on, and so is a home that has had the slot since the write, in either order.
 //!
-//! So a write that is acknowledged after the last `force` always stays, and so does one in a slot that only intact homes have had.
+//! So a write that is acknowledged after the last `force` always stays, and forcing the root alone loses none.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +15,6 @@ use holdfast_wire::HomeId;
 /// One word for each of the first slots. At most one section at a time uses a word.
 pub struct Ledger {
     words: Vec<Word>,
-    forced: BTreeSet<HomeId>,
     last_value: u64,
     suspects: Vec<Suspect>,
 }
@@ -37,11 +34,12 @@ struct Word {
     ever_written: BTreeSet<u64>,
     /// Where the map had the slot at the last two looks. A force that is news took effect between them.
     last_homes: [Option<HomeId>; 2],
-    homes_ever: BTreeSet<HomeId>,
     homes_since_write: BTreeSet<HomeId>,
     /// They become `homes_since_write` if the write that began last is acknowledged.
     homes_since_try: BTreeSet<HomeId>,
     is_older_than_root: bool,
+    /// One of `homes_since_write` has been forced on since the write.
+    is_older_than_a_home: bool,
     /// How many groups have been forced on since the write.
     forces_since_write: u32,
 }
@@ -61,12 +59,7 @@ impl Word {
 impl Ledger {
     pub fn new(words: usize) -> Ledger {
         let zero = || Word { allowed: [0].into(), ever_written: [0].into(), ..Word::default() };
-        Ledger {
-            words: (0..words).map(|_| zero()).collect(),
-            forced: BTreeSet::new(),
-            last_value: 0,
-            suspects: Vec::new(),
-        }
+        Ledger { words: (0..words).map(|_| zero()).collect(), last_value: 0, suspects: Vec::new() }
     }
 
     pub fn new_value(&mut self) -> u64 {
@@ -77,7 +70,6 @@ impl Ledger {
     /// The slot is at the home, or on its way there.
     pub fn note_home(&mut self, slot: usize, home: HomeId) {
         let word = &mut self.words[slot];
-        word.homes_ever.insert(home);
         word.homes_since_write.insert(home);
         word.homes_since_try.insert(home);
     }
@@ -127,12 +119,15 @@ impl Ledger {
         word.being_written = None;
         word.homes_since_write.clone_from(&word.homes_since_try);
         word.is_older_than_root = false;
+        word.is_older_than_a_home = false;
         word.forces_since_write = 0;
     }
 
     pub fn note_forced_home(&mut self, home: HomeId) {
-        self.forced.insert(home);
-        self.words.iter_mut().for_each(|word| word.forces_since_write += 1);
+        for word in &mut self.words {
+            word.forces_since_write += 1;
+            word.is_older_than_a_home |= word.homes_since_write.contains(&home);
+        }
         self.words.iter_mut().filter(|word| word.depends_on(home)).for_each(Word::give_up);
         self.suspects.retain(|suspect| {
             let word = &self.words[suspect.slot];
@@ -144,15 +139,10 @@ impl Ledger {
         for word in &mut self.words {
             word.is_older_than_root = true;
             word.forces_since_write += 1;
-            if !word.homes_ever.is_disjoint(&self.forced) {
+            if word.is_older_than_a_home {
                 word.give_up();
             }
         }
-    }
-
-    pub fn note_lost_home(&mut self, home: HomeId) {
-        let is_hidden = |word: &&mut Word| word.is_older_than_root && word.homes_since_write.contains(&home);
-        self.words.iter_mut().filter(is_hidden).for_each(Word::give_up);
     }
 }
 
@@ -186,6 +176,15 @@ mod tests {
             }
             assert_eq!(allows_zero(ledger), is_later);
         }
+    }
+
+    #[test]
+    fn a_forced_root_excuses_no_write_from_after_its_home_was_forced_on() {
+        let mut ledger = after_a_write();
+        ledger.note_forced_home(0);
+        ledger.acknowledge(0, 8);
+        ledger.note_forced_root();
+        assert!(!allows_zero(ledger));
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! The hard cases need a move that the survivors of several groups have all missed. So replicas are taken down before
 //! slots move, and are then the ones whose disks survive. Whole homes stay away, leaders and twins sleep through a
-//! `force`, and the next disaster often strikes while the last order is still taking effect. Sections run throughout,
+//! `force`, and the next disaster often strikes while the last order is still taking effect. Links are cut, and the
+//! disks that a group has lost may come back, before or after it is forced on. Sections run throughout,
 //! and the [`ledger`] judges every value that they read.
 
 mod ledger;
@@ -16,6 +17,7 @@ use holdfast_server::node::Ending;
 use holdfast_storage::MemoryDisk;
 use holdfast_wire::identity::{History, Kinship, generation};
 use holdfast_wire::ids::SlotId;
+use holdfast_wire::note::Note;
 use holdfast_wire::space::{PAGES_PER_RUN, RUN_BYTES};
 use holdfast_wire::status::Standing;
 use holdfast_wire::view::forcing::Forcing;
@@ -54,12 +56,24 @@ struct Script<'a> {
     /// The section that uses each slot's word. It ends with whether it succeeded.
     sections: BTreeMap<usize, Job<bool>>,
     paused: BTreeSet<NodeId>,
+    /// The disks that were lost and may yet come back.
+    mislaid: BTreeMap<NodeId, Mislaid>,
+    /// The links that are cut.
+    cut: Vec<(Peer, Peer)>,
     /// As the trace last told it.
     told_map: String,
     /// The share of sections that write. A slot that is seldom written keeps a wrong value long enough to show it.
     write_share: f64,
     /// The share of orders that an aftershock follows.
     aftershock_share: f64,
+}
+
+/// A node's directory that is gone for now.
+struct Mislaid {
+    disk: MemoryDisk,
+    note: Note,
+    /// Each group's latest generation then.
+    generations: BTreeMap<GroupId, u64>,
 }
 
 /// The chance of each thing that a disaster may do.
@@ -90,6 +104,8 @@ pub fn run(world: &mut World) {
         generations: vec![0; world.setup.layout.homes as usize],
         sections: BTreeMap::new(),
         paused: BTreeSet::new(),
+        mislaid: BTreeMap::new(),
+        cut: Vec::new(),
         told_map: String::new(),
         write_share: world.rng.random_range(0.05..0.7),
         aftershock_share: world.rng.random_range(0.0..0.5),
@@ -111,7 +127,7 @@ pub fn run(world: &mut World) {
 
 impl Script<'_> {
     fn step(&mut self) {
-        match self.world.rng.random_range(0..20) {
+        match self.world.rng.random_range(0..26) {
             0..13 => self.force_one(),
             13..15 => self.bring_some_back(),
             15 => self.send_a_group_away(),
@@ -121,6 +137,8 @@ impl Script<'_> {
                 self.strike(disaster);
             }
             18 => self.make_or_wake_a_twin(),
+            19..22 => self.return_disks(),
+            22..25 => self.cut_or_mend_links(),
             _ => self.bring_back(self.world.nodes().collect()),
         }
         for _ in 0..self.world.rng.random_range(1..=3) {
@@ -160,9 +178,69 @@ impl Script<'_> {
         if self.world.nodes().any(|other| other != node && self.kinship(other) == Kinship::Same) {
             self.kill(node);
             self.world.say(format_args!("*** n{node} loses its disk"));
-            self.world.drive(node).disk = MemoryDisk::new(self.world.rng.random());
+            let empty = MemoryDisk::new(self.world.rng.random());
+            let disk = std::mem::replace(&mut self.world.drive(node).disk, empty);
+            let homes = (0..).map(GroupId::Home).zip(self.generations.iter().copied());
+            let generations = homes.chain([(GroupId::Root, self.history.generation())]).collect();
+            self.mislaid.insert(node, Mislaid { disk, note: self.world.note(node).clone(), generations });
             self.world.lose_note(node);
         }
+    }
+
+    /// A crew's volumes mount at last. Its groups may still be `LOST`, or may have been forced on without these disks.
+    fn return_disks(&mut self) {
+        let Some(&first) = self.mislaid.keys().choose(&mut self.world.rng) else { return };
+        for node in self.crews().swap_remove((first / MACHINES) as usize) {
+            let remembers = |other| other != node && self.kinship(other) == Kinship::Same;
+            if self.world.nodes().any(remembers)
+                && let Some(Mislaid { disk, note, .. }) = self.mislaid.remove(&node)
+            {
+                self.kill(node);
+                self.world.say(format_args!("*** n{node} gets its disk back"));
+                self.world.drive(node).disk = disk;
+                self.world.set_note(node, note);
+                self.world.start(node);
+            }
+        }
+    }
+
+    /// Once a node has rejoined a group that was not forced on meanwhile, its former disk is an old one. No group bears two of those.
+    fn forget_old_disks(&mut self) {
+        for (group, replicas) in self.world.replicas() {
+            for (node, replica) in replicas.iter().filter(|(_, it)| it.last.index > 0) {
+                if self.mislaid.get(node).is_some_and(|it| generation(replica.term) <= it.generations[&group])
+                {
+                    self.mislaid.remove(node);
+                }
+            }
+        }
+    }
+
+    fn mend_links(&mut self) {
+        if !self.cut.is_empty() {
+            self.world.mend(&std::mem::take(&mut self.cut));
+        }
+    }
+
+    /// Cuts a node or a crew off from all the other nodes, or from the root's crew, one way or both.
+    fn cut_or_mend_links(&mut self) {
+        if !self.cut.is_empty() {
+            return self.mend_links();
+        }
+        let mut side = self.crews().choose(&mut self.world.rng).expect("there are nodes").clone();
+        if self.chance(0.6) {
+            side = vec![*side.choose(&mut self.world.rng).expect("a crew has nodes")];
+        }
+        let others = if self.chance(0.5) { self.world.nodes() } else { 0..MACHINES };
+        let (cuts_out, cuts_in) =
+            [(true, true), (true, false), (false, true)][self.world.rng.random_range(0..3)];
+        for other in others.filter(|other| !side.contains(other)).map(Peer::Node) {
+            for node in side.iter().copied().map(Peer::Node) {
+                self.cut.extend(cuts_out.then_some((node, other)));
+                self.cut.extend(cuts_in.then_some((other, node)));
+            }
+        }
+        self.world.cut(&self.cut);
     }
 
     fn take_away(&mut self, node: NodeId, pauses: bool) {
@@ -346,8 +424,7 @@ impl Script<'_> {
         if crews[0].iter().all(|&node| self.is_running(node)) {
             self.kill(crews[0][2]);
         }
-        let map =
-            |script: &Script| script.world.view().map(|view| (view.map_version, view.forcing.contested));
+        let map = |script: &Script| script.world.view().map(|view| view.map_version);
         let before = map(self);
         self.pass_until(SECOND, |script| map(script) != before);
         self.pass_up_to(100 * MILLI);
@@ -359,6 +436,8 @@ impl Script<'_> {
 
     fn force_root(&mut self, reached: &[NodeId]) {
         self.stop_programs();
+        // Or each side might be forced on, and the two would never meet again.
+        self.mend_links();
         self.world.say(format_args!("*** the operator forces the root"));
         self.world.force_among(GroupId::Root, reached);
         let branch = |script: &Script| {
@@ -371,6 +450,9 @@ impl Script<'_> {
         self.ledger.borrow_mut().note_forced_root();
         // A forced root that nobody has heard of is beyond any rule.
         self.pass_until(SECOND, Script::is_of_one_history);
+        if self.chance(0.3) {
+            self.cut_or_mend_links();
+        }
     }
 
     /// Returns as soon as the survivor has obeyed, which is before the root has heard of it.
@@ -411,23 +493,22 @@ impl Script<'_> {
         }
     }
 
-    /// Tells the ledger where the slots are, and which homes are lost or have been forced on.
+    /// Tells the ledger where the slots are, and which homes have been forced on.
     fn look(&mut self) {
-        for (group, standings) in self.standings() {
-            if let (GroupId::Home(home), true) = (group, standings.contains(&Standing::Lost)) {
-                self.ledger.borrow_mut().note_lost_home(home);
-            }
-        }
+        self.forget_old_disks();
         let Some(view) = self.world.view() else { return };
         let mut ledger = self.ledger.borrow_mut();
-        for slot in 0..SLOTS {
+        let has_map = !view.forcing.is_in_census;
+        for slot in (0..SLOTS).filter(|_| has_map) {
             ledger.note_mapped(slot, view.slots[slot]);
             view.moves.get(&(slot as SlotId)).into_iter().for_each(|to| ledger.note_home(slot, to.home));
         }
         let mut was_any_forced = false;
         for (home, (place, known)) in (0..).zip(view.homes.iter().zip(&mut self.generations)) {
             let shown = place.leader.map_or(0, |(_, term)| generation(term));
-            if shown > *known {
+            // A root that has forgotten a home's forcing may go on from the replicas which that discarded, and `force` says so.
+            let has_gone_back = shown < *known && has_map && view.history == self.history;
+            if shown > *known || has_gone_back {
                 *known = shown;
                 ledger.note_forced_home(home);
                 was_any_forced = true;
@@ -490,11 +571,13 @@ impl Script<'_> {
     fn end(&mut self) {
         self.aftershock_share = 0.0;
         for _ in 0..self.generations.len() + 2 {
+            self.mend_links();
             self.bring_back(self.world.nodes().collect());
             self.use_the_space();
             self.pass_until(2 * SECOND, |script| script.world.is_whole());
             self.force_one();
         }
+        self.mend_links();
         self.bring_back(self.world.nodes().collect());
         self.pass(3 * SECOND);
         self.stop_programs();
@@ -509,12 +592,10 @@ impl Script<'_> {
 }
 
 fn describe_map(view: &View) -> String {
-    let Forcing { map_doubted_since, contested, losses, .. } = &view.forcing;
+    let Forcing { is_in_census, losses, .. } = &view.forcing;
     let moves = Vec::from_iter(view.moves.iter().map(|(slot, to)| (slot, to.home)));
     let slots = &view.slots[..SLOTS];
-    format!(
-        "map {slots:?}, moving {moves:?}, doubted since {map_doubted_since:?}, contested {contested:?}, {losses} losses"
-    )
+    format!("map {slots:?}, moving {moves:?}, in census {is_in_census}, {losses} losses")
 }
 
 /// One try. A writer reads first, so one whose outcome is unknown cannot commit after a later write. It writes 0 by zeroing the page.

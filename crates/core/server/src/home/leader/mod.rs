@@ -450,7 +450,7 @@ impl Leader {
     pub fn report(&mut self, led: &mut Led, state: &State, cx: &Host) {
         led.settled_below = self.tries.settled_below(self.clock.promised(state), state);
         self.statistics.report(led);
-        self.moves.report(led, &self.log, self.tries.locks(), state, cx);
+        self.moves.report(led, &self.clock, state, cx);
     }
 
     pub fn describe(&self, status: &mut ReplicaStatus) {

@@ -21,14 +21,15 @@ use holdfast_wire::ids::{GroupId, HomeId, Peer, SlotId, Term};
 use holdfast_wire::message::{HomeRequest, Led, Message, Readers, RootReply, Shipment, SlotPart};
 use holdfast_wire::space::PageNo;
 use holdfast_wire::time::{Now, Time};
-use holdfast_wire::view::{Move, Stray, StrayClaim};
+use holdfast_wire::view::census::Holdings;
+use holdfast_wire::view::{Move, Moved};
 
 use super::clock::Clock;
 use super::interests::Interests;
-use super::unapplied::{Barrier, Unapplied};
+use super::unapplied::Unapplied;
 use crate::home::locks::Locks;
 use crate::home::ownership::Ownership;
-use crate::home::state::{Command, State};
+use crate::home::state::{Books, Command, State};
 use crate::host::Host;
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
@@ -84,8 +85,10 @@ pub(super) struct Moves {
     taken: BTreeSet<(SlotId, u64)>,
     /// It serves no slot until it is sure which are its own.
     awaits_map: bool,
-    /// The version of the last contest that it has stopped for, and what it logged then.
-    stopped_for: Option<(u64, Barrier)>,
+    /// The generation of the last seal that this leader has logged.
+    sealed_in: u64,
+    /// The last version of the map that the state was found to agree with. After a census, that takes a look at every slot.
+    caught_up_with: Option<u64>,
     /// The last version of the map that was acted on.
     map_version: u64,
     /// A slot may have thawed or gone. False outside [`Self::advance`].
@@ -103,7 +106,8 @@ impl Moves {
             giving: None,
             taken: BTreeSet::new(),
             awaits_map: cx.view.history.generation() > 0,
-            stopped_for: None,
+            sealed_in: 0,
+            caught_up_with: None,
             map_version: 0,
             has_changed: false,
         }
@@ -148,13 +152,12 @@ impl Moves {
                 self.has_changed = true;
             }
             self.take_arrivals(leader, state, cx);
-            if generation(self.term) > 0 || anything_was_forced(cx) {
-                self.catch_up_with_map(leader, state, cx);
-            }
-            if cx.view.may_hold_strays(self.home, self.term) {
-                self.awaits_map = true;
-                self.confirm_stop(leader.log, cx);
-            } else if self.awaits_map && self.taken.is_empty() && self.departure.is_none() {
+            let has_caught_up = !anything_was_forced(self.term, cx)
+                || self.caught_up_with == Some(self.map_version)
+                || self.catch_up_with_map(leader, state, cx);
+            if cx.view.forcing.is_in_census {
+                self.seal(leader.log, cx);
+            } else if self.awaits_map && has_caught_up && self.departure.is_none() {
                 self.awaits_map = false;
                 self.has_changed = true;
             }
@@ -234,7 +237,6 @@ impl Moves {
         if it.parts.is_empty() {
             it.progressed_at = cx.clock.now;
         }
-        // A forced root may have found the slot elsewhere.
         let is_called_off = cx.view.moves.get(&it.slot).is_none_or(|to| to.number != it.shipment.by_move);
         // The new home may have been forced on without the parts that it had acknowledged.
         if is_called_off || cx.clock.now > it.progressed_at + cx.timers.give_up {
@@ -383,25 +385,33 @@ impl Moves {
         }
     }
 
-    /// A home that the operator forced on may have lost the record of a move that the root has completed. Whatever it
-    /// still has of the slot is then the best there is. The same goes for a slot that a forced root has found here, and
-    /// for one whose move was called off.
-    fn catch_up_with_map(&mut self, leader: &mut Neighbours, state: &State, cx: &Host) {
-        for (&slot, moved) in &cx.view.moved {
-            let known = match state.books.ownership_table.of_slot(slot) {
+    /// Logs each entry of the map that is later than this home's own record of the slot. That follows a census, a move that was
+    /// called off, or the loss of the record when this home was forced on. Whatever it still has of the slot is then the best there is.
+    ///
+    /// Returns whether all that is applied.
+    fn catch_up_with_map(&mut self, leader: &mut Neighbours, state: &State, cx: &Host) -> bool {
+        let mut has_caught_up = true;
+        for (&slot, &Moved { number: by_move, since, .. }) in &cx.view.moved {
+            let to = cx.view.slots[slot as usize];
+            let present = state.books.ownership_table.of_slot(slot);
+            let known = match present {
+                Ownership::Never if to != self.home => continue,
                 Ownership::Never => 0,
                 Ownership::Arriving { shipment, .. } => shipment.by_move,
                 Ownership::Held { by_move, .. } | Ownership::Given { by_move, .. } => by_move,
             };
-            let by_move = moved.number;
-            let since = moved.since;
-            let to = cx.view.slots[slot as usize];
+            if known >= by_move {
+                continue;
+            }
+            has_caught_up = false;
             let ownership = if to == self.home {
                 Ownership::Held { by_move, since }
             } else {
                 Ownership::Given { by_move, to, from: since, since, kept: true }
             };
-            if known < by_move
+            // As for any arrival, a zero that was prepared before the slot came must not be enacted on it.
+            let is_arrival = to == self.home && !matches!(present, Ownership::Held { .. });
+            if !(is_arrival && leader.locks.has_zeroes())
                 && self.departure.as_ref().is_none_or(|it| it.slot != slot)
                 && self.taken.insert((slot, by_move))
             {
@@ -410,40 +420,19 @@ impl Moves {
                 leader.log.push(Command::Ownership(slot, ownership));
             }
         }
+        has_caught_up &= self.taken.is_empty();
+        self.caught_up_with = has_caught_up.then_some(self.map_version);
+        has_caught_up
     }
 
-    /// A deposed leader must not answer a contest, since its successor may have written the slot, and may still be serving it.
-    /// One that is elected after the barrier stops too: it begins with a view as new as its first stamp.
-    fn confirm_stop(&mut self, log: &mut Unapplied, cx: &Host) {
-        if let Some((_, version)) = cx.view.contest_at(self.home)
-            && self.stopped_for.is_none_or(|(known, _)| known != version)
-        {
-            self.stopped_for = Some((version, log.push_barrier()));
+    /// During a census the view has no moves, under way or done. So nothing that a leader logs behind the seal changes a slot's
+    /// ownership, until its view has the new map.
+    fn seal(&mut self, log: &mut Unapplied, cx: &Host) {
+        self.awaits_map = true;
+        let generation = cx.view.history.generation();
+        if std::mem::replace(&mut self.sealed_in, generation) < generation {
+            log.push(Command::Seal(generation));
         }
-    }
-
-    fn answer_contest(
-        &self,
-        log: &Unapplied,
-        locks: &Locks,
-        state: &State,
-        cx: &Host,
-    ) -> Option<(u64, Time)> {
-        let (slot, version) = cx.view.contest_at(self.home)?;
-        let (_, barrier) = self.stopped_for.filter(|&(known, _)| known == version)?;
-        let ownership_table = &state.books.ownership_table;
-        if !log.has_committed(barrier) || is_locked(slot, locks, state) {
-            return None;
-        }
-        // Also if the slot has just been given on: the root may settle the contest before it logs that move.
-        if !matches!(
-            ownership_table.of_slot(slot),
-            Ownership::Held { .. } | Ownership::Given { kept: true, .. }
-        ) {
-            return Some((version, Time::ZERO));
-        }
-        let written = state.pages.known().filter(|&(page, _)| ownership_table.slot_of(page) == slot);
-        Some((version, written.map(|(_, time)| time).fold(state.pages.absent_since(), Time::max)))
     }
 
     pub fn applied_ownership(&mut self, slot: SlotId, ownership: Ownership) {
@@ -467,9 +456,12 @@ impl Moves {
         }
     }
 
-    pub fn report(&self, led: &mut Led, log: &Unapplied, locks: &Locks, state: &State, cx: &Host) {
-        led.strays = strays(state, cx);
-        led.contested = self.answer_contest(log, locks, state, cx);
+    pub fn report(&self, led: &mut Led, clock: &Clock, state: &State, cx: &Host) {
+        let Books { sealed_in, ceiling, ownership_table, .. } = &state.books;
+        if cx.view.forcing.is_in_census && *sealed_in == cx.view.history.generation() {
+            let until = clock.time().max(ceiling.time());
+            led.holdings = Some(Holdings { sealed_in: *sealed_in, until, claims: ownership_table.claims() });
+        }
         for (&slot, to) in &cx.view.moves {
             if let Ownership::Given { by_move, since, .. } = state.books.ownership_table.of_slot(slot)
                 && by_move == to.number
@@ -486,28 +478,12 @@ impl Moves {
     }
 }
 
-fn anything_was_forced(cx: &Host) -> bool {
-    cx.view.history.generation() > 0 || cx.view.forcing.losses > 0
+fn anything_was_forced(term: Term, cx: &Host) -> bool {
+    generation(term) > 0 || cx.view.history.generation() > 0 || cx.view.forcing.losses > 0
 }
 
 fn is_locked(slot: SlotId, locks: &Locks, state: &State) -> bool {
     locks.has_zeroes() || locks.pages().any(|page| state.books.ownership_table.slot_of(page) == slot)
-}
-
-fn strays(state: &State, cx: &Host) -> Vec<Stray> {
-    let strays = state.books.ownership_table.changed().filter_map(|(slot, ownership)| match ownership {
-        Ownership::Held { by_move, .. } => Some(Stray { slot, by_move, claim: StrayClaim::Held }),
-        // One that only caught up with the map held the slot at no time, and has kept nothing of worth.
-        Ownership::Given { by_move, from, since, kept: true, .. } if from < since => {
-            Some(Stray { slot, by_move, claim: StrayClaim::Kept })
-        }
-        Ownership::Given { by_move, to, .. } => Some(Stray { slot, by_move, claim: StrayClaim::WentTo(to) }),
-        Ownership::Arriving { shipment, .. } => {
-            Some(Stray { slot, by_move: shipment.by_move, claim: StrayClaim::Arriving })
-        }
-        Ownership::Never => None,
-    });
-    strays.filter(|stray| cx.view.lacks_move(stray)).collect()
 }
 
 /// A home sends one slot at a time, so its stream needs only this one name.

@@ -201,7 +201,7 @@ impl Reads {
                     Err(blocked) => Err(blocked),
                 }
             }
-            // A notice vouches for pages as a read does, and their slot may be found elsewhere before this leader hears of it.
+            // A notice vouches for pages as a read does, and a census may give their slot to another home before this leader hears of it.
             HomeRequest::AskChanges { .. } if source.moves.awaits_map() => {
                 Err(Blocked::Wait(PageList::new()))
             }

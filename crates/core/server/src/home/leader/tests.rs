@@ -13,6 +13,7 @@ use holdfast_wire::view::{Move, Moved};
 use super::*;
 use crate::config::Config;
 use crate::home::ownership::Ownership;
+use crate::home::state::Yes;
 use crate::host::new_host;
 
 const FORCED_TERM: Term = 1 << 32;
@@ -57,6 +58,7 @@ impl Bench {
 
     fn map_to(&mut self, home: HomeId, slot: SlotId, number: u64, since: Time) {
         self.cx.view.slots[slot as usize] = home;
+        self.cx.view.map_version += 1;
         self.cx.view.moved.insert(slot, Moved { number, from: 1 - home, since });
     }
 }
@@ -111,6 +113,31 @@ fn a_slot_that_is_logged_as_gone_is_not_shipped_for_a_root_that_has_forgotten() 
     bench.order_move(0, 3);
     bench.advance(Duration::ZERO);
     assert!(!bench.leader.moves.is_shipping());
+}
+
+/// The slot's old home enacted the zero, and later writes came here with the shipment.
+#[test]
+fn a_census_hands_no_slot_to_a_home_that_has_a_zero_in_doubt() {
+    let mut bench = Bench::new(FORCED_TERM);
+    let mut ops = holdfast_wire::ops::OpsBuilder::default();
+    ops.push(holdfast_wire::ops::Op::Zero { first: 0, count: 2 * PAGES_PER_RUN });
+    let key = TryKey { epoch: 1, order: 1, tag: 0 };
+    bench.state.keep(Yes {
+        key,
+        proposal: START,
+        participants: holdfast_wire::message::Participants::from_iter([]),
+        witness: None,
+        report: None,
+        returns: Vec::new(),
+        ops: ops.finish(),
+    });
+    bench.leader = Leader::new(0, FORCED_TERM, START, &bench.state, &bench.cx);
+    bench.map_to(0, 1, 5, START);
+    bench.round();
+    assert_eq!(bench.state.books.ownership_table.of_slot(1), Ownership::Never);
+    bench.leader.decide(key, Decision::Commit(START), &mut bench.state);
+    bench.round();
+    assert!(bench.state.books.ownership_table.holds(PAGES_PER_RUN));
 }
 
 #[test]

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use holdfast_replication::{CommandBatch, Leadership};
-use holdfast_wire::time::Time;
 
 use crate::home::state::Command;
 
@@ -23,13 +22,7 @@ pub(super) struct Unapplied {
     has_reports: bool,
     /// The entries that were handed to the log.
     entries: VecDeque<Bytes>,
-    /// How many commands have committed in this term.
-    committed_count: u64,
 }
-
-/// A place in a leader's log. Once that has committed, the leader knows that it had no successor when it made the barrier.
-#[derive(Clone, Copy)]
-pub(super) struct Barrier(u64);
 
 impl Unapplied {
     pub fn push(&mut self, command: Command) {
@@ -39,16 +32,6 @@ impl Unapplied {
         if ends_entry {
             self.counts.push_back(std::mem::take(&mut self.open_count));
         }
-    }
-
-    /// Logs a command that changes nothing.
-    pub fn push_barrier(&mut self) -> Barrier {
-        self.push(Command::Ceiling(Time::ZERO));
-        Barrier(self.committed_count + self.commands.len() as u64)
-    }
-
-    pub fn has_committed(&self, Barrier(count): Barrier) -> bool {
-        self.committed_count >= count
     }
 
     /// The next command is a prepare that wants reports.
@@ -88,13 +71,14 @@ impl Unapplied {
             assert!(is_next, "a leader applies only its own entries, in order");
             self.counts.pop_front().expect("each entry has a count")
         };
-        self.committed_count += count as u64;
         self.commands.drain(..count)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use holdfast_wire::time::Time;
+
     use super::*;
 
     #[test]
@@ -115,20 +99,6 @@ mod tests {
         let counts: Vec<_> = entries.iter().map(|entry| unapplied.of_entry(entry).count()).collect();
         assert_eq!(counts, [2, 1, 1, 2]);
         assert_eq!(unapplied.of_entry(&Bytes::new()).count(), 0);
-    }
-
-    #[test]
-    fn a_barrier_commits_with_its_own_entry() {
-        let mut unapplied = Unapplied::default();
-        unapplied.push(Command::Ceiling(Time::ZERO));
-        let mut entries = unapplied.take(&Leadership::default());
-        let barrier = unapplied.push_barrier();
-        entries.extend(unapplied.take(&Leadership::default()));
-        for entry in &entries {
-            assert!(!unapplied.has_committed(barrier));
-            unapplied.of_entry(entry).for_each(drop);
-        }
-        assert!(unapplied.has_committed(barrier));
     }
 
     /// A change of members could be logged meanwhile, ahead of a report that names the old voters.

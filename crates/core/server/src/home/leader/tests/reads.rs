@@ -175,14 +175,14 @@ fn the_latest_bytes_wait_for_a_ceiling_that_covers_their_write() {
 }
 
 #[test]
-fn a_home_whose_slot_is_contested_answers_for_no_page() {
+fn a_home_answers_for_no_page_during_a_census() {
     let snapshot = read(When::Snapshot(START), &[P]);
     for request in [snapshot, read(latest(Claim::IfContended), &[P]), confirm(START, LATER)] {
         let mut bench = Bench::serving();
-        bench.cx.view.forcing.contested = Some((0, 1));
+        bench.cx.view.forcing.is_in_census = true;
         bench.round();
         assert_eq!(bench.ask(request), None);
-        bench.cx.view.forcing.contested = None;
+        bench.cx.view.forcing.is_in_census = false;
         assert!(bench.answer_after(SHORTLY).is_some());
     }
 }
