@@ -36,7 +36,7 @@ fn every_rule_is_needed() {
         (Rule::AnswerFollowsTheSeal, scope(1, 1, 0, 0), WRITE_STAYS),
         (Rule::SealShutsOutFormerViews, scope(1, 1, 0, 0), WRITE_STAYS),
         (Rule::AllHomesAnswer, scope(1, 1, 0, 0), WRITE_STAYS),
-        (Rule::NoMoveDuringTheCensus, scope(1, 1, 0, 0), WRITE_STAYS),
+        (Rule::NoMoveDuringTheCensus, scope(1, 1, 0, 0), SLOT_IS_SERVED),
         (Rule::EverySlotIsRenumbered, scope(1, 1, 2, 1), SLOT_IS_SERVED),
         (Rule::KeptPagesComeFirst, scope(1, 1, 1, 1), WRITE_STAYS),
         (Rule::GiverNamesTheTaker, scope(1, 1, 0, 0), WRITE_STAYS),

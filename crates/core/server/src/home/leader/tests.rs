@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use holdfast_wire::ids::{SlotId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
-use holdfast_wire::message::Readers;
+use holdfast_wire::message::{Participant, Readers};
+use holdfast_wire::ops::{Op, OpsBuilder};
 use holdfast_wire::space::{Extent, PAGES_PER_RUN};
 use holdfast_wire::view::{Move, Moved};
 
@@ -119,13 +120,13 @@ fn a_slot_that_is_logged_as_gone_is_not_shipped_for_a_root_that_has_forgotten() 
 #[test]
 fn a_census_hands_no_slot_to_a_home_that_has_a_zero_in_doubt() {
     let mut bench = Bench::new(FORCED_TERM);
-    let mut ops = holdfast_wire::ops::OpsBuilder::default();
-    ops.push(holdfast_wire::ops::Op::Zero { first: 0, count: 2 * PAGES_PER_RUN });
+    let mut ops = OpsBuilder::default();
+    ops.push(Op::Zero { first: 0, count: 2 * PAGES_PER_RUN });
     let key = TryKey { epoch: 1, order: 1, tag: 0 };
     bench.state.keep(Yes {
         key,
         proposal: START,
-        participants: holdfast_wire::message::Participants::from_iter([]),
+        participants: [0, 1].into_iter().map(|home| Participant { home, term: 1 }).collect(),
         witness: None,
         report: None,
         returns: Vec::new(),

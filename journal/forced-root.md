@@ -1,0 +1,57 @@
+# A forced root takes a census
+
+## The problem
+`force --root` goes on from a copy of the root that may have missed moves of slots. The first design kept that copy's map and open moves, and mended them as
+the homes reported. Intact homes served meanwhile. A forced home served a slot for a `LOST` one, and a *contest* decided between the two copies later, by which had been written.
+
+[Twelve readings](bugs-review-2.md) each found a bug in or near it, and the last six a lost write. Each fix added a case: which forcing had lost a move, whether a home had been held back,
+whose report had to come first. They had one cause. The root acted on part of what the homes knew, and mixed that with a map which it could not trust.
+They were missed because no model had `force` in it, and the simulator's ledger excused most losses after a forced root.
+
+## The options
+| option | verdict |
+|---|---|
+| Model the first design, and mend what the model finds. | It would have stayed too long to read, and each rule existed only to let somebody serve early. |
+| Stop every home, wait for all, and make the map a function of their answers. | Taken. [It fits on a page](../docs/internals/recovery.md#a-forced-root). |
+| The same, but homes that were never forced on keep serving. | Their slots do always stay with them, on paper. But programs would need a map before there is one, and a zero names a range, which a wrong map sends past its holder. Not built. |
+| Compare the times of the slots' last writes, as the twelfth reading proposed. | Not needed. Nobody serves a doubtful slot, so there are never two written copies, and the moves' numbers already order the claims. |
+| A barrier in the leader's memory, in place of a seal in the home's state. | A successor with the former root's view may then drop pages that the census has counted on. The model shows it. |
+| Renumber only the slots that move. | A disk that a later `force` brings back may then outrank the map, and the slot is never served. The model shows that too. |
+
+The price: after `force --root`, a home that is away or `LOST` stops all the others until it is back or forced on. The view then has an entry for every slot, 32 for each home.
+
+Gone are contests, held-back homes, the times of former forcings, the nodes' reports of lost homes, the record that a zero left in each slot, every home's record of every move,
+and the special cases for calling off and ending moves under a forced root. The disk format is now 8, and the wire version 20.
+
+## The model
+`testing/model/src/census.rs` has one slot and three homes. It found nothing wrong with the design, and fails without any one of eight rules.
+
+| moves | forced roots | forced homes | replicas that stop following | states | in `make test` |
+|---|---|---|---|---|---|
+| 1 | 2 | 2 | 1 | 421,132 | yes |
+| 2 | 1 | 1 | 1 | 394,443 | yes |
+| 3 | 1 | 1 | 1 | 2,708,562 | |
+| 2 | 2 | 2 | 1 | 7,796,045 | |
+| 2 | 2 | 2 | 2 | 74,729,118 | |
+
+Left out: a second slot, since no rule relates two; times; zeroes; and a root that forgets that a home was forced on.
+
+## What else a forced root remembers
+Epochs, members and the marks of restores already rested on leaps and on the nodes' notes, and we found nothing new there. The stamps now also leap past every home's ceiling
+before any program gets one. Four things were wrong:
+
+| what | found by | fix |
+|---|---|---|
+| **An order that the root had forgotten undid later writes.** The replicas that it had discarded answered the new root and served. Then its survivor came back, with the higher generation. | Reading. | A former root's order is void unless the census finds it in effect. Until then it voids no other replica, or both sides might be dropped. |
+| **A zero in doubt could erase later writes,** at a home that got a slot from a forced root's map. An ordinary arrival waits for such zeroes. | Reading. Only a test of one leader stages it. | Every arrival waits. |
+| A root that was forced on from a node without a note began a history of its own, which no other node would join. | `--forces`, 2 seeds of 300, once it cut links. | It branches from the latest history that the operator saw. |
+| **A restore that had written everything, and died before it opened the cluster, did not make good what a forced home then lost.** The next run found the note that all is written, and only opened. | The twelfth reading's suspicion. A test on real processes confirmed it. | The note counts only if the root was forced on since the restore began. Otherwise no program can have written, and all is written again. |
+
+The first has a remainder, which `force` now states: one side's commits since the forgotten order are lost either way. So has the last: with the root forced on too, the run only opens, and says so.
+
+## The simulator
+`--forces` now cuts links, one way or both, and gives nodes their lost disks back, before or after their groups are forced on. Its ledger no longer excuses a loss because a home is `LOST`,
+or because the slot was once at a home that was forced on before the write. It counts a home that goes back to discarded replicas as forced on.
+
+The staged tests of the twelve readings remain. Those in which a program wrote while a home was lost now show that it waits, and that its write stays. Those that staged a moment of a contest
+stage the like moment of a census.
