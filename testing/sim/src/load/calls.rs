@@ -115,7 +115,13 @@ impl Caller {
     async fn make(&self, body: Rc<Body>, hangs_for: Option<Micros>, is_sent_at_once: bool) {
         let program = &self.program;
         let call = program.books.borrow().calls.len();
-        let made = MadeCall { body: body.clone(), hangs_for, began: program.true_time(), ended: None };
+        let made = MadeCall {
+            process: program.cache_owner,
+            body: body.clone(),
+            hangs_for,
+            began: program.true_time(),
+            ended: None,
+        };
         program.books.borrow_mut().calls.push(made);
         if let Body::Plan(plan) = &*body {
             program.record([plan.announce()]);

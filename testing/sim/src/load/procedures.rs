@@ -142,13 +142,13 @@ impl<M: Memory> Pen<'_, M> {
     async fn read(&mut self, offset: u64, len: usize) -> Result<Vec<u8>, Failure> {
         let mut bytes = vec![0; len];
         self.memory.read(offset, &mut bytes).await?;
-        self.note(offset, &bytes, Stroke::Saw);
+        self.strokes.extend(Stroke::each_page(offset, &bytes, Stroke::Saw));
         Ok(bytes)
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Failure> {
         self.memory.write(offset, bytes)?;
-        self.note(offset, bytes, Stroke::Wrote);
+        self.strokes.extend(Stroke::each_page(offset, bytes, Stroke::Wrote));
         Ok(())
     }
 
@@ -156,14 +156,6 @@ impl<M: Memory> Pen<'_, M> {
         self.memory.add(offset, delta)?;
         self.strokes.extend(Extent::split(offset, 8).map(|word| Stroke::Added(word, delta)));
         Ok(())
-    }
-
-    fn note(&mut self, offset: u64, mut bytes: &[u8], stroke: fn(Extent, Vec<u8>) -> Stroke) {
-        for extent in Extent::split(offset, bytes.len() as u64) {
-            let (here, rest) = bytes.split_at(extent.len.into());
-            self.strokes.push(stroke(extent, here.to_vec()));
-            bytes = rest;
-        }
     }
 
     async fn follow_plan(&mut self, call: &holdfast_checker::Call) -> Result<holdfast_checker::Try, Failure> {

@@ -74,9 +74,10 @@ pub async fn scribble(program: Program, load: Load, mut rng: SmallRng) {
                 id = strokes.iter().any(|it| !matches!(it, Stroke::Saw(..))).then(|| attempt.id());
                 result = attempt.commit().await;
             }
+            id.filter(|_| result.is_ok()).into_iter().for_each(|id| program.note_committed(id));
             let ended = program.true_time();
             program.books.borrow_mut().scribbles.push(Scribble {
-                process: program.process,
+                process: program.cache_owner,
                 strokes,
                 id,
                 began,

@@ -4,11 +4,12 @@ use holdfast_checker::{self as checker, Answer, Client, ClientId, Ending, Event,
 use holdfast_client::{Failure, Mode, Try};
 use holdfast_wire::ids::TryId;
 use holdfast_wire::outcome::Outcome;
+use holdfast_wire::space::Extent;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::{Load, is_closing, join, note_failure, outcome};
-use crate::world::Program;
+use crate::world::{Glimpse, Program, Stroke};
 use crate::{Micros, SECOND, Seen, spread};
 
 pub struct Worker {
@@ -16,6 +17,8 @@ pub struct Worker {
     load: Load,
     client: Client,
     rng: SmallRng,
+    /// Of the try under way.
+    strokes: Vec<Stroke>,
 }
 
 /// One thread of load.
@@ -54,6 +57,9 @@ async fn ask(program: &Program, about: checker::TryId, id: TryId) -> Option<Answ
         Outcome::Aborted => Answer::NotCommitted,
         Outcome::Forgotten => Answer::Forgotten,
     });
+    if answer == Some(Answer::Committed) {
+        program.note_committed(id);
+    }
     let (asker, at) = (program.process, program.true_time());
     program.record(answer.map(|answer| Event::Answer { about, asker, at, answer }));
     answer
@@ -62,7 +68,7 @@ async fn ask(program: &Program, about: checker::TryId, id: TryId) -> Option<Answ
 impl Worker {
     pub fn new(program: Program, load: Load, thread: u16, mut rng: SmallRng) -> Worker {
         let client = Client::new(load.shape, ClientId { process: program.process, thread }, rng.random());
-        Worker { program, load, client, rng }
+        Worker { program, load, client, rng, strokes: Vec::new() }
     }
 
     /// Retries as `hf_run` does. Returns whether it knows that the section committed.
@@ -74,6 +80,7 @@ impl Worker {
         }
         let mut open = self.client.begin(plan, false, self.program.true_time());
         let mut attempt = self.program.begin(if plan.read_only { Mode::ReadOnly } else { Mode::Writing });
+        let mut began = self.program.true_time();
         let mut begun = Ok(());
         loop {
             let (name, mut id) = (open.id(), None);
@@ -92,6 +99,13 @@ impl Worker {
                 Err(_) => Ending::Failed(checker::Failure::Unavailable),
             };
             self.program.record(open.end(ending, self.program.true_time()));
+            let strokes = std::mem::take(&mut self.strokes);
+            if ending == Ending::Committed {
+                id.into_iter().for_each(|id| self.program.note_committed(id));
+            } else {
+                let glimpse = Glimpse { process: self.program.cache_owner, began, strokes };
+                self.program.books.borrow_mut().glimpses.push(glimpse);
+            }
             result.map_or_else(
                 |failure| note_failure(&self.program, failure),
                 |()| self.program.note(Seen::Committed),
@@ -109,6 +123,7 @@ impl Worker {
                 return ending == Ending::Committed;
             }
             open = self.client.begin(plan, true, self.program.true_time());
+            began = self.program.true_time();
             begun = attempt.retry().await;
         }
     }
@@ -137,10 +152,17 @@ impl Worker {
                 Op::Read { offset, len } => {
                     let mut bytes = vec![0; len];
                     attempt.read(offset, &mut bytes).await?;
+                    self.strokes.extend(Stroke::each_page(offset, &bytes, Stroke::Saw));
                     open.got(&bytes, program.true_time());
                 }
-                Op::Write { offset, bytes } => attempt.write(offset, &bytes)?,
-                Op::Add { offset, delta } => attempt.add(offset, delta)?,
+                Op::Write { offset, bytes } => {
+                    attempt.write(offset, &bytes)?;
+                    self.strokes.extend(Stroke::each_page(offset, &bytes, Stroke::Wrote));
+                }
+                Op::Add { offset, delta } => {
+                    attempt.add(offset, delta)?;
+                    self.strokes.extend(Extent::split(offset, 8).map(|word| Stroke::Added(word, delta)));
+                }
             }
             if dawdled < dawdling {
                 let pause = self.rng.random_range(0..=(dawdling - dawdled) / 2);

@@ -19,6 +19,8 @@ pub enum Body {
 
 /// One call, from its caller's side. Its place in the books is its input.
 pub struct MadeCall {
+    /// The [process](super::Program::cache_owner) that made it.
+    pub process: u16,
     /// What its procedure does.
     pub body: Rc<Body>,
     /// How long its procedure hangs when an executor runs it.

@@ -147,8 +147,11 @@ impl World {
         };
         let coordinator = Coordinator::new(config, cache.clone(), clock.read(self.now));
         let (shared, books) = (coordinator.shared(), self.books.clone());
-        let program =
-            Program { desk: Rc::default(), shared, books, process: number as u16, timeout: TIMEOUT };
+        let mut others = self.computes.iter().filter_map(|(_, it)| it.as_ref());
+        let sibling = others.find(|other| Arc::ptr_eq(&other.cache, &cache));
+        let process = number as u16;
+        let cache_owner = sibling.map_or(process, |sibling| sibling.program.cache_owner);
+        let program = Program { desk: Rc::default(), shared, books, process, cache_owner, timeout: TIMEOUT };
         Compute {
             coordinator,
             cache,

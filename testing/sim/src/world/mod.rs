@@ -55,7 +55,7 @@ pub use self::network::{Network, Weather};
 pub use self::operator::Operator;
 pub use self::oracle::Oracle;
 pub use self::program::{Books, Program};
-pub use self::scribble::{Scribble, Stroke};
+pub use self::scribble::{Glimpse, Scribble, Stroke, Told};
 pub use self::script::Envelope;
 pub use self::trace::{Brief, Trace, raft_kind};
 pub use self::traffic::Traffic;

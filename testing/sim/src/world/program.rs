@@ -29,6 +29,10 @@ pub struct Books {
     pub ids: Vec<(holdfast_checker::TryId, TryId)>,
     /// The tries that the oracle judges byte by byte.
     pub scribbles: Vec<super::Scribble>,
+    /// The checker's tries that did not commit.
+    pub glimpses: Vec<super::Glimpse>,
+    /// Who knows of which commit since when.
+    pub told: Vec<super::Told>,
     /// Every call that was made.
     pub calls: Vec<super::MadeCall>,
     /// Every run of their procedures.
@@ -79,6 +83,8 @@ pub struct Program {
     pub books: Rc<RefCell<Books>>,
     /// Its compute node's number.
     pub process: u16,
+    /// Compute nodes that share a cache stand for one process's I/O threads. This is the number of the first of them.
+    pub cache_owner: u16,
     /// The longest that one call waits.
     pub timeout: Duration,
 }
@@ -122,6 +128,12 @@ impl Program {
     /// Appends to the checker's record, which survives the program's death.
     pub fn record(&self, events: impl IntoIterator<Item = Event>) {
         self.books.borrow_mut().history.extend(events);
+    }
+
+    /// The program has just been told that this try committed.
+    pub fn note_committed(&self, id: TryId) {
+        let told = super::Told { process: self.cache_owner, id, at: self.true_time() };
+        self.books.borrow_mut().told.push(told);
     }
 
     /// Lets simulated time pass for this thread alone.

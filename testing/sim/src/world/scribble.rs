@@ -22,9 +22,41 @@ pub enum Stroke {
     Zeroed(std::ops::Range<PageNo>),
 }
 
+impl Stroke {
+    /// One for each page of an access.
+    pub fn each_page(offset: u64, mut bytes: &[u8], stroke: fn(Extent, Vec<u8>) -> Stroke) -> Vec<Stroke> {
+        let extents = Extent::split(offset, bytes.len() as u64);
+        let of_extent = |extent: Extent| {
+            let here = bytes.split_off(..extent.len.into()).expect("the extents add up to the bytes");
+            stroke(extent, here.to_vec())
+        };
+        extents.map(of_extent).collect()
+    }
+}
+
+/// What one of the checker's tries saw, which did not commit.
+pub struct Glimpse {
+    /// The [process](super::Program::cache_owner) that made it.
+    pub process: u16,
+    /// By the true time, before the try began.
+    pub began: Micros,
+    /// In the order in which it made them.
+    pub strokes: Vec<Stroke>,
+}
+
+/// A process has learnt that a try committed: its own, or one that it asked about.
+pub struct Told {
+    /// The [process](super::Program::cache_owner).
+    pub process: u16,
+    /// The try.
+    pub id: TryId,
+    /// By the true time.
+    pub at: Micros,
+}
+
 /// One try on the few pages whose every byte the oracle follows.
 pub struct Scribble {
-    /// The program that made it.
+    /// The [process](super::Program::cache_owner) that made it.
     pub process: u16,
     /// In the order in which it made them.
     pub strokes: Vec<Stroke>,

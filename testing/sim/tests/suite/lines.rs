@@ -7,6 +7,7 @@ use holdfast_client::{Failure, Mode, Try};
 use holdfast_sim::world::{Envelope, Program};
 use holdfast_sim::{MILLI, SECOND, Setup, World};
 use holdfast_wire::message::{HomeReply, HomeRequest, RootRequest};
+use holdfast_wire::outcome::Outcome;
 use holdfast_wire::space::{LINE_BYTES, PAGE_BYTES, RUN_BYTES};
 use holdfast_wire::{GroupId, Message, Peer};
 
@@ -263,10 +264,7 @@ fn a_process_sees_its_own_commit_to_a_slot_that_has_just_moved() {
     world.intercept(move |it| {
         it.to == behind && (is_notice(it) || matches!(it.message, Message::FromRoot(_)))
     });
-    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
-    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 });
-    world.deliver(&Envelope { from: ahead, to: root, message });
-    assert!(world.run_until(200 * MILLI, |world| world.view().unwrap().slots[0] == 1));
+    move_slot_0(&mut world, ahead, 1);
     write(&mut world, ahead, X, 1);
 
     let _others = [Y, Y + 9 * LINE].map(|at| open_and_get(&mut world, behind, Mode::Writing, at));
@@ -275,6 +273,112 @@ fn a_process_sees_its_own_commit_to_a_slot_that_has_just_moved() {
     world.run_for(MILLI);
     let seen = world.perform(behind, async |program| get(&mut program.begin(Mode::Writing), X).await);
     assert!(matches!(seen, Ok(1) | Err(Failure::Conflict(_))), "{seen:?}");
+}
+
+fn move_slot_0(world: &mut World, from: Peer, to: u32) {
+    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
+    let message = Message::ToRoot(RootRequest::MoveSlot { slot: 0, to });
+    world.deliver(&Envelope { from, to: root, message });
+    assert!(world.run_until(200 * MILLI, |world| world.view().unwrap().slots[0] == to));
+}
+
+/// The writer's map is two moves old, and right again. The reader's is one move old.
+#[test]
+fn and_to_a_slot_that_has_moved_there_and_back() {
+    let (mut world, writer, behind) = stage_with(Setup { shares_cache: true, ..Setup::new(5, 2, 3) });
+    let (mut slow, _) = open_and_get(&mut world, writer, Mode::Writing, Z + 2 * RUN_BYTES);
+    move_slot_0(&mut world, writer, 1);
+    world.run_for(5 * SECOND);
+    warm(&mut world, behind, X);
+    world.intercept(move |it| it.to == behind && is_notice(it));
+    look(&mut world, behind, X);
+    let notices = world.stop_intercepting();
+
+    world.intercept(move |it| {
+        it.to == behind && (is_notice(it) || matches!(it.message, Message::FromRoot(_)))
+    });
+    move_slot_0(&mut world, writer, 0);
+    put(&mut slow, X, 1);
+    assert_eq!(stage::commit(&mut world, writer, slow), Ok(()));
+
+    let _others = [Y, Y + 9 * LINE].map(|at| open_and_get(&mut world, behind, Mode::Writing, at));
+    world.stop_intercepting();
+    notices.iter().for_each(|notice| world.deliver(notice));
+    world.run_for(MILLI);
+    let seen = world.perform(behind, async |program| get(&mut program.begin(Mode::Writing), X).await);
+    assert!(matches!(seen, Ok(1) | Err(Failure::Conflict(_))), "{seen:?}");
+}
+
+/// The stamps pass a ceiling without leaving their leases. With real ceilings, they do when several programs have just left.
+fn with_low_ceilings() -> Setup {
+    Setup { ceiling_step: 40, ..Setup::new(5, 2, 3) }
+}
+
+/// Home 1's leader sleeps while it is replaced, and only `behind` can reach it afterwards.
+fn depose_unbeknown_to(world: &mut World, behind: Peer, other: Peer) -> Peer {
+    let deposed = Peer::Node(2);
+    let far_side = [Peer::Node(3), Peer::Node(4), other];
+    world.cut(&Vec::from_iter(far_side.into_iter().flat_map(|peer| [(deposed, peer), (peer, deposed)])));
+    world.pause(deposed);
+    world.intercept(move |it| it.to == behind && !matches!(it.message, Message::FromHome(..)));
+    deposed
+}
+
+/// Nobody had asked for the page when the commit returned, so the cache made no note of it.
+#[test]
+fn a_deposed_leader_cannot_put_a_line_from_before_an_own_commit_into_the_cache() {
+    let (mut world, writer, behind) = stage_with(Setup { shares_cache: true, ..with_low_ceilings() });
+    warm(&mut world, behind, X);
+    world.intercept(move |it| it.to == behind && is_notice(it));
+    look(&mut world, behind, X);
+    let notices = world.stop_intercepting();
+    let deposed = depose_unbeknown_to(&mut world, behind, writer);
+    world.pause(behind);
+    write(&mut world, writer, Y, 1);
+
+    notices.iter().for_each(|notice| world.deliver(notice));
+    world.run_for(MILLI);
+    world.resume(behind);
+    world.resume(deposed);
+    let _others = [Z + 9 * LINE, Z + 19 * LINE].map(|at| open_and_get(&mut world, behind, Mode::Writing, at));
+    let job = world.spawn(behind, async |program| {
+        program.begin(Mode::Writing).fetch_ahead(Y, 8);
+        program.sleep(2 * MILLI).await;
+        get(&mut program.begin(Mode::Writing), Y).await
+    });
+    world.run_for(20 * MILLI);
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Ok(1));
+}
+
+/// The notice was asked for after the outcome was known, but for a reader whose stamp is older.
+#[test]
+fn nor_vouch_for_one_to_an_old_reader() {
+    let (mut world, asker, writer) = stage_with(with_low_ceilings());
+    warm(&mut world, asker, Y);
+    let (mut reader, _) = open_and_get(&mut world, asker, Mode::ReadOnly, X);
+    let deposed = depose_unbeknown_to(&mut world, asker, writer);
+    write(&mut world, writer, stage::Y, 0);
+    let id = world.perform(writer, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, Z, 1);
+        let id = attempt.id();
+        put(&mut attempt, Y, 1);
+        attempt.commit().await.map(|()| id).unwrap()
+    });
+    let told =
+        world.perform(asker, async move |mut program| holdfast_client::outcome(&mut program, id).await);
+    assert_eq!(told, Ok(Outcome::Committed));
+
+    world.resume(deposed);
+    let job = world.spawn(asker, async move |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        assert_eq!(get(&mut reader, stage::Y).await, Ok(0));
+        get(&mut attempt, Y).await
+    });
+    world.run_for(20 * MILLI);
+    world.stop_intercepting();
+    assert_eq!(world.finish(job), Ok(1));
 }
 
 /// They take turns as if through a pipe, so neither has a rival.

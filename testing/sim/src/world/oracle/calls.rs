@@ -85,6 +85,11 @@ impl<'a> Judge<'a> {
         self.judge_reruns();
     }
 
+    /// The commit of each run that has one.
+    pub fn saved_in(&self) -> FxHashMap<usize, TryKey> {
+        self.commits.iter().flat_map(|(&(_, key), runs)| runs.iter().map(move |&run| (run, key))).collect()
+    }
+
     fn name(&self, run: usize) -> String {
         let ProcedureRun { call, at, place, .. } = self.books.runs[run];
         format!("run {run} of call {call} (at {at} us, {place:?})")

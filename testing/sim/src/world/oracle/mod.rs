@@ -3,7 +3,7 @@
 //! The checker sees only what reaches a program, and a wrong span may lie in a cache for long before it does. The oracle
 //! collects the spans of reads, the confirmations, the [`notices`], the lines of backups, and all that each cache believes
 //! after each round. When the world ends it rebuilds the [`history`] from decisions and [`votes`], and judges those,
-//! the [`fences`], the [`scribbles`], executors' [`sessions`] and the [`calls`].
+//! the [`fences`], the [`scribbles`], executors' [`sessions`], the [`calls`], and what each process saw of its [`own_commits`].
 //!
 //! It may judge at any moment: a commit that nobody has decided yet still holds its locks, and no claim reaches past those.
 
@@ -12,6 +12,7 @@ mod claims;
 mod fences;
 mod history;
 mod notices;
+mod own_commits;
 mod scribbles;
 mod sessions;
 mod votes;
@@ -81,10 +82,12 @@ impl World {
         oracle.sessions.judge(&oracle.times, &history);
         let books = self.books.borrow();
         // A staged test's procedures are its own, and keep no books.
-        if !books.calls.is_empty() {
-            let calls = Judge::new(&books, &oracle.batches, &oracle.keys, &oracle.times, &history);
-            calls.judge(&oracle.batches, &oracle.prepares, &oracle.times);
-        }
+        let calls = (!books.calls.is_empty())
+            .then(|| Judge::new(&books, &oracle.batches, &oracle.keys, &oracle.times, &history));
+        calls.iter().for_each(|calls| calls.judge(&oracle.batches, &oracle.prepares, &oracle.times));
+        let saved_in = calls.map(|calls| calls.saved_in()).unwrap_or_default();
+        own_commits::Judge::new(&books, &oracle.keys, &saved_in, &oracle.times, &oracle.prepares, &history)
+            .judge(&books);
     }
 }
 

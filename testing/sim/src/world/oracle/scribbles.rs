@@ -1,5 +1,5 @@
 //! Every [`Scribble`], even one that failed, saw one state and its own strokes. If it committed, that state was current.
-//! If not, it still saw what its own process had committed.
+//! If not, it still saw its process's [own commits](super::own_commits).
 
 use std::collections::BTreeSet;
 
@@ -27,12 +27,7 @@ pub fn judge(scribbles: &[Scribble], keys: &FxHashMap<TryId, TryKey>, times: &Ti
         let floor = scribbles.iter().filter(is_over).filter_map(time_of).max().unwrap_or_default();
         let Some(time) = time_of(it) else {
             assert!(it.result.is_err() || it.id.is_none(), "{name} never committed");
-            let own = scribbles
-                .iter()
-                .filter(is_over)
-                .filter(|own| own.process == it.process && reads_from(it, own));
-            let floor =
-                if it.result.is_ok() { floor } else { own.filter_map(time_of).max().unwrap_or_default() };
+            let floor = if it.result.is_ok() { floor } else { Time::ZERO };
             let mut candidates = [floor].into_iter().chain(changes.range(floor..).copied());
             assert!(
                 candidates.any(|time| replay(it, history, time).is_some()),
@@ -51,20 +46,6 @@ pub fn judge(scribbles: &[Scribble], keys: &FxHashMap<TryId, TryKey>, times: &Ti
             assert!(meant == history.page_at(page, time), "{name} sent other ops for page {page}");
         }
     }
-}
-
-/// Whether one try, before it changed anything, read a line that the other wrote or added to.
-fn reads_from(reader: &Scribble, writer: &Scribble) -> bool {
-    let mut seen = reader.strokes.iter().map_while(|stroke| match stroke {
-        Stroke::Saw(extent, _) => Some(extent),
-        _ => None,
-    });
-    seen.any(|seen| {
-        let unzeroed = writer.strokes.iter().rev().take_while(|stroke| !matches!(stroke, Stroke::Zeroed(_)));
-        unzeroed.into_iter().any(|stroke| {
-            matches!(stroke, Stroke::Wrote(it, _) | Stroke::Added(it, _) if it.page == seen.page && it.lines() & seen.lines() != 0)
-        })
-    })
 }
 
 /// The pages that the try leaves, if it would have seen at `time` what it saw.
