@@ -448,6 +448,21 @@ We weighed having every try that follows a call wait for a stamp before it reads
 Followed by reading, without finding a fault: the leaps against the root's leases; the opening prefetch and refused subscriptions; a queued round that ends without its answers; reads that are dismissed from a line, which still wait
 for locks; fetching ahead from a deposed leader or a frozen slot; kept lines across a failover; and a feed that starts afresh. Claims, turns and places in line decide only who waits, and no span depends on them.
 
+### A third reading of the cache
+No torn read and no lost update. Three more ways for a try that cannot commit to see a line from before its process's own commit, all without `force`. The tests are in the simulator's `lines.rs`.
+Each needs a process that hears late from the root, and the last two need the stamps to pass a deposed leader's ceiling within their leases: with real ceilings, three or more fences just before the failover.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A slot moved away and back while a try was open,** so its old map was right again, and it committed. Another coordinator had the map in between. | The second reading's fix took the time of the move from the committer's map. | A commit under any map but the process's newest counts as a leap, and so does a new map. |
+| **A deposed leader put the line into the cache afterwards.** The commit had made no note of a page that nobody had asked for, and fetching ahead carries no time. | A failover nearly always leaps past the leases, which hid it. | The first commit in each term of a home counts as a leap. |
+| **A deposed leader's notice ended the doubt** after an outcome or a call. It had been asked for afterwards, but for a reader with an older stamp. | The second reading raised the time of the writing tries' asks only. | A notice ends doubts only if it reaches the latest time that the process has seen. |
+
+We weighed one table of the process's latest commit to each line, which would need no reasoning about moves or terms. At three million written lines a second, its collisions would leave few hits.
+
+The oracle had held only scribbles to their own compute node's scribbles. It now holds every try that does not commit, calls' runs in their callers too, to all that its process had been told of:
+sections, calls and outcomes, through any coordinator that shares its cache.
+
 ## Plain pointers
 The tests are in `plain_code.cpp` and `plain_refused.cpp`, under `crates/ffi/tests/programs/cpp`. Each fault gave a wrong result with no message.
 

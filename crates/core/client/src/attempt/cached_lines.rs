@@ -303,7 +303,7 @@ impl<P: Port> Try<P> {
     pub(super) fn update_cache(&self, kept: &Kept, time: Time) {
         let (cache, slot_map) = (&self.shared.cache, &self.this.slot_map);
         // Another of the process's coordinators may have an older map, and look for these lines at their former home.
-        cache.leaps.note_move(slot_map.moved_until.min(Time::of_stamp(time.stamp_count())));
+        cache.leaps.note_commit_by_map(slot_map.map_version, slot_map.moved_until, time);
         let note_write =
             |page, mask| cache.lines.note_own_write(slot_map.home_of(page), Lines { page, mask }, time);
         for pages in self.this.writes.zeroed() {

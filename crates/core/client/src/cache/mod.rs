@@ -75,7 +75,7 @@ impl Cache {
             doubts: AtomicU64::new(1),
             history: AttachedHistory::default(),
             stamps_seen: AtomicU64::new(0),
-            leaps: Leaps::default(),
+            leaps: Leaps::new(homes),
         }
     }
 

@@ -51,7 +51,7 @@ struct Ask {
     at: Time,
     /// When it was sent, and the generation of its route.
     sent: Option<(Now, Option<u32>)>,
-    /// The cache's count of doubts when it was sent.
+    /// How many of the cache's doubts its answer will settle.
     doubts: u64,
     /// Writing tries want it even if the cache has reached `at`.
     is_for_lines: bool,
@@ -186,11 +186,15 @@ impl<T> Notices<T> {
             let Some(ask) = self.asks.get_mut(&key) else { continue };
             let cache = &self.shared.cache;
             let mut cursor = cache.cursor_if_behind(home, ask.at);
+            // In this order, the time is past every commit that the doubts are about.
+            let doubts = cache.doubts();
+            let latest_seen = self.shared.latest_seen();
             if ask.is_for_lines {
-                ask.at = ask.at.max(self.shared.latest_seen());
+                ask.at = ask.at.max(latest_seen);
                 cursor = cache.cursor(home);
             }
-            ask.doubts = cache.doubts();
+            // A deposed leader may answer for an earlier time, and knows nothing of those commits.
+            ask.doubts = if ask.at >= latest_seen { doubts } else { 0 };
             let at = ask.at;
             let sent_on = cursor.zip(cache.subscriber()).and_then(|(cursor, subscriber)| {
                 router.send(home, HomeRequest::AskChanges { request, cursor, at, subscriber }, clock)
