@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use holdfast_wire::ids::{SlotId, TryKey};
 use holdfast_wire::layout::{Layout, NodeInfo};
-use holdfast_wire::message::{Participant, Readers};
+use holdfast_wire::message::{Participant, Readers, RootRequest};
 use holdfast_wire::ops::{Op, OpsBuilder};
 use holdfast_wire::space::{Extent, PAGES_PER_RUN};
 use holdfast_wire::view::{Move, Moved};
 
 use super::*;
 use crate::config::Config;
+use crate::home::Home;
 use crate::home::ownership::Ownership;
 use crate::home::state::Yes;
 use crate::host::new_host;
@@ -175,4 +176,35 @@ fn nothing_stays_of_an_ended_epoch_or_an_emptied_page() {
     bench.leader.retention.versions.set_readers(&NO_READERS, usize::MAX, &bench.state.pages);
     (0..2).for_each(|_| bench.advance_and_apply(bench.cx.shared.config.age_step));
     assert_eq!((bench.leader.orders.epoch_count(), bench.state.pages.known().count()), (0, 0));
+}
+
+/// By a former root's map it might drop pages that the census has counted on.
+#[test]
+fn no_leader_serves_a_sealed_home_by_a_view_of_an_earlier_history() {
+    let Bench { mut cx, .. } = Bench::new(1);
+    cx.view.history = cx.view.history.branch(1);
+    cx.view.homes[0].leader = Some((0, 1));
+    let mut home = Home::new(0, 2);
+    home.state.get().apply(<Command>::Seal(1));
+    home.lead(1, &mut cx);
+    home.advance(&Leadership::default(), true, &mut cx);
+    let Some(Message::ToRoot(RootRequest::AskStamp { ask, .. })) =
+        cx.outbox.take_loopback().into_iter().next()
+    else {
+        panic!("it asks its own node for a stamp");
+    };
+    let grant = Grant {
+        stamp: Default::default(),
+        lease: Default::default(),
+        voters: vec![(0, Some(Default::default()))],
+        view_version: 0,
+        map_version: 0,
+        fenced: false,
+    };
+    home.handle_stamp(0, ask, Mandate::default(), Some(grant));
+    home.advance(&Leadership::default(), true, &mut cx);
+    assert!(!home.is_serving());
+    cx.view.history = cx.view.history.branch(2);
+    home.advance(&Leadership::default(), true, &mut cx);
+    assert!(home.is_serving());
 }
