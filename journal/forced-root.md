@@ -52,6 +52,7 @@ The first has a remainder, which `force` now states: one side's commits since th
 ## The simulator
 `--forces` now cuts links, one way or both, and gives nodes their lost disks back, before or after their groups are forced on. Its ledger no longer excuses a loss because a home is `LOST`,
 or because the slot was once at a home that was forced on before the write. It counts a home that goes back to discarded replicas as forced on.
+After the one fix above, seeds 0 to 5,999 passed. It still adds and removes no nodes, loses no packets at random, and mends all links before it forces the root.
 
 The staged tests of the twelve readings remain. Those in which a program wrote while a home was lost now show that it waits, and that its write stays. Those that staged a moment of a contest
 stage the like moment of a census.
