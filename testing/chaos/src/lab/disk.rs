@@ -122,25 +122,3 @@ pub fn damage(dir: &Path, rng: &mut impl Rng) -> Result<Vec<String>> {
     }
     Ok(damaged)
 }
-
-/// Flips one bit in each file, in a byte that is not zero, within the middle half of one of so many equal parts of those bytes.
-/// So disks that hold much the same are hit in different places. The node must be stopped or paused. Returns how many bits.
-pub fn rot(dir: &Path, part: usize, parts: usize, rng: &mut impl Rng) -> Result<u64> {
-    let mut flipped = 0;
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        if !entry.file_type()?.is_file() || entry.metadata()?.len() < BLOCK_BYTES as u64 {
-            continue;
-        }
-        let bytes = fs::read(entry.path())?;
-        let used = || bytes.iter().enumerate().filter(|(_, byte)| **byte != 0);
-        let share = (part as f64 + rng.random_range(0.25..0.75)) / parts as f64;
-        if let Some((at, byte)) = used().nth((used().count() as f64 * share) as usize) {
-            let file = File::options().write(true).open(entry.path())?;
-            file.write_all_at(&[byte ^ 1], at as u64)?;
-            file.sync_all()?;
-            flipped += 1;
-        }
-    }
-    Ok(flipped)
-}

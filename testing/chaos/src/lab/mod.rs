@@ -6,6 +6,7 @@ pub mod disk;
 pub mod mover;
 pub mod network;
 pub mod probe;
+pub mod rot;
 pub mod shim;
 pub mod status;
 pub mod tunnel;

@@ -8,6 +8,7 @@ use rand::Rng;
 use rustix::process::Signal;
 
 use super::trial::{A_WHILE, SILENCE, Trial};
+use crate::lab::rot::rot;
 use crate::lab::shim::Knob;
 use crate::lab::{Host, Lab, disk, poll};
 
@@ -127,10 +128,8 @@ impl Trial<'_, '_> {
             nodes.iter().try_for_each(|&node| trial.lab.signal(node, Signal::STOP))?;
             // A call that was under way still finishes.
             trial.hold(Duration::from_millis(50))?;
-            let mut flipped = 0;
-            for (part, &node) in nodes.iter().enumerate() {
-                flipped += disk::rot(&trial.lab.disk(node), part, nodes.len(), &mut trial.rng)?;
-            }
+            let dirs: Vec<_> = nodes.iter().map(|&node| trial.lab.disk(node)).collect();
+            let flipped = rot(&dirs, &mut trial.rng)?;
             trial.require_effect(flipped, "bits flipped");
             nodes.iter().try_for_each(|&node| trial.lab.signal(node, Signal::CONT))?;
             let latent = trial.pick(&[Duration::ZERO, A_WHILE]);
