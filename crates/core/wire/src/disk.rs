@@ -13,6 +13,9 @@ use crate::space::PageNo;
 /// Names a checkpoint file. Never reused.
 pub type FileId = u64;
 
+/// Stands for the last entry of a damaged stretch of the log, if nothing proves what that held.
+pub const ANY_ENTRY: Position = Position { term: Term::MAX, index: u64::MAX };
+
 /// A group's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
@@ -167,6 +170,13 @@ pub enum Record {
         /// True for a state that was copied or repaired from a peer.
         is_borrowed: bool,
     },
+    /// A start has dropped a last frame that was not whole, and that may have been acknowledged. Read back through [`Replay::torn`].
+    Torn {
+        /// The group whose replica on this node the record belongs to.
+        group: GroupId,
+        /// The last entry that the frame may have held. None: the replica has caught up, so it no longer matters.
+        last: Option<Position>,
+    },
 }
 
 impl Record {
@@ -180,6 +190,7 @@ impl Record {
             | Record::Forfeit { group, .. }
             | Record::Loose { group, .. }
             | Record::Origin { group, .. }
+            | Record::Torn { group, .. }
             | Record::Drop { group } => group,
         }
     }
@@ -299,6 +310,8 @@ pub struct Scrub {
 pub struct Remains {
     /// The entries that its log had, whether or not they can still be read.
     pub outline: Outline,
+    /// The last entry that it may have acknowledged. That is the outline's, unless the log's end is unknown.
+    pub may_have_held: Position,
     /// Its last [`Record::State`].
     pub state: Option<Record>,
     /// The replica is known to have written and promised nothing later.
@@ -314,8 +327,8 @@ pub trait Replay {
     fn record(&mut self, record: Record);
     /// A [`Record::Loose`] since the group's base, even if earlier records are missing. Or such an entry that lies in a damaged frame still.
     fn loose_entry(&mut self, _group: GroupId, _entry: Entry) {}
-    /// This start or an earlier one found a last frame that was not whole, when the group's log ended in `term`.
-    fn torn_in(&mut self, _group: GroupId, _term: Term) {}
+    /// This start or an earlier one found a last frame that was not whole, and that may have held the group's entries up to `last`.
+    fn torn(&mut self, _group: GroupId, _last: Position) {}
     /// The next part of the checkpoint that the group's base names.
     fn chunk(&mut self, group: GroupId, bytes: Bytes);
     /// In place of a damaged part of a chunk: the pages that it was about.

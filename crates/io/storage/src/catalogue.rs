@@ -8,9 +8,10 @@ use std::ops::Range;
 
 use holdfast_wire::GroupId;
 use holdfast_wire::disk::{Entry, FileId, Outline, Record, Remains};
-use holdfast_wire::ids::Term;
+use holdfast_wire::ids::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::manifest::Lasts;
 use crate::names::SegmentNumber;
 
 /// Where a frame is in the log.
@@ -59,8 +60,10 @@ impl Base {
         self.place.spot < stretch.end && stretch.start <= self.last_spot
     }
 
-    pub fn remains(&self, is_final: bool) -> Remains {
-        Remains { outline: self.outline.clone(), state: self.state.clone(), is_final }
+    /// `hidden`: the last entry that may lie behind an unknown end.
+    pub fn remains(&self, hidden: Position, is_final: bool) -> Remains {
+        let may_have_held = hidden.max(self.outline.last);
+        Remains { outline: self.outline.clone(), may_have_held, state: self.state.clone(), is_final }
     }
 }
 
@@ -80,8 +83,8 @@ pub(crate) struct Catalogue {
     pub aside: BTreeMap<GroupId, Base>,
     /// The groups with a [`Record::Forfeit`] since their base, and whether one called the state wrong.
     pub forfeits: BTreeMap<GroupId, bool>,
-    /// The term in which each group's log ended when a start last found a frame that was not whole. It outlasts bases.
-    pub torn_in: BTreeMap<GroupId, Term>,
+    /// What each group's last [`Record::Torn`] names. It outlasts bases.
+    pub torn: Lasts,
     pub doubt: Option<Doubt>,
 }
 
@@ -105,7 +108,7 @@ impl Catalogue {
                 return old.filter(|old| Some(*old) != file);
             }
             Record::Drop { group } => {
-                self.torn_in.remove(&group);
+                self.torn.remove(&group);
                 return self.void(group);
             }
             Record::Entry { group, ref entry } => {
@@ -127,17 +130,14 @@ impl Catalogue {
             Record::Loose { group, .. } | Record::Origin { group, .. } => {
                 self.bases.get_mut(&group)?.last_spot = place.spot;
             }
+            Record::Torn { group, last: Some(last) } => _ = self.torn.insert(group, last),
+            Record::Torn { group, last: None } => _ = self.torn.remove(&group),
             Record::Forfeit { group, is_wrong } => {
                 *self.forfeits.entry(group).or_default() |= is_wrong;
                 self.set_aside(group);
             }
         }
         None
-    }
-
-    /// The frame behind all that is noted here is not whole. Any group that was logging may have had entries in it.
-    pub fn note_torn_frame(&mut self) {
-        self.torn_in.extend(self.bases.iter().map(|(&group, base)| (group, base.outline.last.term)));
     }
 
     /// Whether the record does more than continue its group's log: it is a base, or the first entry of a term.

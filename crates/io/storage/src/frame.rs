@@ -33,8 +33,10 @@ pub(crate) enum Kind {
     Mark,
     /// The log goes on in the next segment.
     Next,
-    /// The first cell of a frame.
+    /// The cell behind a frame's first manifest, or a mark's only one.
     Catalogue,
+    /// The first cell of a frame with records, and the last.
+    Manifest,
     /// A cell with records. Only the first can be an entry.
     Cell,
     Chunk,
@@ -45,12 +47,13 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    const TAGS: [(Kind, &[u8; 4]); 9] = [
+    const TAGS: [(Kind, &[u8; 4]); 10] = [
         (Kind::Records, b"RECS"),
         (Kind::Anew, b"ANEW"),
         (Kind::Mark, b"MARK"),
         (Kind::Next, b"NEXT"),
         (Kind::Catalogue, b"CTLG"),
+        (Kind::Manifest, b"MFST"),
         (Kind::Cell, b"CELL"),
         (Kind::Chunk, b"CHNK"),
         (Kind::Aid, b"AIDS"),
@@ -88,10 +91,15 @@ impl Header {
         Header { kind, payload_bytes, payload_sum: xxh3_64(payload) }
     }
 
-    /// For a frame of cells. Their headers have the checksums of the rest, so no byte is summed twice.
+    /// For a frame of cells, given the headers of those with records. They have the checksums of the rest, so no byte is summed twice.
+    /// The other cells are left out, so that the records can be seen to be complete without them.
     pub fn around_cells(kind: Kind, payload_bytes: usize, cell_headers: &[u8]) -> Header {
         let payload_bytes = payload_bytes.try_into().expect("batches are far below 4 GiB");
         Header { payload_bytes, ..Header::new(kind, cell_headers) }
+    }
+
+    pub fn has_sum(self, sum: u64) -> bool {
+        self.payload_sum == sum
     }
 
     pub fn frame_bytes(self) -> u64 {
@@ -171,15 +179,45 @@ impl Reader {
         Header::decode(self.bytes(offset, HEADER_BYTES as u64)?, seed, name, offset)
     }
 
-    /// Whether a frame with records, or a mark, was written at `offset`, though its header is damaged. Its catalogue's header shows that.
-    /// A new log's first frame and a rescue's spare copy have one too, so the kind must still be legible.
+    /// Whether a frame with records, or a mark, was written at `offset`, though its header is damaged. The header of its first manifest
+    /// shows that, or that of its catalogue. A new log's first frame has those too, so unless it is a mark its kind must still be legible.
     pub fn has_headless_frame(&mut self, offset: u64) -> bool {
-        let Some(&tag) = self.bytes(offset, HEADER_BYTES as u64).and_then(<[u8]>::first_chunk) else {
-            return false;
+        let begins_frame = |(start, cell): (u64, Header)| match cell.kind {
+            Kind::Manifest => start == offset + HEADER_BYTES as u64,
+            kind => kind == Kind::Catalogue,
         };
-        let bad_bits = |kind: Kind| (u32::from_le_bytes(tag) ^ u32::from_le_bytes(*kind.tag())).count_ones();
-        bad_bits(Kind::Records).min(bad_bits(Kind::Mark)) <= 1
-            && self.header(offset + HEADER_BYTES as u64).is_some_and(|cell| cell.kind == Kind::Catalogue)
+        self.begins_with_catalogue(offset)
+            || self.reads_as(offset, Kind::Records) && self.first_cell(offset).is_some_and(begins_frame)
+    }
+
+    /// Whether a mark stands at `offset`, however damaged. It may be one of a recycled segment's earlier life.
+    pub fn has_mark(&mut self, offset: u64) -> bool {
+        self.reads_as(offset, Kind::Mark) || self.begins_with_catalogue(offset)
+    }
+
+    /// Only a mark does.
+    fn begins_with_catalogue(&mut self, offset: u64) -> bool {
+        self.header(offset + HEADER_BYTES as u64).is_some_and(|cell| cell.kind == Kind::Catalogue)
+    }
+
+    /// Whether the bytes at `offset` are that kind's tag, but for one bit at most.
+    fn reads_as(&mut self, offset: u64, kind: Kind) -> bool {
+        let bad_bits = |tag| (u32::from_le_bytes(tag) ^ u32::from_le_bytes(*kind.tag())).count_ones();
+        self.bytes(offset, HEADER_BYTES as u64)
+            .and_then(<[u8]>::first_chunk)
+            .is_some_and(|&tag| bad_bits(tag) <= 1)
+    }
+
+    /// The first cell with an intact header in the first block of the frame at `offset`.
+    fn first_cell(&mut self, offset: u64) -> Option<(u64, Header)> {
+        self.first_header_in(offset + HEADER_BYTES as u64..offset + self.block_bytes)
+    }
+
+    /// The catalogue of the damaged frame at `offset`, if that is intact.
+    pub fn catalogue_in(&mut self, offset: u64) -> Option<&[u8]> {
+        let (start, cell) = self.first_cell(offset)?;
+        let skipped = if cell.kind == Kind::Manifest { cell.frame_bytes() } else { 0 };
+        self.frame(start + skipped, Kind::Catalogue)
     }
 
     /// The payload of the frame at `offset`, if it is whole.
@@ -189,8 +227,14 @@ impl Reader {
     }
 
     /// The first valid header from `offset` on, at any byte.
-    pub fn next_header(&mut self, mut offset: u64) -> Option<(u64, Header)> {
-        loop {
+    pub fn next_header(&mut self, offset: u64) -> Option<(u64, Header)> {
+        self.first_header_in(offset..u64::MAX)
+    }
+
+    /// The first valid header that begins in these bytes.
+    pub fn first_header_in(&mut self, bytes: Range<u64>) -> Option<(u64, Header)> {
+        let mut offset = bytes.start;
+        while offset < bytes.end {
             let length = self.block_bytes.min(self.file_bytes.checked_sub(offset)?).max(HEADER_BYTES as u64);
             let mut starts = self.bytes(offset, length)?.windows(4);
             let Some(skipped) = starts.position(|start| Kind::at_start_of(start).is_some()) else {
@@ -199,10 +243,11 @@ impl Reader {
             };
             offset += skipped as u64;
             if let Some(header) = self.header(offset) {
-                return Some((offset, header));
+                return Some((offset, header)).filter(|_| offset < bytes.end);
             }
             offset += 1;
         }
+        None
     }
 
     /// The payload of the frame at `offset`, if it is whole and of that kind.
@@ -226,7 +271,9 @@ impl Reader {
             if xxh3_64(payload) != cell.payload_sum {
                 return None;
             }
-            cell_headers.extend_from_slice(cell_header);
+            if cell.kind == Kind::Cell {
+                cell_headers.extend_from_slice(cell_header);
+            }
             cells.push((cell.kind, payload));
             offset += cell.frame_bytes();
             rest = later;

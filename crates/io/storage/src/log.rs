@@ -20,6 +20,7 @@ use crate::disk::File;
 use crate::error::{Doing, Result, unless_full};
 use crate::frame::{HEADER_BYTES, Header, Kind};
 use crate::ledger::{Segment, SharedLedger, Waiting};
+use crate::manifest::{self, EXTENT_BYTES, Lasts, Manifest};
 use crate::names::{Directory, Name};
 
 /// A flush takes no further batch once it has this much.
@@ -87,18 +88,30 @@ impl Frame {
         self.put(record);
     }
 
-    /// Fills in the headers, and pads it.
+    fn put_manifest(&mut self, lasts: &Lasts) {
+        self.begin_cell(Kind::Manifest);
+        self.bytes.resize(self.len() + EXTENT_BYTES);
+        self.put(lasts);
+    }
+
+    /// Fills in the headers and the manifests' extents, and pads it.
     fn finish(&mut self, kind: Kind, directory: &Directory, name: Name, offset: u64) {
         let mut cell_headers = Vec::with_capacity(self.cells.len() * HEADER_BYTES);
-        let ends = self.cells.iter().skip(1).map(|&(_, start)| start).chain([self.bytes.len()]);
+        let frame_bytes = self.len();
+        let ends = self.cells.iter().skip(1).map(|&(_, start)| start).chain([frame_bytes]);
         for (&(kind, start), end) in self.cells.iter().zip(ends) {
             let (room, payload) = self.bytes[start..end].split_at_mut(HEADER_BYTES);
+            if kind == Kind::Manifest {
+                payload[..EXTENT_BYTES].copy_from_slice(&Manifest::encode_extent(start, frame_bytes));
+            }
             room.copy_from_slice(&Header::new(kind, payload).encode(
                 directory.seed,
                 name,
                 offset + start as u64,
             ));
-            cell_headers.extend_from_slice(room);
+            if kind == Kind::Cell {
+                cell_headers.extend_from_slice(room);
+            }
         }
         let header = Header::around_cells(kind, self.len() - HEADER_BYTES, &cell_headers);
         self.bytes[..HEADER_BYTES].copy_from_slice(&header.encode(directory.seed, name, offset));
@@ -193,12 +206,19 @@ impl Log {
     /// Flushes the records as bare cells at `from` or later, where the frame that they are about to get will not reach. They are no
     /// part of the log, and only a [rescue](crate::rescue) finds them. On a full disk it does nothing.
     pub(crate) fn back_up(&mut self, records: &[Record], from: u64) -> Result<()> {
-        self.begin_frame();
+        // The catalogue is only measured. With one, what a power loss leaves of the copy could pass for a frame of the log.
+        self.frame.truncate(HEADER_BYTES);
+        self.put_catalogue();
+        let lasts = manifest::lasts_of(records.iter());
+        self.frame.truncate(HEADER_BYTES);
+        self.frame.put_manifest(&lasts);
         records.iter().for_each(|record| self.frame.put_record(record));
+        self.frame.put_manifest(&lasts);
         let head = self.head.as_mut().expect("the log has an end");
         let block_bytes = self.directory.block_bytes();
         let end = head.offset;
-        head.offset = from.max(end + self.frame.len() as u64).next_multiple_of(block_bytes);
+        head.offset =
+            from.max(end + (self.catalogue_bytes + self.frame.len()) as u64).next_multiple_of(block_bytes);
         let written = head.write_durably(&self.directory, Kind::Cell, &mut self.frame);
         head.offset = end;
         written.map(drop)
@@ -285,7 +305,8 @@ impl Log {
             // Nothing else has had to be logged, and the old log is about to go.
             return self.write_empty_frame();
         }
-        self.begin_frame();
+        self.frame.truncate(HEADER_BYTES);
+        self.put_catalogue();
         let head = self.head.as_mut().expect("there is an end to mark");
         head.write(&self.directory, Kind::Mark, &mut self.frame)?;
         let mut ledger = self.ledger.lock();
@@ -303,11 +324,11 @@ impl Log {
         self.head.is_none() || ledger.mark == ledger.head_spot()
     }
 
-    fn begin_frame(&mut self) {
-        self.frame.truncate(HEADER_BYTES);
+    fn put_catalogue(&mut self) {
+        let start = self.frame.len();
         self.frame.begin_cell(Kind::Catalogue);
         self.frame.put(&self.ledger.lock().catalogue);
-        self.catalogue_bytes = self.frame.len();
+        self.catalogue_bytes = self.frame.len() - start;
     }
 
     fn start_segment(&mut self) -> Result<bool> {
@@ -342,11 +363,8 @@ impl Log {
     /// one in any case, and stretches the segment if need be.
     fn encode(&mut self) -> usize {
         let begins_segment = self.head.as_ref().is_some_and(|head| head.offset == 0);
-        if begins_segment || self.catalogue_bytes <= SMALL_CATALOGUE_BYTES + self.uncatalogued_bytes {
-            self.begin_frame();
-        } else {
-            self.frame.truncate(HEADER_BYTES);
-        }
+        let has_catalogue =
+            begins_segment || self.catalogue_bytes <= SMALL_CATALOGUE_BYTES + self.uncatalogued_bytes;
         let head = self.head.as_ref().expect("a segment was started");
         let block_bytes = self.directory.block_bytes();
         let mut room_bytes =
@@ -356,18 +374,52 @@ impl Log {
             room_bytes = 0;
         }
         drop(ledger);
-        for (taken, (_, records)) in self.queue.iter().enumerate() {
-            let length = self.frame.len();
-            if taken > 0 && length >= FULL_FLUSH_BYTES {
-                return taken;
+        let least = usize::from(begins_segment);
+        let mut batches = self.batches_for_a_full_flush();
+        // The first manifest depends on how many fit, so a segment's last frame is encoded twice.
+        while batches > 0 {
+            let fitting = self.put_batches(batches, has_catalogue, room_bytes).max(least);
+            if fitting == batches {
+                return batches;
             }
-            records.iter().for_each(|record| self.frame.put_record(record));
-            if self.frame.len() as u64 > room_bytes && (taken > 0 || head.offset > 0) {
-                self.frame.truncate(if taken > 0 { length } else { HEADER_BYTES });
-                return taken;
-            }
+            batches = fitting;
         }
-        self.queue.len()
+        self.frame.truncate(HEADER_BYTES);
+        0
+    }
+
+    fn batches_for_a_full_flush(&self) -> usize {
+        let data_bytes = |record: &Record| match record {
+            Record::Entry { entry, .. } | Record::Loose { entry, .. } => entry.data.len(),
+            _ => 0,
+        };
+        let mut bytes = 0;
+        let fills_it = |(_, records): &(u64, Vec<Record>)| {
+            bytes += records.iter().map(data_bytes).sum::<usize>();
+            bytes >= FULL_FLUSH_BYTES
+        };
+        self.queue.iter().position(fills_it).map_or(self.queue.len(), |last| last + 1)
+    }
+
+    /// Encodes that many batches between their manifests, up to the first that overruns `room_bytes`. Returns how many do not.
+    fn put_batches(&mut self, batches: usize, has_catalogue: bool, room_bytes: u64) -> usize {
+        let lasts = manifest::lasts_of(self.queue.range(..batches).flat_map(|(_, records)| records));
+        self.frame.truncate(HEADER_BYTES);
+        self.frame.put_manifest(&lasts);
+        let manifest_bytes = self.frame.len() - HEADER_BYTES;
+        if has_catalogue {
+            self.put_catalogue();
+        }
+        let mut fitting = 0;
+        for (_, records) in self.queue.range(..batches) {
+            records.iter().for_each(|record| self.frame.put_record(record));
+            if (self.frame.len() + manifest_bytes) as u64 > room_bytes {
+                break;
+            }
+            fitting += 1;
+        }
+        self.frame.put_manifest(&lasts);
+        fitting
     }
 
     /// Enters a flushed frame in the ledger.
@@ -378,7 +430,7 @@ impl Log {
         let frame_bytes = self.frame.len() as u64;
         head.offset += frame_bytes;
         head.flushes += 1;
-        self.uncatalogued_bytes = match self.frame.cells.first() {
+        self.uncatalogued_bytes = match self.frame.cells.get(1) {
             Some((Kind::Catalogue, _)) => 0,
             _ => self.uncatalogued_bytes + self.frame.len(),
         };

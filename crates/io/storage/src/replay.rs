@@ -9,11 +9,12 @@ use std::collections::BTreeSet;
 use holdfast_wire::GroupId;
 use holdfast_wire::disk::{FileId, Record, Replay};
 
-use crate::catalogue::{Catalogue, Doubt, Spot};
+use crate::catalogue::{Base, Catalogue, Doubt, Spot};
 use crate::checkpoint::{self, Salvage};
 use crate::error::Result;
+use crate::manifest::{Lasts, raise};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
-use crate::rescue::loose_entries_in;
+use crate::remnants::Remnants;
 use crate::scan::{self, Found, Tail};
 
 pub(crate) struct Replayed {
@@ -36,8 +37,8 @@ pub(crate) fn replay(
         into.end_is_unknown();
     }
 
-    for (&group, &term) in &catalogue.torn_in {
-        into.torn_in(group, term);
+    for (&group, &last) in &catalogue.torn {
+        into.torn(group, last);
     }
 
     let mut damaged = BTreeSet::new();
@@ -49,7 +50,10 @@ pub(crate) fn replay(
             None => Salvage::Whole,
             Some(file) => read_checkpoint(directory, listing, group, file, into)?,
         };
-        if salvage != Salvage::Whole || catalogue.forfeits.contains_key(&group) || outdated.contains(&group) {
+        if salvage != Salvage::Whole
+            || catalogue.forfeits.contains_key(&group)
+            || outdated.contains_key(&group)
+        {
             damaged.insert(group);
         }
         if salvage == Salvage::Nothing {
@@ -108,16 +112,21 @@ pub(crate) fn replay(
             skipped.push(from..Spot { segment: SegmentNumber::MAX, offset: 0 });
         }
     }
+    // These are never overwritten, so each start finds their entries anew.
     for stretch in skipped {
-        for (group, entry) in loose_entries_in(directory, listing, &catalogue, stretch)? {
-            into.loose_entry(group, entry);
+        for ((group, at), entry) in Remnants::find(directory, listing, stretch.clone())?.entries {
+            let is_ahead = |base: &Base| base.place.spot < stretch.end && at > base.outline.last;
+            if catalogue.bases.get(&group).is_some_and(is_ahead) {
+                into.loose_entry(group, entry);
+            }
         }
     }
     damaged.append(&mut unfinished);
 
     for group in damaged {
-        let is_final = !outdated.contains(&group) && !catalogue.forfeits.contains_key(&group);
-        into.set_aside(group, catalogue.bases[&group].remains(is_final));
+        let hidden = outdated.get(&group).copied();
+        let is_final = hidden.is_none() && !catalogue.forfeits.contains_key(&group);
+        into.set_aside(group, catalogue.bases[&group].remains(hidden.unwrap_or_default(), is_final));
         catalogue.set_aside(group);
     }
     if let Some(doubt) = &mut catalogue.doubt {
@@ -145,8 +154,8 @@ struct Ending {
     /// Nothing is set aside in it.
     catalogue: Catalogue,
     tail: Tail,
-    /// The groups that may have later records in a part of the log that cannot be read.
-    outdated: BTreeSet<GroupId>,
+    /// The groups that may have later records in a part of the log that cannot be read, and the last entry that may be among them.
+    outdated: Lasts,
 }
 
 /// What the log in the segments before `end` leaves of each group.
@@ -161,7 +170,7 @@ fn find_ending(
 ) -> Result<Ending> {
     let mut catalogue = found.unwrap_or_default();
     catalogue.bases.append(&mut catalogue.aside);
-    let mut outdated = BTreeSet::new();
+    let mut outdated = Lasts::new();
     if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
         let earlier =
             find_ending(directory, listing, before, scan::last_catalogue(directory, listing, before)?)?;
@@ -171,18 +180,36 @@ fn find_ending(
         for (group, is_wrong) in earlier.catalogue.forfeits.into_iter().filter(|(it, _)| is_inherited(it)) {
             *catalogue.forfeits.entry(group).or_default() |= is_wrong;
         }
-        for (group, term) in earlier.catalogue.torn_in.into_iter().filter(|(it, _)| is_inherited(it)) {
-            catalogue.torn_in.entry(group).or_insert(term);
+        for (group, last) in earlier.catalogue.torn.into_iter().filter(|(it, _)| is_inherited(it)) {
+            raise(&mut catalogue.torn, group, last);
         }
-        outdated.extend(earlier.outdated.into_iter().filter(is_inherited));
+        outdated.extend(earlier.outdated.into_iter().filter(|(it, _)| is_inherited(it)));
         if earlier.catalogue.doubt.is_none() {
             catalogue.doubt = None;
         }
     }
-    if let Tail::Unknown(Spot { segment, .. }) = tail {
-        let last = listing.segments.range(..end).next_back().map_or(0, |(&number, _)| number);
-        catalogue.doubt = Some(Doubt { before: last.max(segment) + 1, renewed: BTreeSet::new() });
-        outdated.extend(catalogue.bases.keys());
+    let behind = |from: Spot| Remnants::find(directory, listing, from..Spot { segment: end, offset: 0 });
+    match tail {
+        Tail::Unknown(from) => {
+            let last = listing.segments.range(..end).next_back().map_or(0, |(&number, _)| number);
+            catalogue.doubt = Some(Doubt { before: last.max(from.segment) + 1, renewed: BTreeSet::new() });
+            if !catalogue.bases.is_empty() {
+                let remnants = behind(from)?;
+                for &group in catalogue.bases.keys() {
+                    raise(&mut outdated, group, remnants.may_have_held(group));
+                }
+            }
+        }
+        // No start has rescued an earlier log's last frame.
+        Tail::At(from) if end != SegmentNumber::MAX => {
+            let remnants = behind(from)?;
+            for (&group, base) in &catalogue.bases {
+                if remnants.may_have_held(group) > base.outline.last {
+                    raise(&mut catalogue.torn, group, remnants.may_have_held(group));
+                }
+            }
+        }
+        Tail::At(_) | Tail::Unused => {}
     }
     Ok(Ending { catalogue, tail, outdated })
 }

@@ -1,7 +1,7 @@
 //! Walks the log's frames, and tells a torn tail from a hole, and both from an end that cannot be seen.
 //!
 //! Frames follow each other without a gap, from segment to segment. Where the next one is damaged, the
-//! walk tries every later block. If it finds a header, even that of a frame's catalogue,
+//! walk tries every later block. If it finds a header, even that of one of a frame's first cells,
 //! then what it skipped had been flushed: that is a hole. If it
 //! finds none, the log ends there, perhaps with a write that was never flushed. But that follows only from bytes that were
 //! read. If the disk refuses them or any that follow, or the file is gone or cut short, nothing is known.
@@ -12,7 +12,7 @@ use holdfast_wire::disk::Record;
 
 use crate::catalogue::{Catalogue, Place, Spot};
 use crate::error::{Error, Result};
-use crate::frame::{HEADER_BYTES, Header, Kind, Reader};
+use crate::frame::{Header, Kind, Reader};
 use crate::names::{Directory, Listing, Name, SegmentNumber};
 
 pub(crate) enum Found<'a> {
@@ -162,7 +162,7 @@ pub(crate) fn walk(
             }
             let Some((header, cells)) = header.and_then(|it| Some((it, reader.cells(spot.offset, it)?)))
             else {
-                if let Some(catalogue) = reader.frame(spot.offset + HEADER_BYTES as u64, Kind::Catalogue) {
+                if let Some(catalogue) = reader.catalogue_in(spot.offset) {
                     visit(Found::Catalogue(catalogue))?;
                 }
                 continue;
@@ -202,9 +202,8 @@ fn visit_cells(
     for &(kind, mut payload) in cells {
         if kind == Kind::Catalogue {
             visit(Found::Catalogue(payload))?;
-            continue;
         }
-        while !payload.is_empty() {
+        while kind == Kind::Cell && !payload.is_empty() {
             visit(Found::Record(place, take(&mut payload, spot.segment)?))?;
             place.index += 1;
         }

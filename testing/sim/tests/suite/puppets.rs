@@ -1402,15 +1402,15 @@ fn a_candidate_does_not_win_without_a_commit_that_a_damaged_disk_shows() {
 #[test]
 fn torn_disks_count_as_whole_unless_a_damaged_one_shows_an_entry_that_no_log_has() {
     let last = Puppets::around(0).last;
-    let wins = |is_torn, entry| {
+    let wins = |torn_entry, entry| {
         Puppets::around_restarted(0).elect_spoiling(&[1, 2], |_, account| {
-            account.is_torn = is_torn;
+            account.torn_entry = torn_entry;
             account.unsalvaged_entry = entry;
         })
     };
-    assert!(wins(true, last));
-    assert!(wins(false, after(last)));
-    assert!(!wins(true, after(last)));
+    assert!(wins(after(last), last));
+    assert!(wins(last, after(last)));
+    assert!(!wins(after(last), after(last)));
 }
 
 /// It would otherwise wait for a member that was removed because it is dead.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_wire::disk::Entry;
-use holdfast_wire::ids::{Position, Term};
+use holdfast_wire::ids::Position;
 
 /// A group's loose entries, by position: one frame's worth at most. They go once a new term begins in the log.
 pub type LooseEntries = BTreeMap<Position, Entry>;
@@ -17,22 +17,26 @@ pub type LooseEntries = BTreeMap<Position, Entry>;
 #[derive(Debug, Default)]
 pub(super) struct Loose {
     entries: LooseEntries,
-    /// The term in which the log ended before the damaged frame.
-    torn_in: Option<Term>,
+    /// The last entry that the damaged frame may have held, until the replica has caught up.
+    torn: Option<Position>,
 }
 
 impl Loose {
-    pub fn new(entries: LooseEntries, torn_in: Option<Term>) -> Loose {
-        Loose { entries, torn_in }
+    pub fn new(entries: LooseEntries, torn: Option<Position>) -> Loose {
+        Loose { entries, torn }
     }
 
-    pub fn take(&mut self) -> (LooseEntries, Option<Term>) {
-        (std::mem::take(&mut self.entries), self.torn_in.take())
+    pub fn take(&mut self) -> (LooseEntries, Option<Position>) {
+        (std::mem::take(&mut self.entries), self.torn.take())
     }
 
-    /// Whether the damaged frame may have held a commit that a log which ends at `last` lacks. A later term's leader had them all.
-    pub fn is_torn(&self, last: Position) -> bool {
-        self.torn_in.is_some_and(|term| last.term <= term)
+    pub fn torn_entry(&self) -> Position {
+        self.torn.unwrap_or_default()
+    }
+
+    /// Returns whether there was one.
+    pub fn forget_torn_frame(&mut self) -> bool {
+        self.torn.take().is_some()
     }
 
     /// `entry` is about to join a log that ends at `last`.

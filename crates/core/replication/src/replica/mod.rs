@@ -107,7 +107,7 @@ impl<M: StateMachine> Replica<M> {
             needs_base,
             damage,
             loose,
-            torn_in,
+            torn,
             is_borrowed,
         } = stored;
         assert!(needs_base || damage.is_none(), "nothing is logged on top of damaged files");
@@ -125,7 +125,7 @@ impl<M: StateMachine> Replica<M> {
             core: Core { group, me, policy, raft, membership, admission, peers: Peers::default() },
             election: Election::default(),
             recovery: Recovery::default(),
-            loose: Loose::new(loose, torn_in),
+            loose: Loose::new(loose, torn),
             lineage: Lineage::default(),
             checkpointer: Checkpointer::default(),
             sender: CopySender::default(),
@@ -529,6 +529,10 @@ impl<M: StateMachine> Replica<M> {
             self.repair.log_while_damaged(&self.core, &mut cx.disk);
         } else {
             self.durability.log_state(&self.core, &mut cx.disk);
+            // The entry that admits it follows all that it may have lost.
+            if self.core.own_entry().is_some() && self.loose.forget_torn_frame() {
+                cx.disk.log(Record::Torn { group: self.core.group, last: None });
+            }
         }
     }
 
@@ -917,8 +921,8 @@ impl<M: StateMachine> Replica<M> {
 
     fn start_over(&mut self, stored: Stored<M>, cx: &mut Host<M::Shared>) {
         self.stop(cx);
-        let (loose, torn_in) = self.loose.take();
-        *self = Replica::start(Stored { loose, torn_in, ..stored }, cx);
+        let (loose, torn) = self.loose.take();
+        *self = Replica::start(Stored { loose, torn, ..stored }, cx);
     }
 
     /// Goes on as the group's only member, taking its whole log as committed, and `command` after it. The others rejoin

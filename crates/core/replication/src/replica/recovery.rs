@@ -96,12 +96,12 @@ pub fn answer_as_absent<S>(from: NodeId, probe: &ReplicaMessage, cx: &mut Host<S
 
 /// Condition 4: whether the disks that are not known to be empty or damaged overlap every quorum.
 ///
-/// A last frame that was not whole passes for torn, or every power loss could leave a group lost. But if a damaged disk shows an
-/// entry that no log has, that frame may have held its other copy.
+/// A last frame that was not whole passes for torn, or every power loss could leave a group lost. But if it may have held an
+/// entry that no log has, and so may a damaged disk, the two may have committed it.
 fn has_enough_disks(members: &Members, accounts: &Accounts) -> bool {
     let best = accounts.values().map(|it| it.last).max();
     let lacks_an_entry = accounts.values().map(|it| it.unsalvaged_entry).max() > best;
-    let is_whole = |account: &Account| !(account.blank || account.is_torn && lacks_an_entry);
+    let is_whole = |account: &Account| !(account.blank || lacks_an_entry && Some(account.torn_entry) > best);
     let whole = members.voters.iter().filter(|voter| accounts.get(voter).is_some_and(is_whole));
     whole.count() >= members.voters.len().div_ceil(2) || planted(Bug::EmptyDisksSuffice)
 }
@@ -217,7 +217,7 @@ impl Recovery {
             blank: local.durability.is_blank() || !is_member,
             unsalvaged_commit: local.repair.unsalvaged_commit(),
             unsalvaged_entry: local.repair.unsalvaged_entry(),
-            is_torn: local.loose.is_torn(core.last()),
+            torn_entry: local.loose.torn_entry(),
             loose: local.loose.after(core.last()).map(|entry| entry.at).collect(),
             changed_at: self.last_change(core, cx),
             voted_in: vote.map(|vote| vote.term).filter(|&term| term == core.term()),

@@ -28,8 +28,8 @@ pub struct Stored<M> {
     pub(super) damage: Option<Damage<M>>,
     /// What a damaged last frame still held.
     pub loose: LooseEntries,
-    /// The term in which the log ended before such a frame.
-    pub torn_in: Option<Term>,
+    /// The last entry that such a frame may have held.
+    pub torn: Option<Position>,
     /// The state came from a peer, and has not been compared with all voters' since.
     pub is_borrowed: bool,
 }
@@ -98,7 +98,7 @@ impl<M: StateMachine> Stored<M> {
             needs_base: false,
             damage: None,
             loose: LooseEntries::new(),
-            torn_in: None,
+            torn: None,
             is_borrowed: false,
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use holdfast_replication::LooseEntries;
 use holdfast_wire::disk::{Entry, Record, Remains, Replay};
 use holdfast_wire::identity::Kinship;
-use holdfast_wire::ids::{GroupId, Term};
+use holdfast_wire::ids::{GroupId, Position};
 use holdfast_wire::space::PageNo;
 use holdfast_wire::time::Now;
 
@@ -23,7 +23,7 @@ pub struct Restore {
     spoilt: BTreeSet<GroupId>,
     lost_pages: BTreeMap<GroupId, BTreeSet<PageNo>>,
     loose: BTreeMap<GroupId, LooseEntries>,
-    torn_in: BTreeMap<GroupId, Term>,
+    torn: BTreeMap<GroupId, Position>,
 }
 
 impl Restore {
@@ -35,7 +35,7 @@ impl Restore {
             spoilt: BTreeSet::new(),
             lost_pages: BTreeMap::new(),
             loose: BTreeMap::new(),
-            torn_in: BTreeMap::new(),
+            torn: BTreeMap::new(),
         }
     }
 
@@ -49,7 +49,7 @@ impl Restore {
         }
         for (group, stored) in &mut self.groups {
             stored.loose = self.loose.remove(group).unwrap_or_default();
-            stored.torn_in = self.torn_in.remove(group);
+            stored.torn = self.torn.remove(group);
         }
         let start = |(group, stored)| (group, Replica::start(stored, &mut self.cx));
         let replicas = self.groups.into_iter().map(start).collect();
@@ -102,8 +102,8 @@ impl Replay for Restore {
         self.loose.entry(group).or_default().insert(entry.at, entry);
     }
 
-    fn torn_in(&mut self, group: GroupId, term: Term) {
-        self.torn_in.insert(group, term);
+    fn torn(&mut self, group: GroupId, last: Position) {
+        self.torn.insert(group, last);
     }
 
     fn chunk(&mut self, group: GroupId, bytes: Bytes) {

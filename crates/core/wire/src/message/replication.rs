@@ -148,10 +148,10 @@ pub struct Account {
     pub blank: bool,
     /// A commit that its damaged disk shows, and cannot supply. The group is lost unless another log has it.
     pub unsalvaged_commit: Position,
-    /// The last entry that its damaged disk shows, if it cannot supply the log up to there. It may have been committed.
+    /// The last entry that its damaged disk may have held, if it cannot supply the log up to there. It may have been committed.
     pub unsalvaged_entry: Position,
-    /// It has dropped a last frame that was not whole, and no term has begun in its log since.
-    pub is_torn: bool,
+    /// The last entry that a last frame may have held, if it has dropped one that was not whole and has not caught up since.
+    pub torn_entry: Position,
     /// Its [loose entries](crate::disk::Record::Loose).
     pub loose: Vec<Position>,
     /// The term in which it has voted for the asker, durably.

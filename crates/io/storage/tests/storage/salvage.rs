@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use holdfast_storage::{Config, Disk, MemoryDisk, Storage};
 use holdfast_wire::GroupId;
-use holdfast_wire::disk::{DiskEvent, DiskOp, Entry, Members, Record};
+use holdfast_wire::disk::{ANY_ENTRY, DiskEvent, DiskOp, Entry, Members, Record, Remains, Replay};
 use holdfast_wire::ids::Position;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -618,4 +619,117 @@ fn a_bad_block_that_the_log_has_yet_to_reach_is_found_and_left_behind() {
         assert!(Driver::open(disk, Config::tiny(), 0).unwrap().contents() == driver.contents());
     }
     assert!(harmful >= 4, "the head segment and three spares should each matter, and {harmful} did");
+}
+
+/// What a start takes the group's log to have held, beyond what it has.
+#[derive(Default)]
+struct Doubts {
+    torn: Option<Position>,
+    set_aside: Option<Position>,
+}
+
+impl Replay for Doubts {
+    fn record(&mut self, _: Record) {}
+
+    fn chunk(&mut self, _: GroupId, _: Bytes) {}
+
+    fn pages_lost(&mut self, _: GroupId, _: Vec<u64>) {}
+
+    fn checkpoint_damaged(&mut self, _: GroupId) {}
+
+    fn torn(&mut self, _: GroupId, last: Position) {
+        self.torn = Some(last);
+    }
+
+    fn set_aside(&mut self, _: GroupId, remains: Remains) {
+        self.set_aside = Some(remains.may_have_held);
+    }
+}
+
+fn doubts(disk: &MemoryDisk) -> Doubts {
+    let mut doubts = Doubts::default();
+    Storage::open(disk.clone(), IDENTITY, Config::tiny(), &mut doubts).unwrap();
+    doubts
+}
+
+/// A log that ends with a frame of entries 51 and 52, and that many empty frames. The parts are the header, a manifest, the
+/// catalogue, the entries and the other manifest, and then those of each empty frame. A bit flips in each that is `bad`.
+fn with_bad_parts(empty_frames: u64, bad: &[usize]) -> MemoryDisk {
+    let disk = MemoryDisk::new(0);
+    let (mut storage, _) = open(&disk);
+    queue_base(&mut storage, 1);
+    storage.run(Default::default()).unwrap();
+    storage
+        .log
+        .append(2, [51, 52].map(|index| Record::Entry { group: GROUP, entry: entry(3, index) }).into());
+    storage.run(Default::default()).unwrap();
+    for batch in 3..3 + empty_frames {
+        storage.log.append(batch, Vec::new());
+        storage.run(Default::default()).unwrap();
+    }
+    disk.tamper(&names(&disk, "log")[0], |bytes| {
+        let first = bytes.windows(6).position(|it| it == b"<3/51>").unwrap();
+        let frame = bytes[..first].windows(4).rposition(|tag| tag == b"RECS").unwrap();
+        let is_part =
+            |&at: &usize| [b"RECS", b"MFST", b"CTLG", b"CELL"].iter().any(|it| bytes[at..].starts_with(*it));
+        let parts: Vec<usize> = (frame..bytes.len()).filter(is_part).collect();
+        bad.iter().for_each(|&part| bytes[parts[part] + 10] ^= 1);
+    });
+    disk
+}
+
+#[test]
+fn a_last_frame_tells_what_it_has_lost_unless_both_manifests_and_one_more_part_are_bad() {
+    for pattern in 0..64 {
+        let bad: Vec<usize> = (0..6).filter(|part| pattern >> part & 1 == 1).collect();
+        let is_bad = |part| bad.contains(&part);
+        let has_lost_an_entry = is_bad(3) || is_bad(4);
+        let expected = match is_bad(1) && is_bad(5) && (is_bad(0) || has_lost_an_entry) {
+            // Nothing shows that it was ever written.
+            true if bad.len() == 6 => None,
+            true => Some(ANY_ENTRY),
+            false => has_lost_an_entry.then_some(entry(3, 52).at),
+        };
+        let disk = with_bad_parts(0, &bad);
+        // The first start overwrites the frame.
+        for _ in 0..2 {
+            assert_eq!(doubts(&disk).torn, expected, "{bad:?}");
+        }
+    }
+}
+
+#[test]
+fn a_hole_that_no_catalogue_follows_may_have_held_what_its_manifests_name_or_else_anything() {
+    let later_catalogue = 8;
+    let named = entry(3, 52).at;
+    for (bad, expected) in [(&[4][..], named), (&[1, 4], named), (&[0, 4, 5], named), (&[1, 4, 5], ANY_ENTRY)]
+    {
+        let disk = with_bad_parts(1, &[bad, &[later_catalogue]].concat());
+        for _ in 0..2 {
+            assert_eq!(doubts(&disk).set_aside, Some(expected), "{bad:?}");
+        }
+    }
+}
+
+#[test]
+fn a_torn_frame_is_remembered_until_the_replica_says_otherwise() {
+    let disk = with_bad_parts(0, &[4]);
+    let (mut storage, _) = open(&disk);
+    queue_base(&mut storage, 2);
+    storage.run(Default::default()).unwrap();
+    assert_eq!(doubts(&disk.copy()).torn, Some(entry(3, 52).at));
+    storage.log.append(3, vec![Record::Torn { group: GROUP, last: None }]);
+    storage.run(Default::default()).unwrap();
+    assert_eq!(doubts(&disk).torn, None);
+}
+
+#[test]
+fn a_mark_that_has_lost_its_header_still_shows_that_the_last_frame_was_flushed() {
+    let (disk, _) = logged();
+    let holds_last = |bytes: &[u8]| bytes.windows(6).any(|it| it == b"<3/39>");
+    let (name, bytes) = all_files(&disk).into_iter().rfind(|(_, bytes)| holds_last(bytes)).unwrap();
+    let mark = bytes.windows(4).rposition(|tag| tag == b"MARK").unwrap();
+    disk.tamper(&name, |bytes| bytes[mark..mark + 24].fill(0));
+    flip_in(&disk, &name, b"<3/39>");
+    assert_eq!(open(&disk).1.remains[&GROUP].outline.last.index, 39);
 }

@@ -950,6 +950,18 @@ impl Scene {
         (scene, first)
     }
 
+    /// The last block of the commit's frame that has no part of its entry, and lies before it.
+    fn refuse_the_block_before(&self, node: NodeId, commit: usize) {
+        let (name, at) = self.find(node, "log", commit).remove(0);
+        let disk = self.world.disk(node);
+        let bytes = disk.peek(&name);
+        let [frame, cell] =
+            [b"RECS", b"CELL"].map(|tag| bytes[..at].windows(4).rposition(|it| it == tag).unwrap());
+        let refused = cell - disk.block_bytes() as usize;
+        assert!(refused >= frame, "the entry is in its frame's first block");
+        disk.refuse_block(&name, refused);
+    }
+
     fn flip_in_the_last_frame(&self, node: NodeId, commit: usize) {
         self.flip(node, "log", commit);
         assert!(self.is_sound(node), "node {node}: the damage was to look like a torn write");
@@ -1253,7 +1265,9 @@ impl Scene {
             let starts = |tag: &[u8]| (0..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
             let [frames, marks]: [Vec<usize>; 2] = [starts(b"RECS"), starts(b"MARK")];
             marks.into_iter().for_each(|mark| bytes[mark] = 0);
-            bytes[frames[frames.len() - 1 - from_end] + 54] ^= 1;
+            let frame = frames[frames.len() - 1 - from_end];
+            let catalogue = frame + bytes[frame..].windows(4).position(|tag| tag == b"CTLG").unwrap();
+            bytes[catalogue + 30] ^= 1;
         });
     }
 }
@@ -1308,9 +1322,8 @@ fn intact_entries_behind_an_unknown_end_mend_another_last_frame() {
     for restarts in 0..4 {
         let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
         scene.flip_in_the_last_frame(1, first + 2);
-        let (name, at) = scene.find(0, "log", first).remove(0);
         scene.flip(0, "log", first);
-        scene.world.disk(0).refuse_block(&name, at);
+        scene.refuse_the_block_before(0, first + 2);
         for restart in 0..restarts {
             scene.world.start(0);
             assert_eq!(scene.replica(0).repair.is_some(), restart < 2);
@@ -1341,6 +1354,11 @@ impl Scene {
     /// Node 1's files are damaged, and node 2 is cut off. So a commit waits for node 1's new base, and shares a frame with it.
     /// The power fails before either disk has written more. Returns the commit.
     fn with_a_commit_beside_a_healing_base() -> (Scene, usize) {
+        Scene::with_a_commit_beside_a_healing_base_after(0)
+    }
+
+    /// An earlier write of that many bytes moves the commit within its segment.
+    fn with_a_commit_beside_a_healing_base_after(padding_bytes: usize) -> (Scene, usize) {
         let mut scene = Scene::new();
         scene.commit_to_all();
         // The leader stays, so the base's frame begins no term.
@@ -1354,6 +1372,13 @@ impl Scene {
             leader.standing == Standing::Leading && damaged.last == leader.last
         };
         assert!(scene.world.run_until(10 * SECOND, has_joined));
+        if padding_bytes > 0 {
+            let body = async move |attempt: &mut Try<Program>| {
+                attempt.write(PAGES * PAGE_BYTES as u64, &vec![1; padding_bytes])
+            };
+            let pad = async move |program| run(&program, Mode::Writing, body).await;
+            assert_eq!(scene.world.perform(scene.peer, pad), Ok(()));
+        }
         scene.commit(0);
 
         scene.world.intercept(|envelope| {
@@ -1424,5 +1449,26 @@ fn a_draft_that_lacks_an_uncommitted_entry_still_takes_its_lost_pages() {
     await_whole(&mut scene.world);
     for page in 1..PAGES {
         assert_eq!(scene.has_page(page), Ok(true), "page {page}");
+    }
+}
+
+/// Otherwise one power loss would count against a disk for as long as it lives.
+#[test]
+fn a_replica_that_has_caught_up_is_torn_no_longer() {
+    let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+    scene.flip_in_the_last_frame(0, first);
+    let torn_entry = |envelope: &Envelope| match &envelope.message {
+        Message::Replica(it) if it.group == HOME && envelope.from == Peer::Node(0) => match &it.body {
+            ReplicaBody::Account { account, .. } => Some(account.torn_entry.index),
+            _ => None,
+        },
+        _ => None,
+    };
+    for is_torn in [true, false] {
+        scene.restart_all();
+        let account = scene.world.run_until_sent(5 * SECOND, move |it| torn_entry(it).is_some()).unwrap();
+        assert_eq!(torn_entry(&account) > Some(0), is_torn);
+        scene.assert_all_served();
+        scene.kill_all_in_a_lull();
     }
 }

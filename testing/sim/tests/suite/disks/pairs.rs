@@ -1,15 +1,16 @@
 //! Damages pairs of places on the two disks that have the last commit, and checks the invariant of `docs/internals/repair.md`.
 //!
-//! A place is a frame's header, a catalogue or a cell with a bad bit, a checkpoint's block with one, or a block that the disk refuses.
-//! The ordinary tests take a sample. The ignored ones take all pairs, those nearest to the logs' ends first.
+//! A place is a frame's header, a catalogue, a manifest or a cell with a bad bit, a checkpoint's block with one, or a block that the disk refuses.
+//! What the damage may cost is worked out from the bytes, so that storage cannot excuse itself.
+//! The ordinary tests take samples. The ignored ones take all pairs, those nearest to the logs' ends first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::LazyLock;
 
-use bytes::Bytes;
-use holdfast_storage::{Config, Storage};
-use holdfast_wire::disk::{Record, Remains, Replay};
+use holdfast_wire::chunk::ChunkContent;
+use holdfast_wire::disk::{FileId, Record};
 use holdfast_wire::ids::Position;
 use rand::seq::IndexedRandom;
 
@@ -18,6 +19,9 @@ use super::*;
 const HEADER_BYTES: usize = 24;
 /// The places in this many frames at a log's end are the ones that can make a frame pass for torn.
 const LAST_FRAMES: usize = 3;
+
+const MAX_COMMITS: usize = 32;
+const GROUPS: [GroupId; 2] = [GroupId::Root, HOME];
 
 /// Stages a history, and stops all nodes. Returns the two that have the last commit.
 type History = fn() -> (Scene, [NodeId; 2]);
@@ -32,6 +36,18 @@ fn election() -> (Scene, [NodeId; 2]) {
 
 fn repair() -> (Scene, [NodeId; 2]) {
     (Scene::with_a_commit_beside_a_healing_base().0, [0, 1])
+}
+
+/// The same, with the commit at the start of a segment on node 0.
+fn repair_in_a_new_segment() -> (Scene, [NodeId; 2]) {
+    static PADDING_BYTES: LazyLock<usize> = LazyLock::new(|| {
+        let begins_a_segment = |&bytes: &usize| {
+            let survey = Survey::of(&Scene::with_a_commit_beside_a_healing_base_after(bytes).0.world);
+            survey.find((0, "NEXT", 1)).is_some() && survey.find((1, "CELL", 1)).is_some()
+        };
+        (0..16 << 10).step_by(256).find(begins_a_segment).expect("the commit takes every place in a segment")
+    });
+    (Scene::with_a_commit_beside_a_healing_base_after(*PADDING_BYTES).0, [0, 1])
 }
 
 /// Some commits are only in the two checkpoints, and one is behind them. Both logs are marked.
@@ -62,15 +78,80 @@ impl Place {
         let disk = world.disk(self.node);
         match self.is_refused {
             true => disk.refuse_block(&self.file, self.bytes.start),
-            false => disk.tamper(&self.file, |bytes| bytes[self.bytes.start.midpoint(self.bytes.end)] ^= 1),
+            false => disk.tamper(&self.file, |bytes| bytes[self.bad_bytes().start] ^= 1),
         }
     }
 
-    fn touches(&self, other: &Place) -> bool {
-        (self.node, &self.file) == (other.node, &other.file)
-            && self.bytes.start < other.bytes.end
-            && other.bytes.start < self.bytes.end
+    fn bad_bytes(&self) -> Range<usize> {
+        let middle = self.bytes.start.midpoint(self.bytes.end);
+        if self.is_refused { self.bytes.clone() } else { middle..middle + 1 }
     }
+
+    fn is_header(&self) -> bool {
+        matches!(self.tag, "RECS" | "ANEW" | "MARK" | "NEXT")
+    }
+
+    fn is_hit_by(&self, damage: &[&Place]) -> bool {
+        damage.iter().any(|place| {
+            let bad = place.bad_bytes();
+            (self.node, &self.file) == (place.node, &place.file)
+                && self.bytes.start < bad.end
+                && bad.start < self.bytes.end
+        })
+    }
+}
+
+/// The parts of a checkpoint's file.
+#[derive(Default)]
+struct Checkpoint {
+    chunks: Vec<Place>,
+    aids: Vec<Place>,
+    /// The runs of bytes that are about each page.
+    pages: Vec<(u64, Place)>,
+}
+
+impl Checkpoint {
+    fn of(file: &Place, content: &[u8]) -> Checkpoint {
+        let place = |bytes| Place { bytes, ..file.clone() };
+        let mut checkpoint = Checkpoint::default();
+        let mut at = 0;
+        while content[at..].starts_with(b"CHNK") || content[at..].starts_with(b"AIDS") {
+            let frame = frame_at(content, at);
+            if content[at..].starts_with(b"AIDS") {
+                checkpoint.aids.push(place(frame.clone()));
+            } else {
+                checkpoint.chunks.push(place(frame.clone()));
+                let mut from = at + HEADER_BYTES;
+                if let Some(ChunkContent::Pages(runs)) = ChunkContent::of(&content[from..frame.end]) {
+                    for (run, pages) in runs {
+                        checkpoint
+                            .pages
+                            .extend(pages.iter().map(|&page| (page, place(from..from + run.len()))));
+                        from += run.len();
+                    }
+                }
+            }
+            at = frame.end;
+        }
+        checkpoint
+    }
+
+    /// The first aid only pads.
+    fn is_beyond_salvage(&self, damage: &[&Place]) -> bool {
+        let mut pairs = self.chunks.iter().zip(self.aids.iter().skip(1));
+        pairs.any(|(chunk, aid)| chunk.is_hit_by(damage) && aid.is_hit_by(damage))
+    }
+
+    fn lost_pages(&self, damage: &[&Place]) -> BTreeSet<u64> {
+        if self.is_beyond_salvage(damage) {
+            return (0..PAGES).collect();
+        }
+        self.pages.iter().filter(|(_, run)| run.is_hit_by(damage)).map(|&(page, _)| page).collect()
+    }
+}
+
+fn frame_at(content: &[u8], at: usize) -> Range<usize> {
+    at..at + HEADER_BYTES + u32::from_le_bytes(content[at + 4..at + 8].try_into().unwrap()) as usize
 }
 
 /// What the three disks hold before any damage.
@@ -79,6 +160,11 @@ struct Survey {
     places: Vec<Place>,
     /// The cells that have each entry.
     entries: BTreeMap<(GroupId, Position), Vec<Place>>,
+    /// The first entry of the home that has each commit.
+    commits: BTreeMap<usize, Position>,
+    /// The index and the file of each replica's last base.
+    bases: BTreeMap<(GroupId, NodeId), (u64, Option<FileId>)>,
+    checkpoints: BTreeMap<(NodeId, String), Checkpoint>,
 }
 
 impl Survey {
@@ -94,6 +180,7 @@ impl Survey {
                 if whole.file.starts_with("log") {
                     survey.add_segment(&whole, &content, block_bytes, &mut depth);
                 } else if whole.file.starts_with("checkpoint") {
+                    survey.checkpoints.insert((node, whole.file.clone()), Checkpoint::of(&whole, &content));
                     for start in (0..content.len()).step_by(block_bytes) {
                         let block =
                             Place { bytes: start..start + block_bytes, tag: "block", ..whole.clone() };
@@ -110,7 +197,7 @@ impl Survey {
     fn add_segment(&mut self, segment: &Place, content: &[u8], block_bytes: usize, depth: &mut usize) {
         for at in (0..content.len()).rev() {
             let place = |tag, bytes| Place { bytes, tag, depth: *depth, ..segment.clone() };
-            let tags = ["RECS", "ANEW", "MARK", "NEXT", "CTLG", "CELL"];
+            let tags = ["RECS", "ANEW", "MARK", "NEXT", "CTLG", "MFST", "CELL"];
             let tag = tags.into_iter().find(|tag| content[at..].starts_with(tag.as_bytes()));
             let is_used = content[at..].iter().take(block_bytes).any(|&byte| byte != 0);
             // Of the blocks that were never written, the first of a segment stands for all.
@@ -118,132 +205,169 @@ impl Survey {
                 self.places.push(Place { is_refused: true, ..place("block", at..at + block_bytes) });
             }
             let Some(tag) = tag else { continue };
-            if !matches!(tag, "CTLG" | "CELL") {
+            if !matches!(tag, "CTLG" | "MFST" | "CELL") {
                 self.places.push(place(tag, at..at + HEADER_BYTES));
                 *depth += 1;
                 continue;
             }
-            let length = u32::from_le_bytes(content[at + 4..at + 8].try_into().unwrap()) as usize;
-            let cell = place(tag, at..at + HEADER_BYTES + length);
-            if tag == "CELL"
-                && let Ok(Record::Entry { group, entry }) =
-                    postcard::from_bytes(&content[at + HEADER_BYTES..])
-            {
-                self.entries.entry((group, entry.at)).or_default().push(cell.clone());
+            let cell = place(tag, frame_at(content, at));
+            if tag == "CELL" {
+                self.add_records(&cell, &content[at + HEADER_BYTES..cell.bytes.end]);
             }
             self.places.push(cell);
         }
+    }
+
+    fn add_records(&mut self, cell: &Place, mut payload: &[u8]) {
+        while let Ok((record, later)) = postcard::take_from_bytes(payload) {
+            payload = later;
+            match record {
+                Record::Entry { group, entry } => {
+                    self.entries.entry((group, entry.at)).or_default().push(cell.clone());
+                    let has = |&commit: &usize| entry.data.windows(8).any(|bytes| bytes == label(commit));
+                    for commit in (0..MAX_COMMITS).filter(has) {
+                        let first = self.commits.entry(commit).or_insert(entry.at);
+                        *first = entry.at.min(*first);
+                    }
+                }
+                Record::Base { group, file, at, .. } => {
+                    self.bases.entry((group, cell.node)).or_insert((at.index, file));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn find(&self, wanted: (NodeId, &str, usize)) -> Option<&Place> {
+        self.places.iter().find(|it| (it.node, it.tag, it.depth) == wanted)
     }
 
     fn places_on(&self, nodes: &[NodeId], deepest: usize) -> Vec<&Place> {
         self.places.iter().filter(|place| nodes.contains(&place.node) && place.depth <= deepest).collect()
     }
 
-    /// The copies of each entry that is intact on no disk.
-    fn lost_entries(&self, damage: &[&Place]) -> Vec<&Vec<Place>> {
-        let is_damaged = |cell: &Place| damage.iter().any(|place| place.touches(cell));
-        self.entries.values().filter(|cells| cells.iter().all(is_damaged)).collect()
+    fn base_index(&self, group: GroupId, node: NodeId) -> u64 {
+        self.bases[&(group, node)].0
     }
 
-    /// Whether the cell's frame passes for the last: no later one has a catalogue, and each has a bad bit in its header.
-    fn passes_for_last(&self, cell: &Place, damage: &[&Place]) -> bool {
-        let is_header = |place: &&Place| !matches!(place.tag, "block" | "CTLG" | "CELL");
-        let headers = self.places_on(&[cell.node], cell.depth).into_iter().filter(is_header);
-        let is_flipped = |header: &Place| damage.iter().any(|it| !it.is_refused && it.touches(header));
-        headers
-            .filter(|header| header.depth < cell.depth)
-            .all(|header| header.tag == "NEXT" && is_flipped(header))
+    fn lost_pages(&self, group: GroupId, node: NodeId, damage: &[&Place]) -> BTreeSet<u64> {
+        let Some(file) = self.bases[&(group, node)].1 else { return BTreeSet::new() };
+        self.checkpoints[&(node, format!("checkpoint-{file:016x}"))].lost_pages(damage)
+    }
+
+    /// The group's entries that are intact in no log, and that no intact checkpoint has replaced. Each comes with its copies.
+    fn lost_entries(&self, group: GroupId, damage: &[&Place]) -> Vec<(Position, &[Place])> {
+        let is_replaced = |at: Position| {
+            (0..3).any(|node| {
+                self.base_index(group, node) >= at.index && self.lost_pages(group, node, damage).is_empty()
+            })
+        };
+        let entries = self.entries.iter().filter(|((of, at), _)| *of == group && !is_replaced(*at));
+        let lost = entries.filter(|(_, cells)| cells.iter().all(|cell| cell.is_hit_by(damage)));
+        lost.map(|(&(_, at), cells)| (at, &cells[..])).collect()
+    }
+
+    /// Whether both holders have lost one page, and have trimmed an entry that the third disk's copy of it needs.
+    fn has_lost_a_page(&self, group: GroupId, holders: [NodeId; 2], damage: &[&Place]) -> bool {
+        let third = 3 - holders[0] - holders[1];
+        let on_third = self
+            .entries
+            .iter()
+            .filter(|((of, _), cells)| *of == group && cells.iter().any(|it| it.node == third));
+        let last_on_third =
+            on_third.map(|((_, at), _)| at.index).fold(self.base_index(group, third), u64::max);
+        let [first, second] = holders.map(|node| self.lost_pages(group, node, damage));
+        !first.is_disjoint(&second)
+            && holders.iter().all(|&node| self.base_index(group, node) > last_on_third)
+    }
+
+    /// Whether the disk refuses a block where a frame could hide, or has a hole that no catalogue follows.
+    fn has_unknown_end(&self, node: NodeId, damage: &[&Place]) -> bool {
+        let own = damage.iter().filter(|place| place.node == node && place.file.starts_with("log"));
+        let is_marked = self.find((node, "MARK", 0)).is_some_and(|mark| !mark.is_hit_by(damage));
+        let hides_the_end = |place: &&Place| match place.depth {
+            0 => place.is_refused && !is_marked,
+            depth => {
+                let mut later = self.places_on(&[node], depth - 1).into_iter();
+                later.all(|it| it.tag != "CTLG" || it.is_hit_by(damage))
+            }
+        };
+        own.clone().any(hides_the_end)
+    }
+
+    /// Whether the cell's frame looks torn: the disk gives all of it, and all that follows it is a `NEXT` with a bad bit.
+    fn passes_for_torn(&self, cell: &Place, damage: &[&Place]) -> bool {
+        let mut later =
+            self.places_on(&[cell.node], cell.depth).into_iter().filter(|it| it.depth < cell.depth);
+        later.all(|it| !it.is_header() || it.tag == "NEXT" && it.is_hit_by(damage))
+            && !self.has_unknown_end(cell.node, damage)
+    }
+
+    fn excuses(&self, world: &World, holders: [NodeId; 2], damage: &[&Place]) -> Excuses {
+        // Storage may know more than the bytes oblige it to, and is then held to that.
+        let has_unknown_end = |node| {
+            self.has_unknown_end(node, damage) && inspect(world.disk(node).copy()).unwrap().end_is_unknown
+        };
+        let have_unknown_ends = holders.into_iter().all(has_unknown_end);
+        let mut excuses = Excuses::default();
+        for group in GROUPS {
+            let lost = self.lost_entries(group, damage);
+            if !lost.is_empty() || have_unknown_ends || self.has_lost_a_page(group, holders, damage) {
+                excuses.may_block.insert(group);
+            }
+            let torn =
+                lost.iter().find(|(_, cells)| cells.iter().all(|cell| self.passes_for_torn(cell, damage)));
+            excuses.may_forget |= torn.is_some();
+            if let Some(&(torn, _)) = torn.filter(|_| group == HOME) {
+                excuses.may_go_unnoticed = self.commits.values().filter(|&&at| at >= torn).count();
+            }
+        }
+        excuses
     }
 }
 
-/// What a start would miss of a disk.
-#[derive(Default)]
-struct Missing {
-    end: bool,
-    checkpoint: bool,
-    pages: BTreeSet<u64>,
+/// What the invariant and its limits allow.
+#[derive(Debug, Default)]
+struct Excuses {
+    may_block: BTreeSet<GroupId>,
+    /// Some entry is damaged in the last frame of every disk that has it.
+    may_forget: bool,
+    /// How many of the last commits are in such an entry, or behind it.
+    may_go_unnoticed: usize,
 }
 
-impl Missing {
-    fn of(world: &World, node: NodeId) -> Missing {
-        let mut missing = Missing::default();
-        Storage::open(world.disk(node).copy(), world.identity(node), Config::tiny(), &mut missing).unwrap();
-        missing
+fn restart(mut scene: Scene, excuses: &Excuses) -> Result<(), &'static str> {
+    // It panics when it sees a commit go.
+    if excuses.may_forget {
+        scene.world.dismiss_oracle();
     }
-
-    fn shares_a_page_with(&self, other: &Missing) -> bool {
-        let lacks_any = |it: &Missing| it.checkpoint || !it.pages.is_empty();
-        (self.checkpoint && lacks_any(other))
-            || (other.checkpoint && lacks_any(self))
-            || !self.pages.is_disjoint(&other.pages)
-    }
-}
-
-impl Replay for Missing {
-    fn record(&mut self, _: Record) {}
-
-    fn chunk(&mut self, _: GroupId, _: Bytes) {}
-
-    fn checkpoint_damaged(&mut self, _: GroupId) {
-        self.checkpoint = true;
-    }
-
-    fn pages_lost(&mut self, _: GroupId, pages: Vec<u64>) {
-        self.pages.extend(pages);
-    }
-
-    fn set_aside(&mut self, _: GroupId, _: Remains) {}
-
-    fn end_is_unknown(&mut self) {
-        self.end = true;
-    }
-}
-
-/// From the best to the worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Outcome {
-    Served,
-    Blocked,
-    Wrong,
-}
-
-fn restart(mut scene: Scene) -> Outcome {
     scene.restart_all();
     let is_whole = scene.world.run_until(10 * SECOND, World::is_whole);
-    if !is_whole && scene.world.leader(HOME).is_none() {
-        return Outcome::Blocked;
+    // No home is served without the root.
+    let blocked = GROUPS.into_iter().find(|&group| scene.world.leader(group).is_none());
+    match blocked {
+        Some(group) if !excuses.may_block.contains(&group) => return Err("blocked"),
+        None if !is_whole => return Err("led, but never whole"),
+        _ if scene.world.leader(HOME).is_none() => return Ok(()),
+        _ => {}
     }
-    let pages: Vec<_> = (0..PAGES).map(|page| scene.has_page(page)).collect();
-    if pages.contains(&Ok(false)) {
-        return Outcome::Wrong;
+    for _ in 0..=excuses.may_go_unnoticed {
+        let is_right = |page| scene.has_page(page).unwrap_or(blocked.is_some());
+        if (0..PAGES).all(is_right) {
+            return Ok(());
+        }
+        scene.commits.pop();
     }
-    if is_whole && pages.iter().all(Result::is_ok) { Outcome::Served } else { Outcome::Blocked }
+    Err("a wrong answer, or none")
 }
 
 /// Says whether the outcome is one that the invariant and its limits allow, and prints the case if not.
 fn holds(history: History, survey: &Survey, damage: &[&Place]) -> bool {
     let (scene, holders) = history();
     damage.iter().for_each(|place| place.damage(&scene.world));
-    let [first, second] = holders.map(|node| Missing::of(&scene.world, node));
-    let lost = survey.lost_entries(damage);
-    // A frame that the disk refuses does not look torn.
-    let is_refused = |cell: &Place| damage.iter().any(|place| place.is_refused && place.touches(cell));
-    let may_go_unnoticed = |cells: &[Place]| {
-        cells.iter().all(|cell| survey.passes_for_last(cell, damage)) && !cells.iter().all(is_refused)
-    };
-    let worst = if lost.iter().any(|cells| may_go_unnoticed(cells)) {
-        Outcome::Wrong
-    } else if !lost.is_empty() || (first.end && second.end) || first.shares_a_page_with(&second) {
-        Outcome::Blocked
-    } else {
-        Outcome::Served
-    };
-    // The oracle panics when it sees a commit go.
-    let outcome = catch_unwind(AssertUnwindSafe(|| restart(scene))).unwrap_or(Outcome::Wrong);
-    if outcome > worst {
-        println!("{outcome:?}, where {worst:?} is the worst allowed: {damage:?}");
-    }
-    outcome <= worst
+    let excuses = survey.excuses(&scene.world, holders, damage);
+    let outcome = catch_unwind(AssertUnwindSafe(|| restart(scene, &excuses))).unwrap_or(Err("a panic"));
+    outcome.inspect_err(|outcome| println!("{outcome}, with {excuses:?}: {damage:?}")).is_ok()
 }
 
 /// Draws `each` places on either disk, `cases` times.
@@ -259,6 +383,18 @@ fn sample(history: History, cases: usize, each: usize, deepest: usize) {
         broken += usize::from(!holds(history, &survey, &damage));
     }
     assert_eq!(broken, 0);
+}
+
+/// The last commit is bad on both disks, and so is one more place in the last two frames of either.
+fn around_a_lost_commit(history: History) {
+    let (scene, holders) = history();
+    let survey = Survey::of(&scene.world);
+    let cells = &survey.entries[&(HOME, survey.commits[&(scene.commits.len() - 1)])];
+    let breaks = |&place: &&Place| !holds(history, &survey, &cells.iter().chain([place]).collect::<Vec<_>>());
+    let others = survey.places_on(&holders, 1).into_iter();
+    // A second flip would undo the first.
+    let is_new = |place: &&Place| cells.iter().all(|cell| place.is_refused || !cell.is_hit_by(&[place]));
+    assert_eq!(others.filter(is_new).filter(breaks).count(), 0);
 }
 
 fn all_pairs(name: &str, history: History) {
@@ -290,13 +426,17 @@ macro_rules! for_histories {
             }
 
             #[test]
+            fn no_further_damage_hides_that_a_commit_is_lost() {
+                around_a_lost_commit($history);
+            }
+
+            #[test]
             #[ignore = "takes hours"]
             fn all_pairs_keep_the_invariant() {
                 all_pairs(stringify!($history), $history);
             }
 
             #[test]
-            #[ignore = "takes minutes"]
             fn two_places_on_each_disk_keep_the_invariant() {
                 sample($history, 2000, 2, LAST_FRAMES - 1);
             }
@@ -304,19 +444,22 @@ macro_rules! for_histories {
     )*};
 }
 
-for_histories!(plain, election, checkpoint, repair);
+for_histories!(plain, election, checkpoint, repair, repair_in_a_new_segment);
 
 /// Takes the place with that tag and depth on each node.
 fn assert_holds_for(history: History, wanted: &[(NodeId, &str, usize)]) {
     let survey = Survey::of(&history().0.world);
-    let find = |&wanted| survey.places.iter().find(|it| (it.node, it.tag, it.depth) == wanted).unwrap();
+    let find = |&wanted| survey.find(wanted).unwrap();
     assert!(holds(history, &survey, &wanted.iter().map(find).collect::<Vec<_>>()));
 }
 
 /// The commit is intact on node 0, in a segment of its own.
 #[test]
 fn bad_headers_on_both_sides_of_a_segments_end_hide_no_commit() {
-    assert_holds_for(repair, &[(0, "NEXT", 1), (0, "RECS", 0), (1, "CELL", 1), (1, "RECS", 0)]);
+    assert_holds_for(
+        repair_in_a_new_segment,
+        &[(0, "NEXT", 1), (0, "RECS", 0), (1, "CELL", 1), (1, "RECS", 0)],
+    );
 }
 
 /// On both disks a term begins in the frame before.

@@ -123,11 +123,11 @@ impl<M: StateMachine> Repair<M> {
         }
     }
 
-    /// The last entry that the damaged files show, if the draft does not reach it.
+    /// The last entry that the damaged files may have held, if the draft does not reach it.
     pub fn unsalvaged_entry(&self) -> Position {
         match &self.damage {
-            Some(Damage::Mending(mending)) if mending.last() < Some(mending.remains.outline.last) => {
-                mending.remains.outline.last
+            Some(Damage::Mending(mending)) if mending.last() < Some(mending.remains.may_have_held) => {
+                mending.remains.may_have_held
             }
             _ => Position::default(),
         }

@@ -1,0 +1,143 @@
+//! What is left in a stretch of the log that cannot be replayed, and what that proves about the rest of it.
+//!
+//! There is one rule. The stretch is **accounted for** if frames of known content follow each other from its start, to beyond the last
+//! intact header in it. Then it held no entry but those that these frames name. Otherwise it may have held any.
+//!
+//! A frame's content is known from either of its [manifests](crate::manifest), or from its header if all its records are intact.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use holdfast_wire::GroupId;
+use holdfast_wire::disk::{ANY_ENTRY, Entry, Record};
+use holdfast_wire::ids::Position;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::catalogue::Spot;
+use crate::error::{Error, Result};
+use crate::frame::{HEADER_BYTES, Header, Kind, Reader};
+use crate::manifest::{Lasts, Manifest, raise};
+use crate::names::{Directory, Listing, Name, SegmentNumber};
+use crate::scan::take;
+
+#[derive(Default)]
+pub(crate) struct Remnants {
+    /// The intact ones.
+    pub entries: BTreeMap<(GroupId, Position), Entry>,
+    /// The last entry of each group that is intact or named.
+    named: Lasts,
+    /// Where each frame of known content begins, and where the next would.
+    known_frames: BTreeMap<Spot, Spot>,
+    last_header: Option<Spot>,
+    /// Where the last intact entry or manifest ends, in each segment that has one.
+    ends: BTreeMap<SegmentNumber, u64>,
+    is_accounted_for: bool,
+}
+
+fn is_refused(directory: &Directory, listing: &Listing, spot: Spot) -> Result<bool> {
+    let Some(&bytes) = listing.segments.get(&spot.segment) else { return Ok(false) };
+    let mut reader = Reader::open(directory, Name::Segment(spot.segment), bytes)?;
+    Ok(reader.header(spot.offset).is_none() && reader.was_refused(spot.offset..spot.offset + 1))
+}
+
+/// Behind a mark.
+const NOWHERE: Spot = Spot { segment: SegmentNumber::MAX, offset: 0 };
+
+impl Remnants {
+    /// It searches every byte, since any header may be lost.
+    pub fn find(directory: &Directory, listing: &Listing, stretch: Range<Spot>) -> Result<Remnants> {
+        let Range { start, end } = stretch;
+        let mut remnants = Remnants::default();
+        for (&segment, &bytes) in
+            listing.segments.range(start.segment..).take_while(|(segment, _)| **segment <= end.segment)
+        {
+            let from = if segment == start.segment { start.offset } else { 0 };
+            let to = if segment == end.segment { end.offset } else { bytes };
+            let mut reader = Reader::open(directory, Name::Segment(segment), bytes)?;
+            // A frame that had been flushed would have overwritten it.
+            if segment == start.segment && reader.has_mark(from) {
+                break;
+            }
+            remnants.search(&mut reader, segment, from..to, directory.block_bytes())?;
+        }
+        let mut unknown = start;
+        while let Some(&next) = remnants.known_frames.get(&unknown) {
+            unknown = next;
+        }
+        remnants.is_accounted_for =
+            remnants.last_header < Some(unknown) && !is_refused(directory, listing, unknown)?;
+        Ok(remnants)
+    }
+
+    /// The last entry of the group that the stretch may have held.
+    pub fn may_have_held(&self, group: GroupId) -> Position {
+        if self.is_accounted_for { self.named.get(&group).copied().unwrap_or_default() } else { ANY_ENTRY }
+    }
+
+    /// A write at this offset or later destroys no entry or manifest.
+    pub fn end_in(&self, segment: SegmentNumber) -> u64 {
+        self.ends.get(&segment).copied().unwrap_or(0)
+    }
+
+    fn search(
+        &mut self,
+        reader: &mut Reader,
+        segment: SegmentNumber,
+        within: Range<u64>,
+        block_bytes: u64,
+    ) -> Result<()> {
+        let spot = |offset| Spot { segment, offset };
+        let behind = |start: u64, frame_bytes: u64| spot(start + frame_bytes.next_multiple_of(block_bytes));
+        // The last frame whose header is intact, and the headers of the intact records since.
+        let mut frame: Option<(u64, Header)> = None;
+        let mut cell_headers = Xxh3Default::new();
+        let mut offset = within.start;
+        while let Some((start, header)) = reader.first_header_in(offset..within.end) {
+            offset = start + 1;
+            self.last_header = Some(spot(start));
+            match header.kind {
+                Kind::Records | Kind::Anew => {
+                    frame = Some((start, header));
+                    cell_headers.reset();
+                }
+                Kind::Next => {
+                    _ = self.known_frames.insert(spot(start), Spot { segment: segment + 1, offset: 0 })
+                }
+                Kind::Mark => _ = self.known_frames.insert(spot(start), NOWHERE),
+                Kind::Manifest | Kind::Cell => {
+                    let Some(mut payload) = reader.payload(start, header) else { continue };
+                    offset = start + header.frame_bytes();
+                    self.ends.insert(segment, offset);
+                    if header.kind == Kind::Manifest {
+                        let manifest = Manifest::decode(payload)
+                            .ok_or_else(|| Error::Undecodable(Name::Segment(segment).to_string()))?;
+                        let first = start.saturating_sub(manifest.offset_in_frame);
+                        self.known_frames.insert(spot(first), behind(first, manifest.frame_bytes));
+                        manifest.lasts.into_iter().for_each(|(group, at)| raise(&mut self.named, group, at));
+                        continue;
+                    }
+                    while !payload.is_empty() {
+                        self.note(take(&mut payload, segment)?);
+                    }
+                    cell_headers.update(reader.bytes(start, HEADER_BYTES as u64).expect("it was just read"));
+                }
+                Kind::Catalogue | Kind::Chunk | Kind::Aid | Kind::Seal => {}
+            }
+            if let Some((first, header)) = frame.take_if(|(_, it)| it.has_sum(cell_headers.digest())) {
+                self.known_frames.insert(spot(first), behind(first, header.frame_bytes()));
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, record: Record) {
+        match record {
+            Record::Entry { group, entry } | Record::Loose { group, entry } => {
+                raise(&mut self.named, group, entry.at);
+                self.entries.insert((group, entry.at), entry);
+            }
+            Record::Torn { group, last: Some(last) } => raise(&mut self.named, group, last),
+            _ => {}
+        }
+    }
+}
