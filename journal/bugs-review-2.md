@@ -699,7 +699,7 @@ The test still demands that the group blocks, so the two ignored tests of the `r
 
 The first fix has a price. One bad bit in an entry that only one disk had, and a frame on a second disk that a power loss really tore, now block a group of three. The bytes are the same as if a commit were lost.
 
-**Open.** `disks::pairs::repair::two_places_on_each_disk_keep_the_invariant`, which is ignored, still fails on 9 of its 2,000 draws, down from 65. In each, the second disk has lost the catalogue behind the entry too, so its end is unknown and
+**Left open** (and [since closed](repair.md#frames-that-name-their-own-entries), with the exemptions below). `disks::pairs::repair::two_places_on_each_disk_keep_the_invariant`, which is ignored, still fails on 9 of its 2,000 draws, down from 65. In each, the second disk has lost the catalogue behind the entry too, so its end is unknown and
 nothing names the entry. Counting every unknown end as a missing entry would block groups in which all is intact, which the same test forbids. A frame would have to list its own entries, apart from its cells, so that the torn disk can name what it lost.
 
 **The checker in `pairs.rs`** excused a wrong answer even if every copy of an entry lay in a block that the disk refused. It no longer does. These exemptions are still too wide:

@@ -75,3 +75,38 @@ The test of nodes that share a small disk found that the scrubber kept a deleted
 before, and 90, 94 and 87 us after. So no cost shows, but a few percent could hide in that noise.
 
 To see that the tests can fail, twelve rules were removed one at a time. The staged tests noticed all but one, the early enactment above, and 500 seeds missed that too. It has a unit test now.
+
+## A fault that no system could survive
+The chaos lab's `latent-damage` now and then left a home `LOST`, with all three replicas stuck at one of its first entries. We copied the disks just before the bits flipped, and the second of three runs failed.
+Entry 8 of home 2 had 386 KB. It lay at the start of node 0's fourth segment, in the middle of node 1's third, and at the end of node 2's second. The injector flipped a bit in the first, middle and last third of each file,
+"so disks that hold much the same are hit in different places". But each node cuts its log into segments of its own, and the load begins with entries that fill a third of one. Worked out from the three runs' disks,
+it would hit 0.26, 0.71 and 0.88 entries on all three. Blocking was right, and the fault was wrong. We had first suspected the last change to mending, and flips in headers.
+
+The injector still flips one bit in each file, drawn in the same way from the same random numbers. It now knows which entry or page the byte belongs to. If that is the last copy, it takes another byte of the same file.
+A test builds such disks, and asks storage what is left: without that rule some entry is gone from all three in each of 20 seeds, and with it from two.
+
+## Frames that name their own entries
+A catalogue speaks only for the frames before it. What a last frame had held, or a hole that no catalogue follows, was guessed from a flag ("torn in this term") and from what other disks showed. That lost a commit in silence in 9 of 2,000 draws.
+Now each frame has a manifest at either end, and [one rule](../docs/internals/repair.md#what-a-damaged-end-held) turns any such stretch into the last entry that it may have held. The flag is gone, and so are the two searches for remnants, each with its own idea of where to look.
+An earlier log's last frame, which no start had ever noted as torn, falls under the same rule.
+
+| tried | outcome |
+|---|---|
+| A second ring of headers elsewhere on the disk, as in TigerBeetle | Weighed on paper only. It is a second write for each flush. |
+| Every torn frame counts against its disk | On paper: an ordinary power loss tears the same entry on several disks, and would leave the group `LOST`. |
+| Every unknown end may have held anything | 3 of 1,500 seeds of `--rot` blocked for good, with nothing lost. That was with the next row's layout. |
+| The first manifest behind the catalogue, and only headers that are left count | 1 of 1,500 blocked: one run of zeros took both manifests, and left the header. |
+| The first manifest right behind the header | 0 of 6,000. But two refused blocks hid a whole last frame, and with a bad bit on the other disk a commit was lost in silence. |
+| **The same, and a refused block where the next frame would begin may hide anything** | 0 of 4,000, and no silent loss in 10,000 draws. |
+
+The last rule has a price that these seeds did not meet: a real tear on one disk, and a block at the log's end that another refuses for good, look just like a lost commit. The group then blocks.
+
+The second flush behind a base or a term's first entry stays. A manifest names a lost entry, but cannot tell a torn frame from a rotten one. So does the test of a damaged header's kind, though marks no longer need it:
+only they begin with a catalogue. That also cured a mark with several bad bits in its kind, which had let the last frame pass for torn.
+
+**Cost.** Two manifests are 66 bytes, and some 10 more for each group in the frame. Encoding and writing a frame to a file in memory took 3.2 us before and 3.0 to 3.4 after for one entry of 200 bytes,
+and 25 to 26 us before and 26 to 28 after for 64 of 1,000 (medians, three runs each, on a busy machine). There are no more writes or flushes.
+
+**The checker in `pairs.rs`** now excuses less. An entry that is bad in every last frame excuses the loss of its own commit and later ones, and no panic; and not if a disk refuses the frame. A lost entry excuses only its own group's
+blocking, and only if no intact checkpoint has replaced it. Lost pages are worked out from the bytes, by group, and with the third disk. An unknown end must follow from the bytes too. The first of these found the silent loss in the table.
+The larger frames moved two staged tests off their targets, a segment's start and a refused block beside an entry. Both now look for their place.

@@ -1,7 +1,8 @@
 //! What is left in a stretch of the log that cannot be replayed, and what that proves about the rest of it.
 //!
 //! There is one rule. The stretch is **accounted for** if frames of known content follow each other from its start, to beyond the last
-//! intact header in it. Then it held no entry but those that these frames name. Otherwise it may have held any.
+//! intact header in it, and the disk gives the block behind them. Then it held no entry but those that these frames name.
+//! Otherwise it may have held any.
 //!
 //! A frame's content is known from either of its [manifests](crate::manifest), or from its header if all its records are intact.
 
