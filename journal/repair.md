@@ -78,7 +78,7 @@ To see that the tests can fail, twelve rules were removed one at a time. The sta
 
 ## A fault that no system could survive
 The chaos lab's `latent-damage` now and then left a home `LOST`, with all three replicas stuck at one of its first entries. We copied the disks just before the bits flipped, and the second of three runs failed.
-Entry 8 of home 2 had 386 KB. It lay at the start of node 0's fourth segment, in the middle of node 1's third, and at the end of node 2's second. The injector flipped a bit in the first, middle and last third of each file,
+All three replicas of home 2 sought its entry 8, which had 386 KB. It lay at the start of node 0's fourth segment, in the middle of node 1's third, and at the end of node 2's second. The injector flipped a bit in the first, middle and last third of each file,
 "so disks that hold much the same are hit in different places". But each node cuts its log into segments of its own, and the load begins with entries that fill a third of one. Worked out from the three runs' disks,
 it would hit 0.26, 0.71 and 0.88 entries on all three. Blocking was right, and the fault was wrong. We had first suspected the last change to mending, and flips in headers.
 
