@@ -10,7 +10,7 @@ const TAGS: [&[u8; 4]; 5] = [b"RECS", b"MARK", b"NEXT", b"CHNK", b"SEAL"];
 
 libfuzzer_sys::fuzz_target!(|frames: Vec<(bool, u8, u8, &[u8])>| {
     let disk = MemoryDisk::new(0);
-    disk.create(&format!("holdfast-format-8-cluster-{:032x}-node-0", 1)).unwrap();
+    disk.create(&format!("holdfast-format-9-cluster-{:032x}-node-0", 1)).unwrap();
     let seed = xxh3_64_with_seed(&1u128.to_le_bytes(), 0);
     for (in_log, number, tag, payload) in frames {
         let number = u64::from(number % 4);
