@@ -7,7 +7,7 @@ use holdfast_client::executor::Workspace;
 use holdfast_client::{Failure, Footprint, Mode, Try};
 use smallvec::SmallVec;
 
-use super::calls::refuse_in_procedure;
+use super::calls::{in_place_of_unknown, refuse_in_procedure};
 use crate::heap::allocator::Heap;
 use crate::lane::{FORKED, LanePort};
 use crate::{Addr, Error, Result, SPACE_BASE, SectionId, Space};
@@ -213,6 +213,7 @@ impl AsyncSection {
         if let Err(earlier) = self.check() {
             return earlier;
         }
+        let error = if self.is_lent && error == Error::Unknown { in_place_of_unknown() } else { error };
         let failure = if error.is_retryable() { Failure::Conflict(None) } else { Failure::Invalid("") };
         match &mut self.in_executor {
             Some(run) => run.workspace.fail(failure),

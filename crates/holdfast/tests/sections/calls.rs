@@ -151,6 +151,37 @@ fn a_call_that_fails_or_panics_leaves_nothing_and_harms_no_other() {
 }
 
 #[test]
+fn a_procedure_that_fails_its_own_section_ends_alike_wherever_it_runs() {
+    let (_cluster, spaces) = start_three();
+    let failed_there = Arc::new(AtomicU64::new(0));
+    let procedures = spaces.each_ref().map(|space| {
+        let failed_there = failed_there.clone();
+        define_next(space, move |section, input| {
+            failed_there.fetch_add((input > 0 && is_executor()).into(), Ordering::Relaxed);
+            match input {
+                1 if section.tries() == 1 => section.fail(Error::Conflict(None)),
+                2 => section.fail(Error::Unavailable("a flat tyre".into())),
+                3 => section.fail(Error::Unknown),
+                _ => return Ok(()),
+            };
+            Err(Error::Cancelled)
+        })
+    });
+    let (numbers, turn) = (Numbers::default(), AtomicU64::new(0));
+    let is_enough = || failed_there.load(Ordering::Relaxed) > 100;
+    crowd(&procedures, is_enough, |next| {
+        let turn = turn.fetch_add(1, Ordering::Relaxed) as i64 % 40;
+        let input = if turn <= 3 { turn } else { 0 };
+        match (input, next.call(at(COUNTER), &input)) {
+            (0 | 1, Ok(output)) => numbers.note(output),
+            (2, Err(Error::Unavailable(_))) | (3, Err(Error::Cancelled)) => {}
+            (_, other) => panic!("input {input} gave {other:?}"),
+        }
+    });
+    numbers.assert_each_came_once(&spaces[0]);
+}
+
+#[test]
 fn plain_sections_and_readers_get_their_turn_on_an_executors_lines() {
     let (_cluster, spaces) = start_three();
     let procedures =

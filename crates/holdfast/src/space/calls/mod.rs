@@ -16,9 +16,9 @@ pub use holdfast_wire::message::MAX_CALL_BYTES;
 use holdfast_wire::space::Lines;
 
 use self::executing::Executing;
-pub(super) use self::procedures::refuse_in_procedure;
 use self::procedures::{Defined, Registry, decode_failure};
 pub use self::procedures::{RawProcedure, check_call_input};
+pub(super) use self::procedures::{in_place_of_unknown, refuse_in_procedure};
 use crate::{Addr, Error, Result, SPACE_BASE, Section, Space, block_on};
 
 /// What a process keeps for its calls.

@@ -48,6 +48,11 @@ pub(crate) fn refuse_in_procedure(what: &str) -> Result<()> {
     Ok(())
 }
 
+/// [`Error::Unknown`] would tell the caller that the call may have happened.
+pub(crate) fn in_place_of_unknown() -> Error {
+    Error::Invalid("a procedure cannot fail with `unknown`".into())
+}
+
 impl Defined {
     /// One run. It has failed if its section has, whatever it returns.
     pub fn run(&self, section: &mut Section, input: &[u8], output: &mut [u8]) -> Result<()> {
@@ -60,10 +65,11 @@ impl Defined {
             let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
             Err(Error::Invalid(format!("the procedure panicked: {}", words.unwrap_or("with no message"))))
         });
-        match result {
-            // That would tell the caller that the call may have happened.
-            Err(Error::Unknown) => Err(Error::Invalid("a procedure cannot return `unknown`".into())),
-            result => result.and_then(|()| section.check()),
+        match (result, section.check()) {
+            // As in `Section::finish`, the procedure's own error may have come of these, so it is not believed.
+            (_, Err(error @ (Error::Conflict(_) | Error::Fenced | Error::Unavailable(_)))) => Err(error),
+            (Err(Error::Unknown), _) => Err(in_place_of_unknown()),
+            (result, checked) => result.and(checked),
         }
     }
 }
