@@ -461,7 +461,7 @@ class Call {
 
   static hf_status serve(hf_section *section, const void *input, std::size_t input_len, void *output, void *) noexcept {
     if (of_this_thread_) return of_this_thread_->run(section);
-    if (input_len != sizeof(Body)) return declined;
+    if (!may_execute<Body>(input_len)) return declined;
     Room<Body> body;
     std::memcpy(body.bytes, input, sizeof(Body));
     Call call(body.value());

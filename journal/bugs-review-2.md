@@ -778,3 +778,22 @@ Followed on paper, with no result: the ages and recalls of fetches, and relief o
 blocks that are reused after an undone free; a batch's stamp; the ledger across failovers, a restore and a force; and what goes into a procedure's identity.
 
 Left as it is: a run that is dropped may see a state from before its call began, as a writing try may, or come after its caller has been told of a failure. Only a round trip before each run could prevent that.
+
+## The interfaces, with calls: a second reading
+This closed the two cases that were left open above, and found two more wrong answers beside them. None needs a fault or `force`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A misaligned pointer to a low address was sent.** Besides `-no-pie`, any program that maps low memory had this. | The search skipped small misaligned words, to save system calls and false alarms. | No word is skipped. A type is proved free of pointers, or all its offsets are searched. |
+| **A pointer just past the end of a mapping was sent,** such as the end of a mapped file's bytes. | It points at no memory itself, and every tested pointer did. | The first address of a page also counts if the page before it is mapped. |
+| **An exit from another thread destroyed young function statics under a procedure.** | Handlers run youngest first, so none of ours can be sure to come first. The test made its young static only on the main thread's way out. | `libholdfast.so` stands in for `__cxa_atexit`, and each destructor announces the exit. A process in which that has no effect runs no lambda for others. |
+| **A Rust procedure that failed its own section ended differently in an executor.** After `fail(Conflict)` or `fail(Unavailable)`, its own error was final there. After `fail(Unknown)`, the call returned `Unknown`. | Only the procedure's result was checked, and no test called `fail`. | One function decides for both places, by the rule of `finish`. A procedure's `fail(Unknown)` is `Invalid`. |
+
+Searching everything would keep a result such as `{0, 64}` in its caller under `-no-pie`. So with GCC 12 a C struct is proved field by field, by initialising it from a list of objects that convert to anything.
+A closure cannot be taken apart in that way, and is always searched there. Each small number in it costs about ten system calls, in the caller. On a crowded machine, a closure of
+a `Ptr` and two numbers went from 1.7 to 18 µs, and a result of three numbers from 2.8 µs to nothing. Clang 14 cannot clear padding, so an old pointer there may keep a closure with a `std::optional` in its caller.
+
+Registering a handler anew before each run would not have closed the exit: a static that the run itself makes is younger still. Registering one after each destructor leaves a gap between the two.
+
+Followed by reading, without finding a fault: a stale exception or undo log of a caller's try, after an executor has run the call; a run that outlasts `hf_detach`'s timeout, which no batch commits;
+the names of lambdas in libraries of one name or with shared inline functions; and padding, unions and member pointers in the search. The map, the queue and the heap's interface were read too; the allocator was not.

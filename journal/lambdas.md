@@ -17,7 +17,7 @@ The library adds the build id. The variables list themselves as the program star
 | a pointer, or a union such as `std::optional` | yes | no |
 | a class with no `constexpr` constructor | yes | not in GCC |
 | a bit-field | yes | not in Clang |
-| an array of pointers | yes | wrongly yes in GCC, so [every class is searched there](bugs-review-2.md#the-interfaces-with-calls) |
+| an array of pointers | yes | wrongly yes in GCC, so [only C structs are proved there](bugs-review-2.md#the-interfaces-with-calls-a-second-reading), field by field |
 
 Refusing all that fails the second test would refuse good programs, and plain pointers into the space. So only a closure that fails both does not compile. One that fails only the second is
 searched when it is sent, as a conservative collector would: if any eight bytes are a mapped address outside the space, the call stays in its caller. A result is searched in the same way.

@@ -112,7 +112,7 @@ struct Call {
 
   static hf_status serve(hf_section *section, const void *input, std::size_t input_len, void *output, void *) noexcept {
     if (holdfast_plain_is_calling()) return holdfast_plain_run_own_call(section);
-    if (input_len != sizeof(Body)) return holdfast::detail::declined;
+    if (!holdfast::detail::may_execute<Body>(input_len)) return holdfast::detail::declined;
     holdfast::detail::Room<Body> body;
     std::memcpy(body.bytes, input, sizeof(Body));
     Call call{std::addressof(body.value()), nullptr, output};

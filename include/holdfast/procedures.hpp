@@ -11,6 +11,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <cstddef>
@@ -51,35 +52,86 @@ template <class T>
 inline constexpr bool shows_no_pointer<T, true, std::enable_if_t<(static_cast<void>(__builtin_bit_cast(T, Room<T>{})), true)>> = true;
 #endif
 
-// GCC 12 does not look into arrays, so only a search can clear a class there.
+// GCC 12 does not look into arrays, so there a class needs another proof.
 struct ArrayOfPointers {
   void *elements[1];
 };
-template <class T>
-inline constexpr bool has_no_pointer = shows_no_pointer<T> && (std::is_scalar_v<T> || !shows_no_pointer<ArrayOfPointers>);
+inline constexpr bool compiler_looks_into_arrays = !shows_no_pointer<ArrayOfPointers>;
 
-inline bool is_mapped(std::uintptr_t word) {
-  const auto page_bytes = static_cast<std::uintptr_t>(getpagesize());
+template <class T>
+constexpr bool prove_pointer_free(const T *);
+template <class T, std::size_t Count>
+constexpr bool prove_pointer_free(const std::array<T, Count> *);
+
+// Whether it is proved that no T holds a pointer. A value of any other type is searched each time that it is sent.
+template <class T>
+inline constexpr bool is_pointer_free = detail::prove_pointer_free(static_cast<const std::remove_cv_t<T> *>(nullptr));
+
+// Initialises any one field or base of a struct, or one element of an array in it, and so learns its type.
+struct AnyField {
+  template <class T>
+  operator T() && noexcept(is_pointer_free<T>);
+};
+
+template <class T, class... Fields>
+auto can_list(int) -> decltype(T{std::declval<Fields>()...}, std::true_type{});
+template <class T, class... Fields>
+std::false_type can_list(...);
+
+// A field may refuse an AnyField, but takes empty braces.
+template <class T, class... Fields>
+auto has_field_after(int) -> decltype(T{std::declval<Fields>()..., {}}, std::true_type{});
+template <class T, class... Fields>
+std::false_type has_field_after(...);
+
+// Lengthens the list until it initialises all of the struct.
+template <class T, class... Fields>
+constexpr bool are_all_fields_pointer_free() {
+  constexpr std::size_t longest_list = 64;
+  if constexpr (sizeof...(Fields) > longest_list) return false;
+  else if constexpr (decltype(can_list<T, Fields..., AnyField>(0))::value) return are_all_fields_pointer_free<T, Fields..., AnyField>();
+  else if constexpr (sizeof...(Fields) == 0 || decltype(has_field_after<T, Fields...>(0))::value) return false;
+  else return noexcept(T{std::declval<Fields>()...});
+}
+
+template <class T>
+constexpr bool prove_pointer_free(const T *) {
+  constexpr bool is_c_struct = std::is_class_v<T> && std::is_aggregate_v<T> && std::is_trivially_default_constructible_v<T>;
+  if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) return true;
+  else if constexpr (!shows_no_pointer<T>) return false;
+  else if constexpr (compiler_looks_into_arrays) return true;
+  else if constexpr (is_c_struct) return are_all_fields_pointer_free<T>();
+  else return false;
+}
+
+template <class T, std::size_t Count>
+constexpr bool prove_pointer_free(const std::array<T, Count> *) {
+  return is_pointer_free<T>;
+}
+
+inline bool is_mapped(std::uintptr_t page) {
   const int programs_errno = errno;
   unsigned char is_resident;
-  const bool is_hole = mincore(reinterpret_cast<void *>(word & -page_bytes), 1, &is_resident) != 0 && errno == ENOMEM;
+  const bool is_hole = mincore(reinterpret_cast<void *>(page), 1, &is_resident) != 0 && errno == ENOMEM;
   errno = programs_errno;
   return !is_hole;
 }
 
+// Whether `word` is in this process's memory or, like the end of an array, just past it.
+inline bool is_address_in_process(std::uintptr_t word) {
+  const auto page_bytes = static_cast<std::uintptr_t>(getpagesize());
+  if (word < page_bytes || word >> 56 != 0 || word - HF_SPACE_BASE < largest_space_bytes) return false;
+  const std::uintptr_t page = word & -page_bytes;
+  return is_mapped(page) || (word == page && is_mapped(page - page_bytes));
+}
+
 // As a conservative garbage collector would, this takes a number that looks like a pointer for one. That costs only speed.
-inline bool has_word_that_is_mapped(const unsigned char *bytes, std::size_t len, bool is_probably_numbers) {
-  // A packed struct may have a pointer at any offset. But most words between two fields are small numbers, and asking
-  // about each would be slow. A position-independent program has no memory that low, unless it has asked for some.
-  // In any other, such words would often keep a struct of numbers from travelling: 0 and then 64 spell the program's address.
-  const std::uintptr_t low = std::uintptr_t{1} << 44;
-  const bool suspects_small_words = _r_debug.r_map->l_addr < low && !is_probably_numbers;
+// A packed struct may have a pointer at any offset.
+inline bool has_address_in_process(const unsigned char *bytes, std::size_t len) {
   for (std::size_t offset = 0; offset + sizeof(void *) <= len; ++offset) {
     std::uintptr_t word;
     std::memcpy(&word, bytes + offset, sizeof word);
-    const std::uintptr_t lowest = suspects_small_words || offset % sizeof word == 0 ? 4096 : low;
-    const bool may_be_ours = word >= lowest && word >> 56 == 0 && word - HF_SPACE_BASE >= largest_space_bytes;
-    if (may_be_ours && is_mapped(word)) return true;
+    if (is_address_in_process(word)) return true;
   }
   return false;
 }
@@ -92,7 +144,7 @@ bool may_point_into_process(const std::pair<First, Second> &value);
 
 template <class T>
 bool may_point_into_process([[maybe_unused]] const T &value) {
-  if constexpr (has_no_pointer<T>) {
+  if constexpr (is_pointer_free<T>) {
     return false;
   } else {
     Room<T> copy;
@@ -101,7 +153,7 @@ bool may_point_into_process([[maybe_unused]] const T &value) {
     // Padding often holds a pointer that was on the stack before.
     if constexpr (std::is_trivially_copyable_v<T>) __builtin_clear_padding(&copy.value());
 #endif
-    return has_word_that_is_mapped(copy.bytes, sizeof(T), shows_no_pointer<T>);
+    return has_address_in_process(copy.bytes, sizeof(T));
   }
 }
 
@@ -145,6 +197,12 @@ constexpr bool check_callable() {
 
 // What a procedure returns in an executor to send its call back to the caller.
 inline constexpr hf_status declined = HF_CONFLICT;
+
+// An executor runs only a closure that was sent, and only if it would know when its static objects are being destroyed.
+template <class Body>
+bool may_execute(std::size_t input_len) {
+  return input_len == sizeof(Body) && hf_hears_of_exit();
+}
 
 // Ends a run that has succeeded in an executor.
 template <class Value>

@@ -13,6 +13,7 @@
 mod calls;
 mod cancellation;
 mod collections;
+mod exits;
 mod handle;
 mod heap;
 mod section;

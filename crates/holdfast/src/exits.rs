@@ -2,6 +2,9 @@
 //!
 //! A program that has ended its own threads may exit without detaching, and its static objects are then destroyed while
 //! the executor still runs other processes' calls. A procedure that used one would save nonsense for them.
+//!
+//! Rust destroys no statics, and what is here catches the usual exits of a program that has some C or C++ in it. The C
+//! interface catches all, by having each destructor call [`note_exit`].
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, fence};
@@ -9,7 +12,8 @@ use std::sync::atomic::{AtomicBool, fence};
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static HAS_HANDLER: AtomicBool = AtomicBool::new(false);
 
-extern "C" fn note_exit() {
+/// For other languages, whose interface may learn of an exit sooner. No run for another's call counts afterwards.
+pub extern "C" fn note_exit() {
     HAS_BEGUN.store(true, Relaxed);
     fence(Release);
 }

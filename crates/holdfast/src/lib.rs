@@ -29,6 +29,8 @@ pub use bytemuck;
 pub use addr::{Addr, PAGE_BYTES, SPACE_BASE};
 pub use error::{Error, Result};
 #[doc(hidden)]
+pub use exits::note_exit;
+#[doc(hidden)]
 pub use forks::Process;
 pub use holdfast_client::{Footprint, Stats};
 pub use holdfast_transport::Counters;

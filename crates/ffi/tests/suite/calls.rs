@@ -133,6 +133,9 @@ fn no_run_counts_once_its_process_has_begun_to_exit() {
     let compiler = format!("g++ -std=c++17 -O1 '{}'", program("cpp/calls/twin.cpp").display());
     let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
     run(&cluster, &binary, &["executors_exit_without_detaching"]);
+    let compiler = format!("{compiler} -Wl,--no-as-needed,-lc");
+    let binary = compile(&cluster, &compiler, &program("cpp/calls/typed.cpp"), "holdfast");
+    run(&cluster, &binary, &["lambdas_stay_where_an_exit_would_go_unheard"]);
 }
 
 #[test]

@@ -15,7 +15,11 @@ using Word = Ptr<std::int64_t>;
 
 static std::optional<holdfast::Space> attached;
 
-static void begin_work() { space = attached.emplace(cluster_file).handle(); }
+static void unload_a_library();
+static void begin_work() {
+  space = attached.emplace(cluster_file).handle();
+  unload_a_library();
+}
 static void do_errand(int) {}
 
 enum { DETACH, RETURN_FROM_MAIN, EXIT_IN_A_THREAD };
@@ -34,8 +38,8 @@ static const Table global_table;
 
 static void end_work() {
   if (LOAD(way_out()) == DETACH) return attached.reset();
-  if (LOAD(way_out()) == EXIT_IN_A_THREAD) std::thread([] { std::exit(0); }).join();
   static const Table table_that_is_younger_than_the_executor;
+  if (LOAD(way_out()) == EXIT_IN_A_THREAD) std::thread([] { std::exit(0); }).join();
 }
 
 static ticket next(Word counter, Word seat) {
@@ -123,6 +127,61 @@ static void so_do_pointers_in_arrays() {
   repeat([] { CHECK(call([](Section &) { return std::array{&errno}; })[0] == &errno); });
 }
 
+struct __attribute__((packed)) PackedArray {
+  char letter;
+  const pid_t *pids[1];
+};
+
+static void so_do_misaligned_pointers_to_low_addresses() {
+  void *const low = mmap(reinterpret_cast<void *>(1 << 30), 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  for (const pid_t *pid : {&own_pid, new (low) pid_t(own_pid)}) {
+    const PackedArray packed{'a', {pid}};
+    for (int round = 0; round < 10; ++round) CHECK(call([packed](Section &) { return *packed.pids[0]; }) == own_pid);
+  }
+  CHECK(munmap(low, 4096) == 0);
+  repeat([] { CHECK(call([](Section &) { return PackedArray{'a', {&own_pid}}; }).pids[0] == &own_pid); });
+}
+
+static void so_does_a_pointer_just_past_its_mapping() {
+  const std::size_t page = getpagesize();
+  void *const far_from_all = reinterpret_cast<void *>(HF_SPACE_BASE / 2);
+  char *const start = static_cast<char *>(mmap(far_from_all, page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const char *const end = start + page;
+  for (int round = 0; round < 10; ++round) CHECK(call([end](Section &) { return end[-1] + here().pid; }) == own_pid);
+  CHECK(munmap(start, page) == 0);
+}
+
+namespace proofs {
+using holdfast::detail::is_pointer_free;
+struct Numbers {
+  char letter;
+  double reals[3];
+  std::array<place, 1000> places;
+};
+struct TakesAnything {
+  TakesAnything() = default;
+  template <class T>
+  constexpr TakesAnything(T &&) noexcept : pointers{} {}
+  void *pointers[1];
+};
+union Either {
+  long number;
+  void *pointer;
+};
+template <class T>
+struct Ending {
+  long number;
+  T last[1];
+};
+template <class T>
+struct Derived : Ending<T> {
+  long more;
+};
+static_assert(is_pointer_free<ticket> && is_pointer_free<Numbers> && is_pointer_free<Derived<Numbers>>);
+static_assert(!is_pointer_free<PackedArray> && !is_pointer_free<Ending<PackedArray>> && !is_pointer_free<Derived<void *>>);
+static_assert(!is_pointer_free<Ending<TakesAnything>> && !is_pointer_free<Ending<Either>> && !is_pointer_free<Ending<void *[99]>>);
+}  // namespace proofs
+
 struct alignas(64) Wide {
   explicit Wide(int number) : number(number) {}
   int number;
@@ -182,6 +241,16 @@ static void libraries_of_one_name_keep_their_own_lambdas() {
   }
 }
 
+// Does what `dlclose` would. Every process does so as it begins, and must not take that for an exit.
+extern "C" int __cxa_atexit(void (*destroy)(void *), void *object, void *module) noexcept;
+extern "C" void __cxa_finalize(void *module);
+static void unload_a_library() {
+  static bool is_destroyed;
+  __cxa_atexit([](void *flag) { *static_cast<bool *>(flag) = true; }, &is_destroyed, &is_destroyed);
+  __cxa_finalize(&is_destroyed);
+  CHECK(is_destroyed);
+}
+
 static void executors_exit_without_detaching() {
   start_crowd(4);
   for (const int way : {RETURN_FROM_MAIN, EXIT_IN_A_THREAD}) {
@@ -192,6 +261,15 @@ static void executors_exit_without_detaching() {
   STORE(way_out(), DETACH);
 }
 
+// For a program that has the C library ahead of ours. Workers would wait in vain for an executor, so threads make the line busy.
+static void lambdas_stay_where_an_exit_would_go_unheard() {
+  CHECK(!hf_hears_of_exit());
+  in_threads(THREADS, [](void *thread) -> void * {
+    for (int round = 0; round < 100; ++round) CHECK(!take_and_note(reinterpret_cast<std::size_t>(thread)).where.is_executor);
+    return nullptr;
+  });
+}
+
 static void lambdas_in_the_caller_and_in_an_executor() {
   for (const int workers : {0, 3}) {
     start_crowd(workers);
@@ -199,10 +277,12 @@ static void lambdas_in_the_caller_and_in_an_executor() {
     exceptions_reach_the_caller_as_they_are();
     pointers_into_the_process_stay_in_it();
     so_do_pointers_in_arrays();
+    so_do_misaligned_pointers_to_low_addresses();
+    so_does_a_pointer_just_past_its_mapping();
     if (workers > 0) each_lambda_is_a_procedure_of_its_own();
   }
   await_progress();
 }
 
 CROWD_MAIN(CASE(lambdas_in_the_caller_and_in_an_executor), CASE(libraries_of_one_name_keep_their_own_lambdas),
-           CASE(executors_exit_without_detaching))
+           CASE(executors_exit_without_detaching), CASE(lambdas_stay_where_an_exit_would_go_unheard))
