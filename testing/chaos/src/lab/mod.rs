@@ -24,7 +24,7 @@ use holdfast_transport::ClusterFile;
 use holdfast_wire::Layout;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::record::Load;
+use crate::record::{Errand, Load, errands};
 use mover::Mover;
 use probe::Probe;
 use shim::Shim;
@@ -98,6 +98,9 @@ pub struct Args {
     /// Rebuild a node's replicas after this long. At a few seconds, most faults also move replicas
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u64).range(1..=3600))]
     repair_after_s: u64,
+    /// The size of the block that `large-free` frees. Every replica holds its share in memory
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..=7000))]
+    pub large_mib: u32,
     #[command(flatten)]
     pub load: Load,
 }
@@ -281,6 +284,24 @@ impl<'a> Lab<'a> {
     pub fn last_executed_at(&self, host: Host) -> Option<std::time::SystemTime> {
         let path = crate::record::executor_path(&self.dir.join(RECORDS), self.process_on(host)?);
         fs::metadata(path).and_then(|file| file.modified()).ok()
+    }
+
+    pub fn send_errand(&self, host: Host, errand: Errand) -> Result<()> {
+        let process = self.process_on(host).context("no recorder was started")?;
+        errands::write_whole(&errands::errand_path(&self.dir.join(RECORDS), process), &errand)
+    }
+
+    /// Once the host's recorder has done its errand: how long the slowest call of that took.
+    pub fn take_answer(&self, host: Host) -> Result<Option<Duration>> {
+        let process = self.process_on(host).context("no recorder was started")?;
+        let path = errands::answer_path(&self.dir.join(RECORDS), process);
+        let Ok(answer) = fs::read(&path) else { return Ok(None) };
+        fs::remove_file(path)?;
+        Ok(Some(serde_json::from_slice(&answer)?))
+    }
+
+    pub fn pid(&self, host: Host) -> Result<u32> {
+        Ok(self.machines[&host].child.as_ref().with_context(|| format!("{host} is not running"))?.id())
     }
 
     pub fn shim(&self, host: Host) -> &Shim {

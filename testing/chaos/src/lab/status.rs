@@ -10,6 +10,13 @@ pub struct Status {
     pub root: Group,
     /// In order of their numbers.
     pub homes: Vec<Group>,
+    #[serde(default)]
+    pub holdups: Vec<Holdup>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Holdup {
+    pub process: String,
 }
 
 #[derive(Clone, Debug, Deserialize)]

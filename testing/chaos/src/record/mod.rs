@@ -7,6 +7,7 @@
 mod calls;
 mod data;
 mod driver;
+pub mod errands;
 mod ids;
 
 use std::path::{Path, PathBuf};
@@ -27,6 +28,7 @@ use calls::Caller;
 pub use calls::executor_path;
 pub use data::Data;
 use driver::Driver;
+pub use errands::Errand;
 
 pub const DEFAULT_NAME: &str = "chaos";
 const DAWDLE: Duration = Duration::from_millis(30);
@@ -172,6 +174,7 @@ impl Recorder<'_> {
                 let section = move || self.local_plan(home).map_or(Ok(()), |plan| local.section(&plan));
                 scope.spawn(move || self.repeat(LOCAL_EVERY, section));
             }
+            scope.spawn(|| self.repeat(errands::LOOK_EVERY, || self.run_errand()));
             self.repeat(ASK_EVERY, || self.ask_about_somebody());
         });
     }

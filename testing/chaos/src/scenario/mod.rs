@@ -10,6 +10,7 @@ mod moves;
 mod networks;
 mod orders;
 mod processes;
+mod programs;
 mod trial;
 
 use std::fmt;
@@ -151,6 +152,12 @@ pub enum Scenario {
     PauseCaller,
     /// Cut such a process off, one way or both
     CutCaller,
+    /// A thread sleeps in a section that has read and written every register: for 3 s in a first try, and 10 s in a retry
+    HungThread,
+    /// A compute node is cut off and paused, and then makes calls with a short timeout: each must end in time
+    ShortTimeout,
+    /// One section frees 80,000 scattered pages, and another a block of --large-mib: nobody may be replaced
+    LargeFree,
 }
 
 impl Scenario {
@@ -277,6 +284,9 @@ impl Trial<'_, '_> {
             Scenario::KillCaller => self.on_found(Self::caller, Self::kill_one),
             Scenario::PauseCaller => self.on_found(Self::caller, Self::pause),
             Scenario::CutCaller => self.on_found(Self::caller, Self::cut_any_way),
+            Scenario::HungThread => self.hang_thread(compute),
+            Scenario::ShortTimeout => self.keep_timeouts(compute),
+            Scenario::LargeFree => self.free_much(compute),
             Scenario::KillGateway => self.on(Self::gateway, Self::kill_one),
             Scenario::PauseGateway => self.on(Self::gateway, Self::pause),
             Scenario::CutGateway => self.on(Self::gateway, Self::cut_any_way),

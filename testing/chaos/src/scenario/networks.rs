@@ -47,6 +47,20 @@ impl Trial<'_, '_> {
         self.heal_network()
     }
 
+    pub(super) fn while_cut_off(
+        &mut self,
+        host: Host,
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let (side, others) = ([host], self.all_but(&[host]));
+        let (words, directions) = Way::Both.between(&side, &others);
+        self.say(format_args!("{host} {words} the rest"));
+        self.strike(&side);
+        network::drop_packets(&directions, 100)?;
+        meanwhile(self)?;
+        self.heal_network()
+    }
+
     pub(super) fn cut_any_way(&mut self, host: Host) -> Result<()> {
         let way = self.pick(&Way::ALL);
         self.cut_off(&[host], way)

@@ -1,0 +1,72 @@
+//! Only a call whose answer is in doubt outlasts its timeout.
+
+use std::time::Duration;
+
+use holdfast_client::{Failure, Mode};
+use holdfast_sim::{MILLI, Micros, SECOND, World};
+use holdfast_wire::{GroupId, Peer};
+
+use crate::stage::*;
+
+const TIMEOUT: Micros = 300 * MILLI;
+/// Deadlines are looked at now and then.
+const SLACK: Micros = 30 * MILLI;
+
+fn cut_off(world: &mut World, peer: Peer) {
+    world.cut(&Vec::from_iter(
+        world.nodes().flat_map(|node| [(peer, Peer::Node(node)), (Peer::Node(node), peer)]),
+    ));
+}
+
+/// What a read returns under the short timeout, and when.
+async fn hurried_read(mut program: holdfast_sim::world::Program) -> (Result<u64, Failure>, Micros) {
+    program.timeout = Duration::from_micros(TIMEOUT);
+    (get(&mut program.begin(Mode::Writing), Z).await, program.true_time())
+}
+
+#[test]
+fn a_call_that_is_made_just_after_a_pause_times_out_as_usual() {
+    let (mut world, a, _) = stage();
+    cut_off(&mut world, a);
+    world.pause(a);
+    world.run_for(2 * SECOND);
+    world.resume(a);
+    let began = world.now();
+    let (result, ended) = world.perform(a, hurried_read);
+    assert_eq!(result, Err(Failure::Unavailable(GroupId::Home(0))));
+    assert!((TIMEOUT..TIMEOUT + SLACK).contains(&(ended - began)), "it took {} us", ended - began);
+}
+
+/// The cluster had no chance to answer, so the try is to be retried.
+#[test]
+fn one_that_slept_through_its_timeout_ends_at_once_and_blames_no_home() {
+    let (mut world, a, _) = stage();
+    cut_off(&mut world, a);
+    let job = world.spawn(a, hurried_read);
+    world.run_for(MILLI);
+    world.pause(a);
+    world.run_for(2 * SECOND);
+    world.resume(a);
+    let resumed = world.now();
+    let (result, ended) = world.finish(job);
+    assert_eq!(result, Err(Failure::Conflict(None)));
+    assert!(ended - resumed < SLACK, "it took {} us more", ended - resumed);
+}
+
+#[test]
+fn but_a_commit_that_is_in_doubt_gets_time_to_learn_its_outcome() {
+    let (mut world, a, _) = stage();
+    world.intercept(move |it| it.to == a && is_yes(it));
+    let job = world.spawn(a, async |mut program| {
+        program.timeout = Duration::from_micros(TIMEOUT);
+        let mut attempt = program.begin(Mode::Writing);
+        put(&mut attempt, X, 1);
+        attempt.commit().await
+    });
+    world.run_for(20 * MILLI);
+    world.pause(a);
+    world.run_for(2 * SECOND);
+    assert!(!world.stop_intercepting().is_empty());
+    world.resume(a);
+    assert_eq!(world.finish(job), Ok(()));
+}
