@@ -43,6 +43,8 @@ pub struct Status {
     pub homes: Vec<Home>,
     /// The programs that are attached.
     pub computes: Vec<Compute>,
+    /// The threads that others have had to wait for, latest first.
+    pub holdups: Vec<Holdup>,
 }
 
 /// One node, as the survey found it.
@@ -161,6 +163,32 @@ pub struct Compute {
     pub open_sections: Option<u32>,
 }
 
+/// A thread whose section has had a claim for a long time, while others waited behind it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Holdup {
+    /// Its host, program and process id, while it is attached under the same epoch.
+    pub process: String,
+    /// Where, for how long, and the thread's number.
+    #[serde(flatten)]
+    pub seen: holdfast_wire::status::Holdup,
+}
+
+impl Holdup {
+    /// One for each thread, where most waited for it the last time. Latest first.
+    pub fn all(survey: &Survey) -> Vec<Holdup> {
+        let replicas = survey.statuses().flat_map(|status| &status.replicas);
+        let mut all = Vec::from_iter(replicas.flat_map(|replica| &replica.holdups));
+        all.sort_by_key(|it| (it.ago_ms / 1000, std::cmp::Reverse(it.waiting)));
+        let mut threads = std::collections::BTreeSet::new();
+        all.retain(|it| threads.insert((it.epoch, it.thread)));
+        let name = |epoch| match survey.view.computes.get(&epoch) {
+            Some(compute) => compute.name.clone(),
+            None => format!("the process of epoch {epoch}, which has ended"),
+        };
+        all.into_iter().map(|&seen| Holdup { process: name(seen.epoch), seen }).collect()
+    }
+}
+
 impl Status {
     /// Judges a survey. It asks nobody anything, so the same survey always gets the same verdict.
     pub fn new(layout: &Layout, survey: &Survey) -> Status {
@@ -191,6 +219,7 @@ impl Status {
             awaiting_homes: survey.view.forcing.is_in_census,
             restoring: survey.view.restoring.is_some(),
             computes: computes(survey, root.leader.and_then(|leader| survey.status_of(leader))),
+            holdups: Holdup::all(survey),
             root,
             homes,
         }

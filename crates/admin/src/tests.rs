@@ -48,6 +48,7 @@ impl Scene {
                     conflicts: 0,
                     hottest: Vec::new(),
                     longest_lines: Vec::new(),
+                    holdups: Vec::new(),
                     repair: None,
                     comparisons: Default::default(),
                 });

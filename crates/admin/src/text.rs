@@ -4,10 +4,12 @@ use std::fmt::{self, Display, Formatter};
 
 use bytesize::ByteSize;
 
-use crate::{GroupState, NodeState, Status};
+use crate::{GroupState, Holdup, NodeState, Status};
 
 /// Each list is cut to this many rows, unless formatted with `{:#}`.
 const MAX_ROWS: usize = 8;
+/// Older holdups are left to `holdfast conflicts`, unless formatted with `{:#}`.
+const RECENT_MS: u64 = 120_000;
 
 impl Status {
     /// One line: a word in capitals, a colon, and what it means.
@@ -137,12 +139,31 @@ impl Status {
     }
 }
 
+impl Display for Holdup {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Holdup { process, seen } = self;
+        let seconds = |ms: u64| ms as f64 / 1000.0;
+        let when = if seen.ago_ms < 1000 { "now".into() } else { format!("{} s ago", seen.ago_ms / 1000) };
+        write!(
+            f,
+            "thread {} of {process}: {} waiting after {:.1} s of at most {:.1} s, {when}",
+            seen.thread,
+            seen.waiting,
+            seconds(seen.held_ms),
+            seconds(seen.bound_ms.into())
+        )
+    }
+}
+
 impl Display for Status {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}\n", self.verdict())?;
         self.write_summary(f)?;
         write_list(f, "Nodes in trouble", &self.node_rows())?;
         write_list(f, "Homes, worst first", &self.group_rows(f.alternate()))?;
+        let holdups = self.holdups.iter().filter(|it| f.alternate() || it.seen.ago_ms < RECENT_MS);
+        let holdups = Vec::from_iter(holdups.map(Holdup::to_string));
+        write_list(f, "Threads that others wait for, latest first", &holdups)?;
         write_list(f, "Compute nodes, busiest first", &self.compute_rows())
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use holdfast::{Addr, SPACE_BASE, Section, Space};
-use holdfast_admin::Surveyor;
+use holdfast_admin::{Holdup, Surveyor};
 use holdfast_wire::GroupId;
 use holdfast_wire::space::{LINE_BYTES, MAX_SPACE_BYTES};
 use holdfast_wire::status::ReplicaStatus;
@@ -21,6 +21,10 @@ const USE_A_CALL: &str = "\
 It serves one at a time, for as long as that one's round trips and commit take,
 so more threads only wait longer. If they must all read and write it, use a call (hf_call, or Space::define in Rust):
 calls on a busy line run together in one process, and commit in batches.";
+
+const FIND_THE_THREAD: &str = "\
+A retry keeps others from the lines that it has read, for HOLDFAST_CLAIM_MS at first, and twice as long each time that
+it loses because that was too short, up to HOLDFAST_MAX_CLAIM_MS. Move slow work out of these threads' sections.";
 
 /// With this many waiting, a section waits several times as long as it runs.
 const WAITING_FOR_A_CALL: u64 = 4;
@@ -74,6 +78,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         hottest.iter().find(|it| it.waiting >= WAITING_FOR_A_CALL && it.offset < MAX_SPACE_BYTES)
     {
         writeln!(text, "\nSections wait in line for {:#x}. {USE_A_CALL}", SPACE_BASE + line.offset)?;
+    }
+    let holdups = Holdup::all(&survey);
+    if !holdups.is_empty() {
+        writeln!(text, "\nThreads that others have waited for, latest first")?;
+        for holdup in holdups.iter().take(args.top) {
+            writeln!(text, "  {:#x}  {holdup}", SPACE_BASE + holdup.seen.offset)?;
+        }
+        writeln!(text, "{FIND_THE_THREAD}")?;
     }
     crate::print(&text)
 }

@@ -59,6 +59,15 @@ fn the_promises_hold_when_an_executor_or_a_caller_is_struck() {
 }
 
 #[test]
+fn the_promises_hold_beside_a_hung_thread_and_timeouts_are_kept() {
+    let _alone = MACHINE.lock();
+    let cluster = ["--nodes=3", "--homes=3", "--computes=2", "--threads=4", "--think-ms=2"];
+    let report = succeed(chaos().args(cluster).arg("--faults=hung-thread,short-timeout"));
+    println!("{report}");
+    assert!(report.contains("PASSED"));
+}
+
+#[test]
 fn the_promises_hold_through_read_errors_and_damage_on_every_disk() {
     let _alone = MACHINE.lock();
     let cluster = ["--nodes=3", "--homes=3", "--computes=2", "--threads=4", "--think-ms=2"];

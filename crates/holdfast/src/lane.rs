@@ -16,7 +16,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use holdfast_client::{
-    Cache, Completion, Config, Coordinator, Failure, Note, Port, Request, Scratch, Shared,
+    Cache, ClaimBound, Completion, Config, Coordinator, Failure, Note, Port, Request, Scratch, Shared,
 };
 use holdfast_transport::{ClusterFile, Counters, Endpoint, Event, Pacer, Refusal, spawn_without_signals};
 use holdfast_wire::prefetch::prefetch_to_write;
@@ -48,6 +48,7 @@ pub(crate) struct Lane {
     /// How many ports there are: about one for each open section.
     ports: Apart<AtomicUsize>,
     timeout_us: Arc<AtomicU64>,
+    claim_bound: ClaimBound,
     origin: Instant,
     inbox: Apart<Mutex<Inbox>>,
     waker: holdfast_transport::Waker,
@@ -86,6 +87,7 @@ impl Lane {
         config: Config,
         cache: Arc<Cache>,
         timeout_us: Arc<AtomicU64>,
+        claim_bound: ClaimBound,
     ) -> Result<Arc<Lane>> {
         let endpoint = Endpoint::dial_only(cluster).map_err(|error| Error::Unavailable(error.to_string()))?;
         let coordinator = Coordinator::new(config, cache, Now::ZERO);
@@ -94,6 +96,7 @@ impl Lane {
             process: Process::current(),
             ports: Apart::default(),
             timeout_us,
+            claim_bound,
             origin: Instant::now(),
             inbox: Apart::default(),
             bell: Apart(Bell::new(cores())),
@@ -335,6 +338,14 @@ impl Port for LanePort {
     fn tell(&mut self, note: Note) {
         let urgent = note.is_urgent();
         self.lane.post(Submission::Note(note), urgent);
+    }
+
+    fn claim_bound(&self) -> ClaimBound {
+        self.lane.claim_bound
+    }
+
+    fn thread(&self) -> u32 {
+        rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs()
     }
 
     fn take_scratch(&mut self) -> Scratch {

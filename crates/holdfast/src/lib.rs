@@ -39,7 +39,7 @@ pub use space::{
 };
 
 pub use id::SectionId;
-pub use options::{Direct, Options};
+pub use options::{ClaimBound, Direct, Options};
 pub use space::Space;
 pub use typed::{Plain, Ptr, fingerprint, is_gapless};
 pub use wait::block_on;

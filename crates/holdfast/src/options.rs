@@ -4,7 +4,7 @@ use std::env;
 use std::str::FromStr;
 use std::time::Duration;
 
-pub use holdfast_client::Direct;
+pub use holdfast_client::{ClaimBound, Direct};
 use holdfast_wire::view::restores::Purpose;
 
 use crate::{Error, Result};
@@ -30,6 +30,9 @@ pub struct Options {
     pub direct: Direct,
     /// A section or a call that takes this long is described on standard error, wait by wait. `HOLDFAST_LOG_SLOW_MS`.
     pub log_slow: Option<Duration>,
+    /// How long a retry may keep other sections waiting: at first (`HOLDFAST_CLAIM_MS`), and at most, when it has doubled
+    /// after each loss (`HOLDFAST_MAX_CLAIM_MS`).
+    pub claim_bound: ClaimBound,
     pub(crate) purpose: Purpose,
 }
 
@@ -42,6 +45,7 @@ impl Default for Options {
             cache_mib: 256,
             direct: Direct::WhenLight,
             log_slow: None,
+            claim_bound: ClaimBound::DEFAULT,
             purpose: Purpose::Program,
         }
     }
@@ -69,6 +73,11 @@ impl Options {
             cache_mib: setting("HOLDFAST_CACHE_MIB")?.unwrap_or(defaults.cache_mib),
             direct,
             log_slow: setting("HOLDFAST_LOG_SLOW_MS")?.map(Duration::from_millis),
+            claim_bound: ClaimBound {
+                first: setting("HOLDFAST_CLAIM_MS")?
+                    .map_or(defaults.claim_bound.first, Duration::from_millis),
+                cap: setting("HOLDFAST_MAX_CLAIM_MS")?.map(Duration::from_millis),
+            },
             purpose: Purpose::Program,
         })
     }

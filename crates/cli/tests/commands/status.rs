@@ -77,6 +77,34 @@ fn conflicts_names_the_root_that_sections_fight_over() {
 }
 
 #[test]
+fn status_and_conflicts_name_the_thread_that_others_wait_for() {
+    let cluster = Cluster::start(1, 2);
+    let mut options = holdfast::Options::default();
+    options.claim_bound.first = std::time::Duration::from_secs(600);
+    let space = holdfast::Space::attach_with(cluster.cluster_file(), options).unwrap();
+    count(&space, 1);
+    let mut hung = space.begin().unwrap();
+    let counter = hung.root_get("counter").unwrap();
+    while hung.tries() < 5 {
+        hung.retry().unwrap();
+        hung.read(counter, &mut [0; 8]).and_then(|()| hung.write(counter, &[0; 8])).unwrap();
+    }
+    let thread = std::fs::read_link("/proc/thread-self").unwrap();
+    let names = |command: &str| {
+        let text = succeeds(cluster.folder(), &format!("{command} --cluster cluster.toml"));
+        let thread = format!("thread {} of ", thread.file_name().unwrap().display());
+        let rest = format!(" {}: 1 waiting after", std::process::id());
+        text.lines()
+            .any(|line| line.contains(&thread) && line.contains(&rest) && line.contains("at most 600.0 s"))
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| count(&space, 1));
+        eventually("the thread is named", || names("status") && names("conflicts"));
+        drop(hung);
+    });
+}
+
+#[test]
 fn conflicts_advises_a_call_while_sections_wait_in_line() {
     let cluster = Cluster::start(1, 2);
     let space = attach(cluster.folder());

@@ -58,8 +58,9 @@ pub async fn send_call(
     });
     let mut first_witness = None;
     loop {
+        let deadline = port::deadline(port);
         if shared.epoch().is_none() {
-            port::joined(port).await?;
+            port::rejoined(port, shared, deadline).await?;
         }
         // Even if the line has moved. An executor then hears that the last sending is cancelled before it gets the next.
         let witness = *first_witness.get_or_insert_with(|| shared.home_of(about_line / PAGE_BYTES as u64));
@@ -68,7 +69,13 @@ pub async fn send_call(
         let mut task = Task::Call(Box::new(call));
         let sent_at = port.now();
         let outcome = loop {
-            match port::call(port, port::deadline(port), task).await? {
+            let news = port::call(port, deadline, task).await;
+            let has_timed_out =
+                matches!(news, Err(Failure::Unavailable(_)) | Ok(Done::Call(CallNews::TimedOut)));
+            if has_timed_out && port::has_slept_through(port, shared, deadline) {
+                break CallOutcome::Withdrawn;
+            }
+            match news? {
                 Done::Call(CallNews::Volunteer(id)) => {
                     volunteer();
                     task = Task::AwaitCall(id);

@@ -14,6 +14,7 @@ mod attempt;
 mod buffers;
 mod cache;
 mod calls;
+mod claim_bound;
 mod coordinator;
 pub mod executor;
 mod leaps;
@@ -26,7 +27,7 @@ pub use attempt::{Changes, Copied, Copier, Footprint, Mode, Try};
 pub use cache::Cache;
 pub use calls::{BusyAddresses, Sent, send_call};
 pub use coordinator::{Config, Coordinator, Direct};
-pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome};
+pub use port::{Claimant, Completion, Failure, Note, Port, Request, Scratch, joined, outcome, rejoined};
 pub use shared::Shared;
 pub use slow_log::SlowLog;
 pub use stats::{Stats, Totals};
@@ -38,3 +39,4 @@ fn forged_promise(time: holdfast_wire::Time) -> holdfast_wire::ceiling::Promised
     ceiling.raise(time);
     ceiling.cap(time)
 }
+pub use self::claim_bound::ClaimBound;

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
+use crate::{ClaimBound, Shared};
 
 /// Empty buffers, for a [`Port`] to keep between sections.
 #[derive(Default)]
@@ -36,6 +37,16 @@ pub trait Port {
     fn call(&mut self, request: Request) -> impl Future<Output = Completion>;
     /// Hands the note to [`Coordinator::tell`](super::Coordinator::tell).
     fn tell(&mut self, note: Note);
+
+    /// How long a try may keep other sections waiting.
+    fn claim_bound(&self) -> ClaimBound {
+        ClaimBound::DEFAULT
+    }
+
+    /// The system's number for the calling thread, by which the operator is told whom others wait for.
+    fn thread(&self) -> u32 {
+        0
+    }
 
     /// Memory for a new section: what [`Port::keep_scratch`] was last given on this thread, if the port keeps it.
     fn take_scratch(&mut self) -> Scratch {
@@ -101,6 +112,20 @@ pub(super) struct Caller {
     pub role: Role,
     /// The section's last try lost a line to another section, and not to a failover or a moving slot.
     pub was_beaten: bool,
+    /// For a retry, how long its claims last.
+    pub claim_bound_ms: u32,
+    /// For a retry, the thread that began it.
+    pub thread: u32,
+}
+
+impl Caller {
+    pub fn new(number: TryNo, epoch: Epoch, age: Age, role: Role) -> Caller {
+        Caller { number, epoch, age, role, was_beaten: false, claim_bound_ms: 0, thread: 0 }
+    }
+
+    pub fn claim_bound(&self) -> Duration {
+        Duration::from_millis(self.claim_bound_ms.into())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,6 +216,8 @@ pub(super) struct Questions {
     /// Set on the way back: one of them waited behind older sections, and the try gave up its other claims. If that one has no
     /// answer, its time ran out.
     pub was_queued: bool,
+    /// Set on the way back, if the try has had claims: when they lapse, or lapsed.
+    pub claims_lapse_at: Option<Now>,
     /// The answer is an outcome that need be kept no longer than any other, once the program has it.
     pub ends_doubt: bool,
 }
@@ -203,6 +230,7 @@ impl Questions {
             expected_bytes: 0,
             may_lose: false,
             was_queued: false,
+            claims_lapse_at: None,
             ends_doubt: false,
         }
     }
@@ -345,17 +373,28 @@ pub(super) enum News {
 
 /// A try that may hold claims, for somebody who does not hold the try.
 #[derive(Clone, Copy, Debug)]
-pub struct Claimant(pub(super) Caller);
+pub struct Claimant {
+    pub(super) caller: Caller,
+    /// When its section was really born, whichever others it has been put ahead of.
+    pub(super) born: Time,
+    /// When its claims lapse, or would if it got them now.
+    pub(super) lapses_at: Now,
+}
 
 impl Claimant {
     /// Its section's place in line: at a home, the older claim goes first.
     pub fn age(&self) -> Age {
-        self.0.age
+        self.caller.age
+    }
+
+    /// Whether anybody could be waiting for it, by its coordinator's clock.
+    pub fn may_hold_claims(&self, now: Now) -> bool {
+        now < self.lapses_at
     }
 
     /// What to tell its coordinator, so that nobody waits for it any longer.
     pub fn stand_aside(&self) -> Note {
-        Note(News::StandsAside(self.0.number))
+        Note(News::StandsAside(self.caller.number))
     }
 }
 
@@ -377,6 +416,20 @@ pub(super) fn deadline(port: &impl Port) -> Now {
 /// Waits until the compute node has an epoch.
 pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
     call(port, deadline(port), Task::Join).await.map(drop)
+}
+
+/// As [`joined`], for a try that is about to begin. If the process has slept through the time, that is no failure: the
+/// try will fail as fenced, and may be retried.
+pub async fn rejoined(port: &mut impl Port, shared: &Shared, deadline: Now) -> Result<(), Failure> {
+    match call(port, deadline, Task::Join).await {
+        Err(Failure::Unavailable(_)) if has_slept_through(port, shared, deadline) => Ok(()),
+        result => result.map(drop),
+    }
+}
+
+/// Whether the process was paused during the call that has this deadline. Its timing out then says nothing of the cluster.
+pub(super) fn has_slept_through(port: &impl Port, shared: &Shared, deadline: Now) -> bool {
+    deadline.saturating_sub(port.timeout()) < shared.asleep_at()
 }
 
 /// Asks a try's witness for its outcome, which settles the try if it is open.

@@ -35,6 +35,7 @@ pub struct Shared {
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
     root_heard_at: Mutex<Now>,
+    asleep_at: Mutex<Now>,
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
     pub(super) tally: Tally,
@@ -103,6 +104,7 @@ impl Shared {
             shut_out: AtomicBool::new(false),
             reachable: view.homes.iter().map(|_| AtomicBool::new(true)).collect(),
             root_heard_at: Mutex::new(Now::ZERO),
+            asleep_at: Mutex::new(Now::ZERO),
             cache,
             freshness: Freshness::new(view.homes.len()),
             tally: Tally::default(),
@@ -235,6 +237,15 @@ impl Shared {
 
     pub(super) fn note_root_heard(&self, now: Now) {
         *self.root_heard_at.lock().unwrap_or_else(PoisonError::into_inner) = now;
+    }
+
+    /// A moment within the process's last pause.
+    pub(super) fn asleep_at(&self) -> Now {
+        *self.asleep_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn note_pause(&self, asleep_at: Now) {
+        *self.asleep_at.lock().unwrap_or_else(PoisonError::into_inner) = asleep_at;
     }
 
     /// Some home that seems to be up, if any does. Different numbers spread over the homes.

@@ -94,11 +94,32 @@ pub struct ReplicaStatus {
     pub hottest: Vec<(u64, u64)>,
     /// The offsets of the lines for which most sections are waiting now, with their numbers, longest first.
     pub longest_lines: Vec<(u64, u64)>,
+    /// From a leader: the last few threads whose claims have kept others waiting for long.
+    pub holdups: Vec<Holdup>,
     /// Set while its copy on the disk is damaged. Until its peers' word makes it start afresh, `last`, `applied` and `pages` are
     /// those of what it has salvaged.
     pub repair: Option<RepairStatus>,
     /// From a leader: how the comparing of the replicas' contents goes.
     pub comparisons: Comparisons,
+}
+
+/// A thread's section has had a claim for a long time, while others waited behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdup {
+    /// Its compute node's.
+    pub epoch: Epoch,
+    /// The system's number for the thread.
+    pub thread: u32,
+    /// Of the line for which most of them waited.
+    pub offset: u64,
+    /// How many sections waited for that line.
+    pub waiting: u64,
+    /// For how long it had had the claim.
+    pub held_ms: u64,
+    /// How long it could keep it.
+    pub bound_ms: u32,
+    /// How long ago this was last seen.
+    pub ago_ms: u64,
 }
 
 /// What a damaged replica is known to lack.

@@ -3,6 +3,7 @@
 //! A handle never changes, and says all that an operation needs in order to find its first block. So no
 //! operation spends a round trip on a header, and no header is there for everybody to conflict on.
 
+use crate::space::OneCall;
 use crate::{Addr, AsyncSection, Error, Result};
 
 /// The largest key, and the largest value, of a map or a queue. Store a pointer to anything larger.
@@ -129,6 +130,7 @@ pub async fn whole<T>(
                 .fail(invalid("an operation on a collection was left unfinished: retry or end the section"));
         }
     }
+    let OneCall { section, .. } = &mut OneCall::begin(section);
     let was_open = section.check().is_ok();
     let unfinished = Unfinished(section);
     let result = operation(unfinished.0).await;

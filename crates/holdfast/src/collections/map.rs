@@ -76,6 +76,7 @@ pub async fn remove(section: &mut AsyncSection, map: &Handle, key: &[u8], value:
 /// Reads the whole map, one round trip for each level, and checks that every key is where it belongs.
 pub async fn walk(section: &mut AsyncSection, map: &Handle) -> Result<Contents> {
     map.expect(Kind::Map)?;
+    section.time_each_step();
     let bucket_bytes = bucket_bytes(map);
     let mut contents = Contents::default();
     let mut tables = vec![*map];

@@ -39,6 +39,24 @@ pub(super) struct InExecutor {
     pub heap: Arc<Heap>,
 }
 
+/// A section within one of the program's calls that takes several steps. They share one timeout until this is dropped.
+pub(crate) struct OneCall<'a> {
+    pub section: &'a mut AsyncSection,
+    was_joining: bool,
+}
+
+impl<'a> OneCall<'a> {
+    pub fn begin(section: &'a mut AsyncSection) -> OneCall<'a> {
+        OneCall { was_joining: section.attempt.join_calls(true), section }
+    }
+}
+
+impl Drop for OneCall<'_> {
+    fn drop(&mut self) {
+        self.section.attempt.join_calls(self.was_joining);
+    }
+}
+
 /// For calls.
 impl AsyncSection {
     pub(super) fn for_executor(space: Space, port: LanePort, heap: Arc<Heap>) -> AsyncSection {
@@ -237,6 +255,11 @@ impl AsyncSection {
             return self.explain(failure);
         }
         error
+    }
+
+    /// What is left of this call grows with the data, so the timeout is for each of its steps.
+    pub(crate) fn time_each_step(&mut self) {
+        self.attempt.join_calls(false);
     }
 
     /// Whether the try is still open; if not, why.

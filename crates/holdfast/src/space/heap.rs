@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use super::OneCall;
 use crate::heap::allocator::{Allocator, Heap};
 use crate::heap::books::{Books, GRANULE, PAGE};
 use crate::heap::memory::{Bytes, Memory, len_of};
@@ -73,47 +74,50 @@ impl AsyncSection {
     /// Allocates zeroed memory, 16-byte aligned; from one page up, page aligned and striped over the homes.
     /// A small block goes on the home of `near`, unless that is null, full or down. Undone if the try fails.
     pub async fn alloc(&mut self, len: usize, near: Addr) -> Result<Addr> {
-        let mut allocator = self.take_allocator()?;
-        let near = self.placement(near);
-        let start = allocator.alloc(self, len as u64, near).await;
-        self.heap.0 = Some(allocator);
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let mut allocator = section.take_allocator()?;
+        let near = section.placement(near);
+        let start = allocator.alloc(*section, len as u64, near).await;
+        section.heap.0 = Some(allocator);
         if let Some(start) = start? {
             return Ok(Addr::at_offset(start));
         }
-        let space_bytes = self.space().len_bytes();
+        let space_bytes = section.space().len_bytes();
         let error = Error::NoSpace(format!(
             "no free stretch of {len} bytes is left in this space of {space_bytes}; free some memory, or \
              make a cluster with a larger --space"
         ));
-        Err(self.refuse_by_reads(error).await)
+        Err(section.refuse_by_reads(error).await)
     }
 
     /// Allocates at a given address. It has to be free, and aligned as by `alloc`.
     pub async fn alloc_at(&mut self, addr: Addr, len: usize) -> Result<()> {
-        let mut allocator = self.take_allocator()?;
-        let taken = allocator.alloc_at(self, offset_of(addr), len as u64).await;
-        self.heap.0 = Some(allocator);
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let mut allocator = section.take_allocator()?;
+        let taken = allocator.alloc_at(*section, offset_of(addr), len as u64).await;
+        section.heap.0 = Some(allocator);
         if taken? {
-            return self.check();
+            return section.check();
         }
         let error =
             Error::Invalid(format!("{len} bytes at {addr} are in use, misaligned or outside the space"));
-        Err(self.refuse_by_reads(error).await)
+        Err(section.refuse_by_reads(error).await)
     }
 
     /// Frees the block that starts at `addr`.
     pub async fn free(&mut self, addr: Addr) -> Result<()> {
-        let mut allocator = self.take_allocator()?;
-        self.space().0.heap.books_if_freeing.get_or_init(|| allocator.books());
-        let freed = allocator.free(self, offset_of(addr)).await;
-        self.heap.0 = Some(allocator);
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let mut allocator = section.take_allocator()?;
+        section.space().0.heap.books_if_freeing.get_or_init(|| allocator.books());
+        let freed = allocator.free(*section, offset_of(addr)).await;
+        section.heap.0 = Some(allocator);
         if freed? {
-            return self.check();
+            return section.check();
         }
         let error = Error::Invalid(format!(
             "cannot free {addr}: it was freed already, or is not an address that an allocation returned"
         ));
-        Err(self.refuse_by_reads(error).await)
+        Err(section.refuse_by_reads(error).await)
     }
 
     /// A hint: fetches side by side what these steps will read, so that together they wait once.
@@ -145,7 +149,8 @@ impl AsyncSection {
 
     /// The live block that holds the byte at `addr`.
     pub async fn allocation_at(&mut self, addr: Addr) -> Result<Option<Allocation>> {
-        Ok(survey::block_at(self.books(), self, offset_of(addr)).await?.map(Allocation::from))
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        Ok(survey::block_at(section.books(), *section, offset_of(addr)).await?.map(Allocation::from))
     }
 
     /// The address stored under a name of 1 to 255 bytes; null if there is none.
@@ -160,28 +165,31 @@ impl AsyncSection {
 
     /// A root's address, and the tag that names the type there: 0 if it was set without one.
     pub async fn root_get_tagged(&mut self, name: impl AsRef<[u8]>) -> Result<(Addr, u64)> {
-        self.check_root_name(name.as_ref())?;
-        let RootValue { addr, tag } = roots::get(&self.books(), self, name.as_ref()).await?;
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        section.check_root_name(name.as_ref())?;
+        let RootValue { addr, tag } = roots::get(&section.books(), *section, name.as_ref()).await?;
         Ok((Addr(addr), tag))
     }
 
     /// Sets a root together with the tag that names the type there, for [`AsyncSection::root_get_tagged`] to
     /// return.
     pub async fn root_set_tagged(&mut self, name: impl AsRef<[u8]>, addr: Addr, tag: u64) -> Result<()> {
-        self.check_root_name(name.as_ref())?;
-        self.require(!self.is_read_only(), || "a read-only section cannot set a root".into())?;
-        match roots::set(&self.books(), self, name.as_ref(), RootValue { addr: addr.0, tag }).await? {
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        section.check_root_name(name.as_ref())?;
+        section.require(!section.is_read_only(), || "a read-only section cannot set a root".into())?;
+        match roots::set(&section.books(), *section, name.as_ref(), RootValue { addr: addr.0, tag }).await? {
             true => Ok(()),
             false => {
                 let error = Error::NoSpace("there are too many roots; keep names in a hash map".into());
-                Err(self.refuse_by_reads(error).await)
+                Err(section.refuse_by_reads(error).await)
             }
         }
     }
 
     /// Every root that is not null, sorted by name. This asks every home.
     pub async fn roots(&mut self) -> Result<Vec<(Vec<u8>, Addr)>> {
-        let roots = roots::list(&self.books(), self).await?;
+        let OneCall { section, .. } = &mut OneCall::begin(self);
+        let roots = roots::list(&section.books(), *section).await?;
         Ok(roots.into_iter().map(|(name, value)| (name, Addr(value.addr))).collect())
     }
 

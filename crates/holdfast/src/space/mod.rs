@@ -16,13 +16,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_client::{self as client, Cache, Config, Failure, Mode, SlowLog, Stats, Totals};
+use holdfast_client::{self as client, Cache, Config, Failure, Mode, Port, SlowLog, Stats, Totals};
 use holdfast_transport::{ClusterFile, ClusterId, Counters, Refusal, local_node};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Epoch, GroupId, Layout, NodeId};
 
 pub use self::async_section::AsyncSection;
+pub(crate) use self::async_section::OneCall;
 use self::calls::{Calls, refuse_in_procedure};
 pub use self::calls::{MAX_CALL_BYTES, Procedure, RawProcedure, check_call_input};
 pub use self::heap::{Allocation, Foresight};
@@ -102,6 +103,9 @@ impl Space {
         if options.lanes == 0 || options.tries_in_flight == Some(0) {
             return Err(Error::Invalid("there must be at least one lane, and one try in flight".into()));
         }
+        if options.claim_bound.first.min(options.claim_bound.cap.unwrap_or(Duration::MAX)).as_millis() == 0 {
+            return Err(Error::Invalid("claims must last for a millisecond at least".into()));
+        }
         crate::chance::reseed();
         crate::exits::watch_main_thread();
         let cluster = ClusterFile::load(cluster_file).map_err(|error| Error::Invalid(error.to_string()))?;
@@ -111,7 +115,13 @@ impl Space {
             layout: cluster.layout.clone(),
             heap: Default::default(),
             calls: Calls::default(),
-            first_lane: Lane::start(&cluster, config(&cluster, &options), cache.clone(), timeout_us.clone())?,
+            first_lane: Lane::start(
+                &cluster,
+                config(&cluster, &options),
+                cache.clone(),
+                timeout_us.clone(),
+                options.claim_bound,
+            )?,
             more_lanes: (1..options.lanes).map(|_| OnceLock::new()).collect(),
             lanes_begun: AtomicUsize::new(0),
             lane_failed_at: Mutex::default(),
@@ -134,7 +144,8 @@ impl Space {
         if self.0.is_inherited() { Err(self.describe(FORKED)) } else { Ok(()) }
     }
 
-    /// Sets the longest that any one call waits: 10 s at first.
+    /// Sets the longest that any one call waits: 10 s at first. [`Space::run`], and whatever walks the whole heap or a whole
+    /// collection, has that long for each step.
     pub fn set_timeout(&self, timeout: Duration) {
         self.0.timeout_us.store(timeout.as_micros().try_into().unwrap_or(u64::MAX), Relaxed);
     }
@@ -207,17 +218,22 @@ impl Space {
         self.refuse_if_inherited()?;
         refuse_in_procedure("begin a section")?;
         let mut port = self.0.port();
+        let mut time_left = port.timeout();
         // A section keeps its lane, so thousands that begin at once would all queue on the first.
         for _ in 0..LANE_CHECKS {
-            if !self.0.is_outgrown(&port) {
+            if !self.0.is_outgrown(&port) || time_left < LANE_CHECK_EVERY {
                 break;
             }
             drop(port);
             std::thread::sleep(LANE_CHECK_EVERY);
+            time_left -= LANE_CHECK_EVERY;
             port = self.0.port();
         }
         if port.shared().epoch().is_none() {
-            block_on(client::joined(&mut port)).map_err(|failure| self.describe(failure))?;
+            let shared = port.shared().clone();
+            let deadline = port.now().saturating_add(time_left);
+            block_on(client::rejoined(&mut port, &shared, deadline))
+                .map_err(|failure| self.describe(failure))?;
         }
         Ok(Section::new(AsyncSection::new(self.clone(), port, mode)))
     }
@@ -447,7 +463,13 @@ impl Attachment {
             && self.lanes_begun.compare_exchange(next, next + 1, Relaxed, Relaxed).is_ok()
         {
             let config = config(&self.cluster, &self.options);
-            let started = Lane::start(&self.cluster, config, self.cache.clone(), self.timeout_us.clone());
+            let started = Lane::start(
+                &self.cluster,
+                config,
+                self.cache.clone(),
+                self.timeout_us.clone(),
+                self.options.claim_bound,
+            );
             *lock(&self.lane_failed_at) = started.is_err().then(Instant::now);
             match started {
                 Ok(lane) => _ = self.more_lanes[next].get_or_init(|| lane),

@@ -85,6 +85,48 @@ fn a_slow_wide_section_commits_among_quick_ones() {
 }
 
 #[test]
+fn a_thread_that_begins_each_section_before_it_ends_the_last_starves_nobody() {
+    let (cluster, space) = start();
+    let (other, is_done) = (attach(&cluster), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut section = other.begin().unwrap();
+            while !is_done.load(Ordering::Relaxed) {
+                // A retry, so that the next one has claims to go ahead of.
+                section.retry().unwrap();
+                while bump(&mut section, at(0), 1).and_then(|()| section.commit()).is_err() {
+                    section.retry().unwrap();
+                }
+                section = other.begin().unwrap();
+            }
+        });
+        while current(&space, at(0)) < 10 {}
+        let slow = |section: &mut Section| {
+            bump(section, at(0), 1)?;
+            thread::sleep(Duration::from_millis(50));
+            if section.tries() < MOST_TRIES { Ok(()) } else { section.commit().map_err(|_| Error::Cancelled) }
+        };
+        let results = [(); 3].map(|()| space.run(slow));
+        is_done.store(true, Ordering::Relaxed);
+        assert_eq!(results, [Ok(()), Ok(()), Ok(())]);
+    });
+}
+
+#[test]
+fn a_retry_that_hangs_holds_up_nobody_for_good() {
+    let (cluster, space) = start();
+    let other = attach(&cluster);
+    let mut hung = space.begin().unwrap();
+    bump(&mut hung, at(0), 1).unwrap();
+    set(&other, at(0), 5);
+    assert!(is_conflict(hung.commit()));
+    hung.retry().and_then(|()| bump(&mut hung, at(0), 1)).unwrap();
+    thread::scope(|scope| _ = scope.spawn(|| other.run(|section| bump(section, at(0), 10)).unwrap()));
+    assert!(is_conflict(hung.commit()));
+    assert_eq!(current(&space, at(0)), 15);
+}
+
+#[test]
 fn wide_sections_that_only_write_or_only_read_commit_among_quick_ones() {
     let (_cluster, space) = start();
     let quick = |thread, nth| space.run(|section| bump(section, hot_page(thread * 7 + nth), 1)).unwrap();

@@ -96,6 +96,25 @@ fn a_lost_home_is_unavailable_and_the_others_go_on() {
     assert_eq!(current(&space, account(1)), 1);
 }
 
+/// Each step of these once had the whole timeout, and an allocation takes one or two at every home.
+#[test]
+fn a_call_of_many_steps_has_one_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let cluster = Cluster::start(1, 8);
+    let space = attach(&cluster);
+    let mut sections = [64, 1 << 20].map(|len| (len, space.begin().unwrap()));
+    cluster.pause(0);
+    space.set_timeout(TIMEOUT);
+    for (len, section) in &mut sections {
+        // Many short sleeps, so that a machine that stalls delays this as it does the call.
+        let twice_the_timeout = thread::spawn(|| (0..100).for_each(|_| thread::sleep(TIMEOUT / 50)));
+        let result = section.alloc(*len, Addr::NULL);
+        assert!(matches!(result, Err(Error::Unavailable(_) | Error::Conflict(_))), "{result:?}");
+        assert!(!twice_the_timeout.is_finished(), "allocating {len} bytes took twice the timeout");
+    }
+    cluster.resume(0);
+}
+
 #[test]
 fn another_clusters_file_is_denied() {
     let cluster = Cluster::start(3, 1);

@@ -10,7 +10,6 @@ pub struct Status {
     pub root: Group,
     /// In order of their numbers.
     pub homes: Vec<Group>,
-    #[serde(default)]
     pub holdups: Vec<Holdup>,
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use holdfast_client::{Cache, Config, Coordinator};
+use holdfast_client::{Cache, ClaimBound, Config, Coordinator};
 use holdfast_wire::view::restores::Purpose;
 use holdfast_wire::{Message, Peer};
 
@@ -151,7 +151,15 @@ impl World {
         let sibling = others.find(|other| Arc::ptr_eq(&other.cache, &cache));
         let process = number as u16;
         let cache_owner = sibling.map_or(process, |sibling| sibling.program.cache_owner);
-        let program = Program { desk: Rc::default(), shared, books, process, cache_owner, timeout: TIMEOUT };
+        let program = Program {
+            desk: Rc::default(),
+            shared,
+            books,
+            process,
+            cache_owner,
+            timeout: TIMEOUT,
+            claim_bound: ClaimBound::DEFAULT,
+        };
         Compute {
             coordinator,
             cache,

@@ -10,7 +10,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use holdfast_checker::Event;
-use holdfast_client::{Completion, Mode, Note, Port, Request, Shared, Try};
+use holdfast_client::{ClaimBound, Completion, Mode, Note, Port, Request, Shared, Try};
 use holdfast_wire::Now;
 use holdfast_wire::ids::TryId;
 use rustc_hash::FxHashMap;
@@ -87,6 +87,8 @@ pub struct Program {
     pub cache_owner: u16,
     /// The longest that one call waits.
     pub timeout: Duration,
+    /// How long its retries may keep others waiting.
+    pub claim_bound: ClaimBound,
 }
 
 impl Program {
@@ -168,6 +170,14 @@ impl Port for Program {
 
     fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    fn claim_bound(&self) -> ClaimBound {
+        self.claim_bound
+    }
+
+    fn thread(&self) -> u32 {
+        self.desk.borrow().running as u32
     }
 
     async fn call(&mut self, request: Request) -> Completion {

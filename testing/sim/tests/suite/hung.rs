@@ -2,8 +2,9 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use holdfast_client::{Failure, Mode, Try};
+use holdfast_client::{Failure, Mode, Port, Try};
 use holdfast_sim::world::Program;
 use holdfast_sim::{MILLI, Micros, SECOND, World};
 use holdfast_wire::Peer;
@@ -85,9 +86,11 @@ fn a_thread_that_hangs_for_a_minute_costs_the_others_little() {
 }
 
 /// How many tries a section needs whose body takes this long, if it commits in eight; and the others' slowest section.
-fn slow_section_beside_job(mut world: World, peers: [Peer; 2], body: Micros) -> (Option<u32>, Micros) {
-    let pace = start_job(&mut world, peers);
-    let tries = world.perform(peers[0], async move |program| {
+fn slow_section_beside_job(body: Micros, cap: Option<Micros>) -> (Option<u32>, Micros) {
+    let (mut world, a, b) = stage();
+    let pace = start_job(&mut world, [a, b]);
+    let tries = world.perform(a, async move |mut program| {
+        program.claim_bound.cap = cap.map(Duration::from_micros);
         let mut attempt = program.begin(Mode::Writing);
         for tries in 1..=8 {
             bump(&mut attempt, X).await.unwrap();
@@ -105,9 +108,32 @@ fn slow_section_beside_job(mut world: World, peers: [Peer; 2], body: Micros) -> 
 
 #[test]
 fn a_slow_section_gets_twice_as_long_each_time_and_commits() {
-    let (world, a, b) = stage();
     // One try without claims, and then 0.5, 1, 2 and 4 s.
-    assert_eq!(slow_section_beside_job(world, [a, b], 3 * SECOND).0, Some(5));
+    assert_eq!(slow_section_beside_job(3 * SECOND, None).0, Some(5));
+}
+
+#[test]
+fn unless_the_program_has_set_a_cap() {
+    let (tries, slowest) = slow_section_beside_job(3 * SECOND, Some(SECOND));
+    assert_eq!(tries, None);
+    assert!((SECOND - NOTICE..SECOND + NOTICE).contains(&slowest), "a section took {slowest} us");
+}
+
+#[test]
+fn the_home_names_the_thread_that_others_waited_for() {
+    let (mut world, a, b) = stage();
+    start_job(&mut world, [a, b]);
+    let (_hung, name) = world.perform(a, async |program| {
+        (reach_try(&program, 2).await, (program.epoch().unwrap(), program.thread()))
+    });
+    assert_eq!(status_of(&world, 0).holdups, []);
+    world.run_for(3 * SECOND);
+    let [holdup] = status_of(&world, 0).holdups[..] else { panic!("{:?}", status_of(&world, 0)) };
+    assert_eq!(
+        ((holdup.epoch, holdup.thread), holdup.offset, holdup.waiting, holdup.bound_ms),
+        (name, X, 4, 500)
+    );
+    assert!((250..650).contains(&holdup.held_ms) && (2400..2750).contains(&holdup.ago_ms), "{holdup:?}");
 }
 
 /// It finds out in mid-body that it has lost, and never gets as far as its commit.

@@ -297,14 +297,19 @@ fn a_copy_that_late_parts_have_set_back_is_given_up() {
 /// One read that reaches this far takes two fetches.
 const FAR: u64 = 4 << 20;
 
-/// A section that has claimed these words, and goes no further while the result is kept.
+/// A section that has claimed these words, with no bound, and goes no further while the result is kept.
 pub fn slow_section<const N: usize>(
     world: &mut World,
     peer: Peer,
     rival: Peer,
     words: [u64; N],
 ) -> impl Sized + use<N> {
-    let (mut slow, _) = open_and_get(world, peer, Mode::Writing, words[0]);
+    let mut slow = world.perform(peer, async move |mut program| {
+        program.claim_bound.first = std::time::Duration::MAX;
+        let mut slow = program.begin(Mode::Writing);
+        get(&mut slow, words[0]).await.expect("the read succeeds");
+        slow
+    });
     write(world, rival, words[0], 1);
     let slow = world.perform(peer, async move |_| {
         for nth in 0..2 {

@@ -80,7 +80,8 @@ impl<P: Port> Try<P> {
         if !matches!(self.this.state, State::Failed(Failure::Invalid(_))) {
             self.check()?;
         }
-        (self.this.deadline, self.this.ran_through) = (None, true);
+        self.begin_step();
+        self.this.ran_through = true;
         let result = self.confirm_reads(true).await;
         result.map_err(|failure| {
             self.this.state = State::Open;
@@ -137,8 +138,9 @@ impl<P: Port> Try<P> {
             ))
             .await;
         self.port.tell(Note(News::Received(id)));
-        // The coordinator ends a try that it has begun to commit.
-        (self.this.state, self.this.known) = (State::Open, matches!(result, Err(Failure::Overloaded)));
+        // The coordinator ends a try that it has begun to commit, but not one that timed out in the queue for that.
+        (self.this.state, self.this.known) =
+            (State::Open, matches!(result, Err(Failure::Overloaded | Failure::Conflict(None))));
         match result? {
             Done::Committed(time, mut buffer) => {
                 self.update_cache(&kept, time);

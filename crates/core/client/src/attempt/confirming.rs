@@ -15,7 +15,7 @@ use holdfast_wire::space::{Extent, Lines};
 use holdfast_wire::time::{Span, Time};
 
 use super::reading::GARBLED;
-use super::{Deadline, Mode, Try};
+use super::{Mode, Try};
 use crate::port::{Failure, Port, Query, Question};
 
 const MAX_LINES_PER_QUESTION: usize = 1 << 15;
@@ -117,7 +117,7 @@ impl<P: Port> Try<P> {
                 "to wait for a change, a section must have read something, and under 256 MiB",
             )));
         }
-        self.this.deadline = Some(Deadline::Chosen(self.port.now().saturating_add(timeout)));
+        self.this.chosen_deadline = Some(self.port.now().saturating_add(timeout));
         loop {
             watches = match self.ask(watches).await {
                 Ok(watches) => watches,

@@ -35,6 +35,8 @@ const LONGEST_BACK_OFF: Duration = Duration::from_millis(64);
 #[derive(Default)]
 pub struct History {
     pub failed_tries: u32,
+    /// How many of those lost a line after their claims had lapsed.
+    pub lapses: u32,
     /// Whether the next try claims what it reads. Once set, it stays.
     claims: bool,
     first_lost_at: Option<Now>,

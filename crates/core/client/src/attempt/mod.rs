@@ -74,19 +74,15 @@ pub struct Try<P: Port> {
     history: History,
     /// When the section's first try began.
     began: Now,
+    /// Its place in line, had it been put ahead of no other section.
+    born: Time,
+    /// Reads and prefetches are steps of one of the program's calls, and share its deadline.
+    joins_calls: bool,
     /// A home that the section's last try touched: a witness that this one will probably need anyway.
     last_home: Option<HomeId>,
     /// Of all the section's tries, if the process has a slow log.
     timeline: Option<Box<Timeline>>,
     this: Progress,
-}
-
-#[derive(Clone, Copy)]
-enum Deadline {
-    /// The program's timeout, for the whole call.
-    Timeout(Now),
-    /// The caller has a use of its own for running out of time.
-    Chosen(Now),
 }
 
 /// Everything that a retry starts afresh.
@@ -128,8 +124,12 @@ struct Progress {
     was_queued: bool,
     /// The coordinator has a record of the try, and must be told when it ends.
     known: bool,
+    /// When its claims lapse, or lapsed.
+    claims_lapse_at: Option<Now>,
     /// Of the program's call under way, once that has had to wait.
-    deadline: Option<Deadline>,
+    deadline: Option<Now>,
+    /// Stands in for that while the caller has a use of its own for running out of time.
+    chosen_deadline: Option<Now>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -157,7 +157,7 @@ impl Progress {
         let stats = Stats { sections: age.is_none().into(), tries: 1, ..Stats::default() };
         let age = age.unwrap_or_else(|| shared.new_age(number, slot_map.epoch));
         Progress {
-            caller: Caller { number, epoch: slot_map.epoch, age, role, was_beaten: false },
+            caller: Caller::new(number, slot_map.epoch, age, role),
             slot_map,
             state: State::Open,
             id: None,
@@ -181,7 +181,9 @@ impl Progress {
             woken: false,
             was_queued: false,
             known: false,
+            claims_lapse_at: None,
             deadline: None,
+            chosen_deadline: None,
         }
     }
 
@@ -200,9 +202,12 @@ impl<P: Port> Try<P> {
     /// Never waits. A try that begins while the compute node has no epoch fails as fenced.
     pub fn begin(mut port: P, shared: Arc<Shared>, mode: Mode) -> Try<P> {
         let began = port.now();
+        let this = Progress::new(&shared, mode, None, began, port.take_scratch());
         Try {
             began,
-            this: Progress::new(&shared, mode, None, began, port.take_scratch()),
+            born: this.caller.age.born,
+            joins_calls: false,
+            this,
             timeline: shared.slow_log.map(|_| Box::new(Timeline::new(began))),
             port,
             shared,
@@ -228,12 +233,26 @@ impl<P: Port> Try<P> {
 
     /// None for a try that claims nothing.
     pub fn claimant(&self) -> Option<Claimant> {
-        (self.this.caller.role == Role::Retry).then_some(Claimant(self.this.caller))
+        let caller = self.this.caller;
+        (caller.role == Role::Retry).then(|| {
+            let lapses_at = self.this.claims_lapse_at.unwrap_or(self.port.now() + caller.claim_bound());
+            Claimant { caller, born: self.born, lapses_at }
+        })
     }
 
-    /// Puts a try that has just begun ahead of one that was born at `born`, so that it never waits for that one.
-    pub fn precede(&mut self, born: Time) {
-        self.this.caller.age.born = self.age().born.min(born.previous());
+    /// Puts a try that has just begun ahead of these, so that it does not wait for them. It goes by when they were really born, and
+    /// leaves room for each to have been put ahead of another of them.
+    pub fn precede(&mut self, others: &[Claimant]) {
+        let Some(oldest) = others.iter().map(|other| other.born).min() else { return };
+        let ahead = others.iter().fold(oldest, |born, _| born.previous());
+        self.this.caller.age.born = self.age().born.min(ahead);
+    }
+
+    /// While this is set, reads and prefetches are steps of one call of the program's, and the timeout is for all of them
+    /// together. Returns what it was.
+    pub fn join_calls(&mut self, joins: bool) -> bool {
+        self.begin_step();
+        std::mem::replace(&mut self.joins_calls, joins)
     }
 
     /// Makes a try that has just begun, and its retries, those of a call. They fail with [`Failure::Busy`] at a line where
@@ -272,6 +291,11 @@ impl<P: Port> Try<P> {
             }
             if let Failure::Conflict(Some(offset)) | Failure::Busy(offset) = failure {
                 self.note_loss(offset / PAGE_BYTES as u64);
+            }
+            if matches!(failure, Failure::Conflict(Some(_)))
+                && self.this.claims_lapse_at.is_some_and(|at| self.port.now() >= at)
+            {
+                self.history.lapses += 1;
             }
             // An invalid try's reads may yet be confirmed, and keep their claims for that.
             if !matches!(failure, Failure::Invalid(_)) {
@@ -415,18 +439,28 @@ impl<P: Port> Try<P> {
         self.last_home = self.touched_home();
         self.fail(Failure::Conflict(None));
         self.end();
+        let deadline = port::deadline(&self.port);
         let back_off = self.history.back_off().min(self.port.timeout());
         if back_off > Duration::ZERO {
             let until = self.port.now() + back_off;
             self.wait_for(until, Task::Sleep).await?;
         }
-        let joined = if self.shared.epoch().is_none() { port::joined(&mut self.port).await } else { Ok(()) };
+        let joined = match self.shared.epoch() {
+            None => port::rejoined(&mut self.port, &self.shared, deadline).await,
+            Some(_) => Ok(()),
+        };
         let is_call = age.is_of_call();
         let age = (self.history.failed_tries > 0).then_some(age);
         self.let_go();
         self.this = Progress::new(&self.shared, mode, age, self.port.now(), self.this.take_scratch());
         self.this.is_sequel = is_sequel;
         self.this.caller.was_beaten = was_beaten;
+        if age.is_none() {
+            self.born = self.age().born;
+        } else {
+            self.this.caller.claim_bound_ms = self.port.claim_bound().after(self.history.lapses);
+            self.this.caller.thread = self.port.thread();
+        }
         if is_call {
             self.mark_as_call();
         }
@@ -435,16 +469,35 @@ impl<P: Port> Try<P> {
 
     /// Begins one of the program's calls that may wait.
     fn begin_call(&mut self) -> Result<(), Failure> {
-        self.this.deadline = None;
+        self.begin_step();
         self.check()
     }
 
+    fn begin_step(&mut self) {
+        self.this.chosen_deadline = None;
+        if !self.joins_calls {
+            self.this.deadline = None;
+        }
+    }
+
+    /// Of the program's call under way.
+    fn deadline(&mut self) -> Now {
+        *self.this.deadline.get_or_insert_with(|| port::deadline(&self.port))
+    }
+
     async fn call(&mut self, task: Task) -> Result<Done, Failure> {
-        let (Deadline::Timeout(deadline) | Deadline::Chosen(deadline)) =
-            *self.this.deadline.get_or_insert_with(|| Deadline::Timeout(port::deadline(&self.port)));
+        let chosen = self.this.chosen_deadline;
+        let deadline = chosen.unwrap_or_else(|| self.deadline());
         self.this.known = true;
         self.this.stats.round_trips += 1;
-        self.wait_for(deadline, task).await
+        match self.wait_for(deadline, task).await {
+            Err(Failure::Unavailable(_) | Failure::Overloaded)
+                if chosen.is_none() && port::has_slept_through(&self.port, &self.shared, deadline) =>
+            {
+                Err(Failure::Conflict(None))
+            }
+            result => result,
+        }
     }
 
     async fn wait_for(&mut self, deadline: Now, task: Task) -> Result<Done, Failure> {
@@ -496,10 +549,11 @@ impl<P: Port> Try<P> {
 
     async fn ask_once(&mut self, mut asked: Questions) -> Result<Questions, Failure> {
         self.this.round_trips += 1;
-        asked.may_lose = !matches!(self.this.deadline, Some(Deadline::Chosen(_)));
+        asked.may_lose = self.this.chosen_deadline.is_none();
         // A call's earlier fetches may have used up its time behind slow sections. That says nothing against this home.
         let is_hurried = self.mode() == Mode::Writing
-            && matches!(self.this.deadline, Some(Deadline::Timeout(at)) if at < self.port.now() + self.port.timeout() / 2);
+            && asked.may_lose
+            && self.this.deadline.is_some_and(|at| at < self.port.now() + self.port.timeout() / 2);
         let asked = match self.call(Task::Ask(Some(self.this.caller), asked)).await {
             Ok(Done::Answers(asked)) => asked,
             Ok(_) => unreachable!("questions were asked"),
@@ -511,6 +565,7 @@ impl<P: Port> Try<P> {
             Err(failure) => return Err(failure),
         };
         warm(&asked.questions, 0..asked.questions.len());
+        self.this.claims_lapse_at = asked.claims_lapse_at;
         if asked.was_queued {
             self.note_queued(&asked.questions);
         }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use holdfast_wire::message::{Read, When};
 use holdfast_wire::space::Extent;
 
+use super::Try;
 use super::reading::Data;
-use super::{Deadline, Try};
-use crate::port::{Failure, Port, Query, Question, deadline};
+use crate::port::{Failure, Port, Query, Question};
 
 /// How long to wait before looking whether the coordinator has given the home up.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
@@ -15,8 +15,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
 impl<P: Port> Try<P> {
     /// Like [`Try::prefetch`], but false if a home is not answering.
     pub async fn reach(&mut self, ranges: &[(u64, usize)]) -> Result<bool, Failure> {
-        self.check()?;
-        let (end, mut timeout) = (deadline(&self.port), FIRST_TIMEOUT);
+        self.begin_call()?;
+        let (end, mut timeout) = (self.deadline(), FIRST_TIMEOUT);
         while self.renew_timeout(ranges, &mut timeout, end)? {
             match self.fetch_ranges(ranges, true).await {
                 Ok(()) => return Ok(true),
@@ -30,7 +30,8 @@ impl<P: Port> Try<P> {
     /// The newest bytes of the ranges, one after another, as a hint: they need not agree with each other or with the
     /// try, and nothing is validated. None if a home is not answering.
     pub async fn peek(&mut self, ranges: &[(u64, usize)]) -> Option<Vec<u8>> {
-        let (end, mut timeout) = (deadline(&self.port), FIRST_TIMEOUT);
+        self.begin_call().ok()?;
+        let (end, mut timeout) = (self.deadline(), FIRST_TIMEOUT);
         while self.renew_timeout(ranges, &mut timeout, end).ok()? {
             let questions = extents(ranges).map(|extent| {
                 let read = Read { when: When::Peek, extents: [extent][..].into(), subscriber: None };
@@ -57,7 +58,7 @@ impl<P: Port> Try<P> {
     ) -> Result<bool, Failure> {
         ranges.iter().try_for_each(|&(offset, len)| self.check_range(offset, len as u64))?;
         let now = self.port.now();
-        self.this.deadline = Some(Deadline::Chosen(end.min(now + *timeout)));
+        self.this.chosen_deadline = Some(end.min(now + *timeout));
         *timeout *= 2;
         Ok(now < end
             && extents(ranges)

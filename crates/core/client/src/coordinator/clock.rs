@@ -1,8 +1,9 @@
 //! The coordinator's sense of time.
 //!
-//! A process can be paused at any moment, and wake up to find that its clock has leapt. If it took the leap at face value,
-//! every request would time out at once, and records that were promised for two minutes would go before the program had a
-//! chance to ask. So deadlines get a grace period after a pause, and retention is measured in time spent awake.
+//! A process can be paused at any moment, and wake up to find that its clock has leapt. Deadlines pass all the same, and a try that
+//! finds that it slept through one is retried. But a commit that was in doubt would stay so though its answer is at hand, and records
+//! that were promised for two minutes would go before the program had a chance to ask. So such a commit gets a grace period, and
+//! retention is measured in time spent awake.
 //!
 //! No request has a timer of its own. While any is outstanding, a periodic *sweep* looks for those that are late.
 
@@ -22,8 +23,8 @@ pub struct Clock {
     now: Now,
     /// Time spent running. It never gains more than [`PAUSE`] in one step.
     awake: Now,
-    /// No deadline counts as passed before this.
-    grace_until: Now,
+    /// When the last pause ended.
+    woke_at: Option<Now>,
     /// At most [`SWEEP_EVERY`] after the last sweep.
     next_sweep: Now,
     pub timeouts: Timeouts,
@@ -31,7 +32,7 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(now: Now) -> Clock {
-        Clock { now, awake: Now::ZERO, grace_until: now, next_sweep: now, timeouts: Timeouts::default() }
+        Clock { now, awake: Now::ZERO, woke_at: None, next_sweep: now, timeouts: Timeouts::default() }
     }
 
     #[inline]
@@ -39,7 +40,7 @@ impl Clock {
         let step = now.saturating_sub(self.now);
         self.awake += step.min(PAUSE);
         if step > PAUSE {
-            self.grace_until = now + GRACE_AFTER_PAUSE;
+            self.woke_at = Some(now);
         }
         self.now = now;
     }
@@ -62,11 +63,22 @@ impl Clock {
 
     #[inline]
     pub fn has_passed(&self, deadline: Now) -> bool {
-        deadline.max(self.grace_until) <= self.now
+        deadline <= self.now
     }
 
     pub fn was_just_paused(&self) -> bool {
-        self.now < self.grace_until
+        self.woke_at.is_some_and(|at| self.now < at + GRACE_AFTER_PAUSE)
+    }
+
+    /// A moment within the last pause, if that has just ended. Threads wake in any order, so it is well before the end.
+    pub fn asleep_at(&self) -> Option<Now> {
+        self.woke_at.filter(|_| self.was_just_paused()).map(|at| at.saturating_sub(PAUSE / 2))
+    }
+
+    /// Whether what began at `since` was interrupted by a pause, and the cluster has hardly had time to answer afterwards.
+    #[inline]
+    pub fn is_in_grace(&self, since: Now) -> bool {
+        self.asleep_at().is_some_and(|at| since < at)
     }
 
     pub fn next_sweep(&self) -> Now {

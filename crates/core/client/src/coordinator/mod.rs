@@ -234,6 +234,9 @@ impl<T> Coordinator<T> {
         if let Some(uplink) = &mut self.router.outbox.uplink {
             uplink.review(now);
         }
+        if let Some(asleep_at) = self.clock.asleep_at() {
+            self.shared.note_pause(asleep_at);
+        }
         if self.clock.begin_sweep() {
             self.sweep();
         }
@@ -563,7 +566,9 @@ impl<T> Coordinator<T> {
                 self.shared.cache.doubt();
             }
         }
-        self.rounds.handle_answer(home, request, answer, ends_doubt, &mut self.completions);
+        if let Some(round) = self.rounds.handle_answer(home, request, answer, ends_doubt) {
+            round.complete(&mut self.tries, &self.clock, &mut self.completions);
+        }
         self.rounds.give_way(request, &mut self.tries, &self.clock, &mut self.router);
     }
 

@@ -1,7 +1,7 @@
 //! The transaction table: the tries that are open, and what each keeps from others.
 //!
 //! A try may have a turn, which keeps this process's other tries queueing. It may have claims at homes, which keep other
-//! sections waiting, and lapse unless they are renewed. A read-only try keeps old versions from being collected. Whichever
+//! sections waiting, and lapse unless they are renewed, or at its [bound](crate::ClaimBound). A read-only try keeps old versions from being collected. Whichever
 //! way a try ends, all of that is given back here. A try that is stuck *stands aside*: it gives up turn and claims and carries
 //! on, which is safe because a commit validates its reads whether or not they were claimed. So does one that is queued for a busy
 //! line, but for its place in that line.
@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_wire::ids::{Age, HomeId, TryId};
-use holdfast_wire::message::{CLAIM_LAPSE, HomeRequest, Readers};
+use holdfast_wire::ids::{HomeId, TryId};
+use holdfast_wire::message::{CLAIM_LAPSE, HomeRequest, Readers, Renewal};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -49,7 +49,9 @@ pub struct OpenTry {
     committing: bool,
     /// The homes at which it holds or awaits claims, each once.
     claims: SmallVec<[HomeId; 8]>,
-    age: Age,
+    /// When those lapse, once it has been handed one. If it gives them up, later ones get the whole bound again.
+    claims_lapse_at: Option<Now>,
+    caller: Caller,
     /// By the time spent awake.
     opened_at: Now,
     /// The snapshot of a read-only try.
@@ -67,6 +69,21 @@ impl OpenTry {
 
     pub fn name(&mut self, id: TryId) {
         self.id = Some(id);
+    }
+
+    /// A commit needs no thread to end it, so it keeps the claims that it has.
+    fn have_claims_lapsed(&self, clock: &Clock) -> bool {
+        !self.committing && self.claims_lapse_at.is_some_and(|at| clock.has_passed(at))
+    }
+
+    #[inline]
+    fn release_claims(&mut self, is_kept: impl Fn(HomeId) -> bool, clock: &Clock, router: &mut Router) {
+        self.claims.retain(|&mut home| {
+            if !is_kept(home) {
+                router.send(home, HomeRequest::Release(self.caller.age), clock);
+            }
+            is_kept(home)
+        });
     }
 }
 
@@ -104,7 +121,8 @@ impl OpenTries {
             in_flight: None,
             committing: false,
             claims: SmallVec::new(),
-            age: caller.age,
+            claims_lapse_at: None,
+            caller,
             opened_at: clock.awake(),
             reads_at: None,
         })
@@ -151,6 +169,20 @@ impl OpenTries {
         {
             open.claims.push(home);
         }
+    }
+
+    /// The try's reads have been answered. Returns when its claims lapse, if it has had any.
+    pub fn begin_holding(&mut self, number: TryNo, clock: &Clock) -> Option<Now> {
+        let open = self.open.get_mut(&number)?;
+        if !open.claims.is_empty() {
+            open.claims_lapse_at.get_or_insert(clock.now() + open.caller.claim_bound());
+        }
+        open.claims_lapse_at
+    }
+
+    /// If so, it claims nothing more.
+    pub fn have_claims_lapsed(&self, number: TryNo, clock: &Clock) -> bool {
+        self.open.get(&number).is_some_and(|open| open.have_claims_lapsed(clock))
     }
 
     #[inline]
@@ -209,19 +241,16 @@ impl OpenTries {
         if let Some(role) = open.in_flight.take() {
             self.turns.end(role);
         }
-        open.claims.retain(|&mut home| {
-            if !is_kept(home) {
-                router.send(home, HomeRequest::Release(open.age), clock);
-            }
-            is_kept(home)
-        });
+        open.release_claims(is_kept, clock, router);
+        open.claims_lapse_at = None;
     }
 
     /// The try has been waiting for a group that is silent. Others may well reach that group, or not need it, and
     /// must not be kept waiting too. Returns whether it has waited too long, and has stood aside.
     #[inline]
     pub fn note_stall(&mut self, caller: Caller, since: Now, clock: &Clock, router: &mut Router) -> bool {
-        let is_stalled = clock.has_passed(since + clock.timeouts.stalled_after());
+        let is_stalled =
+            clock.has_passed(since + clock.timeouts.stalled_after()) && !clock.is_in_grace(since);
         if is_stalled {
             self.turns.limit.note_stall();
             self.stand_aside(caller.number, clock, router);
@@ -235,12 +264,17 @@ impl OpenTries {
             return;
         }
         self.renewed_at = clock.now();
-        let mut ages = BTreeMap::<HomeId, Vec<Age>>::new();
-        for open in self.open.values() {
-            open.claims.iter().for_each(|&home| ages.entry(home).or_default().push(open.age));
+        let mut renewals = BTreeMap::<HomeId, Vec<Renewal>>::new();
+        for open in self.open.values_mut() {
+            if open.have_claims_lapsed(clock) {
+                open.release_claims(|_| false, clock, router);
+            }
+            let Caller { age, epoch, thread, claim_bound_ms, .. } = open.caller;
+            let renewal = Renewal { age, epoch, thread, bound_ms: claim_bound_ms };
+            open.claims.iter().for_each(|&home| renewals.entry(home).or_default().push(renewal));
         }
-        for (home, ages) in ages {
-            router.send(home, HomeRequest::Renew(ages), clock);
+        for (home, renewals) in renewals {
+            router.send(home, HomeRequest::Renew(renewals), clock);
         }
     }
 

@@ -15,7 +15,7 @@ use super::clock::Clock;
 use super::completions::Completions;
 use super::open_tries::OpenTries;
 use super::router::Router;
-use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Questions};
+use crate::port::{Caller, Done, Failure, MAX_QUESTIONS, Query, Questions, Role};
 
 const LONGEST_RESEND: Duration = Duration::from_secs(2);
 /// A home's word that a read is queued holds until it would have been repeated.
@@ -76,10 +76,14 @@ impl<T> Rounds<T> {
         let first = router.outbox.new_request();
         for (request, question) in (first..).zip(questions) {
             if let Some(caller) = round.caller
-                && let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = question.query
+                && let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = &mut question.query
                 && matches!(claim, Claim::Shared | Claim::Exclusive)
             {
-                tries.note_claim(caller.number, question.home);
+                if tries.have_claims_lapsed(caller.number, clock) {
+                    *claim = Claim::IfContended;
+                } else {
+                    tries.note_claim(caller.number, question.home);
+                }
             }
             question.sent_on = router.send(question.home, question.query.to_request(request), clock);
         }
@@ -95,25 +99,21 @@ impl<T> Rounds<T> {
         }
     }
 
-    /// See [`Questions::ends_doubt`].
+    /// Returns the round, if this ends it. See [`Questions::ends_doubt`].
     pub fn handle_answer(
         &mut self,
         home: HomeId,
         request: RequestId,
         mut answer: HomeReply,
         ends_doubt: bool,
-        completions: &mut Completions<T>,
-    ) {
+    ) -> Option<Round<T>> {
         let place = request % MAX_QUESTIONS as u64;
-        let Some(round) = self.rounds.get_mut(&(request - place)) else { return };
+        let round = self.rounds.get_mut(&(request - place))?;
         if round.unanswered == round.asked.questions.len() {
             round.asked.warm();
         }
         let question = round.asked.questions.get_mut(place as usize);
-        let Some(question) = question.filter(|question| question.home == home && question.answer.is_none())
-        else {
-            return;
-        };
+        let question = question.filter(|question| question.home == home && question.answer.is_none())?;
         let settles_it = matches!(answer, HomeReply::Failed(..)) && !question.optional;
         if let (HomeReply::Data { bytes, .. }, Some(gathered)) = (&mut answer, &mut round.asked.gathered)
             && question.query.is_small_read()
@@ -125,11 +125,8 @@ impl<T> Rounds<T> {
         question.answer = Some(answer);
         round.asked.ends_doubt = ends_doubt;
         round.unanswered -= 1;
-        if (settles_it || round.unanswered == 0)
-            && let Some(round) = self.rounds.remove(&(request - place))
-        {
-            completions.push(round.ticket, Ok(Done::Answers(round.asked)));
-        }
+        let is_over = settles_it || round.unanswered == 0;
+        is_over.then(|| self.rounds.remove(&(request - place))).flatten()
     }
 
     /// The home says that the read has a place in line, which keeps others waiting until it is released.
@@ -193,7 +190,10 @@ impl<T> Rounds<T> {
             .collect();
         for (first, result) in over {
             let round = self.rounds.remove(&first).expect("it was just seen");
-            completions.push(round.ticket, result.map(|()| Done::Answers(round.asked)));
+            match result {
+                Ok(()) => round.complete(tries, clock, completions),
+                Err(failure) => completions.push(round.ticket, Err(failure)),
+            }
         }
     }
 
@@ -227,6 +227,15 @@ impl<T> Round<T> {
             queued: Vec::new(),
             deadline,
         }
+    }
+
+    /// Hands the answers back. From now on, the try's claims are in the program's hands.
+    #[inline]
+    pub fn complete(mut self, tries: &mut OpenTries, clock: &Clock, completions: &mut Completions<T>) {
+        if let Some(caller) = self.caller.filter(|caller| caller.role == Role::Retry) {
+            self.asked.claims_lapse_at = tries.begin_holding(caller.number, clock);
+        }
+        completions.push(self.ticket, Ok(Done::Answers(self.asked)));
     }
 
     /// Sends again what may be lost. Returns how the round ends, if it does.
@@ -274,7 +283,9 @@ impl<T> Round<T> {
                 router.probe(question.home, clock);
             }
             if self.caller.is_some_and(|caller| {
-                !router.is_alive(question.home, clock) && tries.note_stall(caller, self.due_at, clock, router)
+                let is_silent = !router.is_alive(question.home, clock);
+                is_silent && tries.note_stall(caller, self.due_at, clock, router)
+                    || tries.have_claims_lapsed(caller.number, clock)
             }) && let Query::Read(Read { when: When::Latest { claim, .. }, .. }) = &mut question.query
             {
                 // The home may hear this compute node without being heard, and each copy would claim anew.

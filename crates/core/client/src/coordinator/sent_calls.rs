@@ -185,7 +185,7 @@ impl<T> SentCalls<T> {
         if self.is_idle {
             return;
         }
-        if is_history_over {
+        if is_history_over && !around.clock.was_just_paused() {
             self.abandon_silent_witnesses(around);
         }
         self.is_idle = true;

@@ -182,7 +182,7 @@ impl Executor {
     fn new_caller(&self) -> Caller {
         let number = self.shared.new_try();
         let age = self.shared.new_age(number, self.epoch);
-        Caller { number, epoch: self.epoch, age, role: Role::Retry, was_beaten: false }
+        Caller::new(number, self.epoch, age, Role::Retry)
     }
 
     fn handle_message(&mut self, home: HomeId, message: ToExecutor) {

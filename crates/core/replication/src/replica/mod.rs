@@ -281,6 +281,7 @@ impl<M: StateMachine> Replica<M> {
             conflicts: 0,
             hottest: Vec::new(),
             longest_lines: Vec::new(),
+            holdups: Vec::new(),
             repair: None,
             comparisons: self.comparison.tally(),
         };

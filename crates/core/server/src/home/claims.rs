@@ -319,6 +319,25 @@ impl Claims {
         }
     }
 
+    /// Of the claims that the section has had for longer than any turn lasts, the one that most others wait for: its offset,
+    /// their number, and how long it has been held.
+    pub fn worst_holdup(&self, age: Age, now: Now) -> Option<(u64, u64, Duration)> {
+        let holdups = self.holders.get(&age)?.pages.iter().flat_map(|&page| {
+            let places = self.places(page);
+            let is_long_held = |place: &&Place| {
+                !place.is_turn() && place.waiter.is_none() && now >= place.since + self.unrenewed_lapse
+            };
+            places[places_of(places, age)].iter().filter(is_long_held).filter_map(move |held| {
+                let waits = |it: &&Place| it.waiter.is_some() && held.holds_up(it.age, it.claim);
+                let masks =
+                    places.iter().filter(waits).map(|it| it.mask & held.mask).filter(|&mask| mask != 0);
+                let offset = Lines { page, mask: masks.clone().next()? }.offset();
+                Some((offset, masks.count() as u64, now - held.since))
+            })
+        });
+        holdups.max_by_key(|&(_, waiting, _)| waiting)
+    }
+
     /// Gives up all of a section's places. `will_write` tells which lines it has prepared a write to.
     pub fn release(&mut self, age: Age, will_write: impl Fn(Lines) -> bool) {
         for page in self.holders.remove(&age).map(|holder| holder.pages).unwrap_or_default() {

@@ -69,7 +69,7 @@ pub enum HomeRequest {
     /// This section no longer needs its claims here. A prepare implies it. Not answered.
     Release(Age),
     /// These sections are alive; a claim that is not renewed for [`CLAIM_LAPSE`] lapses. Not answered.
-    Renew(Vec<Age>),
+    Renew(Vec<Renewal>),
     /// To the witness, which settles the try if it is open. Answered by `Outcome`.
     AskOutcome(RequestId, TryId),
     /// From participant `asker`, which prepared the try at `proposal` and is settling it. `term` is the one
@@ -267,6 +267,19 @@ pub enum HomeReply {
     /// Not the answer. A read without a claim waits among other sections, so its try is to renew and release its place
     /// as it would a claim.
     InLine(RequestId),
+}
+
+/// A section that still wants its places in line, and whose it is. All but the age is for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    /// What its places are kept under.
+    pub age: Age,
+    /// Its compute node's.
+    pub epoch: Epoch,
+    /// The system's number for the thread that began the try, or 0.
+    pub thread: u32,
+    /// How long its coordinator lets this try keep its claims.
+    pub bound_ms: u32,
 }
 
 /// How long a claim outlives its compute node's last word of it. Renew four times as often.

@@ -226,6 +226,7 @@ mod tests {
             conflicts: 0,
             hottest: Vec::new(),
             longest_lines: Vec::new(),
+            holdups: Vec::new(),
             repair: None,
             comparisons: Default::default(),
         };

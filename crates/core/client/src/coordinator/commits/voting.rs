@@ -285,7 +285,7 @@ impl<T> Voting<T> {
     pub fn sweep(&mut self, live: Option<Epoch>, clock: &Clock, router: &mut Router) -> Vec<TryKey> {
         let mut expired = Vec::new();
         for (&key, sent) in &mut self.sent {
-            if clock.has_passed(sent.deadline) {
+            if clock.has_passed(sent.deadline) && !clock.is_in_grace(sent.sent_at) {
                 expired.push(key);
             } else if let Some(request) = sent.chase(live, clock, router) {
                 self.settling.insert(request, key);

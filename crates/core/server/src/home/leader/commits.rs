@@ -103,6 +103,7 @@ impl Leader {
             }
             return;
         }
+        self.retention.note_validation(prepare.read_at, state);
         match self.validate(from, &prepare, state, cx) {
             Ok(proposal) => self.accept(from, prepare, proposal, state, cx),
             Err(refusal) => {

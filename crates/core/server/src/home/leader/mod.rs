@@ -199,8 +199,11 @@ impl Leader {
                 self.calls.receive(from, message, Facts::new(&self.interests.busy, state, cx));
             }
             HomeRequest::Release(age) => self.interests.release(age),
-            HomeRequest::Renew(ages) => {
-                ages.into_iter().for_each(|age| self.interests.claims.renew(age, cx.clock.now))
+            HomeRequest::Renew(renewals) => {
+                for renewal in renewals {
+                    self.interests.claims.renew(renewal.age, cx.clock.now);
+                    self.statistics.look_for_holdup(renewal, &self.interests.claims, cx.clock.now);
+                }
             }
             HomeRequest::Acknowledge(acks) => self.witness.acks.add(*acks),
             HomeRequest::AskOutcome(_, id) if self.latecomers.has_try(from, id) => {}
@@ -226,6 +229,9 @@ impl Leader {
     }
 
     fn handle_read(&mut self, waiter: Waiter, request: HomeRequest, state: &State, cx: &mut Host) {
+        if let HomeRequest::Confirm { read_at, .. } = request {
+            self.retention.note_validation(read_at, state);
+        }
         let (reads, mut source) = self.reading();
         reads.handle_read(waiter, request, &mut source, state, cx);
     }
@@ -352,6 +358,7 @@ impl Leader {
         self.interests.claims.lapse(cx.clock.now, |waiter| self.reads.holds(waiter));
         self.interests.executors.lapse(cx.clock.now, |epoch| cx.view.is_fenced(epoch));
         self.interests.busy.cool(cx.clock.now);
+        self.statistics.age_holdups(cx.clock.now);
         self.calls.lapse(Facts::new(&self.interests.busy, state, cx));
         let (reads, mut source) = self.reading();
         reads.expire_waiting(&mut source, state, cx);

@@ -2,8 +2,11 @@
 //!
 //! Versions go by the oldest open read-only try, of which the root tells every home. The records go by the wall clock, in steps that
 //! are logged, so that all replicas forget the same things.
+//!
+//! Once an emptied page is forgotten, no page without a record can be shown to have stayed empty since before that. A try that read one
+//! so long ago loses, and would lose again each time. So when such a try turns up, nothing is forgotten for twice as long as it took.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use holdfast_wire::ids::Epoch;
 use holdfast_wire::message::Readers;
@@ -13,12 +16,19 @@ use crate::home::state::{Command, State};
 use crate::home::versions::Versions;
 use crate::host::Host;
 
+/// A week of steps. A try that is slower still counts as that slow.
+const MAX_STEPS_REMEMBERED: usize = 1024;
+
 pub(super) struct Retention {
     pub versions: Versions,
     /// The stamp of the oldest open read-only try, and since when it has been the oldest.
     oldest_reader: Option<(Time, Now)>,
-    /// When the last [`Command::Age`] was logged, by both clocks.
-    aged_at: (Now, Time),
+    /// When the last [`Command::Age`] was logged.
+    aged_at: Now,
+    /// The logical times of this leader's last steps, ascending.
+    steps: VecDeque<Time>,
+    /// So many of the next steps forget no page.
+    steps_without_sweep: usize,
 }
 
 impl Retention {
@@ -26,7 +36,9 @@ impl Retention {
         Retention {
             versions: Versions::new(stamp, cx.shared.version_budget_bytes),
             oldest_reader: None,
-            aged_at: (cx.clock.now, Time::ZERO),
+            aged_at: cx.clock.now,
+            steps: VecDeque::new(),
+            steps_without_sweep: 0,
         }
     }
 
@@ -42,14 +54,29 @@ impl Retention {
         self.oldest_reader.map(|(_, since)| since)
     }
 
+    /// A try wants to know whether what it read at `read_at` still holds.
+    #[inline]
+    pub fn note_validation(&mut self, read_at: Time, state: &State) {
+        if read_at < state.pages.absent_since() {
+            let steps_taken = self.steps.len() - self.steps.partition_point(|&step| step < read_at);
+            self.steps_without_sweep = self.steps_without_sweep.max(2 * (steps_taken + 1));
+        }
+    }
+
     /// The next step of ageing, if it is due. An epoch's day does not run while one of its tries is `undecided`.
     pub fn age(&mut self, undecided: impl Iterator<Item = Epoch>, time: Time, cx: &Host) -> Option<Command> {
-        if cx.clock.now < self.aged_at.0 + cx.shared.config.age_step {
+        if cx.clock.now < self.aged_at + cx.shared.config.age_step {
             return None;
         }
         let live: BTreeSet<Epoch> = cx.view.computes.keys().copied().chain(undecided).collect();
-        let sweep_below = self.aged_at.1;
-        self.aged_at = (cx.clock.now, time);
+        let sweep_below =
+            self.steps.back().copied().filter(|_| self.steps_without_sweep == 0).unwrap_or_default();
+        self.steps_without_sweep = self.steps_without_sweep.saturating_sub(1);
+        self.aged_at = cx.clock.now;
+        if self.steps.len() == MAX_STEPS_REMEMBERED {
+            self.steps.pop_front();
+        }
+        self.steps.push_back(time);
         Some(Command::Age { live: Vec::from_iter(live), next_epoch: cx.view.next_epoch, sweep_below })
     }
 }

@@ -1,12 +1,16 @@
 //! What a leader counts: load, by which the root balances slots, and conflicts, for the operator. No answer depends on it.
 
 use holdfast_wire::ids::SlotId;
-use holdfast_wire::message::{Decision, Led};
-use holdfast_wire::status::ReplicaStatus;
+use holdfast_wire::message::{Decision, Led, Renewal};
+use holdfast_wire::status::{Holdup, ReplicaStatus};
+use holdfast_wire::time::Now;
 use rustc_hash::FxHashMap;
+
+use crate::home::claims::Claims;
 
 /// How many lines' conflicts are counted.
 const MAX_HOT_LINES: usize = 256;
+const MAX_HOLDUPS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Statistics {
@@ -16,6 +20,8 @@ pub(super) struct Statistics {
     conflicts: u64,
     /// Conflicts by the line's offset. At most [`MAX_HOT_LINES`].
     hot_lines: FxHashMap<u64, u64>,
+    /// Each with when it was last seen, the latest last. At most [`MAX_HOLDUPS`], and one for each thread.
+    holdups: Vec<(Holdup, Now)>,
 }
 
 impl Statistics {
@@ -39,11 +45,30 @@ impl Statistics {
         *self.hot_lines.entry(offset).or_default() += 1;
     }
 
+    /// The section is alive. Notes its thread, if others have been waiting for it for long.
+    pub fn look_for_holdup(&mut self, renewal: Renewal, claims: &Claims, now: Now) {
+        let Renewal { age, epoch, thread, bound_ms } = renewal;
+        let Some((offset, waiting, held)) = claims.worst_holdup(age, now) else { return };
+        self.holdups.retain(|(known, _)| (known.epoch, known.thread) != (epoch, thread));
+        if self.holdups.len() == MAX_HOLDUPS {
+            self.holdups.remove(0);
+        }
+        let held_ms = held.as_millis() as u64;
+        self.holdups.push((Holdup { epoch, thread, offset, waiting, held_ms, bound_ms, ago_ms: 0 }, now));
+    }
+
+    pub fn age_holdups(&mut self, now: Now) {
+        for (holdup, seen_at) in &mut self.holdups {
+            holdup.ago_ms = now.saturating_sub(*seen_at).as_millis() as u64;
+        }
+    }
+
     pub fn report(&mut self, led: &mut Led) {
         led.load = self.load.drain().collect();
     }
 
     pub fn describe(&self, status: &mut ReplicaStatus) {
+        status.holdups = self.holdups.iter().map(|&(holdup, _)| holdup).collect();
         status.commits = self.commits;
         status.conflicts = self.conflicts;
         status.hottest = self.hot_lines.iter().map(|(&offset, &count)| (offset, count)).collect();
