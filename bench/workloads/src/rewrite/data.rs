@@ -147,6 +147,19 @@ impl<'a> Rewriter<'a> {
         result
     }
 
+    /// Rewrites the picks in so many tries, and leaves the last one open, as a thread that hangs would.
+    pub fn leave_open(&mut self, picks: &[Pick], tries: u32) -> Result<Section> {
+        let mut section = self.data.space.begin()?;
+        loop {
+            let result = picks.iter().try_for_each(|pick| self.rewrite(&mut section, pick, &mut None));
+            match result {
+                Ok(()) if section.tries() >= tries => return Ok(section),
+                Err(error) if !error.is_retryable() => return Err(error.into()),
+                _ => section.retry()?,
+            }
+        }
+    }
+
     fn first_record(&self, pick: &Pick) -> u64 {
         pick.record & !(self.buffer.len() as u64 - 1)
     }

@@ -12,6 +12,8 @@ pub mod record;
 mod verify;
 
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -49,6 +51,10 @@ pub struct Options {
     /// Meanwhile, this many more threads of this process fight over one line. The report has them as `fighters`
     #[arg(long, value_name = "THREADS", default_value_t = 0)]
     pub fighters: u32,
+    /// A second into the measurement, one more thread hangs in this try of a section, until the end. From the fourth
+    /// on, it surely has claims
+    #[arg(long, value_name = "TRY", value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub hang_in_try: Option<u32>,
     /// Run nothing: load what is missing, and verify the data and every run that did not finish
     #[arg(long)]
     pub verify_only: bool,
@@ -92,7 +98,16 @@ pub fn run(space: &Space, options: &Options) -> Result<Report> {
             },
         )
     };
-    let fight = counter::fight_during(space, options.fighters, measure)?;
+    let hang = |tries| {
+        thread::sleep(Duration::from_secs_f64(options.pace.warmup + 1.0));
+        let picks = picker.picks(seat, options.pace.threads.into(), 0);
+        Rewriter::new(data, None, plan.mix.whole_pages).leave_open(&picks, tries)
+    };
+    let fight = thread::scope(|scope| {
+        let hung = options.hang_in_try.map(|tries| scope.spawn(move || hang(tries)));
+        let fight = counter::fight_during(space, options.fighters, measure)?;
+        hung.map(|hung| hung.join().expect("it only hangs")).transpose().map(|_| fight)
+    })?;
     // The space has this process's final counts now.
     file.map(std::fs::remove_file).transpose()?;
 

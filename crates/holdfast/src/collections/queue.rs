@@ -143,6 +143,7 @@ pub(super) async fn push_range(
 /// Reads the whole queue, shard by shard, and checks its order.
 pub async fn walk(section: &mut AsyncSection, queue: &Handle) -> Result<Contents> {
     check(queue)?;
+    section.time_each_step();
     let mut contents = Contents::default();
     contents.allocations.extend((queue.kind == Kind::Queue as u32).then(|| queue.addr()));
     section.prefetch(&[range(queue)?]).await?;
