@@ -81,7 +81,8 @@ fn timed<T>(call: impl FnOnce() -> T) -> Duration {
 }
 
 fn hurry(space: &Space, base: Addr, timeout: Duration) -> Duration {
-    let calls: [fn(&mut Section, Addr) -> Result<(), Error>; 4] = [
+    type Call = fn(&mut Section, Addr) -> Result<(), Error>;
+    let calls: [Call; 4] = [
         |section, base| section.prefetch(&[(base, 8)]),
         |section, _| section.alloc(1 << 30, Addr::NULL).map(drop),
         |section, _| section.alloc(3000, Addr::NULL).map(drop),
