@@ -60,7 +60,7 @@ pub async fn send_call(
     loop {
         let deadline = port::deadline(port);
         if shared.epoch().is_none() {
-            port::rejoined(port, shared, deadline).await?;
+            shared.rejoined(port, deadline).await?;
         }
         // Even if the line has moved. An executor then hears that the last sending is cancelled before it gets the next.
         let witness = *first_witness.get_or_insert_with(|| shared.home_of(about_line / PAGE_BYTES as u64));
@@ -72,7 +72,7 @@ pub async fn send_call(
             let news = port::call(port, deadline, task).await;
             let has_timed_out =
                 matches!(news, Err(Failure::Unavailable(_)) | Ok(Done::Call(CallNews::TimedOut)));
-            if has_timed_out && port::has_slept_through(port, shared, deadline) {
+            if has_timed_out && shared.has_slept_through(port, deadline) {
                 break CallOutcome::Withdrawn;
             }
             match news? {

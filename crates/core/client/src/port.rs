@@ -15,9 +15,9 @@ use holdfast_wire::space::{Lines, PAGE_BYTES, PageNo};
 use holdfast_wire::time::{Now, Time};
 use smallvec::SmallVec;
 
+use crate::ClaimBound;
 use crate::buffers::read_set::ReadSet;
 use crate::buffers::write_buffer::WriteBuffer;
-use crate::{ClaimBound, Shared};
 
 /// Empty buffers, for a [`Port`] to keep between sections.
 #[derive(Default)]
@@ -416,20 +416,6 @@ pub(super) fn deadline(port: &impl Port) -> Now {
 /// Waits until the compute node has an epoch.
 pub async fn joined(port: &mut impl Port) -> Result<(), Failure> {
     call(port, deadline(port), Task::Join).await.map(drop)
-}
-
-/// As [`joined`], for a try that is about to begin. If the process has slept through the time, that is no failure: the
-/// try will fail as fenced, and may be retried.
-pub async fn rejoined(port: &mut impl Port, shared: &Shared, deadline: Now) -> Result<(), Failure> {
-    match call(port, deadline, Task::Join).await {
-        Err(Failure::Unavailable(_)) if has_slept_through(port, shared, deadline) => Ok(()),
-        result => result.map(drop),
-    }
-}
-
-/// Whether the process was paused during the call that has this deadline. Its timing out then says nothing of the cluster.
-pub(super) fn has_slept_through(port: &impl Port, shared: &Shared, deadline: Now) -> bool {
-    deadline.saturating_sub(port.timeout()) < shared.asleep_at()
 }
 
 /// Asks a try's witness for its outcome, which settles the try if it is open.

@@ -12,7 +12,7 @@ use holdfast_wire::time::{Now, Time};
 use holdfast_wire::view::{Moved, View};
 
 use crate::cache::Freshness;
-use crate::port::TryNo;
+use crate::port::{self, Failure, Port, Task, TryNo};
 use crate::{Cache, SlowLog, Totals};
 
 /// The low bits of an age's tie-break hold the epoch, which keeps compute nodes' ages apart.
@@ -35,6 +35,7 @@ pub struct Shared {
     /// For each home, whether its leader seems to be up.
     reachable: Box<[AtomicBool]>,
     root_heard_at: Mutex<Now>,
+    /// A moment within the process's last pause.
     asleep_at: Mutex<Now>,
     pub(super) cache: Arc<Cache>,
     pub(super) freshness: Freshness,
@@ -239,9 +240,19 @@ impl Shared {
         *self.root_heard_at.lock().unwrap_or_else(PoisonError::into_inner) = now;
     }
 
-    /// A moment within the process's last pause.
-    pub(super) fn asleep_at(&self) -> Now {
-        *self.asleep_at.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Waits for an epoch, for a try that is about to begin. If the process has slept through the time, that is no failure: the
+    /// try will fail as fenced, and may be retried.
+    pub async fn rejoined(&self, port: &mut impl Port, deadline: Now) -> Result<(), Failure> {
+        match port::call(port, deadline, Task::Join).await {
+            Err(Failure::Unavailable(_)) if self.has_slept_through(port, deadline) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    /// Whether the process was paused during the call that has this deadline. Its timing out then says nothing of the cluster.
+    pub(super) fn has_slept_through(&self, port: &impl Port, deadline: Now) -> bool {
+        deadline.saturating_sub(port.timeout())
+            < *self.asleep_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn note_pause(&self, asleep_at: Now) {

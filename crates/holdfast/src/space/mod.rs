@@ -232,8 +232,7 @@ impl Space {
         if port.shared().epoch().is_none() {
             let shared = port.shared().clone();
             let deadline = port.now().saturating_add(time_left);
-            block_on(client::rejoined(&mut port, &shared, deadline))
-                .map_err(|failure| self.describe(failure))?;
+            block_on(shared.rejoined(&mut port, deadline)).map_err(|failure| self.describe(failure))?;
         }
         Ok(Section::new(AsyncSection::new(self.clone(), port, mode)))
     }

@@ -446,7 +446,7 @@ impl<P: Port> Try<P> {
             self.wait_for(until, Task::Sleep).await?;
         }
         let joined = match self.shared.epoch() {
-            None => port::rejoined(&mut self.port, &self.shared, deadline).await,
+            None => self.shared.rejoined(&mut self.port, deadline).await,
             Some(_) => Ok(()),
         };
         let is_call = age.is_of_call();
@@ -492,7 +492,7 @@ impl<P: Port> Try<P> {
         self.this.stats.round_trips += 1;
         match self.wait_for(deadline, task).await {
             Err(Failure::Unavailable(_) | Failure::Overloaded)
-                if chosen.is_none() && port::has_slept_through(&self.port, &self.shared, deadline) =>
+                if chosen.is_none() && self.shared.has_slept_through(&self.port, deadline) =>
             {
                 Err(Failure::Conflict(None))
             }
