@@ -3,7 +3,7 @@
 use std::fmt;
 
 /// The address of the space's first byte. No process's own memory lies near it.
-pub const SPACE_BASE: u64 = 0x2000_0000_0000;
+pub const SPACE_BASE: u64 = holdfast_wire::space::SPACE_BASE;
 /// The unit of placement and caching.
 pub const PAGE_BYTES: usize = holdfast_wire::space::PAGE_BYTES;
 

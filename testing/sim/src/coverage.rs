@@ -121,6 +121,8 @@ pub enum Seen {
     CachedPageChanged,
     /// A home sent lines that no try was waiting for.
     LinesFetchedAhead,
+    /// A home sent more than a read had asked for.
+    ExtraLines,
     /// A home confirmed that lines had not changed.
     ReadsConfirmed,
     // What programs saw.

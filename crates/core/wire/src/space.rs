@@ -17,6 +17,8 @@ pub const RUN_BYTES: u64 = 64 << 10;
 pub const PAGES_PER_RUN: u64 = RUN_BYTES / PAGE_BYTES as u64;
 /// The largest space that a cluster can have: 2 TiB.
 pub const MAX_SPACE_BYTES: u64 = 2 << 40;
+/// The address by which programs know the space's first byte. No process's own memory lies near it.
+pub const SPACE_BASE: u64 = 0x2000_0000_0000;
 /// Homes serve every offset below this.
 pub const OFFSET_LIMIT: u64 = 1 << 44;
 
@@ -24,6 +26,12 @@ pub const OFFSET_LIMIT: u64 = 1 << 44;
 pub type PageNo = u64;
 /// A set of one page's 64 lines: bit `i` is line `i`.
 pub type LineMask = u64;
+
+/// The offset that a word points to, if it could be an address in the space.
+#[inline]
+pub fn pointee(word: u64) -> Option<u64> {
+    word.checked_sub(SPACE_BASE).filter(|&offset| offset < MAX_SPACE_BYTES)
+}
 
 /// Runs are dealt to the slots in turn. Only the view says which home has the slot.
 #[inline]

@@ -3,7 +3,7 @@
 use holdfast_checker::Op;
 use holdfast_client::executor::{Geometry, Workspace};
 use holdfast_client::{Failure, Try};
-use holdfast_wire::space::{Extent, LINE_BYTES, PAGE_BYTES, PageNo};
+use holdfast_wire::space::{Extent, LINE_BYTES, PAGE_BYTES, PageNo, SPACE_BASE, pointee};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -11,8 +11,6 @@ use super::scribbles::draw_extent;
 use crate::spread;
 use crate::world::{Body, Place, ProcedureRun, Program, Scribble, Stroke};
 
-/// A word with these upper bits is a pointer, and the rest is its offset.
-const POINTER_TAG: u64 = 0xA11C << 48;
 /// Pointers lead to the first lines of the scribbled pages, where plain sections write too.
 const LINES_POINTED_TO: u64 = 12;
 /// How many lines most calls start at.
@@ -76,7 +74,7 @@ pub struct Pointers;
 
 impl Geometry for Pointers {
     fn offset_of(&self, word: u64) -> Option<u64> {
-        let offset = word ^ POINTER_TAG;
+        let offset = pointee(word)?;
         Scribble::pages().any(|page| page == offset / PAGE_BYTES as u64).then_some(offset)
     }
 
@@ -90,7 +88,7 @@ impl Geometry for Pointers {
 }
 
 pub fn pointer_to(offset: u64) -> u64 {
-    POINTER_TAG | offset
+    SPACE_BASE + offset
 }
 
 fn line_of(page: u64, line: u64) -> u64 {

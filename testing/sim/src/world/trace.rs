@@ -103,7 +103,7 @@ impl fmt::Display for Brief<&Message> {
                 prepare.ops.iter().try_for_each(|op| write!(f, "; {}", Brief(op)))
             }
             Message::ToHome(home, request) => write!(f, "h{home} {request:?}"),
-            Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor }) => {
+            Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor, .. }) => {
                 let first = &bytes[..bytes.len().min(8)];
                 write!(
                     f,

@@ -214,6 +214,7 @@ impl Wiretap {
                     }
                 }
             }
+            HomeReply::Data { extras: Some(_), .. } => coverage.note(Seen::ExtraLines),
             HomeReply::Ahead(_) => coverage.note(Seen::LinesFetchedAhead),
             HomeReply::Data { .. }
             | HomeReply::Listing { .. }

@@ -30,8 +30,8 @@ pub struct LineUse {
     pub steps: u32,
     /// How many of those the cache has served in full.
     pub saved_trips: u32,
-    /// A line to fetch ahead, if the read under way has to go to a home.
-    companion: Option<Lines>,
+    /// A line to bring along, if the read under way has to go to a home.
+    pub companion: Option<Lines>,
     /// How often a notice was too old for it.
     letdowns: usize,
     /// A home has subscribed some line for it.
@@ -56,7 +56,6 @@ impl<P: Port> Try<P> {
     /// Takes from the cache what it can, and leaves the rest in `extents`. Returns whom to subscribe those for, if anybody.
     pub(super) fn take_cached_lines(&mut self, extents: &mut Extents, cacheable: bool) -> Option<Subscriber> {
         self.this.lines.steps += 1;
-        let companion = self.this.lines.companion.take();
         if !cacheable {
             return None;
         }
@@ -79,12 +78,6 @@ impl<P: Port> Try<P> {
         if extents.is_empty() {
             self.this.lines.saved_trips += 1;
             return None;
-        }
-        if let Some(lines) = companion.map(|lines| self.lacking(lines))
-            && lines.mask != 0
-            && self.shared.cache.lines.policy.may_fetch_ahead(lines)
-        {
-            self.ask_ahead(lines);
         }
         let cache = &self.shared.cache;
         let is_small = extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= RUN_BYTES;

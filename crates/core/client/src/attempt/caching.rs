@@ -77,6 +77,7 @@ impl<P: Port> Try<P> {
                 when: When::Snapshot(stamp),
                 extents: [Extent::whole(page)][..].into(),
                 subscriber: self.shared.cache.subscriber(),
+                extras: None,
             };
             Question { optional, ..Question::new(self.this.slot_map.home_of(page), Query::Read(read)) }
         });

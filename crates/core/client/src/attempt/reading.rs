@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_wire::ids::HomeId;
-use holdfast_wire::message::{Claim, FeedCursor, HomeReply, Read, When};
+use holdfast_wire::message::{Claim, Extras, FeedCursor, HomeReply, IdleLines, Read, When};
 use holdfast_wire::prefetch::warm;
 use holdfast_wire::space::{Extent, LINE_BYTES, Lines, PAGE_BYTES};
 use holdfast_wire::time::Span;
@@ -24,7 +24,7 @@ pub const MAX_FETCH_BYTES: usize = 4 << 20;
 const MAX_EXTENTS_PER_READ: usize = 32;
 /// Beyond this a try lets go of the bytes that it has fetched.
 const MAX_HELD_BYTES: usize = 256 << 20;
-/// A writing try that has fetched from a page this often is walking through it, and gets the rest.
+/// A writing try that has fetched from a page this often is walking through it, and asks for the rest.
 const FETCHES_BEFORE_WHOLE_PAGE: u8 = 3;
 const MAP_POLL: Duration = Duration::from_millis(5);
 const MAP_TIMEOUT: Duration = Duration::from_millis(300);
@@ -120,7 +120,10 @@ impl<P: Port> Try<P> {
                 // Lines that have changed since this very try fetched them are not worth caching.
                 let has_changed = self.add_dropped(&mut missing);
                 let step = match missing.is_empty() {
-                    false => self.fetch(&mut missing, cacheable && !has_changed).await,
+                    false => {
+                        let object = Extent::split(offset, into.len() as u64).next();
+                        self.fetch(&mut missing, cacheable && !has_changed, object).await
+                    }
                     true => self.move_up().await,
                 };
                 step.map_err(|failure| self.fail(failure))?;
@@ -149,7 +152,7 @@ impl<P: Port> Try<P> {
             self.find_missing(offset, len.min(room), &mut missing);
             room = room.saturating_sub(len);
         }
-        self.fetch(&mut missing, cacheable).await
+        self.fetch(&mut missing, cacheable, None).await
     }
 
     fn limit_memory(&mut self) {
@@ -169,13 +172,9 @@ impl<P: Port> Try<P> {
     /// Adds, for each page of the range, the run of lines to fetch before it can be read.
     pub(super) fn find_missing(&self, offset: u64, len: usize, missing: &mut Extents) {
         for extent in Extent::split(offset, len as u64) {
-            let (fetched, fetches) = self.this.reads.fetched(extent.page);
-            let mask = self.this.writes.unsettled(extent) & !fetched;
+            let mask = self.this.writes.unsettled(extent) & !self.this.reads.fetched(extent.page).0;
             if mask != 0 && !self.this.pinned.contains_key(&extent.page) {
-                // A retry would claim the whole page.
-                let whole = fetches == FETCHES_BEFORE_WHOLE_PAGE && self.history.failed_tries == 0;
-                missing
-                    .push(covering(Lines { page: extent.page, mask: if whole { !fetched } else { mask } }));
+                missing.push(covering(Lines { page: extent.page, mask }));
             }
         }
     }
@@ -195,20 +194,31 @@ impl<P: Port> Try<P> {
         was_dropped
     }
 
-    async fn fetch(&mut self, missing: &mut Extents, cacheable: bool) -> Result<(), Failure> {
+    /// `object`: what the program is reading, unless it has only named what it will read.
+    async fn fetch(
+        &mut self,
+        missing: &mut Extents,
+        cacheable: bool,
+        mut object: Option<Extent>,
+    ) -> Result<(), Failure> {
         const MAX_PAGES: usize = MAX_FETCH_BYTES / PAGE_BYTES;
         self.add_last_reads(missing);
         let later: Vec<Extent> = missing.drain(missing.len().min(MAX_PAGES)..).collect();
         let mut later = later.chunks(MAX_PAGES);
         loop {
-            self.fetch_at_once(missing, cacheable).await?;
+            self.fetch_at_once(missing, cacheable, object.take()).await?;
             let Some(next) = later.next() else { return Ok(()) };
             missing.clear();
             missing.extend_from_slice(next);
         }
     }
 
-    async fn fetch_at_once(&mut self, extents: &mut Extents, cacheable: bool) -> Result<(), Failure> {
+    async fn fetch_at_once(
+        &mut self,
+        extents: &mut Extents,
+        cacheable: bool,
+        object: Option<Extent>,
+    ) -> Result<(), Failure> {
         if extents.is_empty() {
             return Ok(());
         }
@@ -229,7 +239,22 @@ impl<P: Port> Try<P> {
         if let Some(subscriber) = subscriber {
             self.subscribe(&mut questions, subscriber);
         }
+        object.into_iter().for_each(|object| self.ask_for_extras(object, &mut questions));
         self.fetch_and_keep(questions, extents).await
+    }
+
+    /// Extras come without claims, so a try that needs those does without.
+    fn ask_for_extras(&mut self, object: Extent, questions: &mut [Question]) {
+        let companion = self.this.lines.companion.take();
+        let [Question { query: Query::Read(read), .. }] = questions else { return };
+        if read.when.claims() {
+            return;
+        }
+        let (fetched, fetches) = self.this.reads.fetched(object.page);
+        let rest = if fetches == FETCHES_BEFORE_WHOLE_PAGE { !fetched } else { 0 };
+        let rest = Lines { page: object.page, mask: rest };
+        let companion = companion.unwrap_or(Lines { mask: 0, ..rest });
+        read.extras = Some(Box::new(Extras { object, lines: [rest, companion] }));
     }
 
     async fn fetch_snapshot(&mut self, wanted: &[Extent], cacheable: bool) -> Result<(), Failure> {
@@ -321,7 +346,7 @@ impl<P: Port> Try<P> {
         for group in alike.flat_map(|alike| alike.chunks(MAX_EXTENTS_PER_READ)) {
             let extents: SmallVec<[Extent; 3]> =
                 group.iter().map(|&(.., place)| extents[place as usize]).collect();
-            let read = Read { when: when(extents[0].into()), extents, subscriber: None };
+            let read = Read::new(when(extents[0].into()), extents);
             questions.push(Question::new(group[0].0, Query::Read(read)));
         }
         questions
@@ -352,6 +377,9 @@ impl<P: Port> Try<P> {
             }
             held = held.skip(extent.len.into());
         }
+        for (lines, bytes, span) in data.extras.iter().flat_map(|extras| extras.each()) {
+            self.this.reads.insert_lines(lines, bytes, span);
+        }
         Ok(())
     }
 }
@@ -374,11 +402,12 @@ pub struct Data {
     pub bytes: Bytes,
     pub span: Span,
     pub cursor: Option<FeedCursor>,
+    pub extras: Option<Box<IdleLines>>,
 }
 
 impl Data {
     pub fn of(question: Question) -> Option<Data> {
-        let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, .. })) =
+        let (Query::Read(read), Some(HomeReply::Data { bytes, span, cursor, extras, .. })) =
             (question.query, question.answer)
         else {
             return None;
@@ -392,6 +421,7 @@ impl Data {
             bytes,
             span,
             cursor,
+            extras,
         })
     }
 }

@@ -34,7 +34,7 @@ impl<P: Port> Try<P> {
         let (end, mut timeout) = (self.deadline(), FIRST_TIMEOUT);
         while self.renew_timeout(ranges, &mut timeout, end).ok()? {
             let questions = extents(ranges).map(|extent| {
-                let read = Read { when: When::Peek, extents: [extent][..].into(), subscriber: None };
+                let read = Read::new(When::Peek, [extent][..].into());
                 Question::new(self.this.slot_map.home_of(extent.page), Query::Read(read))
             });
             match self.ask(questions.collect()).await {

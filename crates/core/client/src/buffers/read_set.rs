@@ -166,6 +166,17 @@ impl ReadSet {
         true
     }
 
+    /// `bytes` has the lines one after another.
+    pub fn insert_lines(&mut self, lines: Lines, mut bytes: &[u8], span: Span) {
+        for extent in lines.extents() {
+            let its = bytes.split_off(..usize::from(extent.len)).expect("each line has its bytes");
+            self.insert_copy(extent, |into| {
+                into.extend_from_slice(its);
+                Some(span)
+            });
+        }
+    }
+
     pub fn bytes(&self, held: Held, len: usize) -> &[u8] {
         let bytes = held.large.map_or(&self.gathered[..], |large| &self.large[large as usize]);
         &bytes[held.at as usize..][..len]

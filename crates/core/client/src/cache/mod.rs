@@ -257,12 +257,7 @@ impl Cache {
     }
 
     pub(super) fn insert_ahead(&self, home: HomeId, ahead: &LinesAhead) {
-        let mut rest = &ahead.bytes[..];
-        for &(lines, from) in &ahead.pieces {
-            let span = Span { from, until: ahead.until.time() };
-            let Some(bytes) = rest.split_off(..lines.len_bytes()).filter(|_| from <= span.until) else {
-                return;
-            };
+        for (lines, bytes, span) in ahead.lines.each() {
             self.insert_lines_from(
                 home,
                 Subscribed { lines, bytes, span, cursor: ahead.cursor },

@@ -105,7 +105,7 @@ impl World {
             Message::ToHome(home, HomeRequest::Read(request, read)) => {
                 let bytes = vec![0; read.extents[0].len.into()].into();
                 let span = Span { from: Time::ZERO, until: forged_promise(Time::of_stamp(self.stamps)) };
-                Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor: None })
+                Message::FromHome(home, HomeReply::Data { request, bytes, span, cursor: None, extras: None })
             }
             _ => return None,
         })

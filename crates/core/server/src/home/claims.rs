@@ -155,6 +155,15 @@ impl Claims {
         rivals.fold(0, |mask, place| mask | place.mask)
     }
 
+    /// How many other sections wait for the lines. It counts no further than is of interest.
+    pub fn waiting_for(&self, lines: Lines, except: Age) -> usize {
+        const ENOUGH: usize = 16;
+        self.overlapping(lines)
+            .filter(|place| place.waiter.is_some() && place.age != except)
+            .take(ENOUGH)
+            .count()
+    }
+
     pub fn has_holder(&self, age: Age) -> bool {
         self.holders.contains_key(&age)
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::ceiling::Promised;
 use crate::ids::{Epoch, Term};
 use crate::space::Lines;
-use crate::time::Time;
+use crate::time::{Span, Time};
 
 /// Names a process's cache to the homes. Two caches may share a name, and then hear of each other's lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,12 +64,30 @@ pub struct Subscription {
 pub struct LinesAhead {
     /// Where the feed stood.
     pub cursor: FeedCursor,
+    /// The lines.
+    pub lines: IdleLines,
+}
+
+/// The newest bytes of lines that nobody is writing, waiting for or holding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdleLines {
     /// Some lines of a page, and the time from which they hold.
     pub pieces: Vec<(Lines, Time)>,
     /// All hold up to this time.
     pub until: Promised,
     /// 64 bytes for each line of the pieces, in order.
     pub bytes: Bytes,
+}
+
+impl IdleLines {
+    /// Each piece with its bytes and their span. It ends early if they make no sense.
+    pub fn each(&self) -> impl Iterator<Item = (Lines, &[u8], Span)> {
+        let mut rest = &self.bytes[..];
+        self.pieces.iter().map_while(move |&(lines, from)| {
+            let span = Span { from, until: self.until.time() };
+            Some((lines, rest.split_off(..lines.len_bytes()).filter(|_| from <= span.until)?, span))
+        })
+    }
 }
 
 /// A place in one leader's feed of changes.

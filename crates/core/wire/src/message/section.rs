@@ -5,7 +5,7 @@ use holdfast_planted::{Bug, planted};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::caching::{FeedCursor, LinesAhead, Notice, Subscriber, Subscription};
+use super::caching::{FeedCursor, IdleLines, LinesAhead, Notice, Subscriber, Subscription};
 use super::{BatchPart, FromCaller, FromExecutor, ToCaller, ToExecutor};
 use crate::ceiling::Promised;
 use crate::ids::{Age, Epoch, HomeId, SlotId, Term, TryId, TryKey};
@@ -201,6 +201,8 @@ pub enum HomeReply {
         span: Span<Promised>,
         /// Where the feed stood when the pages were subscribed. None: do not cache them.
         cursor: Option<FeedCursor>,
+        /// What the home has found of the read's [`Extras`]. They are not subscribed.
+        extras: Option<Box<IdleLines>>,
     },
     /// Answers a `Confirm` or a `Watch`: the lines have not changed.
     Confirmed {
@@ -296,6 +298,24 @@ pub struct Read {
     pub extents: SmallVec<[Extent; 3]>,
     /// The cache that will keep the answer. A snapshot subscribes whole pages, and any other read its lines.
     pub subscriber: Option<Subscriber>,
+    /// Only for the newest bytes.
+    pub extras: Option<Box<Extras>>,
+}
+
+impl Read {
+    /// For the extents alone.
+    pub fn new(when: When, extents: SmallVec<[Extent; 3]>) -> Read {
+        Read { when, extents, subscriber: None, extras: None }
+    }
+}
+
+/// What a reader will probably want next. The read neither waits for any of it nor claims it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extras {
+    /// What the program is reading. The home follows the pointers in it.
+    pub object: Extent,
+    /// Those with an empty mask are left out.
+    pub lines: [Lines; 2],
 }
 
 /// Which version of the bytes a [`Read`] wants.

@@ -24,8 +24,8 @@ use holdfast_client::Cache;
 use holdfast_server::planted::take_commits;
 use holdfast_wire::ids::{TryId, TryKey};
 use holdfast_wire::message::{
-    Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, LinesAhead, Period, RequestId, RootReply,
-    Subscriber, ToExecutor, When,
+    Decision, FromCaller, FromExecutor, HomeReply, HomeRequest, IdleLines, LinesAhead, Period, RequestId,
+    RootReply, Subscriber, ToExecutor, When,
 };
 use holdfast_wire::space::{Extent, Lines, PAGES_PER_RUN, slot_of};
 use holdfast_wire::time::{Span, Time};
@@ -63,6 +63,18 @@ pub struct Oracle {
     sessions: Sessions,
     batches: Batches,
     listings: Vec<(Period, HomeReply)>,
+}
+
+fn claims_of(kind: &'static str, idle: &IdleLines, by: Peer, at: Micros) -> Vec<Claim> {
+    let mut rest = idle.bytes.clone();
+    let mut claims = Vec::new();
+    for &(lines, from) in &idle.pieces {
+        let span = Span { from, until: idle.until.time() };
+        for extent in lines.extents() {
+            claims.push(Claim { kind, by, at, extent, span, bytes: Some(rest.split_to(extent.len.into())) });
+        }
+    }
+    claims
 }
 
 impl World {
@@ -172,9 +184,10 @@ impl Oracle {
         let Some(question) = self.questions.get(&(asker, *request)) else { return };
         let claim = |kind, extent, span, bytes| Claim { kind, by, at, extent, span, bytes };
         match (question, reply) {
-            (HomeRequest::Read(_, read), HomeReply::Data { bytes, span, cursor, .. })
+            (HomeRequest::Read(_, read), HomeReply::Data { bytes, span, cursor, extras, .. })
                 if read.when != When::Peek =>
             {
+                extras.iter().for_each(|extras| self.claims.extend(claims_of("extra lines", extras, by, at)));
                 let (mut rest, span) = (bytes.clone(), Span::from(*span));
                 for &extent in &read.extents {
                     self.claims.push(claim("read", extent, span, Some(rest.split_to(extent.len.into()))));
@@ -217,25 +230,13 @@ impl Oracle {
     }
 
     fn hear_lines_ahead(&mut self, by: Peer, asker: Peer, home: HomeId, ahead: &LinesAhead, at: Micros) {
-        let mut rest = ahead.bytes.clone();
-        let until = ahead.until.time();
-        for &(lines, from) in &ahead.pieces {
-            for extent in lines.extents() {
-                let bytes = Some(rest.split_to(extent.len.into()));
-                self.claims.push(Claim {
-                    kind: "lines ahead",
-                    by,
-                    at,
-                    extent,
-                    span: Span { from, until },
-                    bytes,
-                });
-                if let Some(&subscriber) = self.subscribers.get(&asker) {
-                    let span = Span { from: until, until };
-                    let claim = Claim { kind: LINE_NOTICE, by, at, extent, span, bytes: None };
-                    self.notices.subscribe(home, subscriber, ahead.cursor, claim);
-                }
+        for claim in claims_of("lines ahead", &ahead.lines, by, at) {
+            if let Some(&subscriber) = self.subscribers.get(&asker) {
+                let span = Span { from: claim.span.until, ..claim.span };
+                let current = Claim { kind: LINE_NOTICE, by, at, extent: claim.extent, span, bytes: None };
+                self.notices.subscribe(home, subscriber, ahead.cursor, current);
             }
+            self.claims.push(claim);
         }
     }
 

@@ -8,7 +8,8 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{
-    Claim, FeedCursor, HomeReply, LinesAhead, MAX_READ_BYTES, Read, Refusal, RequestId, Subscription, When,
+    Claim, FeedCursor, HomeReply, IdleLines, LinesAhead, MAX_READ_BYTES, Read, Refusal, RequestId,
+    Subscription, When,
 };
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo, each_line};
 use holdfast_wire::time::{Now, Span, Time};
@@ -162,7 +163,9 @@ impl Source<'_> {
         }
         assert!(span.until.time() <= self.clock.time(), "a later write could fall within the span");
         let cursor = if is_current && held.until == Time::MAX { self.subscribe(read) } else { None };
-        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor })
+        let extras = read.extras.as_ref().filter(|_| is_latest);
+        let extras = extras.and_then(|extras| self.extras(extras, &read.extents, state, cx)).map(Box::new);
+        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor, extras })
     }
 
     /// Subscribes all of a read that has the newest bytes, or none of it. The feed would never list a write that is
@@ -180,18 +183,24 @@ impl Source<'_> {
         is_quiet.then(|| self.interests.feed.subscribe_pages(subscriber, pages))
     }
 
-    fn lines_in_use(&self, page: PageNo, except: Option<Age>) -> LineMask {
+    pub fn lines_in_use(&self, page: PageNo, except: Option<Age>) -> LineMask {
         let written = if planted(Bug::LockedLineSubscribed) { 0 } else { self.locks.written_lines(page) };
         written | self.interests.contended_lines(page, except)
     }
 
-    /// Those of the lines that can be had without waiting for anybody, or making anybody wait. None if there are none.
+    /// Subscribes the idle ones among the lines.
     pub fn fetch_ahead(&mut self, wanted: &Subscription, state: &State, cx: &Host) -> Option<LinesAhead> {
+        let lines = self.idle_lines(&wanted.lines, state, cx)?;
+        let subscribed = lines.pieces.iter().map(|&(lines, _)| lines);
+        Some(LinesAhead { cursor: self.interests.feed.subscribe_lines(wanted.subscriber, subscribed), lines })
+    }
+
+    /// Those of the lines that can be had without waiting for anybody, or making anybody wait. None if there are none.
+    pub fn idle_lines(&self, wanted: &[Lines], state: &State, cx: &Host) -> Option<IdleLines> {
         let until = self.clock.promised(state);
         let mut pieces = Vec::new();
         let mut bytes = Vec::new();
-        for &Lines { page, mask } in wanted.lines.iter().filter(|lines| Extent::whole(lines.page).is_valid())
-        {
+        for &Lines { page, mask } in wanted.iter().filter(|lines| Extent::whole(lines.page).is_valid()) {
             let Ok(owned) = self.answers_for(page, true, state, cx) else { continue };
             let lines = Lines { page, mask: mask & !self.lines_in_use(page, None) };
             let page = state.pages.get(page);
@@ -201,12 +210,11 @@ impl Source<'_> {
                 pieces.push((lines, from));
             }
         }
-        let cursor =
-            self.interests.feed.subscribe_lines(wanted.subscriber, pieces.iter().map(|&(lines, _)| lines));
-        (!pieces.is_empty()).then(|| LinesAhead { cursor, pieces, until, bytes: bytes.into() })
+        (!pieces.is_empty()).then(|| IdleLines { pieces, until, bytes: bytes.into() })
     }
 
-    /// A call's read has begun to wait. It counts toward making each line busy that it waits for.
+    /// A call's read has begun to wait. It counts toward making each line busy that it waits for, and once more for each
+    /// section that waits there already: a line of slow sections falls behind at a few calls a second.
     pub fn count_wait(&mut self, read: &Read) {
         let When::Latest { age, claim, .. } = read.when else { return };
         for &extent in &read.extents {
@@ -216,7 +224,8 @@ impl Source<'_> {
                     || self.interests.claims.must_wait(line, age, claim)
                     || self.interests.executors.recall(line, age, None)
                 {
-                    self.interests.busy.count(line);
+                    (0..=self.interests.claims.waiting_for(line, age))
+                        .for_each(|_| self.interests.busy.count(line));
                 }
             }
         }
@@ -229,7 +238,7 @@ impl Source<'_> {
             bytes.extend_from_slice(state.pages.read(extent));
         }
         let span = Span { from: Time::ZERO, until: Promised::NOTHING };
-        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor: None })
+        Ok(HomeReply::Data { request: waiter.1, bytes: bytes.into(), span, cursor: None, extras: None })
     }
 
     /// Passes once no prepared write covers the extents and nobody is ahead in line for them.

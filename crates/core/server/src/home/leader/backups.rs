@@ -69,7 +69,7 @@ impl Source<'_> {
             return Err(Blocked::Refused(Refusal::Malformed));
         }
         let at = self.reach(stamp, state, cx)?.at_most(stamp);
-        let mut read = Read { when: When::Snapshot(stamp), extents: Default::default(), subscriber: None };
+        let mut read = Read::new(When::Snapshot(stamp), Default::default());
         let mut masks = Vec::with_capacity(pages.len());
         let mut len_bytes = 0;
         for &page in pages {

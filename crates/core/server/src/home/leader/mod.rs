@@ -12,6 +12,7 @@ mod backups;
 mod clock;
 mod commits;
 mod executing;
+mod extras;
 mod gathering;
 mod inbox;
 mod interests;

@@ -27,7 +27,7 @@ fn word(page: PageNo) -> Extent {
 }
 
 fn read(when: When, pages: &[PageNo]) -> HomeRequest {
-    HomeRequest::Read(1, Read { when, extents: pages.iter().copied().map(word).collect(), subscriber: None })
+    HomeRequest::Read(1, Read::new(when, pages.iter().copied().map(word).collect()))
 }
 
 fn latest(claim: Claim) -> When {
@@ -99,7 +99,7 @@ impl Bench {
 fn a_malformed_read_is_refused() {
     let mut bench = Bench::serving();
     let mut ask_for = |extents: Vec<Extent>| {
-        let read = Read { when: When::Snapshot(START), extents: extents.into(), subscriber: None };
+        let read = Read::new(When::Snapshot(START), extents.into());
         bench.ask(HomeRequest::Read(1, read))
     };
     let most = vec![Extent::whole(P); MAX_READ_BYTES / PAGE_BYTES];
@@ -107,7 +107,7 @@ fn a_malformed_read_is_refused() {
     assert_eq!(ask_for([most, vec![word(P)]].concat()), refused(Refusal::Malformed));
     bench.state.pages.write(P, 0, &[1], START);
     let overhanging = Extent { page: P, start: PAGE_BYTES as u16, len: 200 };
-    let read = Read { when: When::Snapshot(START), extents: [overhanging][..].into(), subscriber: None };
+    let read = Read::new(When::Snapshot(START), [overhanging][..].into());
     assert_eq!(bench.ask(HomeRequest::Read(1, read)), refused(Refusal::Malformed));
 }
 
@@ -347,6 +347,7 @@ fn no_page_is_subscribed_that_is_locked_or_gone() {
             when: When::Snapshot(START),
             extents: [word(P)][..].into(),
             subscriber: Some(holdfast_wire::message::Subscriber::of(1)),
+            extras: None,
         };
         let Some(HomeReply::Data { cursor, .. }) = bench.ask(HomeRequest::Read(1, read)) else {
             panic!("no data")
