@@ -33,7 +33,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::channel::HEARTBEAT;
 use holdfast_wire::ids::{Epoch, HomeId};
 use holdfast_wire::message::{Call, CallId, Event, FromExecutor, Order, ProcedureId, Return, ToExecutor};
-use holdfast_wire::space::{Lines, OFFSET_LIMIT};
+use holdfast_wire::space::{Lines, OFFSET_LIMIT, PAGE_BYTES};
 use holdfast_wire::time::{Now, Time};
 
 use self::batch::{Open, Sealed};
@@ -207,6 +207,7 @@ impl Executor {
             Event::Lines { lines, bytes, since } => {
                 self.supply.take_in(home, lines, &bytes, since, &mut self.workspace);
             }
+            Event::Leads(leads) => self.prefetch(&leads),
             Event::Withheld(lines) => {
                 let lost = numbers(lines).filter_map(|line| self.supply.lose(line, &mut self.workspace));
                 // A line that a call needs is withheld only if its slot has left the home.
@@ -214,9 +215,7 @@ impl Executor {
                     self.notes.push(Note(News::Misrouted));
                 }
             }
-            Event::Recall { lines, by, is_busy } => {
-                self.supply.note_recall(home, lines, by, is_busy, self.now)
-            }
+            Event::Recall { lines, by, is_busy } => self.supply.note_recall(home, lines, by, is_busy),
             Event::Revoked(lines) => numbers(lines).for_each(|line| self.lose_line(home, line)),
             Event::Synced { round, until } => {
                 self.sessions.note_synced(home, round, until.time(), self.now);
@@ -231,11 +230,18 @@ impl Executor {
             let is_crowded = self.queue.is_crowded(call.about);
             let (supply, mut parts) = self.supply();
             supply.anticipate(&call, is_crowded, &mut parts);
-            let reads = call.reads.iter().filter(|lines| lines.offset() < OFFSET_LIMIT).copied();
-            reads.flat_map(numbers).for_each(|line| _ = supply.prefetch(line, &mut parts));
         }
+        self.prefetch(&call.reads);
         let age = self.new_caller().age;
         self.queue.add(call, age);
+    }
+
+    fn prefetch(&mut self, hints: &[Lines]) {
+        if self.progress != Progress::AwaitingDecision {
+            let (supply, mut parts) = self.supply();
+            let hints = hints.iter().filter(|lines| lines.page < OFFSET_LIMIT / PAGE_BYTES as u64).copied();
+            hints.flat_map(numbers).for_each(|line| _ = supply.prefetch(line, &mut parts));
+        }
     }
 
     fn cancel(&mut self, id: CallId) {
@@ -386,7 +392,7 @@ impl Executor {
         let first_undecided = self.first_undecided();
         let mut parts =
             Parts { workspace: &mut self.workspace, sessions: &mut self.sessions, first_undecided };
-        self.supply.answer_recalls(&self.queue, self.now, &mut parts);
+        self.supply.answer_recalls(&self.queue, &mut parts);
         let is_crawling = self.supply.replenish(&mut parts);
         self.supply.evict(&self.queue, &mut parts);
         self.wake_for_changed_lines();

@@ -56,6 +56,16 @@ pub enum State {
     Leaving,
 }
 
+/// What calls do with a line. That decides whether a recall takes it away, or only ends its hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Usage {
+    Unknown,
+    /// Several batches have read it, or it was recalled before and came back unchanged.
+    Read,
+    /// A call has written it, or is about to.
+    Written,
+}
+
 #[derive(Clone, Debug)]
 pub struct Line {
     pub number: LineNo,
@@ -67,8 +77,7 @@ pub struct Line {
     pub touched_by: RunNo,
     /// The last run that wrote it, and has not been undone.
     pub written_by: RunNo,
-    /// It was recalled before, and came back unchanged.
-    pub is_read_mostly: bool,
+    pub usage: Usage,
     pub credit: u8,
     /// The oldest call that needs it for its next run and may still wait, or 0.
     pub needed_by: Ticket,
@@ -183,7 +192,7 @@ impl Store {
             state,
             touched_by: 0,
             written_by: 0,
-            is_read_mostly: false,
+            usage: Usage::Unknown,
             credit: 0,
             needed_by: 0,
             distance: UNREACHED,

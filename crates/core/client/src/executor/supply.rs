@@ -6,10 +6,9 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use holdfast_wire::ids::{Age, HomeId};
-use holdfast_wire::message::{CLAIM_LAPSE, Call, Order};
+use holdfast_wire::message::{Call, Order};
 use holdfast_wire::space::{LINE_BYTES, Lines, MAX_SPACE_BYTES, PAGES_PER_RUN};
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
@@ -18,8 +17,8 @@ use super::crawl::{Crawler, Geometry, Wish};
 use super::queue::Queue;
 use super::sessions::Sessions;
 use super::store::{
-    BYTES_PER_LINE, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, as_lines, line_at,
-    numbers,
+    BYTES_PER_LINE, CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, UNREACHED, Usage, as_lines,
+    line_at, numbers,
 };
 use super::workspace::{MAX_LINES_PER_RUN, Workspace};
 
@@ -33,9 +32,6 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// How many lines go back with one that is recalled: those of a quiet structure, and those of one that has cooled.
 const MAX_QUIET_FOLLOWERS: usize = 32;
 const MAX_COOLED_FOLLOWERS: usize = 4096;
-/// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. So younger
-/// sections wait for it, as they would for a claim. But the next line may be at a home that is away.
-const TIME_TO_GATHER: Duration = CLAIM_LAPSE.checked_div(4).expect("4 is not 0");
 const TROUBLED_PAGES_FOR_RUN: u32 = 5;
 const LINES_PER_RUN: u64 = LINES_PER_PAGE * PAGES_PER_RUN;
 
@@ -50,8 +46,8 @@ pub struct Supply {
     early: Vec<(LineNo, Time)>,
     /// Those that are not yet answered.
     recalls: Vec<Recall>,
-    /// The lines that were given back after a recall. If calls had read one and not written it, with the time at which it still held.
-    recalled: FxHashMap<LineNo, Option<Time>>,
+    /// The lines that were given back after a recall, each with its usage and a time at which it still held.
+    recalled: FxHashMap<LineNo, (Usage, Time)>,
     /// By run: the pages on which a miss has held up all calls about some address.
     troubled_pages: FxHashMap<u64, u16>,
     /// By home: the crawled lines that were lost with its session.
@@ -66,9 +62,8 @@ struct Recall {
     line: LineNo,
     /// Calls still gather there.
     is_busy: bool,
-    /// Until `due_at`, a call that is older than the section `by` keeps the line while it waits for others.
-    by: Age,
-    due_at: Now,
+    /// The section that waits. None if the line is only to be fetched again, and held this time.
+    by: Option<Age>,
 }
 
 /// What the supply works on.
@@ -109,13 +104,8 @@ impl Supply {
             // A call wants to write it, so it has to be held again.
             Some(line) if line.state == State::Shared => {
                 line.state = State::Leaving;
-                self.recalls.push(Recall {
-                    home: line.home,
-                    line: number,
-                    is_busy: true,
-                    by: age,
-                    due_at: Now::ZERO,
-                });
+                line.usage = Usage::Written;
+                self.recalls.push(Recall { home: line.home, line: number, is_busy: true, by: None });
             }
             Some(_) => {}
             None if !parts.workspace.is_connected[home as usize] => return Err(home),
@@ -208,8 +198,10 @@ impl Supply {
             if line.state == State::Prefetching {
                 self.prefetching -= 1;
             } else {
-                line.is_read_mostly =
-                    self.recalled.get(&number).is_some_and(|&held_at| held_at >= Some(since));
+                line.usage = match self.recalled.get(&number) {
+                    Some(&(Usage::Read, held_at)) if held_at < since => Usage::Unknown,
+                    former => former.map_or(Usage::Unknown, |&(usage, _)| usage),
+                };
             }
             line.bytes = *bytes;
             line.state = State::Early;
@@ -287,23 +279,22 @@ impl Supply {
         self.crawler.wishes.extend(self.lost.remove(&home).into_iter().flatten());
     }
 
-    pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool, now: Now) {
-        self.recalls.extend(numbers(lines).map(|line| Recall {
-            home,
-            line,
-            is_busy,
-            by,
-            due_at: now + TIME_TO_GATHER,
-        }));
+    pub fn note_recall(&mut self, home: HomeId, lines: Lines, by: Age, is_busy: bool) {
+        self.recalls.extend(numbers(lines).map(|line| Recall { home, line, is_busy, by: Some(by) }));
     }
 
     /// Call after the ready calls have run, so that a line is of some use before it goes back.
-    pub fn answer_recalls(&mut self, queue: &Queue, now: Now, parts: &mut Parts) {
+    ///
+    /// A call gathers its lines one round trip at a time, and would never have them all if each went back at once. So it keeps
+    /// them from younger sections, as a claim would. If it is stuck, the home ends the hold. A limit here would have the two take
+    /// the lines from each other for ever, whenever gathering takes longer than that.
+    pub fn answer_recalls(&mut self, queue: &Queue, parts: &mut Parts) {
         for recall in std::mem::take(&mut self.recalls) {
-            let is_awaited =
-                |line: &Line| !line.is_read_mostly && queue.is_gathering(line.needed_by, recall.by);
-            let may_wait =
-                now < recall.due_at && parts.workspace.store.get(recall.line).is_some_and(is_awaited);
+            let is_awaited = |line: &Line| {
+                line.usage != Usage::Read
+                    && recall.by.is_some_and(|rival| queue.is_gathering(line.needed_by, rival))
+            };
+            let may_wait = parts.workspace.store.get(recall.line).is_some_and(is_awaited);
             if may_wait || !self.answer_recall(recall, queue, parts) {
                 self.recalls.push(recall);
             }
@@ -322,7 +313,7 @@ impl Supply {
         match line.state {
             State::Prefetching | State::Fetching | State::Shared | State::Wanted => return true,
             State::Early => return false,
-            State::Ready if line.is_read_mostly && line.written_by == 0 => {
+            State::Ready if line.usage == Usage::Read => {
                 line.state = State::Shared;
                 parts.sessions.order(home, Order::Share(as_lines(number)));
                 return true;
@@ -333,8 +324,9 @@ impl Supply {
         if self.recalled.len() >= MAX_REMEMBERED {
             self.recalled.clear();
         }
-        let was_only_read = line.touched_by != 0 && line.written_by == 0;
-        self.recalled.insert(number, was_only_read.then(|| parts.sessions.time()));
+        let was_only_read = line.touched_by != 0 && line.usage != Usage::Written;
+        let usage = if was_only_read { Usage::Read } else { line.usage };
+        self.recalled.insert(number, (usage, parts.sessions.time()));
         self.release_followers(&line, line.distance == 0 && !is_busy, queue, parts);
         true
     }

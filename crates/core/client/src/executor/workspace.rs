@@ -11,7 +11,9 @@ use holdfast_wire::ids::HomeId;
 use holdfast_wire::space::{LINE_BYTES, OFFSET_LIMIT, PAGE_BYTES, PAGES_PER_RUN, PageNo};
 use rustc_hash::FxHashMap;
 
-use super::store::{CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, Store, UNREACHED, line_at};
+use super::store::{
+    CREDIT_FOR_USE, LINES_PER_PAGE, Line, LineNo, RunNo, State, Store, UNREACHED, Usage, line_at,
+};
 use crate::port::Failure;
 use crate::shared::SlotMap;
 
@@ -256,6 +258,7 @@ impl Workspace {
         let line = self.store.insert(number, home, State::Ready);
         line.touched_by = self.run;
         line.written_by = self.run;
+        line.usage = Usage::Written;
         line.credit = CREDIT_FOR_USE;
         Ok(line)
     }
@@ -280,6 +283,7 @@ impl Workspace {
                 was_reached,
             });
             line.written_by = self.run;
+            line.usage = Usage::Written;
         }
         Some(line)
     }
@@ -289,6 +293,9 @@ impl Workspace {
 fn touch(line: &mut Line, run: RunNo, log: &mut Log) {
     if line.touched_by < log.first_run {
         log.reads.push((line.number, line.home, line.touched_by));
+        if line.touched_by != 0 && line.usage == Usage::Unknown {
+            line.usage = Usage::Read;
+        }
     }
     line.touched_by = run;
     line.credit = CREDIT_FOR_USE;

@@ -17,6 +17,7 @@ mod locks;
 mod outcomes;
 mod ownership;
 mod pages;
+mod pointers;
 mod salvage;
 mod shared_state;
 mod state;

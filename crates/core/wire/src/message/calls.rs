@@ -277,6 +277,8 @@ pub enum Event {
         /// They hold from this time on, up to the last [`Event::Synced`] before they are revoked.
         since: Time,
     },
+    /// A hint: pointers lead here from the lines that a call has just needed.
+    Leads(Vec<Lines>),
     /// Lines that were fetched and will not come.
     Withheld(Lines),
     /// Another section waits for these lines.

@@ -93,6 +93,7 @@ impl Sessions {
                 }
                 Event::Call(_)
                 | Event::Cancel(_)
+                | Event::Leads(_)
                 | Event::Withheld(_)
                 | Event::Recall { .. }
                 | Event::Superseded => {}

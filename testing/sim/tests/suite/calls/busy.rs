@@ -220,9 +220,9 @@ fn calls_that_wait_for_a_line_are_sent_away_when_it_becomes_busy() {
     world.spawn(a, async move |_| blocker.commit().await);
     world.run_for(20 * MILLI);
     let start = |world: &mut World| world.spawn(b, async |program| run_here(&program, true).await);
-    let mut waiting = Vec::from_iter((0..9).map(|_| start(&mut world)));
+    let mut waiting = Vec::from_iter((0..3).map(|_| start(&mut world)));
     world.run_for(200 * MILLI);
-    assert!(!waiting.iter().any(Job::is_done), "nine make no crowd");
+    assert!(!waiting.iter().any(Job::is_done), "three make no crowd");
     waiting.push(start(&mut world));
     assert!(world.run_until(100 * MILLI, |_| waiting.iter().all(Job::is_done)));
     waiting.into_iter().for_each(|job| assert_eq!(world.finish(job), Err(Failure::Busy(X))));

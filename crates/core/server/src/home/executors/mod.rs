@@ -40,6 +40,8 @@ const MAX_BYTES_PER_ROUND: usize = 1 << 20;
 pub trait Source {
     /// The lines' present bytes, and the time since which they hold.
     fn read(&mut self, lines: Lines) -> Result<(Bytes, Time), Unreadable>;
+    /// What pointers in the lines lead to, at this home.
+    fn leads(&self, lines: Lines) -> Vec<Lines>;
     /// Whether a section that is older than `age` has claimed the lines, or waits for them. Without an age, whether any is in line.
     fn is_claimed(&self, lines: Lines, age: Option<Age>) -> bool;
     /// Raises the clock to `at`, and returns how far the leader may promise, unless that falls short.
@@ -334,7 +336,10 @@ impl Executors {
         }
         let session = self.sessions.get_mut(&id).expect("it is being served");
         match source.read(lines) {
-            Ok(read) => session.deliver(lines, read),
+            Ok(read) => {
+                session.deliver(lines, read);
+                session.suggest(source.leads(lines));
+            }
             Err(Unreadable::NotYet) => {
                 session.lines.hold(lines);
                 session.fetches.push_back((lines, Some(age)));
@@ -388,6 +393,16 @@ impl Session {
         self.lines.hold_and_watch(lines);
         self.channel.push(Event::Lines { lines, bytes, since });
         self.unsent_recalls.extend(self.lines.recalls_among(lines));
+    }
+
+    fn suggest(&mut self, mut leads: Vec<Lines>) {
+        leads.retain_mut(|lines| {
+            lines.mask &= !self.lines.of(lines.page).watched;
+            lines.mask != 0
+        });
+        if !leads.is_empty() {
+            self.channel.push(Event::Leads(leads));
+        }
     }
 
     fn share(&mut self, lines: Lines, notices: &mut Vec<Notice>) {

@@ -8,7 +8,7 @@ use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
 use holdfast_wire::ids::{Age, HomeId};
 use holdfast_wire::message::{
-    Claim, FeedCursor, HomeReply, IdleLines, LinesAhead, MAX_READ_BYTES, Read, Refusal, RequestId,
+    Claim, Extras, FeedCursor, HomeReply, IdleLines, LinesAhead, MAX_READ_BYTES, Read, Refusal, RequestId,
     Subscription, When,
 };
 use holdfast_wire::space::{Extent, LineMask, Lines, PageNo, each_line};
@@ -21,6 +21,7 @@ use super::moves::Moves;
 use crate::home::claims::Waiter;
 use crate::home::locks::{Locks, Mode};
 use crate::home::ownership::Ownership;
+use crate::home::pointers;
 use crate::home::state::State;
 use crate::home::versions::Versions;
 use crate::host::Host;
@@ -183,9 +184,24 @@ impl Source<'_> {
         is_quiet.then(|| self.interests.feed.subscribe_pages(subscriber, pages))
     }
 
-    pub fn lines_in_use(&self, page: PageNo, except: Option<Age>) -> LineMask {
+    fn lines_in_use(&self, page: PageNo, except: Option<Age>) -> LineMask {
         let written = if planted(Bug::LockedLineSubscribed) { 0 } else { self.locks.written_lines(page) };
         written | self.interests.contended_lines(page, except)
+    }
+
+    /// What to send along with the answer to a read of `asked`.
+    fn extras(&self, extras: &Extras, asked: &[Extent], state: &State, cx: &Host) -> Option<IdleLines> {
+        let is_idle = |lines: Lines| {
+            self.answers_for(lines.page, true, state, cx).is_ok()
+                && self.lines_in_use(lines.page, None) & lines.mask == 0
+        };
+        let object = Some(extras.object).filter(|object| object.is_valid())?;
+        let mut wanted = pointers::follow(object, &state.pages, is_idle);
+        wanted.extend(extras.lines);
+        for lines in &mut wanted {
+            asked.iter().filter(|it| it.page == lines.page).for_each(|it| lines.mask &= !it.lines());
+        }
+        self.idle_lines(&wanted, state, cx)
     }
 
     /// Subscribes the idle ones among the lines.
@@ -196,7 +212,7 @@ impl Source<'_> {
     }
 
     /// Those of the lines that can be had without waiting for anybody, or making anybody wait. None if there are none.
-    pub fn idle_lines(&self, wanted: &[Lines], state: &State, cx: &Host) -> Option<IdleLines> {
+    fn idle_lines(&self, wanted: &[Lines], state: &State, cx: &Host) -> Option<IdleLines> {
         let until = self.clock.promised(state);
         let mut pieces = Vec::new();
         let mut bytes = Vec::new();

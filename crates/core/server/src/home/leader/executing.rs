@@ -13,6 +13,7 @@ use crate::home::busy::BusyLines;
 use crate::home::claims::Claims;
 use crate::home::executors::{Source, Unreadable};
 use crate::home::locks::Locks;
+use crate::home::pointers;
 use crate::home::state::State;
 use crate::host::Host;
 
@@ -42,6 +43,13 @@ impl Source for Supplier<'_> {
         let mut bytes = Vec::with_capacity(lines.len_bytes());
         lines.extents().for_each(|extent| bytes.extend_from_slice(page.read(extent)));
         Ok((bytes.into(), owned.from.max(page.changed_at(lines.mask, Time::ZERO))))
+    }
+
+    fn leads(&self, lines: Lines) -> Vec<Lines> {
+        let is_here =
+            |it: Lines| answers_for(self.home, self.moves, it.page, true, self.state, self.cx).is_ok();
+        let first = lines.extents().next();
+        first.map_or_else(Vec::new, |first| pointers::follow(first, &self.state.pages, is_here))
     }
 
     fn is_claimed(&self, lines: Lines, age: Option<Age>) -> bool {

@@ -12,7 +12,6 @@ mod backups;
 mod clock;
 mod commits;
 mod executing;
-mod extras;
 mod gathering;
 mod inbox;
 mod interests;
