@@ -290,8 +290,10 @@ impl Supply {
     /// the lines from each other for ever, whenever gathering takes longer than that.
     pub fn answer_recalls(&mut self, queue: &Queue, parts: &mut Parts) {
         for recall in std::mem::take(&mut self.recalls) {
+            // One that is leaving has to go before the call can have it again.
             let is_awaited = |line: &Line| {
-                line.usage != Usage::Read
+                line.state != State::Leaving
+                    && line.usage != Usage::Read
                     && recall.by.is_some_and(|rival| queue.is_gathering(line.needed_by, rival))
             };
             let may_wait = parts.workspace.store.get(recall.line).is_some_and(is_awaited);

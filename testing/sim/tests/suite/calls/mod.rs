@@ -5,6 +5,7 @@
 
 mod aftermath;
 mod busy;
+mod gathering;
 mod reruns;
 mod steps;
 pub mod traps;
@@ -30,6 +31,8 @@ const BUMP: ProcedureId = ProcedureId(1);
 const BUMP_Y: ProcedureId = ProcedureId(2);
 /// Reads and raises [`Y`] alone, so its witness need have none of its lines.
 const RAISE_Y: ProcedureId = ProcedureId(3);
+/// Raises many lines of [`Z`]'s page, one after another.
+const WALK: ProcedureId = ProcedureId(4);
 const P3_BOUND: Micros = 5 * SECOND;
 const P6_BOUND: Micros = 2 * SECOND;
 
@@ -81,7 +84,7 @@ fn raise_y(workspace: &mut Workspace) -> Result<u64, Failure> {
 
 impl Procedures for Bumper {
     fn defined(&mut self) -> &[ProcedureId] {
-        &[BUMP, BUMP_Y, RAISE_Y]
+        &[BUMP, BUMP_Y, RAISE_Y, WALK]
     }
 
     fn run(&mut self, call: &Call, workspace: &mut Box<Workspace>) -> Ran {
@@ -94,7 +97,11 @@ impl Procedures for Bumper {
         if call.procedure == BUMP_Y {
             return workspace.add(Y, 1).map_or(Ran::Failed(Bytes::new()), |()| Ran::Succeeded(Bytes::new()));
         }
-        let procedure = if call.procedure == RAISE_Y { raise_y } else { bump };
+        let procedure = match call.procedure {
+            RAISE_Y => raise_y,
+            WALK => gathering::walk,
+            _ => bump,
+        };
         let Ok(value) = procedure(workspace) else { return Ran::Failed(Bytes::new()) };
         self.highest.set(self.highest.get().max(value));
         self.runs.set(self.runs.get() + 1);

@@ -1,0 +1,119 @@
+//! A call gathers its lines one round trip at a time, while other sections want some of them.
+
+use holdfast_sim::Setup;
+use holdfast_wire::space::SPACE_BASE;
+
+use super::*;
+
+const LINES: u64 = 24;
+/// Gathering them all takes some 400 ms.
+const LATENCY: Micros = 8 * MILLI;
+
+fn nth_line(nth: u64) -> u64 {
+    Z + nth * LINE_BYTES as u64
+}
+
+/// Adds 1 to the second word of each line.
+pub fn walk(workspace: &mut Workspace) -> Result<u64, Failure> {
+    let mut word = [0; 8];
+    for at in (0..LINES).map(|nth| nth_line(nth) + 8) {
+        workspace.read(at, &mut word)?;
+        workspace.write(at, &(u64::from_le_bytes(word) + 1).to_le_bytes())?;
+    }
+    Ok(u64::from_le_bytes(word) + 1)
+}
+
+fn far_apart() -> (World, Peer, Peer) {
+    let (mut world, executor, other) = stage_with(Setup { latency: LATENCY, ..Setup::new(5, 2, 3) });
+    start_executor(&mut world, executor);
+    (world, executor, other)
+}
+
+fn send_walk(world: &mut World, peer: Peer) -> Job<Answer> {
+    world.spawn(peer, async |mut program| {
+        let shared = program.shared();
+        Ok(value_of(send_call(&mut program, &shared, WALK, X, Bytes::new(), Vec::new(), || {}).await?))
+    })
+}
+
+fn link_the_lines(world: &mut World, peer: Peer) {
+    world.perform(peer, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        (1..LINES).for_each(|nth| put(&mut attempt, nth_line(nth - 1), SPACE_BASE + nth_line(nth)));
+        attempt.commit().await.unwrap();
+    });
+}
+
+#[test]
+fn a_slow_call_and_a_younger_section_that_needs_all_its_lines_at_once_both_end() {
+    let (mut world, executor, other) = far_apart();
+    let call = send_walk(&mut world, executor);
+    world.run_for(100 * MILLI);
+    let section = world.spawn(other, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        attempt.read(Z, &mut [0; LINES as usize * LINE_BYTES]).await
+    });
+    assert!(world.run_until(SECOND, |_| call.is_done() && section.is_done()));
+    assert_eq!((world.finish(call), world.finish(section)), (Ok(Some(1)), Ok(())));
+}
+
+#[test]
+fn an_executor_gathers_a_list_in_a_few_round_trips() {
+    let (mut world, executor, other) = far_apart();
+    link_the_lines(&mut world, other);
+    let call = send_walk(&mut world, executor);
+    assert!(world.run_until(LINES * LATENCY, |_| call.is_done()));
+}
+
+#[test]
+fn a_try_reads_a_list_in_one_round_trip_and_claims_none_of_it() {
+    let (mut world, a, b) = stage();
+    link_the_lines(&mut world, a);
+    let mut attempt = world.perform(b, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for nth in 0..LINES / 2 {
+            assert_eq!(get(&mut attempt, nth_line(nth)).await, Ok(SPACE_BASE + nth_line(nth + 1)));
+        }
+        assert_eq!(attempt.footprint().round_trips, 1);
+        attempt
+    });
+    write(&mut world, a, nth_line(LINES - 1), 1);
+    put(&mut attempt, X, 1);
+    assert_eq!(world.perform(b, async move |_| attempt.commit().await), Ok(()));
+}
+
+#[test]
+fn a_try_that_has_read_a_line_that_was_sent_ahead_loses_if_that_changes() {
+    let (mut world, a, b) = stage();
+    link_the_lines(&mut world, a);
+    let mut attempt = world.perform(b, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        get(&mut attempt, nth_line(0)).await.unwrap();
+        attempt
+    });
+    write(&mut world, a, nth_line(1), 1);
+    let result = world.perform(b, async move |_| {
+        assert_eq!(get(&mut attempt, nth_line(1)).await, Ok(SPACE_BASE + nth_line(2)));
+        put(&mut attempt, X, 1);
+        attempt.commit().await
+    });
+    assert!(matches!(result, Err(Failure::Conflict(_))), "{result:?}");
+}
+
+#[test]
+fn a_try_that_walks_through_a_page_does_not_wait_for_its_other_lines() {
+    let (mut world, a, b) = stage();
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
+    let mut blocker = write_both(&mut world, a);
+    world.spawn(a, async move |_| blocker.commit().await);
+    world.run_for(20 * MILLI);
+    let walk = world.spawn(b, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        for line in 1..40 {
+            get(&mut attempt, X + line * LINE_BYTES as u64).await.unwrap();
+        }
+        attempt.footprint().round_trips
+    });
+    assert!(world.run_until(100 * MILLI, |_| walk.is_done()));
+    assert_eq!(world.finish(walk), 4);
+}
