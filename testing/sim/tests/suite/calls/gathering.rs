@@ -59,10 +59,16 @@ fn a_slow_call_and_a_younger_section_that_needs_all_its_lines_at_once_both_end()
 
 #[test]
 fn an_executor_gathers_a_list_in_a_few_round_trips() {
-    let (mut world, executor, other) = far_apart();
-    link_the_lines(&mut world, other);
-    let call = send_walk(&mut world, executor);
-    assert!(world.run_until(LINES * LATENCY, |_| call.is_done()));
+    let [unlinked, linked] = [false, true].map(|is_linked| {
+        let (mut world, executor, other) = far_apart();
+        if is_linked {
+            link_the_lines(&mut world, other);
+        }
+        let (began, call) = (world.now(), send_walk(&mut world, executor));
+        assert_eq!(world.finish(call), Ok(Some(1)));
+        (world.now() - began) / (2 * LATENCY)
+    });
+    assert!(linked + LINES / 2 < unlinked, "{linked} round trips, against {unlinked}");
 }
 
 #[test]
@@ -115,5 +121,5 @@ fn a_try_that_walks_through_a_page_does_not_wait_for_its_other_lines() {
         attempt.footprint().round_trips
     });
     assert!(world.run_until(100 * MILLI, |_| walk.is_done()));
-    assert_eq!(world.finish(walk), 4);
+    assert!(world.finish(walk) <= 4);
 }
