@@ -163,9 +163,11 @@ hf_status hf_define(hf_space *space, const char *name, hf_procedure procedure, s
  * hf_prefetch need not wait. */
 hf_status hf_call(hf_space *space, const char *name, hf_addr about, const void *input,
                   size_t input_len, void *output);
-/* Nonzero if no run for another's call counts once any destructor or atexit handler has begun at
- * exit. That is so if the executable itself links to this library. Otherwise a procedure must not
- * use what they destroy, unless hf_detach comes first; C++ lambdas then run only in their callers. */
+/* Nonzero if no run for another's call counts once the program has called exit or returned from
+ * main. That is so if the executable itself links to this library. Otherwise a procedure must not
+ * use what exit handlers destroy, unless hf_detach comes first; C++ lambdas then run only in their
+ * callers. The same rule binds a thread other than the main one that exits through err or error,
+ * since the C library does not go through exit's public name there. */
 int hf_hears_of_exit(void);
 
 #ifdef __cplusplus

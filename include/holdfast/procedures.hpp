@@ -18,6 +18,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
+#include <memory>
 #include <new>
 #include <optional>
 #include <type_traits>
@@ -63,7 +64,8 @@ constexpr bool prove_pointer_free(const T *);
 template <class T, std::size_t Count>
 constexpr bool prove_pointer_free(const std::array<T, Count> *);
 
-// Whether it is proved that no T holds a pointer. A value of any other type is searched each time that it is sent.
+// Whether it is proved that no T holds a pointer. A value of any other type is searched each time that it is sent,
+// unless the optimiser proves the same.
 template <class T>
 inline constexpr bool is_pointer_free = detail::prove_pointer_free(static_cast<const std::remove_cv_t<T> *>(nullptr));
 
@@ -109,6 +111,33 @@ constexpr bool prove_pointer_free(const std::array<T, Count> *) {
   return is_pointer_free<T>;
 }
 
+// Leaves the optimiser knowing nothing of a pointer but its type.
+template <class T>
+T *obscure(T *pointer) {
+  __asm__ volatile("" : "+r"(pointer) : : "memory");
+  return pointer;
+}
+
+// A closure cannot be taken apart, but GCC's optimiser knows its fields, in arrays too, and lets a `void *` alias every
+// pointer. So if it is sure that storing a T anywhere leaves a `void *` as it was, no T holds a pointer. It is never sure
+// without strict aliasing, which -O2 turns on, nor of a T with an array of characters.
+template <class T>
+bool does_optimiser_find_no_pointer([[maybe_unused]] const T &value) {
+#ifndef __clang__
+  if constexpr (shows_no_pointer<T>) {
+    Room<T> room;
+    void *slot;
+    const T *const from = obscure(std::addressof(value));
+    void *const to = obscure(room.bytes);
+    void **const pointer = obscure(&slot);
+    *pointer = nullptr;
+    ::new (to) T(*from);
+    return __builtin_constant_p(*pointer == nullptr);
+  }
+#endif
+  return false;
+}
+
 inline bool is_mapped(std::uintptr_t page) {
   const int programs_errno = errno;
   unsigned char is_resident;
@@ -147,6 +176,7 @@ bool may_point_into_process([[maybe_unused]] const T &value) {
   if constexpr (is_pointer_free<T>) {
     return false;
   } else {
+    if (does_optimiser_find_no_pointer(value)) return false;
     Room<T> copy;
     std::memcpy(copy.bytes, static_cast<const void *>(&reinterpret_cast<const char &>(value)), sizeof(T));
 #if __has_builtin(__builtin_clear_padding)

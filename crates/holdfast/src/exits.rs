@@ -4,7 +4,7 @@
 //! the executor still runs other processes' calls. A procedure that used one would save nonsense for them.
 //!
 //! Rust destroys no statics, and what is here catches the usual exits of a program that has some C or C++ in it. The C
-//! interface catches all, by having each destructor call [`note_exit`].
+//! interface also stands in for `exit`, to call [`note_exit`] before any destructor runs.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, fence};
@@ -31,7 +31,7 @@ thread_local! {
 }
 
 /// The main thread's thread-locals end only when it exits, and before any static object. Does nothing on another thread.
-pub(crate) fn watch_main_thread() {
+pub fn watch_main_thread() {
     // SAFETY: neither call has conditions.
     if unsafe { libc::gettid() == libc::getpid() } {
         let _ = HERALD.try_with(|_| ());

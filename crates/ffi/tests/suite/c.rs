@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use holdfast_testbed::Cluster;
 
-use crate::tools::{Running, compile, in_repository, program, run};
+use crate::tools::{Running, compile, in_repository, program, run, shell};
 
 fn compile_c(cluster: &Cluster, name: &str) -> PathBuf {
     compile(cluster, "gcc -O1 -Wextra", &program(&format!("c/{name}.c")), "holdfast")
@@ -26,6 +26,21 @@ fn sections() {
 fn signals_destructors_and_exit_handlers() {
     let cluster = Cluster::start(1, 2);
     run(&cluster, &compile_c(&cluster, "process"), &[]);
+}
+
+#[test]
+fn a_program_that_only_links_to_the_library_is_left_alone() {
+    let cluster = Cluster::create(1, 1, |_| ());
+    let source = program("c/bystander.c");
+    let plugin = compile(&cluster, "gcc -Wextra -shared -fPIC -DPLUGIN", &source, "holdfast");
+    fs::rename(plugin, cluster.folder().join("libplugin.so")).unwrap();
+    for (options, hears) in [("", 1), ("-no-pie -fno-pie", 1), ("-Wl,--no-as-needed,-lc", 0)] {
+        compile(&cluster, &format!("gcc -Wextra {options}"), &source, "holdfast");
+        for case in ["dlerror", "plugin"] {
+            let said = shell(&cluster, &format!("./bystander {case}; echo $?"));
+            assert_eq!(said, format!("{hears}, goodbye\n7\n"), "{options}, {case}");
+        }
+    }
 }
 
 #[test]

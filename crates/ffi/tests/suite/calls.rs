@@ -112,9 +112,10 @@ fn lambdas_with_gcc_and_clang() {
     let cluster = Cluster::start(1, 2);
     let twin = program("cpp/calls/twin.cpp");
     fs::create_dir(cluster.folder().join("namesake")).unwrap();
-    for compiler in
-        ["g++ -std=c++17 -O0 -no-pie -fno-pie", "g++ -std=c++17 -O2 -fno-rtti", "clang++ -std=c++20 -O2"]
-    {
+    // The heap starts at random within a gibibyte after the executable. From the usual place it would now and then cover a
+    // number that must travel, such as 7 read three bytes early. From here it cannot, and addresses still have only 32 bits.
+    let low = "g++ -std=c++17 -O0 -no-pie -fno-pie -Wl,-Ttext-segment=0x48000000";
+    for compiler in [low, "g++ -std=c++17 -O2 -fno-rtti", "clang++ -std=c++20 -O2"] {
         let compiler = format!("{compiler} -Wextra -pedantic");
         for (number, path) in [(3, "libtwin.so"), (4, "namesake/libtwin.so")] {
             let compiler = format!("{compiler} -shared -fPIC -DNUMBER={number}");

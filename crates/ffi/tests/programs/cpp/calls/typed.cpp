@@ -132,8 +132,8 @@ struct __attribute__((packed)) PackedArray {
   const pid_t *pids[1];
 };
 
-static void so_do_misaligned_pointers_to_low_addresses() {
-  void *const low = mmap(reinterpret_cast<void *>(1 << 30), 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+static void so_do_misaligned_pointers_near(std::uintptr_t address) {
+  void *const low = mmap(reinterpret_cast<void *>(address), 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   for (const pid_t *pid : {&own_pid, new (low) pid_t(own_pid)}) {
     const PackedArray packed{'a', {pid}};
     for (int round = 0; round < 10; ++round) CHECK(call([packed](Section &) { return *packed.pids[0]; }) == own_pid);
@@ -182,6 +182,28 @@ static_assert(!is_pointer_free<PackedArray> && !is_pointer_free<Ending<PackedArr
 static_assert(!is_pointer_free<Ending<TakesAnything>> && !is_pointer_free<Ending<Either>> && !is_pointer_free<Ending<void *[99]>>);
 }  // namespace proofs
 
+// The closure holds a T, whose last eight bytes are an address in this process.
+template <class T>
+static bool is_found_in_a_closure() {
+  auto closure = [value = T{}] { return value; };
+  const void *const address = &own_pid;
+  std::memcpy(reinterpret_cast<char *>(&closure) + sizeof closure - sizeof address, &address, sizeof address);
+  return holdfast::detail::may_point_into_process(closure);
+}
+
+static void only_numbers_are_spared_the_search() {
+  using proofs::Ending;
+  CHECK(is_found_in_a_closure<PackedArray>() && is_found_in_a_closure<Ending<Ending<const place *>>>());
+  CHECK(is_found_in_a_closure<Ending<void (*)()>>() && is_found_in_a_closure<Ending<char **[2][3]>>());
+  CHECK(is_found_in_a_closure<Ending<std::string_view>>() && is_found_in_a_closure<Ending<proofs::Either>>());
+  CHECK(is_found_in_a_closure<Ending<void *[999]>>() && is_found_in_a_closure<Ending<struct Incomplete *>>());
+#ifdef __OPTIMIZE__
+  const Word word(board->counter);
+  const auto number = reinterpret_cast<std::int64_t>(&own_pid);
+  CHECK(!holdfast::detail::may_point_into_process([word, number, pid = own_pid] { return word.addr() + number + pid; }));
+#endif
+}
+
 struct alignas(64) Wide {
   explicit Wide(int number) : number(number) {}
   int number;
@@ -189,12 +211,20 @@ struct alignas(64) Wide {
 
 static void plain_values_travel() {
   const bool is_busy = board->worker_count > 0;
-  const Wide wide(7);
-  const std::optional<int> maybe = 5;
-  std::array<std::int64_t, 4000> many{};
-  many.back() = 3;
+  std::array<std::int64_t, 4000> numbers{};
+  numbers.back() = 3;
+  // It is static and never copied, so its padding holds only what is put there.
+  static auto body = [wide = Wide(7), maybe = std::optional(5), many = numbers](Section &section) {
+    section.load(Word(board->counter));
+    return std::pair(Wide(wide.number + *maybe + many.back()), here());
+  };
+#if __has_builtin(__builtin_clear_padding)
+  // An old pointer in the padding of `wide` must not keep it here. Other compilers cannot tell that from a field.
+  const void *const old_pointer = &own_pid;
+  std::memcpy(reinterpret_cast<char *>(&body) + 8, &old_pointer, sizeof old_pointer);
+#endif
   const auto travels = [&] {
-    const auto [sum, where] = call([=](Section &) { return std::pair(Wide(wide.number + *maybe + many.back()), here()); });
+    const auto [sum, where] = attached->call(board->counter, body);
     CHECK(sum.number == 15);
     return where.pid != own_pid;
   };
@@ -271,13 +301,15 @@ static void lambdas_stay_where_an_exit_would_go_unheard() {
 }
 
 static void lambdas_in_the_caller_and_in_an_executor() {
+  only_numbers_are_spared_the_search();
   for (const int workers : {0, 3}) {
     start_crowd(workers);
     plain_values_travel();
     exceptions_reach_the_caller_as_they_are();
     pointers_into_the_process_stay_in_it();
     so_do_pointers_in_arrays();
-    so_do_misaligned_pointers_to_low_addresses();
+    so_do_misaligned_pointers_near(1 << 22);
+    so_do_misaligned_pointers_near(1 << 30);
     so_does_a_pointer_just_past_its_mapping();
     if (workers > 0) each_lambda_is_a_procedure_of_its_own();
   }
