@@ -797,3 +797,20 @@ Registering a handler anew before each run would not have closed the exit: a sta
 
 Followed by reading, without finding a fault: a stale exception or undo log of a caller's try, after an executor has run the call; a run that outlasts `hf_detach`'s timeout, which no batch commits;
 the names of lambdas in libraries of one name or with shared inline functions; and padding, unions and member pointers in the search. The map, the queue and the heap's interface were read too; the allocator was not.
+
+## The interfaces, with calls: a third reading
+This read the last two fixes, and the allocator. It found no wrong answer, but the stand-in for `__cxa_atexit` harmed programs that make no calls. The test is `c/bystander.c`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| A C program hung for good if a plug-in's initialiser waited for a thread that called `atexit`. And its first `atexit` cleared `dlerror`. | The stand-in looked up the real function at first use, which takes the loader's lock. In C++ programs, as tested, that use comes before `main`. | The library stands in for `exit` alone, and looks it up as it is loaded. It then also begins to watch the main thread. |
+| `lambdas_with_gcc_and_clang` could fail by chance. With `-no-pie` the random heap might cover `7 << 24`, and with Clang an old pointer might lie in padding. | Either only keeps a call in its caller, which is allowed, but the test demands that it travels. | The executable lies at `0x48000000`, above those numbers. The closure is static, and with GCC a pointer is put in its padding on purpose. |
+
+Looking up early would have mended the old stand-in too. But it also allocated for every registration through glibc's own `__libc_malloc`, and kept destructors' addresses unmangled, in every program.
+The price is one case that it caught and this does not: `err` or `error` in a thread other than the main one, with a function's static that is younger than the executor. The header forbids that.
+
+With GCC 12 at `-O2`, the search of a closure of a `Ptr` and two numbers went from 11.6 µs to 0.14. Strict aliasing tells whether a closure has a pointer in an array, which no constant expression would.
+We first took that for a whole proof, and an array of pointers to member functions then slipped through: their fields have no alias set. So such a closure is still searched for addresses in
+loaded modules, which needs no system call. Remembering which pages were unmapped would not be safe, since any may be mapped later.
+
+In the allocator we followed the evidence of small blocks against large ones, headers at the ends of runs and cells, freeing an inner address or twice in one try, and stale patches and recycled blocks. We staged nothing there.

@@ -64,8 +64,7 @@ constexpr bool prove_pointer_free(const T *);
 template <class T, std::size_t Count>
 constexpr bool prove_pointer_free(const std::array<T, Count> *);
 
-// Whether it is proved that no T holds a pointer. A value of any other type is searched each time that it is sent,
-// unless the optimiser proves the same.
+// Whether it is proved that no T holds a pointer. A value of any other type is searched each time that it is sent.
 template <class T>
 inline constexpr bool is_pointer_free = detail::prove_pointer_free(static_cast<const std::remove_cv_t<T> *>(nullptr));
 
@@ -119,11 +118,11 @@ T *obscure(T *pointer) {
 }
 
 // A closure cannot be taken apart, but GCC's optimiser knows its fields, in arrays too, and lets a `void *` alias every
-// pointer. So if it is sure that storing a T anywhere leaves a `void *` as it was, no T holds a pointer. It is never sure
-// without strict aliasing, which -O2 turns on, nor of a T with an array of characters.
+// pointer and reference. So if it is sure that storing a T anywhere leaves a `void *` as it was, no T holds one, except
+// within a pointer to a member function. It is never sure without strict aliasing, which -O2 turns on.
 template <class T>
-bool does_optimiser_find_no_pointer([[maybe_unused]] const T &value) {
-#ifndef __clang__
+bool can_point_only_to_code([[maybe_unused]] const T &value) {
+#if __GNUC__ == 12
   if constexpr (shows_no_pointer<T>) {
     Room<T> room;
     void *slot;
@@ -154,13 +153,23 @@ inline bool is_address_in_process(std::uintptr_t word) {
   return is_mapped(page) || (word == page && is_mapped(page - page_bytes));
 }
 
+// Whether `word` is in the executable or a library. That is cheap to tell, where the C library can.
+inline bool is_address_in_module(std::uintptr_t word) {
+#if __GLIBC_PREREQ(2, 35)
+  dl_find_object unused;
+  return word != 0 && _dl_find_object(reinterpret_cast<void *>(word), &unused) == 0;
+#else
+  return is_address_in_process(word);
+#endif
+}
+
 // As a conservative garbage collector would, this takes a number that looks like a pointer for one. That costs only speed.
 // A packed struct may have a pointer at any offset.
-inline bool has_address_in_process(const unsigned char *bytes, std::size_t len) {
+inline bool has_address(const unsigned char *bytes, std::size_t len, bool (*is_address)(std::uintptr_t)) {
   for (std::size_t offset = 0; offset + sizeof(void *) <= len; ++offset) {
     std::uintptr_t word;
     std::memcpy(&word, bytes + offset, sizeof word);
-    if (is_address_in_process(word)) return true;
+    if (is_address(word)) return true;
   }
   return false;
 }
@@ -176,14 +185,13 @@ bool may_point_into_process([[maybe_unused]] const T &value) {
   if constexpr (is_pointer_free<T>) {
     return false;
   } else {
-    if (does_optimiser_find_no_pointer(value)) return false;
     Room<T> copy;
     std::memcpy(copy.bytes, static_cast<const void *>(&reinterpret_cast<const char &>(value)), sizeof(T));
 #if __has_builtin(__builtin_clear_padding)
     // Padding often holds a pointer that was on the stack before.
     if constexpr (std::is_trivially_copyable_v<T>) __builtin_clear_padding(&copy.value());
 #endif
-    return has_address_in_process(copy.bytes, sizeof(T));
+    return has_address(copy.bytes, sizeof(T), can_point_only_to_code(value) ? is_address_in_module : is_address_in_process);
   }
 }
 

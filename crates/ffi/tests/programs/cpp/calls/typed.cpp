@@ -182,25 +182,31 @@ static_assert(!is_pointer_free<PackedArray> && !is_pointer_free<Ending<PackedArr
 static_assert(!is_pointer_free<Ending<TakesAnything>> && !is_pointer_free<Ending<Either>> && !is_pointer_free<Ending<void *[99]>>);
 }  // namespace proofs
 
-// The closure holds a T, whose last eight bytes are an address in this process.
 template <class T>
-static bool is_found_in_a_closure() {
-  auto closure = [value = T{}] { return value; };
-  const void *const address = &own_pid;
-  std::memcpy(reinterpret_cast<char *>(&closure) + sizeof closure - sizeof address, &address, sizeof address);
-  return holdfast::detail::may_point_into_process(closure);
+static bool is_found_in_an_array(const T &value) {
+  return holdfast::detail::may_point_into_process([values = std::array<T, 1>{value}] { return values; });
 }
 
+template <class T>
+struct Holding {
+  T held;
+};
+
+// GCC 12 cannot look into a closure's arrays until it optimises. These are the kinds of field that hold an address.
 static void only_numbers_are_spared_the_search() {
   using proofs::Ending;
-  CHECK(is_found_in_a_closure<PackedArray>() && is_found_in_a_closure<Ending<Ending<const place *>>>());
-  CHECK(is_found_in_a_closure<Ending<void (*)()>>() && is_found_in_a_closure<Ending<char **[2][3]>>());
-  CHECK(is_found_in_a_closure<Ending<std::string_view>>() && is_found_in_a_closure<Ending<proofs::Either>>());
-  CHECK(is_found_in_a_closure<Ending<void *[999]>>() && is_found_in_a_closure<Ending<struct Incomplete *>>());
+  pid_t local = 0, row[3]{};
+  CHECK(is_found_in_an_array(&local) && is_found_in_an_array(&row) && is_found_in_an_array<const volatile void *>(&local));
+  CHECK(is_found_in_an_array(reinterpret_cast<struct Incomplete *>(&local)));
+  CHECK(is_found_in_an_array(reinterpret_cast<void (*)()>(&local)) && is_found_in_an_array(&Reporter::report));
+  CHECK(is_found_in_an_array(Holding<pid_t &>{local}) && is_found_in_an_array(Holding<pid_t *const>{&local}));
+  CHECK(is_found_in_an_array([&local] { return local; }) && is_found_in_an_array([to = &local] { return *to; }));
+  CHECK(is_found_in_an_array(PackedArray{'a', {&local}}) && is_found_in_an_array(proofs::Derived<pid_t *>{{0, {&local}}, 0}));
+  CHECK(is_found_in_an_array(std::optional(&local)) && is_found_in_an_array(Ending<pid_t *[9][99]>{0, {{{&local}}}}));
 #ifdef __OPTIMIZE__
   const Word word(board->counter);
-  const auto number = reinterpret_cast<std::int64_t>(&own_pid);
-  CHECK(!holdfast::detail::may_point_into_process([word, number, pid = own_pid] { return word.addr() + number + pid; }));
+  const auto number = reinterpret_cast<std::int64_t>(&local);
+  CHECK(!holdfast::detail::may_point_into_process([word, number, local] { return word.addr() + number + local; }));
 #endif
 }
 
