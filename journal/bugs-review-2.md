@@ -708,6 +708,27 @@ nothing names the entry. Counting every unknown end as a missing entry would blo
 - Any entry that is intact nowhere excuses blocking, even one that a checkpoint has replaced, or one of another group.
 - Unknown ends and lost pages are asked of the storage code that is under test, and pages are compared without their group or the third disk.
 
+## Damaged disks: a ninth reading
+It read the [manifests](repair.md#frames-that-name-their-own-entries), and the scrubber's look ahead of the log. The tests are in the simulator's `disks` and storage's `salvage.rs`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A commit was lost in silence though it was intact on a disk whose read errors would have passed.** That disk refused its whole log, and the other had a bad bit in its last frame. | Only a replica that some catalogue names could tell what it may have held. The enumeration refuses single blocks. | Storage says if the log may hide entries of groups that it cannot name. The node's accounts then claim any entry. |
+| **A start on a full disk deleted intact entries.** The frame for the rescued ones did not fit, which nobody noticed; a mark was written, and the next segment removed. It takes bad headers on both sides of a segment's end. | No test of a rescue had a full disk. | The end then counts as unknown, so all files stay. |
+| **A last frame that had lost an entry and both manifests was taken to have lost nothing.** An earlier torn frame in the same place had been longer, and its last manifest spoke for the new one. | Tests damaged logs that had never been torn. | A manifest does not count if a header or a manifest before it tells of another frame there. |
+| A group was `LOST` with every entry intact on one disk, which only refused the block behind its log. A second disk had a torn last frame. | The torn entry was compared with Raft's logs, and a damaged replica shows Raft an empty one. In `pairs.rs` a segment's first block stood for all unwritten ones, which the new rule had made untrue. | Accounts tell how far a draft reaches, and drafts and loose entries count as logs. `pairs.rs` refuses that block too. |
+
+The first three need damage on two disks to lose a commit. The fourth needs one bad block and an ordinary power loss.
+
+**The two silent losses that are stated as limits** each need two faulty disks in a group of three, and leave the entry intact on neither. That was outside the third assumption before there was any repair by block.
+An entry that is bad in every last frame looks like a power loss that tore it everywhere. A bad last frame beside an empty disk looks like a power loss that one machine did not survive. Both must be served.
+A file that is cut short or gone is different: storage knows that something is missing, and could claim any entry as it does for a refused block. A real tear on a second disk would then block the group. We left it.
+
+Left, and not staged: a torn frame's leftover manifest still speaks for a later frame that has lost its header too. And the latent-damage injector always lets the first copy of an entry and of a page go. So it could still
+take a page's last usable copy, if one disk has checkpointed beyond the end of a second one's log, and the third loses an entry in between.
+
+We found nothing in the scrubber's new reads, or in how the keeper gives up a bad spare.
+
 ## The C, C++ and Rust interfaces
 The tests are in `typed.cpp` and `process.c` under `crates/ffi/tests/programs`, `typed/ptr.rs` and `placement/tests.rs`.
 

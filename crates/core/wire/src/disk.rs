@@ -323,6 +323,8 @@ pub struct Remains {
 pub trait Replay {
     /// Said first, if at all: part of the log cannot be read, and may hold groups that go unmentioned.
     fn end_is_unknown(&mut self) {}
+    /// Said next, if at all: a group that goes unmentioned may have had [any entry](ANY_ENTRY) there.
+    fn may_hide_entries(&mut self) {}
     /// A group's base, or one of the records that follow it, in the order in which they were logged.
     fn record(&mut self, record: Record);
     /// A [`Record::Loose`] since the group's base, even if earlier records are missing. Or such an entry that lies in a damaged frame still.

@@ -14,7 +14,7 @@ use holdfast_wire::disk::{ANY_ENTRY, Entry, Record};
 use holdfast_wire::ids::Position;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::catalogue::Spot;
+use crate::catalogue::{Catalogue, Spot};
 use crate::error::{Error, Result};
 use crate::frame::{HEADER_BYTES, Header, Kind, Reader};
 use crate::manifest::{Lasts, Manifest, raise};
@@ -32,12 +32,12 @@ pub(crate) struct Remnants {
     last_header: Option<Spot>,
     /// Where the last intact entry or manifest ends, in each segment that has one.
     ends: BTreeMap<SegmentNumber, u64>,
+    has_refused_blocks: bool,
     is_accounted_for: bool,
 }
 
-fn is_refused(directory: &Directory, listing: &Listing, spot: Spot) -> Result<bool> {
-    let Some(&bytes) = listing.segments.get(&spot.segment) else { return Ok(false) };
-    let mut reader = Reader::open(directory, Name::Segment(spot.segment), bytes)?;
+fn is_refused(directory: &Directory, spot: Spot, segment_bytes: u64) -> Result<bool> {
+    let mut reader = Reader::open(directory, Name::Segment(spot.segment), segment_bytes)?;
     Ok(reader.header(spot.offset).is_none() && reader.was_refused(spot.offset..spot.offset + 1))
 }
 
@@ -60,19 +60,31 @@ impl Remnants {
                 break;
             }
             remnants.search(&mut reader, segment, from..to, directory.block_bytes())?;
+            remnants.has_refused_blocks |= from < to && reader.was_refused(from..to);
         }
         let mut unknown = start;
         while let Some(&next) = remnants.known_frames.get(&unknown) {
             unknown = next;
         }
-        remnants.is_accounted_for =
-            remnants.last_header < Some(unknown) && !is_refused(directory, listing, unknown)?;
+        let may_hide_a_frame = match listing.segments.get(&unknown.segment) {
+            Some(&bytes) => is_refused(directory, unknown, bytes)?,
+            None => unknown != NOWHERE && remnants.has_refused_blocks,
+        };
+        remnants.is_accounted_for = remnants.last_header < Some(unknown) && !may_hide_a_frame;
         Ok(remnants)
     }
 
     /// The last entry of the group that the stretch may have held.
     pub fn may_have_held(&self, group: GroupId) -> Position {
         if self.is_accounted_for { self.named.get(&group).copied().unwrap_or_default() } else { ANY_ENTRY }
+    }
+
+    /// Whether it may have held entries of a group that the catalogue before it does not have.
+    pub fn may_hide_a_group(&self, catalogue: &Catalogue) -> bool {
+        !self.is_accounted_for
+            || self.named.keys().any(|&group| catalogue.get(group).is_none())
+            // Nothing tells where the frames would begin.
+            || catalogue.all().next().is_none() && self.has_refused_blocks
     }
 
     /// A write at this offset or later destroys no entry or manifest.
@@ -92,6 +104,8 @@ impl Remnants {
         // The last frame whose header is intact, and the headers of the intact records since.
         let mut frame: Option<(u64, Header)> = None;
         let mut cell_headers = Xxh3Default::new();
+        // The start and the length of the last frame that a header or a manifest has told of.
+        let mut extent: Option<(u64, u64)> = None;
         let mut offset = within.start;
         while let Some((start, header)) = reader.first_header_in(offset..within.end) {
             offset = start + 1;
@@ -99,6 +113,7 @@ impl Remnants {
             match header.kind {
                 Kind::Records | Kind::Anew => {
                     frame = Some((start, header));
+                    extent = Some((start, header.frame_bytes()));
                     cell_headers.reset();
                 }
                 Kind::Next => {
@@ -113,7 +128,11 @@ impl Remnants {
                         let manifest = Manifest::decode(payload)
                             .ok_or_else(|| Error::Undecodable(Name::Segment(segment).to_string()))?;
                         let first = start.saturating_sub(manifest.offset_in_frame);
-                        self.known_frames.insert(spot(first), behind(first, manifest.frame_bytes));
+                        // Otherwise it is left over from a torn frame, whose beginning has been overwritten since.
+                        if extent.is_none_or(|last| last == (first, manifest.frame_bytes) || last.0 < first) {
+                            extent = Some((first, manifest.frame_bytes));
+                            self.known_frames.insert(spot(first), behind(first, manifest.frame_bytes));
+                        }
                         manifest.lasts.into_iter().for_each(|(group, at)| raise(&mut self.named, group, at));
                         continue;
                     }

@@ -32,9 +32,13 @@ pub(crate) fn replay(
     last: (Option<Catalogue>, Tail),
     into: &mut dyn Replay,
 ) -> Result<Replayed> {
-    let Ending { mut catalogue, tail, outdated } = find_ending(directory, listing, SegmentNumber::MAX, last)?;
+    let Ending { mut catalogue, tail, outdated, may_hide_a_group } =
+        find_ending(directory, listing, SegmentNumber::MAX, last)?;
     if catalogue.doubt.is_some() {
         into.end_is_unknown();
+    }
+    if may_hide_a_group {
+        into.may_hide_entries();
     }
 
     for (&group, &last) in &catalogue.torn {
@@ -156,6 +160,8 @@ struct Ending {
     tail: Tail,
     /// The groups that may have later records in a part of the log that cannot be read, and the last entry that may be among them.
     outdated: Lasts,
+    /// That part may also have entries of a group that the catalogue does not.
+    may_hide_a_group: bool,
 }
 
 /// What the log in the segments before `end` leaves of each group.
@@ -171,6 +177,7 @@ fn find_ending(
     let mut catalogue = found.unwrap_or_default();
     catalogue.bases.append(&mut catalogue.aside);
     let mut outdated = Lasts::new();
+    let mut may_hide_a_group = false;
     if let Some(Doubt { before, renewed }) = catalogue.doubt.clone().filter(|doubt| doubt.before < end) {
         let earlier =
             find_ending(directory, listing, before, scan::last_catalogue(directory, listing, before)?)?;
@@ -184,6 +191,7 @@ fn find_ending(
             raise(&mut catalogue.torn, group, last);
         }
         outdated.extend(earlier.outdated.into_iter().filter(|(it, _)| is_inherited(it)));
+        may_hide_a_group = earlier.may_hide_a_group;
         if earlier.catalogue.doubt.is_none() {
             catalogue.doubt = None;
         }
@@ -193,12 +201,11 @@ fn find_ending(
         Tail::Unknown(from) => {
             let last = listing.segments.range(..end).next_back().map_or(0, |(&number, _)| number);
             catalogue.doubt = Some(Doubt { before: last.max(from.segment) + 1, renewed: BTreeSet::new() });
-            if !catalogue.bases.is_empty() {
-                let remnants = behind(from)?;
-                for &group in catalogue.bases.keys() {
-                    raise(&mut outdated, group, remnants.may_have_held(group));
-                }
+            let remnants = behind(from)?;
+            for &group in catalogue.bases.keys() {
+                raise(&mut outdated, group, remnants.may_have_held(group));
             }
+            may_hide_a_group |= remnants.may_hide_a_group(&catalogue);
         }
         // No start has rescued an earlier log's last frame.
         Tail::At(from) if end != SegmentNumber::MAX => {
@@ -211,5 +218,5 @@ fn find_ending(
         }
         Tail::At(_) | Tail::Unused => {}
     }
-    Ok(Ending { catalogue, tail, outdated })
+    Ok(Ending { catalogue, tail, outdated, may_hide_a_group })
 }

@@ -22,18 +22,25 @@ use crate::manifest::Lasts;
 use crate::names::{Directory, Listing};
 use crate::remnants::Remnants;
 
-/// Writes those records as a whole frame at `end`, where the log seems to end. Returns whether there were any.
+pub(crate) enum Rescue {
+    Needless,
+    Written,
+    /// The disk is full. The damaged frame is the only copy, so it must not be overwritten.
+    NoRoom,
+}
+
+/// Writes those records as a whole frame at `end`, where the log seems to end.
 pub(crate) fn rescue(
     directory: &Directory,
     listing: &Listing,
     catalogue: &Catalogue,
     end: Spot,
-) -> Result<bool> {
+) -> Result<Rescue> {
     // The frame that ended the segment may be damaged too.
     let remnants = Remnants::find(directory, listing, end..Spot { segment: end.segment + 2, offset: 0 })?;
     let records = records_for(&remnants, catalogue);
     if records.is_empty() {
-        return Ok(false);
+        return Ok(Rescue::Needless);
     }
     let segment = Segment { number: end.segment, bytes: listing.segments[&end.segment] };
     let catalogue = catalogue.clone();
@@ -47,8 +54,7 @@ pub(crate) fn rescue(
     // The new frame overwrites the entries, and may be torn in its turn.
     log.back_up(&records, remnants.end_in(end.segment))?;
     log.append(0, records);
-    log.flush()?;
-    Ok(true)
+    Ok(if log.flush()?.is_some() { Rescue::Written } else { Rescue::NoRoom })
 }
 
 /// The entries that are ahead of their group's log, and then what each log may still lack.

@@ -18,7 +18,7 @@ use crate::log::{Head, Log};
 use crate::names::{Listing, Name, SegmentNumber};
 use crate::recall::Recall;
 use crate::replay::{Replayed, replay};
-use crate::rescue::rescue;
+use crate::rescue::{Rescue, rescue};
 use crate::scan::{Tail, last_catalogue, may_end_with_beginning};
 use crate::scrub::Scrubber;
 
@@ -50,11 +50,15 @@ impl Storage {
         let mut listing = Listing::read(&*directory.disk)?;
         identity.claim(&directory, &listing)?;
         let mut last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
-        if let (Some(catalogue), Tail::At(end)) = &last
-            && rescue(&directory, &listing, catalogue, *end)?
-        {
-            listing = Listing::read(&*directory.disk)?;
-            last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
+        if let (Some(catalogue), Tail::At(end)) = &last {
+            match rescue(&directory, &listing, catalogue, *end)? {
+                Rescue::Needless => {}
+                Rescue::Written => {
+                    listing = Listing::read(&*directory.disk)?;
+                    last = last_catalogue(&directory, &listing, SegmentNumber::MAX)?;
+                }
+                Rescue::NoRoom => last.1 = Tail::Unknown(*end),
+            }
         }
         let Replayed { catalogue, holes, tail } = replay(&directory, &listing, last, into)?;
         for (file, offset) in &holes {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use holdfast_wire::disk::ANY_ENTRY;
+use holdfast_wire::ids::Position;
+
 /// Why a node should hand over what it leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Impairment {
@@ -36,6 +39,8 @@ pub struct Health {
     pub disk_behind: bool,
     /// Part of the log could not be read, so the disk may hold a replica that it seems not to.
     pub disk_in_doubt: bool,
+    /// Such a replica may have had any entry.
+    pub disk_may_hide_entries: bool,
     /// Something on the disk was written and cannot be read, so this is no first start.
     pub has_remains: bool,
     /// A replica's state has contradicted its log, or differed from another's.
@@ -45,6 +50,11 @@ pub struct Health {
 }
 
 impl Health {
+    /// The last entry that a replica may have held, if the disk shows nothing of it.
+    pub(crate) fn hidden_entry(&self) -> Position {
+        if self.disk_may_hide_entries { ANY_ENTRY } else { Position::default() }
+    }
+
     pub(super) fn new() -> Health {
         Health {
             fit: true,
@@ -55,6 +65,7 @@ impl Health {
             disk_low: false,
             disk_behind: false,
             disk_in_doubt: false,
+            disk_may_hide_entries: false,
             has_remains: false,
             has_met_contradiction: false,
             replicas_outvoted: 0,

@@ -74,6 +74,7 @@ fn absent_account<S>(group: GroupId, candidacy: Option<Candidacy>, cx: &Host<S>)
     let agrees = |it: &Candidacy| it.last >= changed_at || planted(Bug::LaterMembersIgnored);
     Account {
         blank: true,
+        unsalvaged_entry: cx.health.hidden_entry(),
         changed_at,
         has_served: cx.has_served(group),
         nodes: cx.view.nodes.len() as u32,
@@ -99,11 +100,20 @@ pub fn answer_as_absent<S>(from: NodeId, probe: &ReplicaMessage, cx: &mut Host<S
 /// A last frame that was not whole passes for torn, or every power loss could leave a group lost. But if it may have held an
 /// entry that no log has, and so may a damaged disk, the two may have committed it.
 fn has_enough_disks(members: &Members, accounts: &Accounts) -> bool {
-    let best = accounts.values().map(|it| it.last).max();
-    let lacks_an_entry = accounts.values().map(|it| it.unsalvaged_entry).max() > best;
-    let is_whole = |account: &Account| !(account.blank || lacks_an_entry && Some(account.torn_entry) > best);
+    let best = last_intact_entry(accounts);
+    let lacks_an_entry = accounts.values().any(|it| it.unsalvaged_entry > best);
+    let is_whole = |account: &Account| !(account.blank || lacks_an_entry && account.torn_entry > best);
     let whole = members.voters.iter().filter(|voter| accounts.get(voter).is_some_and(is_whole));
     whole.count() >= members.voters.len().div_ceil(2) || planted(Bug::EmptyDisksSuffice)
+}
+
+/// Where the winner's log will end. A draft outbids any shorter log, and the best log takes the loose entries that continue it.
+fn last_intact_entry(accounts: &Accounts) -> Position {
+    let mut last = accounts.values().map(|it| it.last.max(it.salvaged_entry)).max().unwrap_or_default();
+    while accounts.values().any(|it| it.loose.contains(&last.next())) {
+        last = last.next();
+    }
+    last
 }
 
 /// A damaged disk can show that the whole ones are old.
@@ -216,7 +226,8 @@ impl Recovery {
             stands_in_vain: local.election.stands_in_vain(core),
             blank: local.durability.is_blank() || !is_member,
             unsalvaged_commit: local.repair.unsalvaged_commit(),
-            unsalvaged_entry: local.repair.unsalvaged_entry(),
+            unsalvaged_entry: local.repair.unsalvaged_entry(&cx.health),
+            salvaged_entry: local.repair.salvaged_entry(),
             torn_entry: local.loose.torn_entry(),
             loose: local.loose.after(core.last()).map(|entry| entry.at).collect(),
             changed_at: self.last_change(core, cx),

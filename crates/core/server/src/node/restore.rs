@@ -70,6 +70,10 @@ impl Replay for Restore {
         self.cx.health.has_remains = true;
     }
 
+    fn may_hide_entries(&mut self) {
+        self.cx.health.disk_may_hide_entries = true;
+    }
+
     fn record(&mut self, record: Record) {
         let group = record.group();
         let fits = match (record, self.groups.get_mut(&group)) {

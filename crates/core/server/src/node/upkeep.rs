@@ -47,6 +47,7 @@ impl Node {
             && !self.replicas.values().any(|replica| replica.is_damaged())
         {
             self.cx.health.disk_in_doubt = false;
+            self.cx.health.disk_may_hide_entries = false;
             self.cx.disk.submit(DiskOp::ForgetUnreadable);
         }
     }

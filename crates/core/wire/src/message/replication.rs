@@ -150,6 +150,8 @@ pub struct Account {
     pub unsalvaged_commit: Position,
     /// The last entry that its damaged disk may have held, if it cannot supply the log up to there. It may have been committed.
     pub unsalvaged_entry: Position,
+    /// The last entry of the log that it can make of its damaged disk. It votes for no shorter one.
+    pub salvaged_entry: Position,
     /// The last entry that a last frame may have held, if it has dropped one that was not whole and has not caught up since.
     pub torn_entry: Position,
     /// Its [loose entries](crate::disk::Record::Loose).

@@ -568,9 +568,8 @@ fn a_start_writes_the_frame_behind_a_terms_first_entry() {
     }
 }
 
-/// Nothing shows that the log went on in the next segment, except the entries there.
-#[test]
-fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {
+/// Nothing shows that the log went on in the next segment, except the entry there. Returns its index.
+fn with_damage_on_both_sides_of_a_segments_end() -> (MemoryDisk, u64) {
     let disk = MemoryDisk::new(0);
     let (mut storage, _) = open(&disk);
     queue_base(&mut storage, 1);
@@ -585,6 +584,12 @@ fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {
     let next = find_next().unwrap();
     disk.tamper(&first_segment(), |bytes| bytes[next] ^= 1);
     disk.tamper(&names(&disk, "log")[1], |bytes| bytes[..64].fill(0));
+    (disk, last)
+}
+
+#[test]
+fn intact_entries_are_kept_when_all_that_leads_to_their_segment_is_damaged() {
+    let (disk, last) = with_damage_on_both_sides_of_a_segments_end();
     let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
     assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
 }
@@ -626,9 +631,14 @@ fn a_bad_block_that_the_log_has_yet_to_reach_is_found_and_left_behind() {
 struct Doubts {
     torn: Option<Position>,
     set_aside: Option<Position>,
+    may_hide_entries: bool,
 }
 
 impl Replay for Doubts {
+    fn may_hide_entries(&mut self) {
+        self.may_hide_entries = true;
+    }
+
     fn record(&mut self, _: Record) {}
 
     fn chunk(&mut self, _: GroupId, _: Bytes) {}
@@ -732,4 +742,61 @@ fn a_mark_that_has_lost_its_header_still_shows_that_the_last_frame_was_flushed()
     disk.tamper(&name, |bytes| bytes[mark..mark + 24].fill(0));
     flip_in(&disk, &name, b"<3/39>");
     assert_eq!(open(&disk).1.remains[&GROUP].outline.last.index, 39);
+}
+
+/// A power loss keeps only the end of a long frame. The short one that takes its place loses its entry and both its manifests.
+#[test]
+fn the_manifest_of_a_torn_frame_does_not_speak_for_the_frame_that_took_its_place() {
+    let disk = MemoryDisk::new(0);
+    let (mut storage, _) = open(&disk);
+    queue_base(&mut storage, 1);
+    storage.run(Default::default()).unwrap();
+    storage.log.mark_end().unwrap();
+    let segment = names(&disk, "log").remove(0);
+    let marked = disk.peek(&segment);
+    let place = marked.windows(4).rposition(|tag| tag == b"MARK").unwrap();
+    let long = Entry { data: vec![7; 1000].into(), ..entry(3, 51) };
+    storage.log.append(2, vec![Record::Entry { group: GROUP, entry: long }]);
+    storage.run(Default::default()).unwrap();
+    disk.tamper(&segment, |bytes| bytes[place..][..512].copy_from_slice(&marked[place..][..512]));
+
+    let (mut storage, _) = open(&disk);
+    storage
+        .log
+        .append(1, [51, 52].map(|index| Record::Entry { group: GROUP, entry: entry(3, index) }).into());
+    storage.run(Default::default()).unwrap();
+    disk.tamper(&segment, |bytes| {
+        let starts = |tag: &[u8]| (place..bytes.len()).filter(|&at| bytes[at..].starts_with(tag)).collect();
+        let [manifests, cells]: [Vec<usize>; 2] = [starts(b"MFST"), starts(b"CELL")];
+        assert_eq!(manifests.len(), 3, "the torn frame's last manifest is left");
+        [manifests[0], cells[1], manifests[1]].into_iter().for_each(|part| bytes[part + 10] ^= 1);
+    });
+    assert!(doubts(&disk).torn >= Some(entry(3, 52).at));
+}
+
+/// Their new frame does not fit in the first segment, which cannot grow.
+#[test]
+fn a_start_on_a_full_disk_deletes_no_entry_that_it_could_not_rescue() {
+    let (disk, last) = with_damage_on_both_sides_of_a_segments_end();
+    disk.set_capacity(disk.used_bytes());
+    open(&disk);
+    disk.set_capacity(u64::MAX);
+    let records = open(&disk).1.contents.remove(&GROUP).unwrap().records;
+    assert_eq!(records.last(), Some(&Record::Entry { group: GROUP, entry: entry(3, last) }));
+}
+
+#[test]
+fn a_log_that_is_refused_altogether_may_hide_any_entry_also_once_it_is_trimmed() {
+    let disk = MemoryDisk::new(0);
+    let mut driver = Driver::open(disk.clone(), Config::tiny(), 1).unwrap();
+    driver.checkpoint_all().unwrap();
+    let first = names(&disk, "log").remove(0);
+    while names(&disk, "log").contains(&first) {
+        driver.load(10).unwrap();
+        driver.checkpoint_all().unwrap();
+    }
+    disk.fail_reads_after(0);
+    assert!(doubts(&disk).may_hide_entries);
+    disk.read_well();
+    assert!(!doubts(&disk).may_hide_entries);
 }

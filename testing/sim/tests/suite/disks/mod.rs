@@ -1472,3 +1472,47 @@ fn a_replica_that_has_caught_up_is_torn_no_longer() {
         scene.kill_all_in_a_lull();
     }
 }
+
+impl Scene {
+    /// Where the next frame would begin. The commit is in the last one.
+    fn refuse_the_block_behind(&self, node: NodeId, commit: usize) {
+        let (name, at) = self.find(node, "log", commit).remove(0);
+        let disk = self.world.disk(node);
+        let bytes = disk.peek(&name);
+        let frame = bytes[..at].windows(4).rposition(|it| it == b"RECS").unwrap();
+        let end = frame + 24 + u32::from_le_bytes(*bytes[frame + 4..].first_chunk().unwrap()) as usize;
+        disk.refuse_block(&name, end.next_multiple_of(disk.block_bytes() as usize));
+    }
+}
+
+/// Node 0 may have held anything behind its last frame. But it has all that node 1 has lost, so the two have committed nothing else.
+#[test]
+fn a_draft_that_has_what_a_torn_frame_held_leaves_no_doubt() {
+    for bad in 0..3 {
+        let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+        scene.refuse_the_block_behind(0, first + 2);
+        scene.flip_in_the_last_frame(1, first + bad);
+        scene.restart_all();
+        scene.assert_all_served();
+    }
+}
+
+/// Node 0 cannot even tell that it has a replica. The commit that is bad on node 1 is intact there, once the errors pass.
+#[test]
+fn a_disk_that_refuses_its_whole_log_may_have_what_a_last_frame_has_lost() {
+    for restarts in 0..2 {
+        let (mut scene, first) = Scene::with_three_commits_in_the_last_frames();
+        scene.flip_in_the_last_frame(1, first + 2);
+        scene.world.disk(0).fail_reads_after(0);
+        for _ in 0..restarts {
+            scene.world.start(0);
+            scene.world.run_for(SECOND);
+            scene.world.kill(Peer::Node(0), Death::PowerLoss);
+        }
+        scene.restart_all();
+        scene.world.run_for(5 * SECOND);
+        assert_ne!(scene.has_page(2), Ok(false));
+        scene.world.disk(0).read_well();
+        scene.assert_all_served();
+    }
+}

@@ -397,6 +397,23 @@ fn around_a_lost_commit(history: History) {
     assert_eq!(others.filter(is_new).filter(breaks).count(), 0);
 }
 
+/// One disk refuses the block behind its log, which is no place of the survey, and the other has one bad place in its last frames.
+fn with_a_refused_block_behind_a_log(history: History) {
+    let (scene, holders) = history();
+    let survey = Survey::of(&scene.world);
+    let mut broken = 0;
+    for [refusing, other] in [holders, [holders[1], holders[0]]] {
+        let last = survey.places_on(&[refusing], 0).into_iter().find(|it| it.is_header()).unwrap();
+        let disk = scene.world.disk(refusing);
+        let block_bytes = disk.block_bytes() as usize;
+        let end = frame_at(&disk.peek(&last.file), last.bytes.start).end.next_multiple_of(block_bytes);
+        let behind = Place { bytes: end..end + block_bytes, tag: "block", is_refused: true, ..last.clone() };
+        let places = survey.places_on(&[other], 1).into_iter();
+        broken += places.filter(|place| !holds(history, &survey, &[&behind, place])).count();
+    }
+    assert_eq!(broken, 0);
+}
+
 fn all_pairs(name: &str, history: History) {
     let (scene, holders) = history();
     let survey = Survey::of(&scene.world);
@@ -428,6 +445,11 @@ macro_rules! for_histories {
             #[test]
             fn no_further_damage_hides_that_a_commit_is_lost() {
                 around_a_lost_commit($history);
+            }
+
+            #[test]
+            fn a_refused_block_behind_a_log_keeps_the_invariant() {
+                with_a_refused_block_behind_a_log($history);
             }
 
             #[test]

@@ -32,7 +32,7 @@ use super::Stored;
 use super::core::Core;
 use super::durability::Durability;
 use super::loose::Loose;
-use crate::host::{DiskQueue, Host};
+use crate::host::{DiskQueue, Health, Host};
 use crate::machine::StateMachine;
 
 /// Why the disk's copy of a replica may be neither trusted nor replaced.
@@ -124,10 +124,21 @@ impl<M: StateMachine> Repair<M> {
     }
 
     /// The last entry that the damaged files may have held, if the draft does not reach it.
-    pub fn unsalvaged_entry(&self) -> Position {
+    pub fn unsalvaged_entry(&self, health: &Health) -> Position {
         match &self.damage {
             Some(Damage::Mending(mending)) if mending.last() < Some(mending.remains.may_have_held) => {
                 mending.remains.may_have_held
+            }
+            Some(Damage::Unknown) => health.hidden_entry(),
+            _ => Position::default(),
+        }
+    }
+
+    /// The last entry of a draft with which this replica would [outbid](Self::outbid_with_draft) a shorter log.
+    pub fn salvaged_entry(&self) -> Position {
+        match &self.damage {
+            Some(Damage::Mending(mending)) if mending.has_all_it_knows_committed() => {
+                mending.last().unwrap_or_default()
             }
             _ => Position::default(),
         }
