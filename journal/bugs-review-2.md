@@ -835,3 +835,18 @@ We first took that for a whole proof, and an array of pointers to member functio
 loaded modules, which needs no system call. Remembering which pages were unmapped would not be safe, since any may be mapped later.
 
 In the allocator we followed the evidence of small blocks against large ones, headers at the ends of runs and cells, freeing an inner address or twice in one try, and stale patches and recycled blocks. We staged nothing there.
+
+## The forced root's census: a first reading
+The census itself held: we found no claim, seal, number or time that puts a slot at the wrong home. What we found lies beside it, and all needs `force`.
+
+| what | why it was missed | fix |
+|---|---|---|
+| **A try that a forced home had in doubt again overwrote a later write.** The survivor had its yes, but neither its decision nor the slot's departure. The slot was written at another home, after the `force`, and moved back. The try was then settled as committed, onto the shipped pages. The root need not be forced on. | Only zeroes were held against an arrival, since a home that is not forced on has no lock in a slot that it gave away. Each section of `--forces` has one participant, so none stays in doubt. | A home takes no shipment of a slot in which it has a lock. |
+| **`force --root` deleted an intact replica, and left a healthy home `LOST`.** It took the home's members from the survivor of an order that the root knew to be withdrawn, since that generation is the highest. | No test forced the root on after a withdrawal. | Such replicas are not salvaged. No node drops a replica for members whose order the root has not seen in effect. |
+| The view kept a void order's members for good, if the other side answered the census. The home could then neither change its members nor recover from a power loss. | In the one test of a forgotten order, the operator did not see the survivor. | A leader's members replace those of a later generation than its own. |
+
+**Open: a failed order comes back to life if a forced root has forgotten its withdrawal.** The survivor obeys and dies unheard, and the other two go on for days. After a power loss the root is forced on from a copy
+that lacks the withdrawal. The survivor elects itself alone, and voids the two intact replicas. `force` had said that no home's data is touched. Now it names both sides and the loss, and emptying the survivor first keeps everything.
+A rule could prevent it: a survivor that has never served holds no acknowledged write of its own, so it need not win. That takes a mark in its log, a field in its status, and a `force` that prefers the other side. We have not built it.
+
+Followed on paper, with no result: a leader whose view skips the census; purges, shipments and zeroes around the seal; a second forced root at each step; tries in doubt across the census; and a restore's mark and note under one or two forced roots.

@@ -82,13 +82,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "the root has no leader, and no home can go on without it. Bring its nodes back, or use --root first"
     );
     stuck.iter().try_for_each(|remains| crate::print(&format!("{remains}\n")))?;
+    let is_root = stuck[0].group == GroupId::Root;
+    if is_root {
+        warn_of_two_sides(layout, &survey)?;
+    }
     ensure!(args.accept_loss, "nothing was changed. To go on and bear that loss, add --accept-loss");
 
     let steps: Vec<Step> = stuck.iter().filter_map(Remains::step).collect();
     if !steps.is_empty() {
         Operator::new(&cluster)?.order(|_, _| Ok(steps.clone()))?;
     }
-    let is_root = stuck[0].group == GroupId::Root;
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !stuck.is_empty() && Instant::now() < deadline {
         // Repeating is safe: the message names the replica as we saw it, and forcing changes that.
@@ -118,6 +121,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         )?;
     }
     crate::print("Done. Other replicas are copied from these; `holdfast status` shows the progress.\n")
+}
+
+/// Names the homes of which a forced root would discard one log, without knowing which of the two went on.
+fn warn_of_two_sides(layout: &Layout, survey: &Survey) -> anyhow::Result<()> {
+    for group in (0..layout.homes).map(GroupId::Home) {
+        if let Some([earlier, later]) = survey.view.sides_of(group, survey.statuses()) {
+            crate::print(&format!(
+                "{group}: was once ordered to go on from the log of nodes {later:?}, and the root has forgotten whether it \
+                 did. Nodes {earlier:?} have another. One side's commits since that order will be LOST, most likely those \
+                 of nodes {earlier:?}. To choose, first empty the directories of the side that did not go on.\n"
+            ))?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the root has yet to hear that the home was forced on. A program that attached now would be refused when it does.
@@ -170,9 +187,10 @@ impl fmt::Display for Remains {
             (GroupId::Root, _) => write!(
                 f,
                 "{group}: goes on from node {node}, at log entry {entry}. It learns from the homes where the data is, and \
-                 NOTHING IS SERVED until every home has answered or has been forced on. No home's data is touched. It may \
-                 forget orders and restores that none of the answering nodes heard of. If it forgets that a home was forced \
-                 on, and the replicas which that discarded answer first, the home goes on from those."
+                 NOTHING IS SERVED until every home has answered or has been forced on. It may forget orders and restores \
+                 that none of the answering nodes heard of. No home's data is touched, unless that home was once ordered to \
+                 be forced on, and replicas of both sides remain. If the root forgets what came of that order, either side \
+                 may be kept, and what the other has committed since is LOST."
             )?,
             (_, 0) => write!(
                 f,

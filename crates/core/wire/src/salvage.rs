@@ -27,10 +27,34 @@ impl View {
         replicas.max_by_key(|(_, it)| (!self.is_withdrawn(group, generation(it.term)), it.last, it.applied))
     }
 
+    /// If this view cannot tell what came of an order to force the group on: the nodes that have the log from before the order,
+    /// and those that have its survivor's. A forced root keeps only one side, and either may have commits that the other lacks.
+    pub fn sides_of<'a>(
+        &self,
+        group: GroupId,
+        statuses: impl Iterator<Item = &'a NodeStatus>,
+    ) -> Option<[Vec<NodeId>; 2]> {
+        let all = statuses.flat_map(|status| status.replicas.iter().map(move |it| (status.node, it)));
+        let logs = all.filter(|(_, it)| it.group == group && it.last.index > 0);
+        let logs = logs.map(|(node, it)| (node, generation(it.term)));
+        let logs = Vec::from_iter(
+            logs.filter(|&(_, it)| it >= self.generation_of(group) && !self.is_withdrawn(group, it)),
+        );
+        let latest = logs.iter().map(|&(_, it)| it).max()?;
+        let side = |is_latest| {
+            Vec::from_iter(logs.iter().filter(|&&(_, it)| (it == latest) == is_latest).map(|&(node, _)| node))
+        };
+        Some([side(false), side(true)]).filter(|[earlier, _]| !earlier.is_empty())
+    }
+
     /// For a root that is about to be forced on: puts each home where its replicas say that it is, and takes
     /// the latest history, mark of a restore and time.
     pub fn salvage<'a>(&mut self, statuses: impl Iterator<Item = &'a NodeStatus>) {
         let statuses: Vec<_> = statuses.collect();
+        // Judged by this view's own history: to a later one, every order that it has not seen in effect would look void.
+        let replicas = statuses.iter().flat_map(|status| &status.replicas);
+        let replicas =
+            Vec::from_iter(replicas.filter(|it| !self.is_withdrawn(it.group, generation(it.term))));
         for status in &statuses {
             self.take_in_mark(status.restore_mark);
             if self.history.kinship(&status.history) == Kinship::Later {
@@ -38,7 +62,7 @@ impl View {
             }
         }
         self.forcing.salvaged_time = statuses.iter().map(|status| status.milestone).max().unwrap_or_default();
-        for replica in statuses.iter().flat_map(|status| &status.replicas) {
+        for replica in replicas {
             let members: Vec<NodeId> = replica.members.all().collect();
             if let GroupId::Home(home) = replica.group
                 && let Some(group) = self.homes.get_mut(home as usize)

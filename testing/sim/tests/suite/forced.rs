@@ -11,7 +11,7 @@ use holdfast_wire::message::{FeedCursor, HomeRequest, Led, RootReply, RootReques
 use holdfast_wire::time::Time;
 use holdfast_wire::view::forcing::Survivor;
 use holdfast_wire::view::orders::Step;
-use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer};
+use holdfast_wire::{GroupId, HomeId, Message, NodeId, Peer, View};
 
 use crate::stage::*;
 
@@ -873,4 +873,132 @@ fn a_root_that_is_forced_on_from_an_empty_node_goes_on_from_the_others_history()
     world.mend(&links);
     force_home_0(&mut world);
     assert_eq!(fresh_read(&mut world, Y), 1);
+}
+
+/// Node 5 has a try's yes, and missed both its decision and the move of [`Y`] that followed. So the try is in doubt again once home 1
+/// is forced on from that node. Meanwhile `Y` is written at its new home, and ordered back.
+#[test]
+fn a_try_that_a_forced_home_has_in_doubt_again_overwrites_nothing_in_a_slot_that_comes_back() {
+    let (mut world, a) = stage_three_homes();
+    world.intercept(|it| {
+        is_decision(it, 0)
+            || is_decision(it, 1)
+            || is_settling(it)
+            || matches!(it.message, Message::PassOn(..))
+    });
+    world.spawn(a, async |program| {
+        let mut attempt = program.begin(Mode::Writing);
+        [X, Y].into_iter().for_each(|at| put(&mut attempt, at, 7));
+        attempt.commit().await
+    });
+    world.run_for(20 * MILLI);
+    let decisions = Vec::from_iter(world.intercepted().iter().filter(|it| is_decision(it, 1)).cloned());
+    world.kill(Peer::Node(5), Death::Killed);
+    decisions.iter().for_each(|decision| world.deliver(decision));
+    order_y_moved(&mut world, a);
+    assert!(world.run_until(2 * SECOND, has_y_moved));
+    [3, 4].into_iter().for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    world.start(5);
+    world.run_for(SECOND);
+    force_home_from(&mut world, 1, 5);
+    world.run_for(2 * SECOND);
+    assert_eq!(status_of(&world, 1).prepared, 1, "{}", world.describe());
+
+    write_y(&mut world);
+    let operator = world.attach();
+    tell_root(&mut world, operator, RootRequest::MoveSlot { slot: 1, to: 1 });
+    world.run_for(SECOND);
+    world.stop_intercepting();
+    assert!(world.run_until(10 * SECOND, |world| !has_y_moved(world)));
+    world.run_for(SECOND);
+    assert_eq!([X, Y].map(|at| fresh_read(&mut world, at)), [7, 20]);
+}
+
+/// Home 1's last node obeys an order to force it on, and dies before the root hears of that. The others go on, so the order is withdrawn.
+fn stage_a_withdrawn_order(world: &mut World) {
+    let [first, second, survivor] = world.view().unwrap().homes[1].members[..] else { unreachable!() };
+    [first, second].into_iter().for_each(|node| world.pause(Peer::Node(node)));
+    world.intercept(move |it| {
+        is_between(it, &[first, second], &[survivor])
+            || led_of(it, 1).is_some_and(|led| generation(led.term) > 0)
+    });
+    world.run_for(2 * SECOND);
+    force_home_from(world, 1, survivor);
+    world.run_for(SECOND);
+    assert!(world.intercepted().iter().any(|it| led_of(it, 1).is_some()));
+    world.kill(Peer::Node(survivor), Death::Killed);
+    world.stop_intercepting();
+    [first, second].into_iter().for_each(|node| world.resume(Peer::Node(node)));
+    let is_withdrawn = |world: &World| world.view().is_some_and(|it| it.is_withdrawn(GroupId::Home(1), 1));
+    assert!(world.run_until(5 * SECOND, is_withdrawn));
+    write_y(world);
+}
+
+/// The root's copy knows that the order was withdrawn, but not that the home has since gone from nodes 4 to 6 to the idle ones.
+#[test]
+fn a_forced_root_does_not_put_a_home_where_a_withdrawn_order_left_a_replica() {
+    let (mut world, ..) = stage_with(Setup::new(9, 2, 3).on_machines(3));
+    stage_a_withdrawn_order(&mut world);
+    world.run_for(SECOND);
+    let old_disk = world.disk(2).copy();
+    resize(&mut world, 0, &[4, 5, 6]);
+    await_removal(&mut world, &[4, 5, 6]);
+    await_whole(&mut world);
+    assert!(world.view().unwrap().homes[1].members.iter().all(|node| [3, 7, 8].contains(node)));
+    lose_all_power(&mut world);
+    world.drive(2).disk = old_disk;
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    assert!(world.leader(GroupId::Home(1)).is_some(), "{}", world.describe());
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// The root's copy has missed the order and its withdrawal, so node 5's replica would displace the others. `force` says so beforehand.
+#[test]
+fn the_operator_can_choose_the_side_of_an_order_that_the_root_has_forgotten() {
+    let (mut world, _) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    stage_a_withdrawn_order(&mut world);
+    let informed = world.view().unwrap().clone();
+    lose_all_power(&mut world);
+    (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    start_all(&mut world, 0..9);
+    world.run_for(2 * SECOND);
+    let statuses = Vec::from_iter(world.nodes().map(|node| world.node(node).unwrap().status(true)));
+    let sides = |view: &View, home| view.sides_of(GroupId::Home(home), statuses.iter());
+    let forgetful = statuses[2].view.as_deref().unwrap();
+    assert_eq!(sides(forgetful, 1), Some([vec![3, 4], vec![5]]));
+    assert_eq!([sides(forgetful, 2), sides(&informed, 1)], [None, None]);
+
+    world.kill(Peer::Node(5), Death::Killed);
+    world.drive(5).disk = MemoryDisk::new(1);
+    force_root_from_node_2(&mut world, 9);
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+}
+
+/// The operator sees node 5's replica, which then goes away. The root has forgotten the order that made it, and hears from the others.
+#[test]
+fn a_forced_root_takes_a_homes_members_from_the_side_that_answers_its_census() {
+    let (mut world, _) = stage_three_homes();
+    world.kill(Peer::Node(2), Death::Killed);
+    stage_a_withdrawn_order(&mut world);
+    let asleep = [3, 4, 6, 7, 8].map(Peer::Node);
+    asleep.into_iter().for_each(|node| world.pause(node));
+    (0..2).for_each(|node| world.kill(Peer::Node(node), Death::PowerLoss));
+    (0..2).for_each(|node| world.drive(node).disk = MemoryDisk::new(1));
+    start_all(&mut world, [0, 1, 2, 5]);
+    world.run_for(2 * SECOND);
+    world.force_among(GroupId::Root, &[0, 1, 2, 5]);
+    world.kill(Peer::Node(5), Death::Killed);
+    world.run_for(SECOND);
+    asleep.into_iter().for_each(|node| world.resume(node));
+    force_home_0(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 20);
+    assert_eq!(world.view().unwrap().homes[1].changed_at, status_of(&world, 1).members.changed_at);
+
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..9);
+    await_whole(&mut world);
+    assert_eq!(fresh_read(&mut world, Y), 20);
 }

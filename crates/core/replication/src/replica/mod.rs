@@ -158,7 +158,7 @@ impl<M: StateMachine> Replica<M> {
     /// Whether the view shows that this replica has left the group. A forced root may know only of members from before it came.
     pub fn has_left(&self, group: &GroupView, me: NodeId) -> bool {
         let own = self.repair.draft_members(&self.core).unwrap_or(self.core.members());
-        group.hosts().all(|host| host != me) && group.changed_at >= own.changed_at
+        group.hosts().all(|host| host != me) && group.changed_at >= own.changed_at && !group.is_unconfirmed()
     }
 
     /// The term in which the machine leads, if it does.

@@ -196,7 +196,7 @@ impl Leader {
             return;
         }
         self.supervisor.hear_group(group, behind, cx);
-        if (known.leader != Some((node, term)) || changed_at > known.changed_at)
+        if (known.leader != Some((node, term)) || known.is_behind(term, changed_at))
             && members.iter().all(|&member| (member as usize) < state.view.nodes.len())
         {
             self.log.propose(Change::Led { group, leader: node, term, members, changed_at });
@@ -208,7 +208,7 @@ impl Leader {
                 self.log.propose(Change::ForceWithdrawn { home, term, generation });
             }
             // The census also finds out which nodes each home is on, so the view must show those first.
-            if let Some(holdings) = holdings.filter(|_| changed_at <= known.changed_at) {
+            if let Some(holdings) = holdings.filter(|_| !known.is_behind(term, changed_at)) {
                 self.census.hear(home, term, holdings, &state.view);
             }
             self.issuer.catch_up_with(settled_below, state);

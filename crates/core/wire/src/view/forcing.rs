@@ -165,8 +165,10 @@ impl View {
         }
         self.take_in_mark(older.restore_mark());
         self.nodes.extend(older.nodes.into_iter().skip(self.nodes.len()));
-        for (group, other) in self.homes.iter_mut().zip(older.homes) {
-            if other.changed_at > group.changed_at {
+        for (home, other) in (0..).zip(older.homes) {
+            let is_void = self.is_withdrawn(GroupId::Home(home), generation(other.changed_at.term));
+            let group = &mut self.homes[home as usize];
+            if other.changed_at > group.changed_at && !is_void {
                 *group = other;
             }
         }

@@ -53,6 +53,17 @@ impl GroupView {
         self.members.len() != self.wanted.len() || self.hosts().count() > self.wanted.len()
     }
 
+    /// Whether the members were salvaged from a forced replica that the root has not heard lead. Its order may yet be void.
+    pub fn is_unconfirmed(&self) -> bool {
+        generation(self.changed_at.term) > self.leader.map_or(0, |(_, term)| generation(term))
+    }
+
+    /// Whether these members give way to those that the leader of `term` reports. Those of a later generation than its own
+    /// were salvaged, and are no change in its log.
+    pub fn is_behind(&self, term: Term, changed_at: Position) -> bool {
+        changed_at > self.changed_at || generation(self.changed_at.term) > generation(term)
+    }
+
     /// Every node that holds a replica or is about to.
     #[inline]
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -408,7 +419,7 @@ impl View {
                 }
                 let former = group.leader.replace((leader, term));
                 // A report that was overtaken must not bring back the former members.
-                if changed_at > group.changed_at {
+                if group.is_behind(term, changed_at) {
                     group.members.clone_from(members);
                     group.changed_at = changed_at;
                 }

@@ -216,7 +216,9 @@ impl Leader {
                     cx.outbox.send(from, wrap(asker, answer));
                 }
             }
-            HomeRequest::Load(part) => self.moves.handle_load(part, &self.leadership, &mut self.log, cx),
+            HomeRequest::Load(part) => {
+                self.moves.handle_load(part, &self.leadership, self.tries.locks(), &mut self.log, state, cx)
+            }
             HomeRequest::Loaded { shipment, parts } => self.moves.handle_loaded(from, shipment, parts, cx),
             HomeRequest::Testimony { key, from, testimony } => {
                 if let Some(decision) =

@@ -345,7 +345,19 @@ impl Moves {
     }
 
     /// Logs the part only if the root has ordered that very move. Its place within the move is checked when it is applied.
-    pub fn handle_load(&self, part: SlotPart, leadership: &Leadership, log: &mut Unapplied, cx: &mut Host) {
+    pub fn handle_load(
+        &self,
+        part: SlotPart,
+        leadership: &Leadership,
+        locks: &Locks,
+        log: &mut Unapplied,
+        state: &State,
+        cx: &mut Host,
+    ) {
+        // A home that was forced on may have a try in doubt from before the slot left. Its writes must not land on the shipment.
+        if part.part == 0 && has_locked_page(part.slot, locks, state) {
+            return;
+        }
         let claimed = Move { number: part.shipment.by_move, from: part.shipment.from, home: self.home };
         let is_trusted = planted(Bug::AnyHomeShips) || planted(Bug::ShipperTrusted);
         if cx.view.moves.get(&part.slot) != Some(&claimed) && !is_trusted {
@@ -483,7 +495,11 @@ fn anything_was_forced(term: Term, cx: &Host) -> bool {
 }
 
 fn is_locked(slot: SlotId, locks: &Locks, state: &State) -> bool {
-    locks.has_zeroes() || locks.pages().any(|page| state.books.ownership_table.slot_of(page) == slot)
+    locks.has_zeroes() || has_locked_page(slot, locks, state)
+}
+
+fn has_locked_page(slot: SlotId, locks: &Locks, state: &State) -> bool {
+    locks.pages().any(|page| state.books.ownership_table.slot_of(page) == slot)
 }
 
 /// A home sends one slot at a time, so its stream needs only this one name.
