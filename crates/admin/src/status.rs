@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use holdfast_wire::disk::Scrub;
 use holdfast_wire::layout::NodeInfo;
+use holdfast_wire::room::Fullness;
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Standing};
 use holdfast_wire::view::GroupView;
@@ -60,6 +61,8 @@ pub struct Node {
     pub problem: Option<String>,
     /// What the operator has ordered for it.
     pub duty: Option<&'static str>,
+    /// How near its data is to what its memory and its disk can hold.
+    pub fullness: Option<Fullness>,
     /// What the search for damage on its disk has found since it started.
     pub scrub: Option<Scrub>,
     /// How often one of its replicas has differed from a majority, and was copied afresh. Suspect its memory.
@@ -253,16 +256,36 @@ impl Node {
             state,
             problem,
             duty,
+            fullness: status.map(|status| status.fullness),
             scrub: status.map(|status| status.scrub),
             replicas_outvoted: status.map_or(0, |status| status.replicas_outvoted),
         }
     }
 }
 
+/// Early enough to add nodes, and to lose one meanwhile.
+const WARN_AT_PERCENT: u32 = 75;
+
 fn impairments(status: &NodeStatus) -> Option<String> {
     let mut impairments = Vec::new();
     if status.disk_low {
         impairments.push("its disk is nearly full".into());
+    }
+    let Fullness { memory_percent, disk_percent, unhoused_replicas } = status.fullness;
+    for (what, percent) in [("memory", memory_percent), ("disk", disk_percent)] {
+        match percent {
+            ..WARN_AT_PERCENT => {}
+            _ if what == "disk" && status.disk_low => {}
+            WARN_AT_PERCENT..100 => {
+                impairments.push(format!("its data takes {percent}% of what its {what} can hold"))
+            }
+            100.. => impairments
+                .push(format!("its {what} is full, so its homes take no new pages: free some, or add nodes")),
+        }
+    }
+    if unhoused_replicas > 0 {
+        impairments
+            .push(format!("it has no room for {unhoused_replicas} of its replicas, which stay behind"));
     }
     if status.scrub.unhealed > 0 {
         impairments.push("its disk has damage, which is being written over".into());

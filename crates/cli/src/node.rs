@@ -30,6 +30,10 @@ pub struct Args {
     /// Where the node keeps all its state. Made if it is missing
     #[arg(long, overrides_with = "dir")]
     dir: PathBuf,
+    /// All the memory that the node may use. Near it, writes that need new pages are refused
+    /// [default: its share of the machine's or the cgroup's, or the process's own limit]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory_limit: Option<u64>,
     /// How much memory the node may use beyond the data that it holds
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory_budget: Option<u64>,
@@ -50,6 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster_file: args.cluster.path.clone(),
         id,
         dir: args.dir,
+        memory_limit_bytes: args.memory_limit,
         memory_budget_bytes: args.memory_budget,
         log_limit_bytes: args.log_limit,
     })?;

@@ -23,7 +23,7 @@ pub enum Error {
     /// The program made a mistake, such as an address outside the space. The same call will fail again.
     #[error("{0}")]
     Invalid(String),
-    /// The heap or a disk is full, or a limit on size was reached. The text says which.
+    /// The heap is full, or a home's memory or disk, or a limit on size was reached. The text says which.
     #[error("{0}")]
     NoSpace(String),
     /// The cluster will not have this process: its secret, its release or its history is another.

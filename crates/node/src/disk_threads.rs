@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use holdfast_storage::{Checkpoints, Keeper, Log, Recall, Result, Scrubber, Storage};
 use holdfast_transport::Waker;
-use holdfast_wire::GroupId;
 use holdfast_wire::disk::{DiskEvent, DiskOp, Record};
 
 use crate::Error;
@@ -28,13 +27,11 @@ const RETRY: Duration = Duration::from_millis(2);
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Batch = (u64, Vec<Record>);
-/// A [`DiskOp::Read`].
-type Read = (GroupId, u64, usize);
 
 pub(crate) struct DiskThreads {
     log: Sender<Batch>,
     checkpoints: Sender<DiskOp>,
-    reader: Sender<Read>,
+    reader: Sender<DiskOp>,
     answers: Receiver<Result<DiskEvent>>,
     /// Each unflushed batch's number and size.
     unflushed: VecDeque<(u64, u64)>,
@@ -100,7 +97,7 @@ impl DiskThreads {
                 self.unflushed_bytes += bytes;
                 let _ = self.log.send((batch, records));
             }
-            DiskOp::Read { group, from, most_bytes } => drop(self.reader.send((group, from, most_bytes))),
+            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } => drop(self.reader.send(op)),
             op => drop(self.checkpoints.send(op)),
         }
     }
@@ -204,13 +201,13 @@ fn run_keeper(mut keeper: Keeper, nudges: &Receiver<()>, answers: &Answers) -> R
 fn run_reader(
     mut recall: Recall,
     mut scrubber: Scrubber,
-    reads: &Receiver<Read>,
+    reads: &Receiver<DiskOp>,
     answers: &Answers,
 ) -> Result<()> {
     let origin = Instant::now();
     loop {
         match reads.recv_timeout(Scrubber::PERIOD) {
-            Ok((group, from, most_bytes)) => answers.send(Ok(recall.read(group, from, most_bytes))),
+            Ok(op) => answers.send(Ok(recall.perform(op))),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }

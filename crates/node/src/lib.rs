@@ -10,6 +10,7 @@
 
 mod disk_threads;
 mod helpers;
+mod memory;
 mod metrics;
 mod note;
 mod server;
@@ -34,6 +35,8 @@ pub struct Options {
     pub id: NodeId,
     /// Its data directory, made if it is missing. No two nodes may share one.
     pub dir: PathBuf,
+    /// All the memory that the node may use. `None`: its share of the machine's, or less if a cgroup or a limit of the process says so.
+    pub memory_limit_bytes: Option<u64>,
     /// What the node may use beyond its data. `None`: the protocol's default.
     pub memory_budget_bytes: Option<u64>,
     /// What the log aims to stay under. `None`: 2.5 or 4 times the data, at least 256 MiB. Either yields to the

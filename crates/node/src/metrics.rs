@@ -69,10 +69,6 @@ impl Metrics {
         counters.network = network;
     }
 
-    pub(crate) fn note_largest_home(&self, bytes: u64) {
-        self.storage.note_largest_group(bytes);
-    }
-
     pub(crate) fn note_flush(&self, took: Duration) {
         self.counters.lock().flush_us.saturating_record(took.as_micros() as u64);
     }

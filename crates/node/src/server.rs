@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use holdfast_server::node::{self, Config, Node, Restore};
-use holdfast_storage::{Identity, RealDisk, Storage};
+use holdfast_storage::{Identity, Meter, RealDisk, Storage};
 use holdfast_transport::{ClusterFile, Endpoint, EndpointError, Event, Pacer};
 use holdfast_wire::links::LinkSample;
 use holdfast_wire::{NodeId, Now};
@@ -14,7 +14,7 @@ use crate::disk_threads::DiskThreads;
 use crate::helpers::Helpers;
 use crate::metrics::Metrics;
 use crate::note::NoteFile;
-use crate::{Ending, Error, Options};
+use crate::{Ending, Error, Options, memory};
 
 /// The longest that a request to stop goes unnoticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
@@ -36,6 +36,7 @@ pub struct Server {
     id: NodeId,
     note: NoteFile,
     metrics: Metrics,
+    meter: Meter,
     origin: Instant,
     /// The version of the view whose addresses the endpoint has.
     addressed: Option<u64>,
@@ -46,7 +47,8 @@ pub struct Server {
 impl Server {
     /// Replays the directory, and only then listens: until then peers are refused at once, and do not wait.
     pub fn start(options: Options) -> Result<Server, Error> {
-        let Options { cluster_file, id, dir, memory_budget_bytes, log_limit_bytes } = options;
+        let Options { cluster_file, id, dir, memory_limit_bytes, memory_budget_bytes, log_limit_bytes } =
+            options;
         let origin = Instant::now();
         let mut cluster = ClusterFile::load(cluster_file)?;
         let (note_file, note) = NoteFile::recall(&dir);
@@ -65,9 +67,9 @@ impl Server {
         let mut config = Config::new(id, cluster.layout.clone(), rand::random());
         config.added.clone_from(&cluster.added);
         config.note = note;
-        if let Some(bytes) = memory_budget_bytes {
-            config.memory_budget_bytes = bytes as usize;
-        }
+        let serving = (0..).zip(&nodes).filter(|(id, _)| !cluster.removed.contains(id)).map(|(_, node)| node);
+        let memory_limit_bytes = memory_limit_bytes.or_else(|| memory::default_limit_bytes(me, serving));
+        config.limit_memory(memory_limit_bytes, memory_budget_bytes);
         let mut restore = Restore::new(config);
         let identity = Identity { cluster: u128::from_be_bytes(cluster.id.0), node: id };
         let limits = holdfast_storage::Config { log_limit_bytes, ..Default::default() };
@@ -79,10 +81,11 @@ impl Server {
         let mut endpoint = Endpoint::listen(&cluster, id)?;
         endpoint.set_history(&node.note().history);
         endpoint.set_process(node.process());
-        let metrics = Metrics::new(storage.meter.clone());
+        let meter = storage.meter.clone();
+        let metrics = Metrics::new(meter.clone());
         let disk = DiskThreads::start(storage, endpoint.waker(), metrics.clone())?;
         let start_ms = origin.elapsed().as_millis();
-        tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, "listening");
+        tracing::info!(node = id, address = me.address, dir = %dir.display(), start_ms, memory_limit_bytes, "listening");
         Ok(Server {
             node,
             endpoint,
@@ -93,6 +96,7 @@ impl Server {
             id,
             note: note_file,
             metrics,
+            meter,
             origin,
             addressed: None,
             denials_muted_until: Now::ZERO,
@@ -140,13 +144,13 @@ impl Server {
     }
 
     fn round(&mut self) -> holdfast_storage::Result<()> {
+        self.node.handle_room(self.meter.room());
         let woke = self.take_in();
         while let Some(event) = self.disk.next_event()? {
             self.node.handle_disk(self.origin.elapsed(), event);
         }
         if woke >= self.links_sampled_at + LinkSample::INTERVAL {
             self.links_sampled_at = woke;
-            self.metrics.note_largest_home(self.node.largest_home_bytes());
             self.node.handle_link_samples(self.origin.elapsed(), self.endpoint.sample_links());
         }
         self.node.advance(self.origin.elapsed());
@@ -154,6 +158,7 @@ impl Server {
         if self.note.follow(self.node.note(), woke) {
             self.node.handle_noted();
         }
+        self.node.take_demand().into_iter().for_each(|demand| self.meter.expect(demand));
         // The disk first: its flush overlaps the sending.
         self.node.drain_disk().for_each(|op| self.disk.submit(op));
         let view = self.node.view();

@@ -81,6 +81,17 @@ pub fn of_node(counters: &Counters, status: Option<&NodeStatus>) -> Response {
     all.gauge("answering", "1 if the protocol's thread answered this scrape", u64::from(status.is_some()));
     if let Some(status) = status {
         all.gauge("disk_low", "1 if the disk is nearly full", u64::from(status.disk_low));
+        let fullness = status.fullness;
+        all.gauge(
+            "memory_percent",
+            "The data, in hundredths of what memory can hold",
+            u64::from(fullness.memory_percent),
+        );
+        all.gauge(
+            "disk_percent",
+            "The data, in hundredths of what the disk can hold",
+            u64::from(fullness.disk_percent),
+        );
         let mut each = |name, help, kind, value: fn(&ReplicaStatus) -> u64| {
             let label =
                 |group| if let GroupId::Home(home) = group { home.to_string() } else { "root".into() };

@@ -44,6 +44,8 @@ pub struct Setup {
     pub storage: holdfast_storage::Config,
     /// As in a node's [`Config`].
     pub memory_budget_bytes: usize,
+    /// Likewise. A change affects the nodes that start afterwards, so they can differ.
+    pub memory_limit_bytes: u64,
     /// The size of one piece of a checkpoint or a copy.
     pub chunk_bytes: usize,
     /// How fast a node streams out a replica's state.
@@ -54,6 +56,8 @@ pub struct Setup {
     pub ceiling_step: u64,
     /// How many changes a home's feed keeps. With few, caches fall behind it.
     pub feed_changes: usize,
+    /// None: the real number of old commits at which a home asks another for its mark.
+    pub held_commits: Option<usize>,
     /// None: the real step, which no run is long enough to see.
     pub age_step: Option<Duration>,
     /// None: the real bound.
@@ -83,11 +87,13 @@ impl Setup {
             skew: 0,
             storage: holdfast_storage::Config::tiny(),
             memory_budget_bytes: 256 << 20,
+            memory_limit_bytes: u64::MAX,
             chunk_bytes: 8 << 10,
             stream_bytes_per_s: 10 << 20,
             busy_tries: 48,
             ceiling_step: 1 << 10,
             feed_changes: 1 << 10,
+            held_commits: None,
             age_step: None,
             max_unflushed_bytes: None,
             ages_prepares: true,
@@ -133,6 +139,7 @@ impl Setup {
         setup.ages_prepares = timed || setup.chunk_bytes.is_multiple_of(2);
         setup.ceiling_step = spread(rng, if timed { 64 } else { 2 }, 1 << 12);
         setup.feed_changes = spread(rng, 1, 64) as usize;
+        setup.held_commits = Some(1 + setup.feed_changes % 4);
         setup.cache_bytes = [0, 16 << 10, 1 << 20][rng.random_range(0..3)];
         if regime != Regime::Calm && rng.random_ratio(2, 3) {
             setup.memory_budget_bytes = spread(rng, 4 << 10, 256 << 10) as usize;
@@ -175,10 +182,12 @@ impl Setup {
     pub fn node_config(&self, id: NodeId, seed: u64) -> Config {
         let real = Config::new(id, self.layout.clone(), seed);
         Config {
+            held_commits: self.held_commits.unwrap_or(real.held_commits),
             age_step: self.age_step.unwrap_or(real.age_step),
             max_unflushed_bytes: self.max_unflushed_bytes.unwrap_or(real.max_unflushed_bytes),
             max_echo_age: if self.ages_prepares { real.max_echo_age } else { Duration::MAX },
             memory_budget_bytes: self.memory_budget_bytes,
+            memory_limit_bytes: self.memory_limit_bytes,
             chunk_bytes: self.chunk_bytes,
             checkpoint_bytes_per_s: self.stream_bytes_per_s,
             copy_bytes_per_s: self.stream_bytes_per_s,

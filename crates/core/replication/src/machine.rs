@@ -4,6 +4,7 @@ use bytes::Bytes;
 use holdfast_wire::View;
 use holdfast_wire::ids::{GroupId, NodeId, Position, Term};
 use holdfast_wire::message::{Digest, Malformed, encode};
+use holdfast_wire::room::Quota;
 use holdfast_wire::space::PageNo;
 use holdfast_wire::status::ReplicaStatus;
 use holdfast_wire::time::Now;
@@ -164,6 +165,8 @@ pub struct Leadership {
     pub handing_over: bool,
     /// No majority has room on its disks.
     pub out_of_room: bool,
+    /// The least of the voters that answer. None if each has plenty of room.
+    pub quota: Option<Quota>,
 }
 
 impl Leadership {

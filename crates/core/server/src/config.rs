@@ -23,10 +23,14 @@ pub struct Config {
     pub note: Note,
     /// Must be fresh at each start: it is what tells this process from the earlier ones.
     pub seed: u64,
+    /// All that the node may use. Its homes take no new pages once the data and the budget come to this.
+    pub memory_limit_bytes: u64,
     /// For old versions and for the log that lagging followers need, beyond the data itself.
     pub memory_budget_bytes: usize,
     /// With more than this waiting for the disk, a home applies only what this node has flushed.
     pub max_unflushed_bytes: usize,
+    /// A home's leader with more than this in prepares that have not committed takes no others.
+    pub max_uncommitted_bytes: usize,
     /// The size of one piece of a checkpoint or copy.
     pub chunk_bytes: usize,
     /// Throttles, so that checkpoints, copies and moving slots do not crowd out commits.
@@ -46,6 +50,8 @@ pub struct Config {
     pub max_echo_age: Now,
     /// How many changes a home's feed keeps; a cache that falls further behind starts over.
     pub feed_changes: usize,
+    /// A home that keeps this many old commits for another's sake asks that one directly what it has decided.
+    pub held_commits: usize,
     /// How often a home makes its ended epochs older. Their outcomes are kept for a fixed number of these steps.
     pub age_step: Now,
 }
@@ -61,6 +67,7 @@ impl Config {
             added: Vec::new(),
             note: Note::default(),
             seed,
+            memory_limit_bytes: u64::MAX,
             memory_budget_bytes: 256 << 20,
             chunk_bytes: 256 << 10,
             checkpoint_bytes_per_s: 400 << 20,
@@ -68,11 +75,22 @@ impl Config {
             move_bytes_per_s: 64 << 20,
             busy_tries: 48,
             max_unflushed_bytes: 128 << 20,
+            max_uncommitted_bytes: 32 << 20,
             ceiling_step: 1 << 20,
             lease_stamps: 1 << 17,
             max_echo_age: Now::from_secs(2),
             feed_changes: 1 << 16,
+            held_commits: 256,
             age_step: AGE_STEP,
         }
+    }
+
+    /// Sets the memory limit, and the budget with the bounds that are parts of it. By default that is no more than half of the limit.
+    pub fn limit_memory(&mut self, limit_bytes: Option<u64>, budget_bytes: Option<u64>) {
+        self.memory_limit_bytes = limit_bytes.unwrap_or(u64::MAX);
+        let default_bytes = (self.memory_limit_bytes / 2).min(self.memory_budget_bytes as u64);
+        self.memory_budget_bytes = budget_bytes.unwrap_or(default_bytes) as usize;
+        self.max_unflushed_bytes = self.max_unflushed_bytes.min(self.memory_budget_bytes / 2);
+        self.max_uncommitted_bytes = self.max_uncommitted_bytes.min(self.memory_budget_bytes / 8);
     }
 }

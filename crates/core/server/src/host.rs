@@ -27,6 +27,7 @@ pub(crate) fn new_host(config: Config) -> Host {
         chunk_bytes: config.chunk_bytes,
         checkpoint_bytes_per_s: config.checkpoint_bytes_per_s,
         copy_bytes_per_s: config.copy_bytes_per_s,
+        data_memory_bytes: config.memory_limit_bytes.saturating_sub(config.memory_budget_bytes as u64),
     };
     let added = std::cmp::max_by_key(&config.note.added, &config.added, |added| added.len());
     let view = View::knowing(&config.layout, added);

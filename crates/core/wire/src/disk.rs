@@ -234,6 +234,15 @@ pub enum DiskOp {
         /// About how much to read: it is checked between entries.
         most_bytes: usize,
     },
+    /// Reads some of a sealed checkpoint's chunks back.
+    ReadChunks {
+        /// The checkpoint, which must not be replaced or discarded meanwhile.
+        file: FileId,
+        /// 0, or what the last answer gave as [`Chunks::More`].
+        offset: u64,
+        /// About how much to read: it is checked between chunks.
+        most_bytes: usize,
+    },
     /// After [`Replay::end_is_unknown`]: each group of this node has a good copy now, so what was kept in doubt may go.
     ForgetUnreadable,
 }
@@ -284,10 +293,30 @@ pub enum DiskEvent {
         /// Consecutive entries that were found intact; perhaps none.
         entries: Vec<Entry>,
     },
+    /// Answers a [`DiskOp::ReadChunks`].
+    ChunksRead {
+        /// As in the request.
+        file: FileId,
+        /// In the order in which they were written.
+        chunks: Vec<Bytes>,
+        /// What follows them.
+        rest: Chunks,
+    },
     /// The search for damage has new figures.
     Scrubbed(Scrub),
     /// A block that the disk refused at the start can be read now, so another start would find more.
     Readable,
+}
+
+/// What a checkpoint has behind the chunks that were read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chunks {
+    /// Further ones, from this offset on.
+    More(u64),
+    /// No more.
+    Ended,
+    /// Something that is damaged, or that the disk refuses.
+    Unreadable,
 }
 
 /// What the search for damage on a node's disk has found since the node started.

@@ -13,6 +13,7 @@
 //! - [`channel`]: an ordered stream over messages that may be lost
 //! - [`message`]: every message, and the encoding
 //! - [`chunk`]: the pieces of checkpoints and copies
+//! - [`room`]: how much memory and disk is left
 
 #![deny(missing_docs)]
 
@@ -32,6 +33,7 @@ pub mod note;
 pub mod ops;
 pub mod outcome;
 pub mod prefetch;
+pub mod room;
 mod salvage;
 pub mod serials;
 pub mod space;

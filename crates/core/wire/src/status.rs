@@ -7,6 +7,7 @@ use crate::disk::{Members, Scrub};
 use crate::identity::{History, ProcessId};
 use crate::ids::{Epoch, GroupId, NodeId, Position, Term};
 use crate::note::RestoreMark;
+use crate::room::Fullness;
 use crate::time::Time;
 use crate::view::View;
 
@@ -27,6 +28,8 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// Its disk is nearly full.
     pub disk_low: bool,
+    /// How near its data is to what its memory and its disk can hold.
+    pub fullness: Fullness,
     /// What the search for damage on its disk has found.
     pub scrub: Scrub,
     /// How often one of its replicas has differed from a majority, since the node started.

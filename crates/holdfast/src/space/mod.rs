@@ -325,7 +325,7 @@ impl Space {
             ),
             Failure::Unknown => Error::Unknown,
             Failure::Invalid(why) => Error::Invalid(why.into()),
-            Failure::NoSpace => Error::NoSpace("a home's disk is full; make room on it, then try again".into()),
+            Failure::NoSpace => Error::NoSpace("a home's memory or disk is full; free something or make room, then try again".into()),
         }
     }
 }

@@ -2,14 +2,15 @@
 //!
 //! A checkpoint rewrites a group's whole data, so a long log is cheaper: it may grow to four times the data,
 //! if that fits and the disk is its own. The reserve has room for one more checkpoint and for the base that names it, so the log can
-//! never take the room that is needed to trim it.
+//! never take the room that is needed to trim it. Nor can the batches that wait for the log: the node is told what is
+//! [left](DiskRoom), and takes on no more.
 //!
 //! [Neighbours](crate::neighbours) all make the same sums from each other's notes. They have one reserve between them,
 //! use it in turn, and divide what is left for logs in proportion to their wishes.
 
 use holdfast_wire::GroupId;
+use holdfast_wire::room::{DiskRoom, Footprint};
 
-use crate::catalogue::Base;
 use crate::ledger::Ledger;
 use crate::neighbours::Note;
 
@@ -18,10 +19,14 @@ const LOG_PERCENT_OF_DATA: u64 = 400;
 const SHARED_LOG_PERCENT_OF_DATA: u64 = 250;
 /// Segments are small next to the limit, since the log is trimmed in whole segments.
 const SEGMENTS_PER_LIMIT: u64 = 32;
+/// How many are kept ready.
+pub(crate) const SPARE_SEGMENTS: usize = 2;
 /// However full the disk, the log may have this many of the smallest segments.
 const LEAST_SEGMENTS: u64 = 4;
 /// A checkpoint is hurried once this much of the limit lies after its base.
 const URGENT_PERCENT: u64 = 90;
+/// What the data must leave beside its footprint, in slacks: two for the reserve, and three for the shortest logs.
+const SLACKS_BESIDE_DATA: u64 = 5;
 /// The protocol's pace in a hurry. It only decides how early a log that is short of room is slowed down.
 const CHECKPOINT_BYTES_PER_S: u128 = 400 << 20;
 
@@ -68,25 +73,81 @@ pub(crate) struct Budget {
     pub note: Note,
     /// The neighbours' checkpoints and this node's do not all fit at once.
     pub takes_turns: bool,
+    /// All that this node and its neighbours have or could take, by this one measurement.
+    pub capacity_bytes: u64,
+    /// By how much a measurement can be wrong: a deleted checkpoint's room comes back later than its name goes.
+    pub error_bytes: u64,
     /// The limit that suits the data.
     usual_log_bytes: u64,
     /// The slack that suits this disk's size.
     slack_bytes: u64,
-    reserve_bytes: u64,
     least_log_bytes: u64,
-    /// What is free, or taken by a checkpoint out of the reserve.
-    room_bytes: u64,
-    /// The same, less what the neighbours have taken.
+    /// What logs can still add to their files, beside the reserve and the data that has yet to be checkpointed.
+    unclaimed_bytes: i64,
+    /// What is free, or taken by this node's checkpoint out of the reserve.
     own_room_bytes: u64,
     /// This node's next checkpoint, and those that it may have to wait for.
     queued_checkpoint_bytes: u64,
     /// What the log could grow to before the disk counts as nearly full.
     most_log_bytes: u64,
+    /// Of the neighbours' replicas.
+    theirs: Footprint,
+    nodes: u64,
+}
+
+/// The sizes of a node's next checkpoints.
+#[derive(Default)]
+struct Forecast {
+    data_bytes: u64,
+    /// The part of that which the present checkpoints lack.
+    growth_bytes: u64,
+    next_checkpoint_bytes: u64,
+    footprint: Footprint,
+}
+
+impl Forecast {
+    fn new(ledger: &Ledger, slack_bytes: u64, streaming: Option<(GroupId, u64)>) -> Forecast {
+        let Ledger { catalogue, demand, .. } = ledger;
+        let stored = |group| catalogue.get(group).map_or(0, |base| ledger.bytes_of(base));
+        let logged = |group| catalogue.get(group).map_or(0, |base| base.logged_bytes);
+        let said = |group| demand.groups.get(&group).map(|size| size.now_bytes.max(size.claimed_bytes));
+        let known = |group| stored(group).max(said(group).unwrap_or(0));
+        let baseless = demand.groups.keys().filter(|&&group| catalogue.get(group).is_none());
+        let groups = catalogue.bases.keys().chain(catalogue.aside.keys()).chain(baseless).copied();
+        let lasting = |group| demand.groups.get(&group).map_or(stored(group), |size| size.claimed_bytes);
+        let largest = groups.clone().map(lasting).fold(ledger.failed_checkpoint_bytes, u64::max);
+
+        let mut forecast = Forecast::default();
+        for group in groups {
+            let at_most = known(group).max(stored(group) + logged(group));
+            // Where the node has not said, groups are taken to be alike, and none to have grown by more than it has logged.
+            let bytes = if said(group).is_some() { known(group) } else { at_most.min(largest) };
+            // A checkpoint gathers the writes that are made while it is under way.
+            let patch_bytes = match streaming {
+                Some((streamed, before)) if streamed == group => logged(group).saturating_sub(before),
+                _ => 0,
+            };
+            let patched = said(group).map_or(0, |said| said + patch_bytes);
+            let next = at_most.min(largest + largest / 2 + slack_bytes).max(patched);
+            forecast.data_bytes += bytes;
+            forecast.growth_bytes += bytes.max(patched) - stored(group);
+            forecast.next_checkpoint_bytes = forecast.next_checkpoint_bytes.max(next);
+            let lasting_bytes = demand.groups.get(&group).map_or(bytes, |size| size.claimed_bytes);
+            forecast.footprint = forecast.footprint.with(lasting_bytes);
+        }
+        forecast
+    }
 }
 
 impl Budget {
-    pub fn new(config: &Config, ledger: &Ledger, free_bytes: u64, neighbours: &[Note]) -> Budget {
-        let bases = || ledger.catalogue.all();
+    /// `streaming`: the group whose checkpoint has been asked for, and what it had logged by then.
+    pub fn new(
+        config: &Config,
+        ledger: &Ledger,
+        free_bytes: u64,
+        neighbours: &[Note],
+        streaming: Option<(GroupId, u64)>,
+    ) -> Budget {
         let theirs = |part: fn(&Note) -> u64| neighbours.iter().map(part).sum::<u64>();
         let passing_bytes = ledger.unnamed_checkpoint_bytes();
         let held_bytes = ledger.log_bytes() + ledger.checkpoint_bytes.values().sum::<u64>() - passing_bytes;
@@ -94,14 +155,8 @@ impl Budget {
         let capacity = room_bytes + held_bytes + theirs(|note| note.held_bytes);
         let slack_bytes = (capacity / 32).clamp(config.min_segment_bytes, 2 * config.max_segment_bytes);
 
-        // Checkpoints lag while data is being loaded. But groups are alike, and none can have grown by more
-        // than it has logged.
-        let heard_of = ledger.largest_group_bytes.max(ledger.failed_checkpoint_bytes);
-        let largest = bases().map(|base| ledger.bytes_of(base)).fold(heard_of, u64::max);
-        let at_most = |base: &Base| ledger.bytes_of(base) + base.logged_bytes;
-        let data_bytes: u64 = bases().map(|base| at_most(base).min(largest)).sum();
-        let next_checkpoint_bytes =
-            bases().map(at_most).max().unwrap_or(0).min(largest + largest / 2 + slack_bytes);
+        let Forecast { data_bytes, growth_bytes, next_checkpoint_bytes, footprint } =
+            Forecast::new(ledger, slack_bytes, streaming);
         let percent = if neighbours.is_empty() { LOG_PERCENT_OF_DATA } else { SHARED_LOG_PERCENT_OF_DATA };
         let usual_log_bytes = data_bytes * percent / 100;
         let following = usual_log_bytes.max(config.least_limit_bytes);
@@ -109,15 +164,19 @@ impl Budget {
         let note = Note {
             held_bytes,
             passing_bytes,
-            data_bytes,
+            // So that all logs make way for it.
+            data_bytes: data_bytes + ledger.demand.wanted_bytes,
             next_checkpoint_bytes,
+            growth_bytes,
+            footprint,
             wished_log_bytes,
-            urgency: 0,
+            ..Note::default()
         };
 
         let next_checkpoints = || neighbours.iter().chain([&note]).map(|note| note.next_checkpoint_bytes);
         let reserve_bytes = next_checkpoints().max().unwrap_or(0) + slack_bytes;
-        let unused = capacity.saturating_sub(data_bytes + theirs(|note| note.data_bytes) + 3 * slack_bytes);
+        let unused =
+            capacity.saturating_sub(note.data_bytes + theirs(|note| note.data_bytes) + 3 * slack_bytes);
         let all_wishes = wished_log_bytes + theirs(|note| note.wished_log_bytes);
         let takes_turns =
             !neighbours.is_empty() && unused < all_wishes + next_checkpoints().sum::<u64>() + slack_bytes;
@@ -133,11 +192,18 @@ impl Budget {
             segment_bytes: segment_bytes - segment_bytes % config.min_segment_bytes,
             usual_log_bytes,
             slack_bytes,
-            reserve_bytes,
             least_log_bytes,
             note,
             takes_turns,
-            room_bytes,
+            capacity_bytes: capacity,
+            error_bytes: reserve_bytes,
+            unclaimed_bytes: room_bytes as i64
+                - (reserve_bytes + growth_bytes + theirs(|note| note.growth_bytes)) as i64,
+            theirs: neighbours
+                .iter()
+                .map(|note| note.footprint)
+                .fold(Footprint::default(), Footprint::beside),
+            nodes: 1 + neighbours.len() as u64,
             own_room_bytes: free_bytes + passing_bytes,
             queued_checkpoint_bytes: if takes_turns {
                 next_checkpoints().sum()
@@ -150,29 +216,69 @@ impl Budget {
 
     /// Whether a new segment leaves the reserve alone.
     pub fn log_may_grow(&self, ledger: &Ledger) -> bool {
-        ledger.log_bytes() < self.least_log_bytes
-            || self.room_bytes >= self.reserve_bytes + self.segment_bytes
+        ledger.log_bytes() < self.least_log_bytes || self.unclaimed_bytes >= self.segment_bytes as i64
+    }
+
+    /// Whether segments that are not in use must go: they are over the limit, or have the room of the next checkpoint.
+    pub fn is_exceeded(&self, ledger: &Ledger) -> bool {
+        ledger.log_bytes() > self.limit_bytes || self.unclaimed_bytes < 0
+    }
+
+    /// What can still be logged, beyond the head segment.
+    fn left_bytes(&self, ledger: &Ledger) -> i64 {
+        self.unclaimed_bytes + ledger.spare_bytes() as i64
     }
 
     /// Whether the disk is nearly full. It takes more room to end that state than to avoid it.
     pub fn is_low(&self, ledger: &Ledger, was_low: bool) -> bool {
         let margin = if was_low { 2 * self.slack_bytes } else { self.slack_bytes };
-        self.room_bytes + ledger.spare_bytes() < self.reserve_bytes + margin
+        self.left_bytes(ledger) < margin as i64
     }
 
-    /// Whether the data and the reserve leave any room for a log.
-    pub fn fits_a_log(&self) -> bool {
-        self.limit_bytes > self.least_log_bytes
+    /// Whether some write has to wait for the log to be trimmed.
+    pub fn is_in_the_way(&self, ledger: &Ledger) -> bool {
+        let wanted_bytes = ledger.demand.wanted_bytes;
+        wanted_bytes > 0 && self.left_bytes(ledger) < (self.slack_bytes + wanted_bytes) as i64
+    }
+
+    /// Whether trimming can make room for a log, on a disk of this capacity.
+    pub fn fits_a_log(&self, capacity_bytes: u64) -> bool {
+        let most_bytes = self.most_footprint_bytes(capacity_bytes) + self.slack_bytes as i64;
+        self.note.footprint.beside(self.theirs).bytes() <= most_bytes
+    }
+
+    fn most_footprint_bytes(&self, capacity_bytes: u64) -> i64 {
+        capacity_bytes as i64 - (SLACKS_BESIDE_DATA * self.slack_bytes) as i64
+    }
+
+    /// What the node is told.
+    pub fn room(&self, ledger: &Ledger, capacity_bytes: u64, is_trimming: bool) -> DiskRoom {
+        let claims = ledger.demand.groups.values().map(|size| size.claimed_bytes);
+        let own = claims.fold(Footprint::default(), Footprint::with);
+        let unlisted_bytes = self.note.footprint.all_bytes - own.all_bytes;
+        let kept_spares = ledger.spare.iter().take(SPARE_SEGMENTS).map(|segment| segment.bytes);
+        DiskRoom {
+            logged_bytes: ledger.logged_bytes.min(ledger.demand.logged_bytes),
+            own,
+            neighbours: self.theirs,
+            nodes: self.nodes,
+            most_footprint_bytes: self.most_footprint_bytes(capacity_bytes) - unlisted_bytes as i64,
+            log_bytes: self.left_bytes(ledger),
+            unwritten_bytes: ledger.head_room_bytes() + kept_spares.sum::<u64>(),
+            slack_bytes: self.slack_bytes,
+            is_trimmed: ledger.demand.wanted_bytes > 0 && !is_trimming,
+        }
     }
 
     /// The rate at which this log's room would last until a checkpoint that is due is written. It falls as the room
     /// goes, so writers that outrun the checkpoints are slowed down instead of being refused.
     pub fn brake_bytes_per_s(&self, ledger: &Ledger) -> u64 {
-        let left_bytes = match self.takes_turns {
+        let mut left_bytes = u64::try_from(self.left_bytes(ledger) - self.slack_bytes as i64).unwrap_or(0);
+        if self.takes_turns {
             // The free room is not all this log's, and the checkpoints before its own may take more of it.
-            true => self.most_log_bytes.saturating_sub(ledger.log_bytes() - ledger.spare_bytes()),
-            false => (self.room_bytes + ledger.spare_bytes()).saturating_sub(self.reserve_bytes),
-        };
+            let used_bytes = ledger.log_bytes() - ledger.spare_bytes();
+            left_bytes = left_bytes.min(self.most_log_bytes.saturating_sub(used_bytes));
+        }
         let rate =
             u128::from(left_bytes) * CHECKPOINT_BYTES_PER_S / u128::from(self.queued_checkpoint_bytes.max(1));
         rate.try_into().unwrap_or(u64::MAX)
@@ -180,7 +286,16 @@ impl Budget {
 
     /// Whether the group's checkpoint would fit if it began now.
     pub fn has_room_for(&self, ledger: &Ledger, group: GroupId) -> bool {
-        ledger.bytes_of(&ledger.catalogue.bases[&group]) <= self.own_room_bytes
+        present_bytes(ledger, group) <= self.own_room_bytes
+    }
+
+    /// The groups whose checkpoints would be much smaller if they were written again, each with what it would take.
+    pub fn shrunken<'a>(&self, ledger: &'a Ledger) -> impl Iterator<Item = (GroupId, u64)> + 'a {
+        let worth_bytes = self.slack_bytes / 16;
+        ledger.catalogue.bases.iter().filter_map(move |(&group, base)| {
+            let bytes = present_bytes(ledger, group);
+            (bytes + worth_bytes < ledger.bytes_of(base)).then_some((group, bytes))
+        })
     }
 
     pub fn urgency(&self, ledger: &Ledger) -> u64 {
@@ -204,7 +319,8 @@ impl Budget {
     /// A checkpoint that is small beside the slack, such as the root's, need not wait.
     pub fn needs_turn(&self, ledger: &Ledger, group: GroupId) -> bool {
         let base = &ledger.catalogue.bases[&group];
-        self.takes_turns && ledger.bytes_of(base) + base.logged_bytes > self.slack_bytes / 16
+        let bytes = present_bytes(ledger, group).max(ledger.bytes_of(base) + base.logged_bytes);
+        self.takes_turns && bytes > self.slack_bytes / 16
     }
 
     /// The group to checkpoint now, if any: one that is damaged on the disk, or else the one with the oldest base.
@@ -229,4 +345,10 @@ impl Budget {
         let due = ages.iter().rev().zip(0..).any(|(age, ahead)| age + ahead * step >= due_age);
         (due || log_is_stuck).then_some(group)
     }
+}
+
+/// What the checkpoint of a group that has a base would take now, as far as is known.
+fn present_bytes(ledger: &Ledger, group: GroupId) -> u64 {
+    let said = ledger.demand.groups.get(&group).map(|size| size.now_bytes);
+    said.unwrap_or_else(|| ledger.bytes_of(&ledger.catalogue.bases[&group]))
 }

@@ -110,7 +110,9 @@ impl Checkpoints {
                 self.ledger.lock().catalogue.doubt = None;
                 Ok(None)
             }
-            DiskOp::Append { .. } | DiskOp::Read { .. } => unreachable!("the log and its reader do these"),
+            DiskOp::Append { .. } | DiskOp::Read { .. } | DiskOp::ReadChunks { .. } => {
+                unreachable!("the log and its reader do these")
+            }
         }
     }
 
@@ -125,6 +127,7 @@ impl Checkpoints {
             let mut ledger = this.ledger.lock();
             ledger.checkpoint_bytes.insert(file, unsealed.written_bytes);
             ledger.failed_checkpoint_bytes = 0;
+            ledger.has_failed_checkpoint = false;
             ledger.usage.checkpoints_sealed += 1;
             Ok(DiskEvent::Sealed { file })
         })
@@ -170,6 +173,7 @@ impl Checkpoints {
         tracing::warn!(file = %Name::Checkpoint(file), "no room for a checkpoint");
         let mut ledger = self.ledger.lock();
         ledger.failed_checkpoint_bytes = ledger.checkpoint_bytes.get(&file).copied().unwrap_or(0);
+        ledger.has_failed_checkpoint = true;
         drop(ledger);
         self.discard(file)?;
         self.failed.truncate(MAX_FAILED_FILES - 1);

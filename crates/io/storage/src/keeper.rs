@@ -4,21 +4,22 @@
 //! overwrites blocks that the file system has already mapped, and changes no metadata. While there is room,
 //! one obsolete checkpoint is kept as a spare too: freeing a large file can hold up the whole disk.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_wire::disk::{DiskEvent, FileId};
 use holdfast_wire::{GroupId, Now};
 
-use crate::budget::{Budget, Config};
+use crate::budget::{Budget, Config, SPARE_SEGMENTS};
 use crate::buffer::Buffer;
 use crate::catalogue::Place;
 use crate::error::{Doing, Error, Result, unless_full};
+use crate::gauge::Gauge;
 use crate::ledger::{Ledger, Segment, SharedLedger, Waiting};
 use crate::names::{Directory, Name, SegmentNumber};
 use crate::neighbours::Note;
 use crate::sharing::{LOOK_FOR_TURN_EVERY, Sharing};
 
-const SPARE_SEGMENTS: usize = 2;
 /// Writing a new segment beforehand saves each of its flushes a file system commit, but doubles the bytes
 /// written. That pays only while flushes are smaller than this; `journal/log.md` has the figures.
 const PREWRITE_BELOW_FLUSH_BYTES: u64 = 32 << 10;
@@ -26,8 +27,6 @@ const PREWRITE_STEP_BYTES: u64 = 256 << 10;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A checkpoint that is under way is probably the one that was asked for.
 const ASK_AGAIN_WHILE_WRITING: Duration = Duration::from_secs(20);
-/// While a checkpoint is about to free room, writers are kept waiting for this long before they are refused.
-const TRIMMING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Does the disk's housekeeping, a step each time that [`Keeper::tend`] is called.
 pub struct Keeper {
@@ -36,11 +35,22 @@ pub struct Keeper {
     config: Config,
     first_own_segment: SegmentNumber,
     low: bool,
-    stuck_since: Option<Now>,
-    /// The base that was last asked to be replaced, and when.
-    asked: Option<(Place, Now)>,
+    gauge: Gauge,
+    asked: Option<Request>,
+    /// The groups that were written again only because they had shrunk, since room was last plenty, and what they took then.
+    compacted: BTreeMap<GroupId, u64>,
     sharing: Sharing,
     takes_turns: bool,
+}
+
+/// The checkpoint that was last asked for.
+struct Request {
+    group: GroupId,
+    /// Of the base that it is to replace.
+    place: Place,
+    /// Since that base.
+    logged_bytes: u64,
+    at: Now,
 }
 
 enum Chore {
@@ -70,8 +80,9 @@ impl Keeper {
             config,
             first_own_segment,
             low: false,
-            stuck_since: None,
+            gauge: Gauge::default(),
             asked: None,
+            compacted: BTreeMap::new(),
             sharing: Sharing::default(),
             takes_turns: false,
         }
@@ -89,31 +100,43 @@ impl Keeper {
             let free_bytes = self.measure(now)?;
             let shared = self.ledger.clone();
             let mut ledger = shared.lock();
-            let budget = Budget::new(&self.config, &ledger, free_bytes, &self.sharing.notes);
+            let streaming =
+                self.asked.as_ref().filter(|it| !it.is_met(&ledger)).map(|it| (it.group, it.logged_bytes));
+            let budget = Budget::new(&self.config, &ledger, free_bytes, &self.sharing.notes, streaming);
             if !std::mem::replace(&mut self.takes_turns, budget.takes_turns) && budget.takes_turns {
                 // The notes may be old, and from now on that matters.
                 continue;
             }
             let Some(chore) = self.next_chore(&mut ledger, &budget, full) else {
                 ledger.untended = false;
-                // What a base replaces goes after the next flush. Until then the disk would look fuller than it is, to
-                // this node and to its neighbours.
-                if ledger.ends_with_beginning && ledger.waiting.is_none() && !ledger.spare.is_empty() {
-                    return Ok(Vec::new());
-                }
                 ledger.usage.free_bytes = free_bytes;
                 ledger.usage.log_limit_bytes = budget.limit_bytes;
                 let events = self.review(&mut ledger, &budget, now);
                 let urgency = if self.sharing.awaits_turn() { budget.urgency(&ledger) } else { 0 };
-                let note = Note { urgency, ..budget.note };
+                let rank = self.directory.disk.neighbours().map_or(0, |it| it.rank);
+                let note = Note { urgency, rank, is_trimming: self.is_trimming(&ledger, now), ..budget.note };
                 ledger.note = note;
                 drop(ledger);
                 self.directory.disk.neighbours().inspect(|neighbours| neighbours.post(note));
                 return Ok(events);
             };
             drop(ledger);
+            let frees_checkpoint = matches!(chore, Chore::RemoveCheckpoint(_));
             full |= !self.perform(chore)?;
+            if frees_checkpoint {
+                self.gauge.note_freed(now);
+                self.tell_of_freed_room();
+            }
         }
+    }
+
+    /// At once, or the neighbours would count it twice.
+    fn tell_of_freed_room(&self) {
+        let ledger = self.ledger.lock();
+        let note =
+            Note { passing_bytes: ledger.unnamed_checkpoint_bytes(), is_trimming: true, ..ledger.note };
+        drop(ledger);
+        self.directory.disk.neighbours().inspect(|neighbours| neighbours.post(note));
     }
 
     /// Makes this incarnation's first segment, if there is room.
@@ -141,7 +164,7 @@ impl Keeper {
         }
         ledger.bad_spare = None;
         let short_of_spares = ledger.spare.len() < SPARE_SEGMENTS;
-        let over_limit = ledger.log_bytes() > budget.limit_bytes;
+        let over_limit = budget.is_exceeded(ledger);
         let has_no_room = match ledger.waiting {
             Some(Waiting::ForSegment { .. }) => full && ledger.spare.is_empty(),
             Some(Waiting::ForRoom) => true,
@@ -248,21 +271,52 @@ impl Keeper {
         file.flush().doing("flush", name)
     }
 
+    /// Whether this node is freeing room. What a base replaces goes only after the flush that follows it.
+    fn is_trimming(&self, ledger: &Ledger, now: Now) -> bool {
+        (self.asked.is_some() && !ledger.has_failed_checkpoint)
+            || self.sharing.awaits_turn()
+            || ledger.unnamed_checkpoint_bytes() > 0
+            || ledger.ends_with_beginning
+            || self.gauge.is_settling(now)
+    }
+
+    /// The group to checkpoint now. When room is short and the log is trimmed, that is one whose data has shrunk.
+    fn checkpoint_due(&mut self, ledger: &Ledger, budget: &Budget, is_short: bool) -> Option<GroupId> {
+        let oldest = budget.checkpoint_due(ledger, is_short);
+        if !is_short {
+            self.compacted.clear();
+        }
+        if !is_short || oldest.is_some_and(|group| budget.has_room_for(ledger, group)) {
+            return oldest;
+        }
+        // Each gets one try at each size, since the size is only an estimate.
+        let is_new = |&(group, bytes): &_| self.compacted.get(&group).is_none_or(|&before| bytes < before);
+        let smallest = budget.shrunken(ledger).filter(is_new).min_by_key(|&(_, bytes)| bytes);
+        smallest.map(|(group, _)| group).or(oldest)
+    }
+
     /// Says what the protocol should hear, now that nothing is left to do.
     fn review(&mut self, ledger: &mut Ledger, budget: &Budget, now: Now) -> Vec<DiskEvent> {
         let mut events = Vec::new();
         let stuck = ledger.spare.is_empty() || ledger.waiting == Some(Waiting::ForRoom);
-        self.stuck_since = stuck.then(|| self.stuck_since.unwrap_or(now));
-        let due = budget.checkpoint_due(ledger, stuck);
+        let is_out_of_room = stuck || budget.is_low(ledger, self.low);
+        let is_short = is_out_of_room || budget.is_in_the_way(ledger);
+        ledger.has_failed_checkpoint &= is_short;
+        let due = self.checkpoint_due(ledger, budget, is_short);
         let fitting = due.filter(|&group| budget.has_room_for(ledger, group));
-        // Room that logs have overshot into is about to come back, and writers need only wait.
-        let is_trimming = fitting.is_some()
-            || self.sharing.notes.iter().chain([&budget.note]).any(|it| it.passing_bytes + it.urgency > 0);
-        let will_pass = is_trimming && budget.fits_a_log() && !self.low;
-        let low = match self.stuck_since {
-            Some(since) => !will_pass || now >= since + TRIMMING_TIMEOUT,
-            None => !will_pass && budget.is_low(ledger, self.low),
-        };
+
+        // Room that logs have taken is about to come back, and writers need only wait, however long a checkpoint takes.
+        let notes = &self.sharing.notes;
+        let is_trimming = (fitting.is_some() && !ledger.has_failed_checkpoint)
+            || self.is_trimming(ledger, now)
+            || notes.iter().any(|it| it.is_trimming || it.passing_bytes > 0);
+        let passing_bytes = notes.iter().chain([&budget.note]).map(|it| it.passing_bytes).sum::<u64>();
+        let written_bytes = passing_bytes + ledger.usage.checkpoint_written_bytes;
+        let is_trimming = is_trimming & !self.gauge.has_stalled(is_short.then_some(written_bytes), now);
+        let capacity_bytes = self.gauge.capacity_bytes(budget.capacity_bytes, budget.error_bytes, now);
+        let will_pass = is_trimming && budget.fits_a_log(capacity_bytes) && !self.low;
+        let low = is_out_of_room && !will_pass;
+        ledger.room = Some(budget.room(ledger, capacity_bytes, is_trimming));
         if std::mem::replace(&mut self.low, low) != low {
             let free_bytes = ledger.usage.free_bytes;
             match low {
@@ -273,7 +327,7 @@ impl Keeper {
         }
         ledger.brake_bytes_per_s = (due.is_some() && !low).then(|| budget.brake_bytes_per_s(ledger));
         let is_rotten = ledger.catalogue.bases.values().any(|base| base.is_rotten);
-        let is_urgent = stuck || is_rotten || !budget.has_time(ledger);
+        let is_urgent = is_short || is_rotten || !budget.has_time(ledger);
         events.extend(
             self.ask(ledger, budget, fitting, now)
                 .map(|group| DiskEvent::CheckpointWanted { group, is_urgent }),
@@ -285,9 +339,9 @@ impl Keeper {
     fn ask(&mut self, ledger: &Ledger, budget: &Budget, due: Option<GroupId>, now: Now) -> Option<GroupId> {
         let is_writing = ledger.unnamed_checkpoint_bytes() > 0;
         let timeout = if is_writing { ASK_AGAIN_WHILE_WRITING } else { ASK_AGAIN };
-        let is_replaced = |place: Place| ledger.catalogue.bases.values().all(|base| base.place != place);
-        let is_over =
-            self.asked.take_if(|(place, when)| is_replaced(*place) || now >= *when + timeout).is_some();
+        // One that is under way must go on being charged for what it gathers.
+        let earlier = self.asked.take_if(|it| it.is_met(ledger) || now >= it.at + timeout);
+        let is_over = earlier.is_some();
         let neighbours = self.directory.disk.neighbours();
         if let Some(neighbours) =
             neighbours.filter(|_| !is_writing && self.asked.is_none() && (is_over || due.is_none()))
@@ -300,8 +354,18 @@ impl Keeper {
         }) {
             return None;
         }
-        self.asked = Some((ledger.catalogue.bases[&group].place, now));
+        let base = &ledger.catalogue.bases[&group];
+        let earlier = earlier.filter(|it| is_writing && it.place == base.place);
+        let logged_bytes = earlier.map_or(base.logged_bytes, |it| it.logged_bytes);
+        self.asked = Some(Request { group, place: base.place, logged_bytes, at: now });
+        self.compacted.extend(budget.shrunken(ledger).find(|&(shrunken, _)| shrunken == group));
         Some(group)
+    }
+}
+
+impl Request {
+    fn is_met(&self, ledger: &Ledger) -> bool {
+        ledger.catalogue.bases.get(&self.group).is_none_or(|base| base.place != self.place)
     }
 }
 

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use holdfast_wire::disk::FileId;
+use holdfast_wire::room::{Demand, DiskRoom};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -61,8 +62,14 @@ pub(crate) struct Ledger {
     pub spare_checkpoint: Option<(FileId, u64)>,
     /// How far a checkpoint had got when the disk filled, if none has been sealed since.
     pub failed_checkpoint_bytes: u64,
-    /// The largest group's data in memory, if the node says.
-    pub largest_group_bytes: u64,
+    /// One has failed, and room has been short ever since.
+    pub has_failed_checkpoint: bool,
+    /// What the node last said that it needs.
+    pub demand: Demand,
+    /// The answer, once the keeper has looked.
+    pub room: Option<DiskRoom>,
+    /// The data of all the entries that have been flushed.
+    pub logged_bytes: u64,
     /// The mean size of the flushes in the last segment that was filled.
     pub mean_flush_bytes: u64,
     pub waiting: Option<Waiting>,
@@ -82,6 +89,11 @@ impl Ledger {
 
     pub fn log_bytes(&self) -> u64 {
         self.written.iter().map(|segment| segment.bytes).sum::<u64>() + self.spare_bytes()
+    }
+
+    /// What the head segment has left.
+    pub fn head_room_bytes(&self) -> u64 {
+        self.written.back().map_or(0, |head| head.bytes.saturating_sub(self.head_offset))
     }
 
     /// How much log lies after a place.
@@ -195,8 +207,13 @@ pub struct Meter(pub(crate) SharedLedger);
 
 impl Meter {
     /// Tells the budget of data that has yet to show in a checkpoint.
-    pub fn note_largest_group(&self, bytes: u64) {
-        self.0.lock().largest_group_bytes = bytes;
+    pub fn expect(&self, demand: Demand) {
+        self.0.lock().demand = demand;
+    }
+
+    /// What the node may still write. None until the keeper has looked at the disk.
+    pub fn room(&self) -> Option<DiskRoom> {
+        self.0.lock().room
     }
 
     /// The figures as of now. It takes a lock that is never held across a call to the disk.

@@ -22,6 +22,7 @@ mod claim;
 pub mod disk;
 mod error;
 mod frame;
+mod gauge;
 mod identity;
 mod inspect;
 mod keeper;

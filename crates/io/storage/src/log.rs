@@ -442,6 +442,9 @@ impl Log {
             has_beginning |= ledger.catalogue.is_beginning(record);
             let obsolete = ledger.catalogue.note(place, record);
             ledger.obsolete.extend(obsolete);
+            if let Record::Entry { entry, .. } = record {
+                ledger.logged_bytes += entry.data.len() as u64;
+            }
             ledger.ends_with_beginning |= matches!(record, Record::Base { .. });
             ledger.untended |= matches!(record, Record::Drop { .. });
             place.index += 1;

@@ -8,13 +8,14 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use holdfast_wire::room::Footprint;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, FileType, FlockOperation, OFlags, StatxFlags, flock, makedev, statx};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FILE_NAME: &str = "room";
-const FILE_BYTES: usize = 72;
+const FILE_BYTES: usize = 128;
 /// A note that is being rewritten may be read in part.
 const READS_PER_NOTE: usize = 3;
 
@@ -28,17 +29,25 @@ pub(crate) struct Note {
     /// What the checkpoints would take if all were written now, and the largest of them.
     pub data_bytes: u64,
     pub next_checkpoint_bytes: u64,
+    /// The part of that data which no checkpoint has room for yet.
+    pub growth_bytes: u64,
+    /// What its replicas take for good.
+    pub footprint: Footprint,
     /// The log's limit if the disk were large.
     pub wished_log_bytes: u64,
     /// While it waits for the turn: its oldest base's age, in hundredths of the log's limit.
     pub urgency: u64,
+    /// Breaks ties between waiters.
+    pub rank: u64,
+    /// It has a checkpoint under way, or room that one has freed may not be back yet.
+    pub is_trimming: bool,
 }
 
 impl Note {
     fn encode(self) -> [u8; FILE_BYTES] {
         let mut bytes = [0; FILE_BYTES];
         let (checksum, body) = bytes.split_at_mut(8);
-        postcard::to_slice(&self, body).expect("six numbers fit");
+        postcard::to_slice(&self, body).expect("eleven numbers fit");
         checksum.copy_from_slice(&xxh3_64(body).to_le_bytes());
         bytes
     }
@@ -55,6 +64,8 @@ impl Note {
 pub struct Neighbours {
     own: PathBuf,
     folder: File,
+    /// Differs between the directories of one file system.
+    pub(crate) rank: u64,
     /// The locked file, once there was room for it, and what it holds.
     posted: Mutex<Option<(File, Note)>>,
 }
@@ -64,8 +75,9 @@ impl Neighbours {
     pub(crate) fn of(directory: &Path) -> Option<Neighbours> {
         let own = directory.canonicalize().ok()?;
         let folder = File::open(own.parent()?).ok()?;
-        let is_shared = folder.metadata().ok()?.dev() == own.metadata().ok()?.dev();
-        is_shared.then(|| Neighbours { own, folder, posted: Mutex::new(None) })
+        let metadata = own.metadata().ok()?;
+        let is_shared = folder.metadata().ok()?.dev() == metadata.dev();
+        is_shared.then(|| Neighbours { own, folder, rank: metadata.ino(), posted: Mutex::new(None) })
     }
 
     /// It is never flushed, and if it fails, the next call tries again.

@@ -1,12 +1,14 @@
-//! Reads a group's entries back while the node runs, for a replica that is being repaired.
+//! Reads a group's entries back while the node runs, for a replica that is being repaired, and the chunks of a copy that was too
+//! large to keep in memory as it came.
 //!
 //! Each entry has a checksum of its own, so those in a damaged frame are found too. One counts if the catalogue says that
 //! the group's log has an entry of that term at that index: Raft never makes two different ones.
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use holdfast_wire::GroupId;
-use holdfast_wire::disk::{DiskEvent, Entry, Record};
+use holdfast_wire::disk::{Chunks, DiskEvent, DiskOp, Entry, FileId, Record};
 
 use crate::catalogue::{Base, Spot};
 use crate::frame::{Kind, Reader};
@@ -19,7 +21,7 @@ const MAX_BOOKMARKS: usize = 256;
 /// What an entry counts for beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
 
-/// Serves [`DiskOp::Read`](holdfast_wire::disk::DiskOp::Read), remembering where each read ended so that the
+/// Serves [`DiskOp::Read`], remembering where each read ended so that the
 /// next need not search.
 pub struct Recall {
     directory: Directory,
@@ -33,7 +35,43 @@ impl Recall {
         Recall { directory, ledger, bookmarks: VecDeque::new() }
     }
 
-    /// Does a [`DiskOp::Read`](holdfast_wire::disk::DiskOp::Read). What cannot be read is left out, whatever the reason.
+    /// Does either kind of read.
+    pub fn perform(&mut self, op: DiskOp) -> DiskEvent {
+        match op {
+            DiskOp::Read { group, from, most_bytes } => self.read(group, from, most_bytes),
+            DiskOp::ReadChunks { file, offset, most_bytes } => {
+                let mut chunks = Vec::new();
+                let rest =
+                    self.read_chunks(file, offset, most_bytes, &mut chunks).unwrap_or(Chunks::Unreadable);
+                DiskEvent::ChunksRead { file, chunks, rest }
+            }
+            _ => unreachable!("only reads are given to the reader"),
+        }
+    }
+
+    fn read_chunks(
+        &self,
+        file: FileId,
+        start: u64,
+        most_bytes: usize,
+        chunks: &mut Vec<Bytes>,
+    ) -> Option<Chunks> {
+        let file_bytes = *self.ledger.lock().checkpoint_bytes.get(&file)?;
+        let mut reader =
+            Reader::open(&self.directory, Name::Checkpoint(file), file_bytes).ok()?.in_small_steps();
+        let mut offset = start;
+        while offset - start < most_bytes as u64 {
+            let header = reader.header(offset)?;
+            if header.kind != Kind::Chunk {
+                return Some(Chunks::Ended);
+            }
+            chunks.push(Bytes::copy_from_slice(reader.payload(offset, header)?));
+            offset += header.frame_bytes();
+        }
+        Some(Chunks::More(offset))
+    }
+
+    /// Does a [`DiskOp::Read`]. What cannot be read is left out, whatever the reason.
     pub fn read(&mut self, group: GroupId, from: u64, most_bytes: usize) -> DiskEvent {
         let base = self.ledger.lock().catalogue.get(group).cloned();
         let held =

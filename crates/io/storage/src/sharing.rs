@@ -46,7 +46,10 @@ impl Sharing {
         self.has_turn = self.has_turn || (is_next && neighbours.take_turn());
         let passing_bytes = self.notes.iter().map(|note| note.passing_bytes).sum();
         self.waiting.take_if(|(before, _)| *before != passing_bytes);
-        self.has_turn || now >= self.waiting.get_or_insert((passing_bytes, now)).1 + TURN_LAPSES_AFTER
+        let since = self.waiting.get_or_insert((passing_bytes, now)).1;
+        // Two that both went ahead would each find room for a checkpoint, and then take it from each other.
+        let ahead = self.notes.iter().filter(|it| (it.urgency, it.rank) > (urgency, neighbours.rank)).count();
+        self.has_turn || now >= since + TURN_LAPSES_AFTER * (1 + ahead as u32)
     }
 
     /// The checkpoint that was asked for is over, or never began.

@@ -148,7 +148,7 @@ impl Storage {
                 self.log.append(batch, records);
                 Ok(None)
             }
-            DiskOp::Read { group, from, most_bytes } => Ok(Some(self.recall.read(group, from, most_bytes))),
+            DiskOp::Read { .. } | DiskOp::ReadChunks { .. } => Ok(Some(self.recall.perform(op))),
             op => self.checkpoints.perform(op),
         }
     }

@@ -365,8 +365,10 @@ impl World {
 
     fn node_round(&mut self, id: NodeId, clock: Clock, inbox: Vec<Input>) -> (Vec<(Peer, Message)>, Micros) {
         let now = clock.read(self.now);
-        let Machine { node, note, note_is_stuck, .. } = &mut self.machines[id as usize];
+        let Machine { node, note, note_is_stuck, drive, .. } = &mut self.machines[id as usize];
         let node = node.as_mut().expect("it is up");
+        let meter = &drive.storage.as_ref().expect("it is up").meter;
+        node.handle_room(meter.room());
         let mut later_history = None;
         for input in inbox {
             match input {
@@ -391,6 +393,7 @@ impl World {
         }
         later_history.iter().for_each(|history| node.handle_history(history));
         node.advance(now);
+        node.take_demand().into_iter().for_each(|demand| meter.expect(demand));
         self.oracle.iter_mut().for_each(|oracle| oracle.look_at_node(node.view()));
         // Rounds take no time here, so the nodes take turns at saying that they lag a little, and envelopes change their ways.
         let lags = (u64::from(id) + now.as_secs() / 3).is_multiple_of(16);

@@ -55,6 +55,7 @@ impl Trace {
             DiskOp::Chunk { file, bytes } => self.absorb((file, bytes)),
             DiskOp::Seal { file } | DiskOp::Discard { file } => self.absorb(file),
             DiskOp::Read { group, from, most_bytes } => self.absorb((group, from, most_bytes)),
+            DiskOp::ReadChunks { file, offset, .. } => self.absorb((file, offset)),
             DiskOp::ForgetUnreadable => {}
         }
     }
@@ -183,6 +184,7 @@ impl fmt::Display for Brief<&DiskEvent> {
             DiskEvent::Read { group, from, entries, .. } => {
                 write!(f, "read {} entries of {} from {from}", entries.len(), Brief(*group))
             }
+            DiskEvent::ChunksRead { chunks, rest, .. } => write!(f, "read {} chunks, {rest:?}", chunks.len()),
             other => write!(f, "{other:?}"),
         }
     }

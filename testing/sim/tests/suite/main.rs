@@ -25,6 +25,7 @@ mod puppets;
 mod receipts;
 mod regressions;
 mod restores;
+mod room;
 mod rules;
 mod scale;
 mod seeds;

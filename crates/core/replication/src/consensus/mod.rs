@@ -185,6 +185,16 @@ impl Raft {
         Ready(self.node.ready())
     }
 
+    /// The messages, if they are all that the next output would hold. They speak of nothing that an earlier output does not write.
+    pub fn take_bare_messages(&mut self) -> Vec<Outgoing> {
+        let messages = std::mem::take(&mut self.node.raft.msgs);
+        if self.node.has_ready() {
+            self.node.raft.msgs = messages;
+            return Vec::new();
+        }
+        messages.into_iter().filter_map(codec::outgoing).collect()
+    }
+
     /// The output is on its way to the disk.
     #[inline]
     pub fn handle_queued(&mut self, ready: Ready) {

@@ -10,7 +10,7 @@ use holdfast_wire::ids::Position;
 pub enum Impairment {
     /// The operator is about to stop it.
     Resting,
-    /// Its disk is short of room.
+    /// Its disk is short of room, or its log has waited too long to be trimmed.
     FullDisk,
     /// It does not hear from the root.
     NoRoot,
@@ -43,6 +43,8 @@ pub struct Health {
     pub disk_may_hide_entries: bool,
     /// Something on the disk was written and cannot be read, so this is no first start.
     pub has_remains: bool,
+    /// A replica's state is only on the disk, and could not be read from there. A start knows what to do about that.
+    pub must_reread_disk: bool,
     /// A replica's state has contradicted its log, or differed from another's.
     pub has_met_contradiction: bool,
     /// How often a replica here has differed from a majority.
@@ -67,6 +69,7 @@ impl Health {
             disk_in_doubt: false,
             disk_may_hide_entries: false,
             has_remains: false,
+            must_reread_disk: false,
             has_met_contradiction: false,
             replicas_outvoted: 0,
         }

@@ -5,6 +5,7 @@ mod disk_queue;
 mod health;
 mod identity;
 mod outbox;
+mod room;
 
 use holdfast_wire::View;
 use holdfast_wire::identity::ProcessId;
@@ -22,6 +23,7 @@ pub use self::disk_queue::DiskQueue;
 pub use self::health::{Health, Impairment};
 pub use self::identity::{Ending, Identity};
 pub use self::outbox::Outbox;
+pub use self::room::{Bulk, Room, Shortage, Taker};
 
 /// The part of a node's configuration that replication needs.
 #[derive(Clone, Debug)]
@@ -36,6 +38,8 @@ pub struct Settings {
     pub checkpoint_bytes_per_s: u64,
     /// The same for each copy that is sent.
     pub copy_bytes_per_s: u64,
+    /// What the replicas' data may take of the node's memory.
+    pub data_memory_bytes: u64,
 }
 
 /// How the node's memory is shared among its replicas.
@@ -45,7 +49,9 @@ pub struct Budget {
     pub replica_count: usize,
     /// Each replica's share for its log.
     pub log_bytes: usize,
-    /// The one large group whose copy this node is receiving; a copy doubles that group's memory for a while.
+    /// The largest state that is kept beside a copy which is to replace it.
+    pub doubled_bytes: usize,
+    /// The one large group whose copy this node is receiving.
     pub receiving: Option<GroupId>,
 }
 
@@ -63,6 +69,8 @@ pub struct Host<S> {
     pub health: Health,
     /// Divided anew when a replica comes or goes.
     pub budget: Budget,
+    /// What is left of the memory for data, and of the disk.
+    pub room: Room,
     /// The newest view that this node has. It may be stale.
     pub view: View,
     /// Set by whoever waits for a newer view, to have the node ask sooner.
@@ -92,7 +100,13 @@ impl<S> Host<S> {
             clock: Clock::starting_at(Now::ZERO, &timers),
             identity: Identity::new(ProcessId(rng.random()), note),
             health: Health::new(),
-            budget: Budget { replica_count: 1, log_bytes: log_budget_bytes, receiving: None },
+            budget: Budget {
+                replica_count: 1,
+                log_bytes: log_budget_bytes,
+                doubled_bytes: log_budget_bytes,
+                receiving: None,
+            },
+            room: Room::new(settings.data_memory_bytes),
             view,
             awaiting_view: false,
             disk: DiskQueue::new(),

@@ -11,6 +11,7 @@ use holdfast_wire::ids::{GroupId, NodeId, Peer, Position, Term};
 use holdfast_wire::message::{Condition, Message, RaftMessage, ReplicaBody, ReplicaMessage};
 
 use super::admission::{self, AdmissionState};
+use super::copy::Loader;
 use super::membership::Membership;
 use super::peers::Peers;
 use crate::consensus::{Kind, Outgoing, Raft};
@@ -26,6 +27,8 @@ pub(super) struct Core {
     pub membership: Membership,
     pub admission: AdmissionState,
     pub peers: Peers,
+    /// Some while the machine is still empty, though Raft has taken a copy.
+    pub loader: Option<Loader>,
 }
 
 /// The log.
@@ -179,10 +182,11 @@ impl Core {
                 .filter(|peer| peer.incarnation == to)
                 .map_or(0, |peer| peer.batch),
             condition: Condition {
-                fit: cx.health.fit && self.is_confirmed(),
+                fit: cx.health.fit && self.is_confirmed() && self.loader.is_none(),
                 strained: cx.health.strained,
                 lossy: cx.health.lossy,
                 disk_low: cx.health.disk_low,
+                room: cx.room_note(self.group, self.is_leader(), self.members().learners.contains(&node)),
             },
             body,
         };

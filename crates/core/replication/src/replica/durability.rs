@@ -19,6 +19,9 @@ use crate::consensus::{Kind, Outgoing, Raft};
 use crate::host::{DiskQueue, Host, Outbox};
 use crate::machine::StateMachine;
 
+/// Behind one output. Raft repeats what it still means, so the latest are the ones to keep.
+const MAX_HELD_MESSAGES: usize = 64;
+
 pub(super) struct Durability {
     /// Oldest first.
     unflushed: VecDeque<Unflushed>,
@@ -134,6 +137,15 @@ impl Durability {
         // The base is the first record of the entries that came while there was none.
         let batch = batch.max(self.base_batch);
         self.unflushed.push_back(Unflushed { batch, ready, messages });
+    }
+
+    /// Keeps a message until all the outputs so far are flushed. Like any other, it may be lost.
+    pub fn hold_back(&mut self, message: (Peer, Message)) {
+        let last = self.unflushed.back_mut().expect("something waits for the disk");
+        if last.messages.len() >= MAX_HELD_MESSAGES {
+            last.messages.remove(0);
+        }
+        last.messages.push(message);
     }
 
     pub fn note_flushed(&mut self, batch: u64) {

@@ -36,6 +36,7 @@ use holdfast_wire::disk::{DiskEvent, Entry, FileId, Members, Record};
 use holdfast_wire::identity::{Incarnation, first_term_of};
 use holdfast_wire::ids::{NodeId, Peer, Position, Term};
 use holdfast_wire::message::{Candidacy, Message, RaftMessage, RepairMessage, ReplicaBody, ReplicaMessage};
+use holdfast_wire::room::{Quota, RoomNote};
 use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::status::{ReplicaStatus, Standing};
 use holdfast_wire::time::Now;
@@ -47,7 +48,7 @@ pub use self::checkpoint::Pace;
 use self::checkpoint::{Checkpointer, Sealed};
 pub use self::compare::DIFFERENCE;
 use self::compare::{Comparison, Verdict};
-use self::copy::{CopyReceiver, CopySender};
+use self::copy::{CopyReceiver, CopySender, Loader};
 use self::core::Core;
 use self::durability::Durability;
 use self::election::Election;
@@ -122,7 +123,16 @@ impl<M: StateMachine> Replica<M> {
             leading: None,
             all_hold: 0,
             durability: Durability::new(&raft, blank, needs_base),
-            core: Core { group, me, policy, raft, membership, admission, peers: Peers::default() },
+            core: Core {
+                group,
+                me,
+                policy,
+                raft,
+                membership,
+                admission,
+                peers: Peers::default(),
+                loader: None,
+            },
             election: Election::default(),
             recovery: Recovery::default(),
             loose: Loose::new(loose, torn),
@@ -169,6 +179,11 @@ impl<M: StateMachine> Replica<M> {
     /// The term in which this replica answers requests, if it does.
     pub fn serving(&self) -> Option<Term> {
         self.leading.filter(|_| self.machine.is_serving())
+    }
+
+    /// The data of the entries that it has logged and not applied.
+    pub fn unapplied_bytes(&self) -> u64 {
+        self.core.log().after(self.core.applied()).map(|entry| entry.data.len() as u64).sum()
     }
 
     /// Whom it takes for the leader.
@@ -243,7 +258,13 @@ impl<M: StateMachine> Replica<M> {
     pub fn leadership(&self, cx: &Host<M::Shared>) -> Leadership {
         let voters = &self.core.members().voters;
         let is_low = |voter: &&NodeId| self.core.peers.get(**voter).is_some_and(|peer| peer.disk_low);
+        let peers = voters.iter().filter_map(|&voter| self.core.peers.get(voter));
+        let answering = peers.filter(|peer| peer.has_answered_within(cx.timers.outage, cx.clock.now));
         Leadership {
+            quota: answering
+                .filter_map(|peer| peer.quota())
+                .chain(cx.quota(self.core.group))
+                .reduce(Quota::least),
             voters: self.core.admitted_voters().collect(),
             reconfiguring: self.core.raft.is_reconfiguring(),
             changing_voters: self.core.latest_members().voters != *voters,
@@ -255,7 +276,7 @@ impl<M: StateMachine> Replica<M> {
 
     /// What the operator is shown.
     pub fn status(&self, cx: &Host<M::Shared>) -> ReplicaStatus {
-        let standing = match self.core.is_confirmed() {
+        let standing = match self.core.is_confirmed() && self.core.loader.is_none() {
             _ if self.is_lost(cx) => Standing::Lost,
             false if self.election.has_live_leader(&self.core, cx) => Standing::CatchingUp,
             false => Standing::Probing,
@@ -302,6 +323,14 @@ impl<M: StateMachine> Replica<M> {
         }
         self.core.peers.note_message(from, &message, cx.clock.now);
         match message.body {
+            ReplicaBody::Raft(raft)
+                if self.core.loader.is_some()
+                    && is_for_this_incarnation
+                    && Kind::of(&raft) == Some(Kind::Heartbeat) =>
+            {
+                self.handle_raft(from, raft, message.condition.room, cx)
+            }
+            _ if self.core.loader.is_some() => {}
             ReplicaBody::Repair(repair) => self.handle_repair(from, repair, cx),
             _ if self.repair.is_withdrawn(&self.core, cx) => {}
             ReplicaBody::Hello => {}
@@ -318,7 +347,7 @@ impl<M: StateMachine> Replica<M> {
             }
             ReplicaBody::Raft(mut raft) => {
                 let compare = raft.compare.take();
-                self.handle_raft(from, raft, cx);
+                self.handle_raft(from, raft, message.condition.room, cx);
                 if let Some(compare) = compare {
                     let verdict = self.comparison.handle_message(
                         &self.core,
@@ -333,8 +362,12 @@ impl<M: StateMachine> Replica<M> {
             ReplicaBody::Copy { term, copy, part, bytes, end } => {
                 if self.lineage.shares_history_in(&self.core, term, &cx.view) && term >= self.core.term() {
                     self.core.admission.note_rejoined();
+                    if !cx.follow_claim(self.core.group, message.condition.room, 0) {
+                        self.receiver.abandon(&self.core, cx);
+                        return self.core.send(from, ReplicaBody::CopyRefused { copy }, cx);
+                    }
                     let part = copy::Part { term, copy, number: part, bytes, end };
-                    self.receiver.handle_part(&self.core, from, part, cx);
+                    self.receiver.handle_part(&self.core, &self.machine, from, part, cx);
                 }
             }
             ReplicaBody::CopyProgress { copy, parts } => {
@@ -346,7 +379,7 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Host<M::Shared>) {
+    fn handle_raft(&mut self, from: NodeId, message: RaftMessage, room: RoomNote, cx: &mut Host<M::Shared>) {
         let Some(kind) = Kind::of(&message) else { return };
         let RaftMessage { term, all_hold, .. } = message;
         if !self.lineage.shares_history_in(&self.core, term, &cx.view) || !self.core.heeds(from, kind) {
@@ -378,6 +411,13 @@ impl<M: StateMachine> Replica<M> {
         if kind == Kind::Append && cx.health.disk_behind {
             return;
         }
+        if matches!(kind, Kind::Append | Kind::Heartbeat) && term >= self.core.term() {
+            let entry_bytes = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
+            // The leader sends them again, like any that were lost.
+            if !cx.follow_claim(self.core.group, room, entry_bytes) && !message.entries.is_empty() {
+                return;
+            }
+        }
         if kind == Kind::AskPreVote && term > self.core.term() {
             self.election.doubt_leader(&self.core, from, cx);
         }
@@ -402,7 +442,9 @@ impl<M: StateMachine> Replica<M> {
                 self.release_flushed(cx);
             }
             DiskEvent::CheckpointWanted { group, is_urgent }
-                if group == self.core.group && !self.durability.needs_base() =>
+                if group == self.core.group
+                    && !self.durability.needs_base()
+                    && self.core.loader.is_none() =>
             {
                 self.checkpointer.begin(&mut self.machine, is_urgent, cx)
             }
@@ -410,6 +452,9 @@ impl<M: StateMachine> Replica<M> {
                 let read = Read { from, outline, entries };
                 let leads = self.leading.is_some();
                 self.repair.handle_read(&self.core, &mut self.machine, &self.loose, leads, read, cx);
+            }
+            _ if self.core.loader.is_some() => {
+                self.core.loader.take_if(|loader| loader.handle_disk(&mut self.machine, event, cx));
             }
             _ => {
                 self.checkpointer.handle_disk(&mut self.machine, event, &mut cx.disk);
@@ -429,6 +474,9 @@ impl<M: StateMachine> Replica<M> {
 impl<M: StateMachine> Replica<M> {
     /// Ends a round. `tick` is set a few dozen times a second.
     pub fn advance(&mut self, tick: bool, cx: &mut Host<M::Shared>) {
+        if self.core.loader.is_some() {
+            return self.process_ready(cx);
+        }
         self.advance_repair(tick, cx);
         if tick {
             let verdict = self.comparison.advance(&self.core, &self.machine, self.leading.is_some(), cx);
@@ -465,7 +513,7 @@ impl<M: StateMachine> Replica<M> {
     /// When it needs a round even if nothing happens, apart from the ticks.
     pub fn next_wake(&self, cx: &Host<M::Shared>) -> Option<Now> {
         let ready = self.core.raft.has_ready().then_some(cx.clock.now);
-        let stands_at = self.election.stands_at(&self.core, cx);
+        let stands_at = self.election.stands_at(&self.core, cx).filter(|_| self.core.loader.is_none());
         [self.sender.next_wake(), self.checkpointer.next_wake(), ready, self.machine.next_wake(), stands_at]
             .into_iter()
             .flatten()
@@ -481,6 +529,9 @@ impl<M: StateMachine> Replica<M> {
 
     /// Hands Raft's output to the disk, the network and the machine.
     fn process_ready(&mut self, cx: &mut Host<M::Shared>) {
+        if !self.durability.is_idle() {
+            self.send_without_ready(cx);
+        }
         while self.core.raft.has_ready() {
             let mut ready = self.core.raft.ready();
             let records_before = cx.disk.open_records();
@@ -513,6 +564,19 @@ impl<M: StateMachine> Replica<M> {
             self.release_flushed(cx);
             self.apply_committed(cx);
             self.sync_role(cx);
+        }
+    }
+
+    /// Raft keeps a record of each output until the disk has caught up with it. If a disk hangs, heartbeats alone would pile those up.
+    fn send_without_ready(&mut self, cx: &mut Host<M::Shared>) {
+        let is_leader = self.core.is_leader() && self.durability.has_flushed_vote();
+        for message in self.core.raft.take_bare_messages() {
+            let at_once = is_leader || message.kind == Kind::HeartbeatAnswer;
+            match self.address_raft(message, cx) {
+                Some((to, message)) if at_once => cx.outbox.messages.push((to, message)),
+                Some(message) => self.durability.hold_back(message),
+                None => {}
+            }
         }
     }
 
@@ -562,7 +626,7 @@ impl<M: StateMachine> Replica<M> {
         } else {
             self.core.raft.committed()
         };
-        while self.core.applied() < last {
+        while self.core.applied() < last && self.core.loader.is_none() {
             let entry =
                 self.core.log().after(self.core.applied()).next().expect("a committed entry is kept").clone();
             assert_eq!(entry.at.index, self.core.applied() + 1, "entries are applied in order, each once");
@@ -815,7 +879,8 @@ impl<M: StateMachine> Replica<M> {
     fn adopt_copy(&mut self, cx: &mut Host<M::Shared>) {
         let (machine, Sealed { file, at, members }) = self.receiver.take(&self.core, cx);
         self.checkpointer.abandon(&mut self.machine, &mut cx.disk);
-        self.machine = machine;
+        self.core.loader = machine.is_none().then(|| Loader::begin(file, cx));
+        self.machine = machine.unwrap_or_else(|| M::empty(self.core.group, cx));
         self.comparison.borrow_state();
         self.core.membership = Membership::new(members.clone());
         self.core.raft.log_mut().reset(at);
@@ -930,7 +995,10 @@ impl<M: StateMachine> Replica<M> {
     /// empty. It may first have to wait for the disk, so the caller repeats it.
     pub fn force(&mut self, generation: u64, command: Bytes, cx: &mut Host<M::Shared>) {
         self.process_ready(cx);
-        if first_term_of(generation) <= self.core.term() || !self.durability.is_idle() {
+        if first_term_of(generation) <= self.core.term()
+            || !self.durability.is_idle()
+            || self.core.loader.is_some()
+        {
             return;
         }
         if self.durability.needs_base() {

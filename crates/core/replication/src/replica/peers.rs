@@ -9,6 +9,7 @@ use std::time::Duration;
 use holdfast_wire::identity::Incarnation;
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message::ReplicaMessage;
+use holdfast_wire::room::{Quota, RoomNote};
 use holdfast_wire::time::Now;
 
 use crate::rhythm::Rhythm;
@@ -28,6 +29,7 @@ pub(super) struct PeerState {
     /// Of its heartbeats, or of its answers to ours.
     pub heartbeats: Rhythm,
     pub disk_low: bool,
+    pub room: RoomNote,
     lossy: bool,
     pub fit_since: Option<Now>,
     /// Fit, and not strained either.
@@ -46,6 +48,15 @@ impl PeerState {
     /// It would do better than a leader that loses packets.
     pub fn is_sound(&self) -> bool {
         !self.lossy && !self.disk_low
+    }
+
+    /// How far its group may grow for its sake. A disk that is short of room counts as failed, and limits nothing.
+    pub fn quota(&self) -> Option<Quota> {
+        match self.room {
+            RoomNote::Quota(quota) => Some(quota),
+            RoomNote::Unhoused if !self.disk_low => Some(Quota { most_pages: 0, ready_pages: 0 }),
+            _ => None,
+        }
     }
 
     /// Whether it has lately answered this replica as its follower.
@@ -78,6 +89,7 @@ impl Peers {
         peer.admitted_at = peer.admitted_at.max(message.admitted_at);
         peer.batch = peer.batch.max(message.batch);
         peer.disk_low = message.condition.disk_low;
+        peer.room = message.condition.room;
         peer.lossy = message.condition.lossy;
         peer.fit_since = message.condition.fit.then(|| peer.fit_since.unwrap_or(now));
         let is_well = message.condition.fit && !message.condition.strained;

@@ -5,6 +5,7 @@
 //! A record that is not acknowledged stays for good, because a caller that is cut off cannot be told from a dead one.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
@@ -13,7 +14,10 @@ use holdfast_wire::message::Return;
 use holdfast_wire::serials::Serials;
 use serde::{Deserialize, Serialize};
 
-use super::outcomes::{Bounds, STEPS_TO_FORGET};
+use super::outcomes::{Bounds, STEPS_TO_FORGET, Weight};
+
+/// Beyond its result.
+const RECORD_BYTES: usize = 32;
 
 /// How a call ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,9 +62,21 @@ pub struct CallLedger {
     /// For the epochs that ended over a day ago with nothing in doubt, how many calls they acknowledged. A program that is put
     /// back to a snapshot may ask about one of those, and would send it again if it were told that it had never run.
     spent: Bounds,
+    /// What all the records take when encoded, roughly.
+    record_bytes: usize,
+}
+
+impl Record {
+    fn bytes(&self) -> usize {
+        RECORD_BYTES + if let Record::Returned { result, .. } = self { result.len() } else { 0 }
+    }
 }
 
 impl CallLedger {
+    pub fn weight(&self) -> Weight {
+        Weight::of(self.by_epoch.len(), 200, 16) + Weight::of(self.record_bytes, 2, 1) + self.spent.weight()
+    }
+
     /// None: the call has neither committed nor been closed.
     pub fn find(&self, epoch: Epoch, serial: u64) -> Option<Known<'_>> {
         let Some(account) = self.by_epoch.get(&epoch) else {
@@ -94,8 +110,10 @@ impl CallLedger {
     /// A leader answers as soon as it knows a decision. If it then fails, its successor may log the acknowledgement first.
     fn record(&mut self, epoch: Epoch, serial: u64, record: Record) {
         let account = self.account(epoch);
-        if !account.acknowledged.contains(serial) {
-            account.records.entry(serial).or_insert(record);
+        if !account.acknowledged.contains(serial)
+            && let Entry::Vacant(place) = account.records.entry(serial)
+        {
+            self.record_bytes += place.insert(record).bytes();
         }
     }
 
@@ -104,7 +122,7 @@ impl CallLedger {
         acknowledged.insert_all(ended);
         let mut kept = records.split_off(&acknowledged.bound());
         kept.extend(acknowledged.gaps().iter().filter_map(|serial| records.remove_entry(serial)));
-        *records = kept;
+        self.record_bytes -= std::mem::replace(records, kept).values().map(Record::bytes).sum::<usize>();
     }
 
     pub fn has_acknowledged(&self, epoch: Epoch, ended: &Serials) -> bool {
@@ -124,7 +142,9 @@ impl CallLedger {
             if account.steps_since_end <= STEPS_TO_FORGET {
                 return true;
             }
+            let count = account.records.len();
             account.records.retain(|_, record| matches!(record, Record::Returned { .. }));
+            self.record_bytes -= (count - account.records.len()) * RECORD_BYTES;
             let is_spent = account.records.is_empty() && account.acknowledged.gaps().is_empty();
             if is_spent {
                 self.spent.set(epoch, account.acknowledged.bound());
@@ -180,6 +200,7 @@ mod tests {
         ledger.age(&[live], 5);
         assert_eq!(Vec::from_iter(ledger.by_epoch.keys().copied()), [live, in_doubt]);
         assert!(has_record(&ledger, in_doubt, 0));
+        assert_eq!(ledger.record_bytes, RECORD_BYTES + b"result".len());
         assert!(ledger.has_acknowledged(fetched, &Serials::below(1)));
         assert_eq!([0, 1].map(|serial| ledger.find(fetched, serial)), [Some(Known::Acknowledged), None]);
         ledger.close(fetched, 1, Closure::Withdrawn);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ids::{Epoch, HomeId, TryKey};
-use holdfast_wire::message::{Acks, Participant, Participants, Settled, decode, encode};
+use holdfast_wire::message::{Acks, Mark, Participant, Participants, Settled, decode, encode};
 use holdfast_wire::outcome::Outcome;
 use holdfast_wire::serials::Serials;
 use holdfast_wire::time::Time;
@@ -20,6 +20,32 @@ pub const STEPS_TO_FORGET: u32 = 150;
 /// An acknowledgement that comes later than that is acted on after so many more steps.
 const STEPS_OF_GRACE: u32 = 2;
 const BLOCK_BITS: u64 = 512;
+/// The room for commits that is kept however few there are.
+const LEAST_RECORDS: usize = 1 << 14;
+
+/// About what a table takes. `journal/outcomes-in-doubt.md` has the measurements.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weight {
+    pub memory_bytes: u64,
+    pub encoded_bytes: u64,
+}
+
+impl Weight {
+    pub fn of(count: usize, memory_bytes: u64, encoded_bytes: u64) -> Weight {
+        Weight { memory_bytes: count as u64 * memory_bytes, encoded_bytes: count as u64 * encoded_bytes }
+    }
+}
+
+impl std::ops::Add for Weight {
+    type Output = Weight;
+
+    fn add(self, other: Weight) -> Weight {
+        Weight {
+            memory_bytes: self.memory_bytes + other.memory_bytes,
+            encoded_bytes: self.encoded_bytes + other.encoded_bytes,
+        }
+    }
+}
 
 /// One epoch's tries at one witness.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -98,6 +124,11 @@ impl Ledger {
 pub struct Bounds(BTreeMap<u64, Vec<u8>>);
 
 impl Bounds {
+    /// As if every block were full.
+    pub fn weight(&self) -> Weight {
+        Weight::of(self.0.len(), 1200, 1024)
+    }
+
     /// Its block, and its place there.
     fn locate(epoch: Epoch) -> (u64, u8) {
         (epoch >> u8::BITS, epoch as u8)
@@ -126,12 +157,20 @@ impl Bounds {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledgers {
     by_epoch: BTreeMap<Epoch, Ledger>,
+    /// Those of ended epochs whose day is not over, each with its steps. They are seldom asked about, and a tenth as large encoded.
+    resting: BTreeMap<Epoch, (u32, Box<[u8]>)>,
     /// Those whose day is over, but which have tries in doubt. A crash leaves one for good, so they are kept encoded.
     dormant: BTreeMap<Epoch, Box<[u8]>>,
     spent: Bounds,
 }
 
 impl Ledgers {
+    pub fn weight(&self) -> Weight {
+        Weight::of(self.by_epoch.len(), 1300, 64)
+            + Weight::of(self.resting.len() + self.dormant.len(), 100, 32)
+            + self.spent.weight()
+    }
+
     /// None: the try has neither committed nor been closed.
     pub fn outcome(&self, epoch: Epoch, serial: u64) -> Option<Outcome> {
         match self.find(epoch) {
@@ -141,13 +180,19 @@ impl Ledgers {
     }
 
     fn find(&self, epoch: Epoch) -> Option<Cow<'_, Ledger>> {
-        let dormant = || self.dormant.get(&epoch).map(|packed| Cow::Owned(Ledger::unpack(packed)));
-        self.by_epoch.get(&epoch).map(Cow::Borrowed).or_else(dormant)
+        let packed = || self.resting.get(&epoch).map(|(_, packed)| packed).or(self.dormant.get(&epoch));
+        self.by_epoch
+            .get(&epoch)
+            .map(Cow::Borrowed)
+            .or_else(|| packed().map(|it| Cow::Owned(Ledger::unpack(it))))
     }
 
-    /// A dormant or spent one is opened again as it was, or it would deny the epoch's commits.
+    /// One that is packed or spent is opened again as it was, or it would deny the epoch's commits.
     fn ledger(&mut self, epoch: Epoch) -> &mut Ledger {
         self.by_epoch.entry(epoch).or_insert_with(|| {
+            if let Some((steps_since_end, packed)) = self.resting.remove(&epoch) {
+                return Ledger { steps_since_end, ..Ledger::unpack(&packed) };
+            }
             if let Some(packed) = self.dormant.remove(&epoch) {
                 return Ledger::unpack(&packed);
             }
@@ -190,8 +235,17 @@ impl Ledgers {
 
     /// Every epoch below `next_epoch` that is not `live` has ended.
     pub fn age(&mut self, live: &[Epoch], next_epoch: Epoch) {
+        let has_ended = |epoch| epoch < next_epoch && !live.contains(&epoch);
+        self.resting.retain(|&epoch, (steps, packed)| {
+            let is_due = *steps == STEPS_TO_FORGET;
+            if is_due {
+                self.by_epoch.insert(epoch, Ledger { steps_since_end: *steps, ..Ledger::unpack(packed) });
+            }
+            *steps += u32::from(has_ended(epoch));
+            !is_due
+        });
         self.by_epoch.retain(|&epoch, ledger| {
-            if epoch >= next_epoch || live.contains(&epoch) {
+            if !has_ended(epoch) {
                 return true;
             }
             ledger.steps_since_end = ledger.steps_since_end.saturating_add(1);
@@ -199,9 +253,8 @@ impl Ledgers {
                 ledger.forget(&ledger.acknowledged.clone());
             }
             if ledger.steps_since_end <= STEPS_TO_FORGET {
-                return true;
-            }
-            if ledger.has_doubts() {
+                self.resting.insert(epoch, (ledger.steps_since_end, ledger.pack()));
+            } else if ledger.has_doubts() {
                 self.dormant.insert(epoch, ledger.pack());
             } else {
                 self.spent.set(epoch, ledger.forgotten.bound());
@@ -220,11 +273,20 @@ pub struct Commits {
     index: (usize, FxHashMap<TryKey, Time>),
     /// Indexed by home: it has durably decided every try that it proposed below this time.
     settled_below: Vec<Time>,
+    /// The exceptions to that, each with the home's proposal.
+    undecided: BTreeMap<(HomeId, TryKey), Time>,
 }
 
 impl Commits {
+    pub const RECORD_BYTES: usize = size_of::<(TryKey, Time, Participants)>();
+
+    pub fn weight(&self) -> Weight {
+        Weight::of(self.recent.len() + self.undecided.len(), Commits::RECORD_BYTES as u64, 40)
+    }
+
     pub fn record(&mut self, key: TryKey, time: Time, participants: Participants) {
-        if !planted(Bug::CommitForgottenEarly) {
+        let is_shared = participants.iter().nth(1).is_some();
+        if is_shared && !planted(Bug::CommitForgottenEarly) {
             self.recent.push((key, time, participants));
         }
     }
@@ -236,8 +298,28 @@ impl Commits {
         index.get(&key).copied()
     }
 
-    pub fn settled_below(&self, home: HomeId) -> Time {
+    fn settled_below(&self, home: HomeId) -> Time {
         self.settled_below.get(home as usize).copied().unwrap_or_default()
+    }
+
+    /// Whether the home has said that it decided this try, which it proposed no later than `time`. The commit may be forgotten then.
+    pub fn is_settled_at(&self, home: HomeId, key: TryKey, time: Time) -> bool {
+        time < self.settled_below(home) && !self.undecided.contains_key(&(home, key))
+    }
+
+    /// For each home, how many of the commits before `time` wait for its mark. One that it has named as undecided does not count.
+    pub fn held_back(&self, time: Time) -> BTreeMap<HomeId, usize> {
+        let mut counts = BTreeMap::new();
+        for (_, committed_at, homes) in self.recent.iter().filter(|record| record.1 < time) {
+            for to in homes.iter().filter(|to| *committed_at >= self.settled_below(to.home)) {
+                *counts.entry(to.home).or_default() += 1;
+            }
+        }
+        counts
+    }
+
+    pub fn has_participant(&self, is_it: impl Fn(Participant) -> bool) -> bool {
+        self.recent.iter().any(|(.., homes)| homes.iter().any(&is_it))
     }
 
     pub fn would_forget(&self, settled: &Settled) -> bool {
@@ -257,17 +339,33 @@ impl Commits {
                 *mark = below;
             }
         }
+        self.undecided
+            .retain(|&(home, _), proposal| marks.get(home as usize).is_none_or(|mark| *proposal >= *mark));
         for (mark, known) in marks.iter_mut().zip(&self.settled_below) {
             *mark = (*known).max(*mark);
         }
-        let all_below = marks.iter().min().copied().unwrap_or_default();
-        let may_ask =
-            |time: Time, to: Participant| marks.get(to.home as usize).is_none_or(|mark| time >= *mark);
-        let is_needed = |time: Time, homes: &Participants| {
-            time >= settled.below || (time >= all_below && homes.iter().any(|to| may_ask(time, to)))
-        };
-        self.recent.retain(|(_, time, homes)| is_needed(*time, homes));
         self.settled_below = marks;
+        self.drop_settled();
+    }
+
+    /// Each of a home's marks stays true, whichever came first. So a try is undecided only if none of them covers it.
+    pub fn forget_with(&mut self, Mark { home, below, undecided }: &Mark) {
+        let known = self.settled_below(*home);
+        let named: BTreeSet<TryKey> = undecided.iter().map(|&(key, _)| key).collect();
+        self.undecided
+            .retain(|(of, key), proposal| of != home || *proposal >= below.time() || named.contains(key));
+        let new = undecided.iter().filter(|&&(_, proposal)| proposal >= known);
+        self.undecided.extend(new.map(|&(key, proposal)| ((*home, key), proposal)));
+        self.settled_below.resize(self.settled_below.len().max(*home as usize + 1), Time::ZERO);
+        self.settled_below[*home as usize] = known.max(below.time());
+        self.drop_settled();
+    }
+
+    fn drop_settled(&mut self) {
+        let mut recent = std::mem::take(&mut self.recent);
+        recent.retain(|(key, time, homes)| homes.iter().any(|to| !self.is_settled_at(to.home, *key, *time)));
+        recent.shrink_to(4 * recent.len() + LEAST_RECORDS);
+        self.recent = recent;
         self.index = Default::default();
     }
 }
@@ -319,7 +417,7 @@ mod tests {
         ledgers.age(&[], 2);
         assert_eq!(ledgers.outcome(1, committed), yes);
         (0..STEPS_OF_GRACE).for_each(|_| ledgers.age(&[], 2));
-        assert!(ledgers.by_epoch.is_empty() && ledgers.dormant.is_empty());
+        assert!(ledgers.by_epoch.is_empty() && ledgers.resting.is_empty() && ledgers.dormant.is_empty());
         assert_eq!(ledgers.outcome(1, committed), forgotten);
     }
 
@@ -332,7 +430,7 @@ mod tests {
             ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: Serials::default() });
         }
         pass_a_day(&mut ledgers, next_epoch);
-        assert_eq!(ledgers.by_epoch.len() + ledgers.dormant.len(), 1);
+        assert_eq!(ledgers.by_epoch.len() + ledgers.resting.len() + ledgers.dormant.len(), 1);
         let mut bytes = Vec::new();
         encode(&ledgers, &mut bytes);
         assert!(bytes.len() < 3 * next_epoch as usize);
@@ -354,7 +452,7 @@ mod tests {
         ledgers.close(1, 5);
         assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(u32::MAX)));
         ledgers.age(&[], 2);
-        assert!(ledgers.by_epoch.is_empty());
+        assert!(ledgers.by_epoch.is_empty() && ledgers.resting.is_empty());
         assert_eq!(answers(&ledgers), ([forgotten, yes, no], Some(u32::MAX)));
     }
 
@@ -399,6 +497,34 @@ mod tests {
         assert_eq!(marks, [50, 50, 60].map(Time));
     }
 
+    #[test]
+    fn a_try_that_a_mark_excepts_is_kept_until_some_mark_covers_it_in_whatever_order_they_come() {
+        let key = |order| TryKey { epoch: 1, order, tag: 0 };
+        let mark = |below, undecided: &[u64]| {
+            let mut ceiling = holdfast_wire::ceiling::Ceiling::default();
+            ceiling.raise(Time::MAX);
+            let undecided = undecided.iter().map(|&order| (key(order), Time(order))).collect();
+            Mark { home: 1, below: ceiling.cap(Time(below)), undecided }
+        };
+        // Each try is proposed and committed at its order. Home 1 decides 10 between its two marks, and never 20 or 40.
+        let marks = [mark(35, &[10, 20]), mark(55, &[20, 40])];
+        for (first, second) in [(0, 1), (1, 0)] {
+            let mut commits = Commits::default();
+            let homes = Participants::from_iter([0, 1].map(|home| Participant { home, term: 1 }));
+            (1..=6).for_each(|nth| commits.record(key(10 * nth), Time(10 * nth), homes.clone()));
+            let kept = |commits: &Commits| Vec::from_iter(commits.recent.iter().map(|record| record.0.order));
+            commits.forget(&Settled { below: Time(99), stragglers: vec![(1, Time(10))] }, 2);
+            commits.forget_with(&marks[first]);
+            commits.forget_with(&marks[second]);
+            assert_eq!(kept(&commits), [20, 40, 60]);
+            assert!(
+                commits.is_settled_at(1, key(10), Time(10)) && !commits.is_settled_at(1, key(20), Time(20))
+            );
+            commits.forget(&Settled { below: Time(99), stragglers: vec![(1, Time(40))] }, 2);
+            assert_eq!((kept(&commits), commits.undecided.len()), (vec![40, 60], 1));
+        }
+    }
+
     fn acknowledge_first(ledgers: &mut Ledgers, epoch: Epoch) {
         ledgers.commit(epoch, 0);
         ledgers.acknowledge(&Acks { epoch, ended: (0..1).collect(), expired: (0..1).collect() });
@@ -413,7 +539,15 @@ mod tests {
         (long_lived..next_epoch).for_each(|epoch| acknowledge_first(&mut ledgers, epoch));
         ledgers.acknowledge(&Acks { epoch: with_gap, ended: (1..2).collect(), expired: (1..2).collect() });
         ledgers.age(&[long_lived], next_epoch);
-        assert_eq!(ledgers.by_epoch.len() as Epoch, next_epoch - 1, "none has had its day");
+        assert_eq!(
+            (ledgers.by_epoch.len() + ledgers.resting.len()) as Epoch,
+            next_epoch - 1,
+            "none has had its day"
+        );
+        assert!(
+            ledgers.weight().memory_bytes < 128 * next_epoch,
+            "those that have ended are packed meanwhile"
+        );
         pass_a_day(&mut ledgers, next_epoch);
         assert_eq!(ledgers.outcome(with_gap, 0), None, "a try in doubt can still be told no");
         assert!((long_lived..next_epoch).all(|epoch| ledgers.outcome(epoch, 1).is_none()));

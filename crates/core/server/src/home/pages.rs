@@ -43,6 +43,10 @@ impl Page {
         Page { bytes: None, written_at, history: History::default() }
     }
 
+    pub fn is_held(&self) -> bool {
+        self.bytes.is_some()
+    }
+
     pub fn read(&self, extent: Extent) -> &[u8] {
         &self.bytes.as_deref().unwrap_or(&ZEROES)[extent.bytes()]
     }
@@ -112,6 +116,11 @@ impl Default for Pages {
 impl Pages {
     pub fn count(&self) -> u64 {
         self.held.len() as u64
+    }
+
+    /// Those that were zeroed, and are not swept yet.
+    pub fn emptied_count(&self) -> usize {
+        self.map.len() - self.held.len()
     }
 
     pub fn holds(&self, page: PageNo) -> bool {

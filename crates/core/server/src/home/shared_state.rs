@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use holdfast_replication::host::Bulk;
 use holdfast_replication::{StreamId, Streamed};
 
 use super::follower::apply_entries;
@@ -38,7 +39,7 @@ struct Backlog {
     /// Taken only while `state` is locked, which keeps them in order. Empty unless the state is here.
     entries: Mutex<VecDeque<Bytes>>,
     entry_bytes: AtomicUsize,
-    pages: AtomicU64,
+    bulk: Mutex<Bulk>,
     is_contradicted: AtomicBool,
     requests: Mutex<BTreeMap<StreamId, ChunkRequest>>,
 }
@@ -91,7 +92,7 @@ impl Backlog {
             let entries = std::mem::take(&mut *lock(&self.entries));
             apply_entries(state, entries.iter());
             self.entry_bytes.fetch_sub(entries.iter().map(Bytes::len).sum(), Relaxed);
-            self.pages.store(state.pages.count(), Relaxed);
+            *lock(&self.bulk) = state.bulk();
             self.is_contradicted.store(state.is_contradicted, Relaxed);
         }
         guard
@@ -127,7 +128,14 @@ impl SharedState {
 
     /// How many pages hold bytes, perhaps before the last few entries.
     pub fn pages(&self) -> u64 {
-        self.own.as_ref().map_or_else(|| self.backlog.pages.load(Relaxed), |state| state.pages.count())
+        self.own.as_ref().map_or_else(|| lock(&self.backlog.bulk).pages, |state| state.pages.count())
+    }
+
+    /// Like [`SharedState::pages`], it may lag. So the entries that are not in it are taken for tries that stay undecided.
+    pub fn bulk(&self, unapplied_bytes: u64) -> Bulk {
+        let waiting_bytes = unapplied_bytes + self.backlog.entry_bytes.load(Relaxed) as u64;
+        let bulk = self.own.as_ref().map_or_else(|| *lock(&self.backlog.bulk), |state| state.bulk());
+        Bulk { passing_disk_bytes: bulk.passing_disk_bytes + 2 * waiting_bytes, ..bulk }
     }
 
     /// See [`State::is_contradicted`]. Like [`SharedState::pages`], it may lag.
@@ -137,7 +145,7 @@ impl SharedState {
 
     pub fn apply_later(&mut self, entry: Bytes, task_bytes: usize) {
         if let Some(state) = self.own.take() {
-            self.backlog.pages.store(state.pages.count(), Relaxed);
+            *lock(&self.backlog.bulk) = state.bulk();
             *lock(&self.backlog.state) = Some(state);
         }
         self.unoffered_bytes += entry.len();

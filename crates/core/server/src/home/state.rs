@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
+use holdfast_replication::host::Bulk;
 use holdfast_replication::{StreamId, Streamed};
 use holdfast_wire::ceiling::Ceiling;
 use holdfast_wire::chunk::{Piece, vital_chunk};
 use holdfast_wire::ids::{Epoch, HomeId, NodeId, SlotId, TryKey};
 use holdfast_wire::message::{
-    Acks, Decision, Malformed, Participants, Return, Settled, SlotPart, Witness, decode, encode,
+    Acks, Decision, Malformed, Mark, Participants, Return, Settled, SlotPart, Witness, decode, encode,
 };
 use holdfast_wire::ops::{Op, Ops};
 use holdfast_wire::serials::Serials;
@@ -18,10 +19,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::call_ledger::{CallLedger, Closure};
-use super::outcomes::{Commits, Ledgers};
+use super::outcomes::{Commits, Ledgers, Weight};
 use super::ownership::{Ownership, OwnershipTable};
 use super::pages::Pages;
 use super::versions::Versions;
+
+/// About what a prepared try takes when encoded, beyond its ops and results.
+const PREPARED_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command<O = Ops> {
@@ -67,6 +71,8 @@ pub enum Command<O = Ops> {
     },
     /// Stops the home for the [census](holdfast_wire::view::census) of the history of this generation.
     Seal(u64),
+    /// Like `Forget`, by one home's own word.
+    ForgetWith(Box<Mark>),
 }
 
 /// A logged yes.
@@ -80,6 +86,17 @@ pub struct Yes<O = Ops> {
     /// For a batch, the results of the calls that this home is the witness of.
     pub returns: Vec<Return>,
     pub ops: O,
+}
+
+impl Yes {
+    pub fn bytes(&self) -> usize {
+        payload_bytes(&self.ops, &self.returns)
+    }
+}
+
+/// The part of a yes that can be large.
+pub fn payload_bytes(ops: &Ops, returns: &[Return]) -> usize {
+    ops.packed().len() + returns.iter().map(|returned| returned.result.len()).sum::<usize>()
 }
 
 /// Asks the voters to tell the coordinator when they have flushed a yes.
@@ -178,6 +195,19 @@ impl State {
         }
     }
 
+    pub fn bulk(&self) -> Bulk {
+        let Books { ledgers, calls, commits, .. } = &self.books;
+        let prepared_bytes: usize = self.prepared.values().map(|it| PREPARED_BYTES + it.yes.bytes()).sum();
+        let books = ledgers.weight() + calls.weight() + Weight::of(self.pages.emptied_count(), 128, 16);
+        // A checkpoint has a spare copy of all that is not a page.
+        Bulk {
+            pages: self.pages.count(),
+            books_memory_bytes: books.memory_bytes,
+            books_disk_bytes: 2 * books.encoded_bytes,
+            passing_disk_bytes: 2 * (prepared_bytes as u64 + commits.weight().encoded_bytes),
+        }
+    }
+
     pub fn apply<O: Into<Ops>>(&mut self, command: Command<O>) {
         match command {
             Command::HasReports => {}
@@ -193,6 +223,7 @@ impl State {
             Command::AcknowledgeCalls { epoch, ended } => self.books.calls.acknowledge(epoch, &ended),
             Command::Ceiling(ceiling) => self.books.ceiling.raise(ceiling),
             Command::Forget { settled, homes } => self.books.commits.forget(&settled, homes),
+            Command::ForgetWith(mark) => self.books.commits.forget_with(&mark),
             Command::Age { live, next_epoch, sweep_below } => {
                 self.books.ledgers.age(&live, next_epoch);
                 self.books.calls.age(&live, next_epoch);

@@ -10,7 +10,7 @@ use super::Node;
 impl Node {
     /// Whether the driver should now stop this node and start it again.
     pub fn wants_restart(&self) -> bool {
-        self.has_restarted() == Some(false) || self.should_reread_disk()
+        self.has_restarted() == Some(false) || self.should_reread_disk() || self.cx.health.must_reread_disk
     }
 
     /// None unless it is this node's turn.

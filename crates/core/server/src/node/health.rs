@@ -91,6 +91,7 @@ pub(super) struct HealthMonitor {
     links: BTreeMap<NodeId, Link>,
     pulses: Rhythm,
     disk_slow_until: Now,
+    log_full_since: Option<Now>,
     /// When the losses were last this node's fault by the higher threshold, and by either.
     lossy_at: Option<Now>,
     suspect_at: Option<Now>,
@@ -192,8 +193,10 @@ impl HealthMonitor {
             self.note_strain(cx);
         }
         cx.health.disk_behind = self.unflushed_bytes > cx.shared.config.max_unflushed_bytes;
-        cx.health.fit =
-            !is_resting && !cx.health.disk_low && !misses_root && cx.clock.now >= self.disk_slow_until;
+        self.log_full_since = cx.is_log_full().then(|| self.log_full_since.unwrap_or(cx.clock.now));
+        let has_room =
+            !cx.health.disk_low && self.log_full_since.is_none_or(|it| cx.clock.now < it + cx.timers.stall);
+        cx.health.fit = !is_resting && has_room && !misses_root && cx.clock.now >= self.disk_slow_until;
         cx.health.lossy = is_within(self.suspect_at, SHUNNED_FOR, cx.clock.now)
             || (self.wavers && is_within(self.lossy_at, WAVERING, cx.clock.now));
         cx.health.strained = cx.health.lossy
@@ -207,7 +210,7 @@ impl HealthMonitor {
         let root_timeout = (failover + cx.health.slack) * if is_linked { 8 } else { 2 };
         let impairments = [
             (is_resting, Impairment::Resting),
-            (cx.health.disk_low, Impairment::FullDisk),
+            (!has_room, Impairment::FullDisk),
             (root_silence >= root_timeout, Impairment::NoRoot),
             (is_within(self.lossy_at, IMPAIRED_FOR, cx.clock.now), Impairment::LostPackets),
             (is_backed_up || flush_wait > failover * 4, Impairment::StuckDisk),

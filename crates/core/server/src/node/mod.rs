@@ -26,6 +26,7 @@ use holdfast_wire::links::LinkSample;
 use holdfast_wire::message::{
     HomeRequest, Led, Mandate, Message, Pulse, Report, RootReply, RootRequest, Way,
 };
+use holdfast_wire::room::{Demand, DiskRoom};
 use holdfast_wire::status::NodeStatus;
 use holdfast_wire::time::Now;
 use holdfast_wire::view::forcing::milestone_before;
@@ -60,6 +61,8 @@ pub struct Node {
     call_at: Now,
     health: HealthMonitor,
     upkeep: Upkeep,
+    /// Until the driver takes it.
+    demand: Option<Demand>,
     inquirers: Inquirers,
     /// None in a cluster without cells.
     post: Option<Post>,
@@ -80,6 +83,7 @@ impl Node {
             call_at: Now::ZERO,
             health: HealthMonitor::default(),
             upkeep: Upkeep::default(),
+            demand: None,
             inquirers: Inquirers::default(),
         }
     }
@@ -156,7 +160,8 @@ impl Node {
     }
 
     fn pass_inquiry_on(&mut self, home: HomeId, mut request: HomeRequest) {
-        if let HomeRequest::Inquire { way: way @ Way::AnyWay, .. } = &mut request
+        if let HomeRequest::Inquire { way: way @ Way::AnyWay, .. }
+        | HomeRequest::AskMark { way: way @ Way::AnyWay, .. } = &mut request
             && let Some(leader) = self.replicas.get(&GroupId::Home(home)).and_then(Replica::leader_hint)
         {
             *way = Way::PassedOn;
@@ -287,12 +292,18 @@ impl Node {
         }
     }
 
+    /// Takes storage's latest figures. Call it before each round.
+    pub fn handle_room(&mut self, room: Option<DiskRoom>) {
+        self.cx.room.note_disk(room);
+    }
+
     /// Ends a round: runs the timers, and cuts the batches.
     pub fn advance(&mut self, now: Now) {
         self.set_clock(now);
         let mut tick = self.cx.clock.now >= self.tick_at;
         if tick {
             self.tick_at = self.cx.clock.now + self.cx.timers.tick;
+            self.measure_replicas();
             self.check_health();
             self.call_the_silent();
             self.post.iter_mut().for_each(|post| post.router.tick(self.cx.clock.now));
@@ -322,12 +333,28 @@ impl Node {
         if let Some((batch, bytes)) = self.cx.disk.cut_batch() {
             self.health.note_batch(batch, bytes, self.cx.clock.now);
         }
+        self.cx.room.end_round();
         self.end_doubt_once_healed();
         self.send_message_batches();
         if self.cx.identity.ending.is_some() {
             self.cx.outbox.messages.clear();
             self.cx.disk.discard();
         }
+    }
+
+    fn measure_replicas(&mut self) {
+        let is_log_full = self.cx.is_log_full();
+        let homes = self.replicas.iter_mut().filter_map(|(&group, replica)| {
+            let unapplied_bytes = replica.unapplied_bytes();
+            let state = &mut replica.machine.as_home()?.state;
+            if is_log_full {
+                // Entries that wait in the backlog count as undecided.
+                state.get();
+            }
+            Some((group, state.bulk(unapplied_bytes)))
+        });
+        self.cx.room.measure(homes, self.cx.clock.now);
+        self.demand = Some(self.cx.demand());
     }
 
     fn check_health(&mut self) {
@@ -349,6 +376,7 @@ impl Node {
         cx.shared.version_budget_bytes = cx.shared.config.memory_budget_bytes / 2 / led.count().max(1);
         cx.budget.replica_count = self.replicas.len().max(1);
         cx.budget.log_bytes = cx.shared.config.memory_budget_bytes / 4 / cx.budget.replica_count;
+        cx.budget.doubled_bytes = cx.shared.config.memory_budget_bytes / 8;
         self.inquirers.expire(cx);
     }
 
@@ -369,6 +397,8 @@ impl Node {
                 behind: replica.behind(&self.cx),
                 settled_below: Promised::NOTHING,
                 load: Vec::new(),
+                pages: 0,
+                free_pages: None,
                 given: Vec::new(),
                 holdings: None,
             };
@@ -435,6 +465,7 @@ impl Node {
             milestone: self.cx.identity.note.milestone,
             replicas: self.replicas.values().map(|replica| replica.status(&self.cx)).collect(),
             disk_low: self.cx.health.disk_low,
+            fullness: self.cx.room.fullness(),
             scrub: self.upkeep.scrub,
             replicas_outvoted: self.cx.health.replicas_outvoted,
             view: with_view.then(|| Box::new(self.cx.view.clone())),
@@ -454,13 +485,9 @@ impl Node {
         self.cx.health.has_met_contradiction
     }
 
-    /// What the largest of this node's checkpoints would take now, at least.
-    pub fn largest_home_bytes(&self) -> u64 {
-        let pages = self.replicas.values().map(|replica| match &replica.machine {
-            Machine::Home(home) => home.state.pages(),
-            Machine::Root(_) => 0,
-        });
-        pages.max().unwrap_or(0) * holdfast_wire::space::PAGE_BYTES as u64
+    /// What the node needs of its disk, for storage to plan with. There is a new one at each tick.
+    pub fn take_demand(&mut self) -> Option<Demand> {
+        self.demand.take()
     }
 
     /// A hash of a home's pages as this node holds them, for comparing replicas.

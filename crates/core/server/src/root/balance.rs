@@ -18,6 +18,7 @@ const RELIEVED: f64 = 1.1;
 /// A slot that has moved stays for this long. It goes by how fast loads shift, and not by failures.
 const REST: Duration = Duration::from_secs(120);
 const MAX_MOVES: usize = 16;
+const MEAN_SLOTS_OF_ROOM: u64 = 4;
 
 #[derive(Debug, Default)]
 pub struct Balancer {
@@ -28,6 +29,8 @@ pub struct Balancer {
     /// For each home, how many windows it has been swamped.
     swamped_for: Vec<u32>,
     moved_at: BTreeMap<SlotId, Now>,
+    /// How many pages each home holds, and how many more it has room for unless that is plenty.
+    room: BTreeMap<HomeId, (u64, Option<u64>)>,
 }
 
 impl Balancer {
@@ -35,6 +38,18 @@ impl Balancer {
         if let Some(counted) = self.counted.get_mut(slot as usize) {
             *counted += u64::from(ops);
         }
+    }
+
+    pub fn note_room(&mut self, home: HomeId, pages: u64, free_pages: Option<u64>) {
+        self.room.insert(home, (pages, free_pages));
+    }
+
+    /// A slot's size is not known here, so there must be room for several of the mean size.
+    fn has_room(&self, view: &View, from: HomeId, to: HomeId) -> bool {
+        let slots = view.slots.iter().filter(|&&home| home == from).count().max(1) as u64;
+        let pages = self.room.get(&from).map_or(0, |&(pages, _)| pages);
+        let free_pages = self.room.get(&to).and_then(|&(_, free_pages)| free_pages);
+        free_pages.is_none_or(|free_pages| free_pages > pages.min(MEAN_SLOTS_OF_ROOM * pages / slots))
     }
 
     /// The load of each home, as it will be when the moves under way are done.
@@ -97,7 +112,9 @@ impl Balancer {
         let mut led = BTreeMap::new();
         homes().for_each(|home| *led.entry(leader(&home)).or_insert(0.0) += loads[home as usize]);
         let by_leader = |a: &_, b: &_| f64::total_cmp(&led[&leader(a)], &led[&leader(b)]).then(by_load(a, b));
-        let choices = [homes().filter(is_free).min_by(by_leader)?, homes().filter(is_free).min_by(by_load)?];
+        let takers =
+            || homes().filter(|to| is_free(to) && swamped.iter().all(|&from| self.has_room(view, from, *to)));
+        let choices = [takers().min_by(by_leader)?, takers().min_by(by_load)?];
         let (slot, to) = choices.into_iter().find_map(|to| {
             Some((swamped.iter().find_map(|&from| self.slot_to_move(view, &loads, from, to))?, to))
         })?;

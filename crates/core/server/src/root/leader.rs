@@ -175,6 +175,8 @@ impl Leader {
             behind,
             settled_below,
             load,
+            pages,
+            free_pages,
             given,
             holdings,
         } = led;
@@ -183,6 +185,9 @@ impl Leader {
         }
         let settled_below = settled_below.time();
         load.into_iter().for_each(|(slot, ops)| self.balancer.count(slot, ops));
+        if let GroupId::Home(home) = group {
+            self.balancer.note_room(home, pages, free_pages);
+        }
         for (slot, number, since) in given {
             let ordered = state.view.moves.get(&slot);
             if ordered.is_some_and(|to| to.number == number && GroupId::Home(to.from) == group)

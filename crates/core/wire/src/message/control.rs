@@ -201,6 +201,10 @@ pub struct Led {
     pub settled_below: Promised,
     /// The accesses prepared on each slot since the last report.
     pub load: Vec<(SlotId, u32)>,
+    /// How many pages a home holds.
+    pub pages: u64,
+    /// How many more its fullest replica has room for, unless that is plenty.
+    pub free_pages: Option<u64>,
     /// The slots given up in moves that the view still lists: each with its move's number, and from when.
     pub given: Vec<(SlotId, u64, Time)>,
     /// The home's answer to a [census](crate::view::census), once it is sealed.

@@ -7,6 +7,7 @@ use super::{CompareMessage, RepairMessage};
 use crate::disk::{Entry, Members};
 use crate::identity::Incarnation;
 use crate::ids::{GroupId, NodeId, Position, Term};
+use crate::room::RoomNote;
 
 /// A message between two replicas of one group, with what the receiver needs to judge whether the sender
 /// counts.
@@ -118,6 +119,8 @@ pub struct Condition {
     pub lossy: bool,
     /// Its disk is nearly full.
     pub disk_low: bool,
+    /// How far the group needs to grow, or how far the sender's replica can.
+    pub room: RoomNote,
 }
 
 /// A replica's standing in a recovery election.

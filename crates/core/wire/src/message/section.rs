@@ -95,6 +95,15 @@ pub enum HomeRequest {
         /// What that home durably knows of the try.
         testimony: Testimony,
     },
+    /// From home `asker`, which keeps many commits for the asked home's sake. Answered by `Mark`.
+    AskMark {
+        /// The home that wants the answer.
+        asker: HomeId,
+        /// Whether a follower should pass it on, or has.
+        way: Way,
+    },
+    /// Answers an `AskMark`, from the leader of this term.
+    Mark(Box<Mark>, Term),
     /// Answered by `Loaded` once it is committed.
     Load(SlotPart),
     /// Answers a `Load`, from the slot's new home to its old one.
@@ -510,4 +519,15 @@ pub enum Testimony {
     Prepared(Time),
     /// It knows how the try ended. One that has no yes, and can no longer log one, says `Abort`.
     Decided(Decision),
+}
+
+/// Which tries a home will never ask another about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The home that says so.
+    pub home: HomeId,
+    /// Every try that it has prepared, or will, with a lower proposal is durably decided there.
+    pub below: Promised,
+    /// But for these, each with its proposal. Only those in which the asker takes part are listed.
+    pub undecided: Vec<(TryKey, Time)>,
 }

@@ -4,5 +4,6 @@ mod crashes;
 mod damage;
 mod directory;
 mod harness;
+mod moments;
 mod room;
 mod salvage;

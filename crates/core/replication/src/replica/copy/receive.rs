@@ -3,6 +3,7 @@
 use holdfast_wire::disk::{DiskEvent, DiskOp, FileId, Members};
 use holdfast_wire::ids::{NodeId, Position, Term};
 use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::space::PAGE_BYTES;
 use holdfast_wire::time::Now;
 
 use super::Part;
@@ -16,7 +17,9 @@ struct Inbound<M> {
     term: Term,
     copy: u64,
     file: FileId,
-    machine: M,
+    /// None if the parts go only to the file.
+    machine: Option<M>,
+    received_bytes: u64,
     received: u64,
     written: u64,
     end: Option<(Position, Members)>,
@@ -57,14 +60,17 @@ impl<M: StateMachine> CopyReceiver<M> {
     }
 
     pub fn pages(&self) -> u64 {
-        self.inbound.as_ref().map_or(0, |inbound| inbound.machine.pages())
+        let pages =
+            |it: &Inbound<M>| it.machine.as_ref().map_or(it.received_bytes / PAGE_BYTES as u64, M::pages);
+        self.inbound.as_ref().map_or(0, pages)
     }
 
-    pub fn handle_part(&mut self, core: &Core, from: NodeId, part: Part, cx: &mut Host<M::Shared>) {
+    /// `old` is the state that the copy is to replace.
+    pub fn handle_part(&mut self, core: &Core, old: &M, from: NodeId, part: Part, cx: &mut Host<M::Shared>) {
         let is_current = |inbound: &Inbound<M>| inbound.copy == part.copy;
         if part.number == 0 && !self.inbound.as_ref().is_some_and(is_current) {
             self.abandon(core, cx);
-            self.begin(core, from, &part, cx);
+            self.begin(core, old, from, &part, cx);
         }
         let Some(inbound) = self.inbound.as_mut().filter(|inbound| is_current(inbound)) else {
             return core.send(from, ReplicaBody::CopyRefused { copy: part.copy }, cx);
@@ -74,10 +80,11 @@ impl<M: StateMachine> CopyReceiver<M> {
             let progress = inbound.progress();
             return core.send(from, progress, cx);
         }
-        if inbound.machine.load(&part.bytes).is_err() {
+        if inbound.machine.as_mut().is_some_and(|machine| machine.load(&part.bytes).is_err()) {
             return self.abandon(core, cx);
         }
         inbound.received += 1;
+        inbound.received_bytes += part.bytes.len() as u64;
         cx.disk.submit(DiskOp::Chunk { file: inbound.file, bytes: part.bytes });
         if part.end.is_some() {
             inbound.end = part.end;
@@ -85,18 +92,20 @@ impl<M: StateMachine> CopyReceiver<M> {
         }
     }
 
-    fn begin(&mut self, core: &Core, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
+    fn begin(&mut self, core: &Core, old: &M, from: NodeId, first: &Part, cx: &mut Host<M::Shared>) {
         // A small group must not wait behind a large one that needs one copy after another.
         if !core.policy.is_small && *cx.budget.receiving.get_or_insert(core.group) != core.group {
             return;
         }
+        let fits_beside = old.pages() as usize * PAGE_BYTES <= cx.budget.doubled_bytes;
         tracing::info!(group = %core.group, from, "receiving a copy");
         self.inbound = Some(Inbound {
             from,
             term: first.term,
             copy: first.copy,
             file: cx.random(),
-            machine: M::empty(core.group, cx),
+            machine: fits_beside.then(|| M::empty(core.group, cx)),
+            received_bytes: 0,
             received: 0,
             written: 0,
             end: None,
@@ -140,8 +149,8 @@ impl<M: StateMachine> CopyReceiver<M> {
         Some(Offer { from: inbound.from, term: inbound.term, at, members, receipt })
     }
 
-    /// Raft has taken the offer. Returns the new state, and the file that holds it.
-    pub fn take(&mut self, core: &Core, cx: &mut Host<M::Shared>) -> (M, Sealed) {
+    /// Raft has taken the offer. Returns the new state if it is in memory, and the file that holds it.
+    pub fn take(&mut self, core: &Core, cx: &mut Host<M::Shared>) -> (Option<M>, Sealed) {
         let Some(Inbound { file, machine, end: Some((at, members)), sealed: true, .. }) = self.inbound.take()
         else {
             unreachable!("Raft is only ever offered a copy that is whole and durable");

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_wire::ids::{NodeId, Position};
 use holdfast_wire::message::ReplicaBody;
+use holdfast_wire::room::RoomNote;
 use holdfast_wire::time::Now;
 
 use super::Part;
@@ -90,7 +91,9 @@ impl CopySender {
         for follower in core.raft.followers_needing_copy() {
             let peer = core.peers.get(follower);
             let answers = peer.is_some_and(|peer| peer.has_answered_within(cx.timers.stall, cx.clock.now));
-            let welcome = peer.is_some_and(|peer| !peer.disk_low && cx.clock.now >= peer.copy_after);
+            let welcome = peer.is_some_and(|peer| {
+                !peer.disk_low && peer.room != RoomNote::Unhoused && cx.clock.now >= peer.copy_after
+            });
             if answers && welcome && !self.outbound.contains_key(&follower) {
                 self.begin(core, machine, follower, cx);
             }

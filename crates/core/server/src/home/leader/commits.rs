@@ -2,7 +2,7 @@
 //!
 //! 1. **Arrival.** A prepare waits if its program may be dead, or if the locks in its way are about to go.
 //! 2. **Validation.** Concurrency control is optimistic: the try ran without locks, so what it read must be unchanged, and
-//!    nobody may have a conflicting lock. Otherwise the vote is no, and nothing is logged.
+//!    nobody may have a conflicting lock. Every replica must have room for it. Otherwise the vote is no, and nothing is logged.
 //! 3. **Lock and log.** The try gets its locks and a proposed time, and its yes is queued for the log, with its writes.
 //! 4. **Vote.** The yes is sent when a majority has it on disk, so that every later leader stands by it.
 //! 5. **Decision.** It comes from the coordinator or from settling. The writes are made at its time, and the locks go.
@@ -17,13 +17,14 @@ use holdfast_wire::message::{Decision, HomeReply, Prepare, Refusal, SETTLE_DELAY
 use holdfast_wire::space::{Lines, PAGE_BYTES};
 use holdfast_wire::time::Time;
 
+use super::growth::Appetite;
 use super::latecomers::is_young;
 use super::second_look::is_locked_out;
 use super::{Leader, reply};
 use crate::home::calls::Facts;
 use crate::home::locks::{Access, Mode, accesses};
 use crate::home::ownership::Ownership;
-use crate::home::state::{Command, Report, State, Yes};
+use crate::home::state::{Command, Report, State, Yes, payload_bytes};
 use crate::host::Host;
 
 // 1. Arrival
@@ -104,8 +105,9 @@ impl Leader {
             return;
         }
         self.retention.note_validation(prepare.read_at, state);
-        match self.validate(from, &prepare, state, cx) {
-            Ok(proposal) => self.accept(from, prepare, proposal, state, cx),
+        let proposal = self.validate(from, &prepare, state, cx);
+        match proposal.and_then(|proposal| Ok((proposal, self.reserve_room(&prepare, state, cx)?))) {
+            Ok((proposal, new_pages)) => self.accept(from, prepare, proposal, new_pages, state, cx),
             Err(refusal) => {
                 if let Refusal::Conflict(offset) = refusal {
                     self.statistics.count_conflict(offset);
@@ -128,6 +130,9 @@ impl Leader {
             return Err(Refusal::Malformed);
         }
         if self.witness.refuses(prepare, state) || self.leadership.handing_over {
+            return Err(Refusal::Stale);
+        }
+        if self.forgetting.refuses(&prepare.participants) {
             return Err(Refusal::Stale);
         }
         // The executor would take the lines that it writes for watched, and they would not be.
@@ -173,6 +178,14 @@ impl Leader {
         Ok(proposal)
     }
 
+    /// Returns how many pages the try would add.
+    fn reserve_room(&mut self, prepare: &Prepare, state: &State, cx: &mut Host) -> Result<u64, Refusal> {
+        let appetite = Appetite::of(&prepare.ops, &state.pages);
+        let bytes = payload_bytes(&prepare.ops, prepare.batch.as_ref().map_or(&[], |batch| &batch.returns));
+        self.growth.admit_try(&appetite, bytes, (&self.tries, &state.pages), &self.leadership, cx)?;
+        Ok(appetite.new_pages)
+    }
+
     fn check_lines(
         &mut self,
         lines: Lines,
@@ -190,8 +203,6 @@ impl Leader {
         let is_from_before = prepare.read_at < since && !planted(Bug::ReadFromBeforeMoveAccepted);
         if self.moves.is_frozen(slot) || (validate && is_from_before) {
             Err(Refusal::Stale)
-        } else if mode != Mode::Read && self.leadership.out_of_room {
-            Err(Refusal::NoSpace)
         } else if self.tries.locks().blocks(lines, mode)
             || (validate
                 && state.pages.get(lines.page).changed_at(lines.mask, prepare.read_at) > prepare.read_at)
@@ -206,7 +217,15 @@ impl Leader {
 
 // 3. Lock and log
 impl Leader {
-    fn accept(&mut self, from: Peer, prepare: Prepare, proposal: Time, state: &State, cx: &Host) {
+    fn accept(
+        &mut self,
+        from: Peer,
+        prepare: Prepare,
+        proposal: Time,
+        new_pages: u64,
+        state: &State,
+        cx: &Host,
+    ) {
         let Prepare { key, participants, witness, direct, settle_delay, ops, batch, kept, .. } = prepare;
         let session = batch.as_ref().map(|batch| batch.session);
         let returns = batch.map(|batch| batch.returns).unwrap_or_default();
@@ -230,7 +249,7 @@ impl Leader {
             + deference
             + cx.shared.config.layout.timing.settle()
             + SETTLE_DELAY_STEP * u32::from(settle_delay);
-        self.tries.open(&yes, from, settle_at, |access| {
+        self.tries.open(&yes, new_pages, from, settle_at, |access| {
             self.interests.note_lock(access, proposal, session);
             if let Access::Lines { lines, .. } = access {
                 self.statistics.count_access(state.books.ownership_table.slot_of(lines.page));
@@ -251,6 +270,7 @@ impl Leader {
     /// The yes is durable at a majority.
     pub(super) fn apply_yes(&mut self, yes: Yes, state: &mut State, cx: &mut Host) {
         let key = yes.key;
+        self.growth.note_try_applied(yes.bytes());
         if let Some(open) = self.tries.get(key)
             && let Some(coordinator) = open.coordinator
             && !open.decided

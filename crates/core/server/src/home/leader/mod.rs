@@ -12,7 +12,9 @@ mod backups;
 mod clock;
 mod commits;
 mod executing;
+mod forgetting;
 mod gathering;
+mod growth;
 mod inbox;
 mod interests;
 mod latecomers;
@@ -44,7 +46,9 @@ use holdfast_wire::time::{Now, Time};
 use self::answers::Source;
 use self::clock::Clock;
 use self::executing::Supplier;
+use self::forgetting::Forgetting;
 use self::gathering::Gathering;
+use self::growth::{Appetite, Growth};
 use self::inbox::Inbox;
 use self::interests::Interests;
 use self::latecomers::{Latecomers, is_young};
@@ -81,8 +85,10 @@ pub struct Leader {
 
     // Commits.
     tries: Tries,
+    growth: Growth,
     witness: Witness,
     settler: Settler,
+    forgetting: Forgetting,
     calls: Calls,
 
     // Reads.
@@ -117,8 +123,10 @@ impl Leader {
             second_look: SecondLook::default(),
             orders: Orders::default(),
             tries: Tries::default(),
+            growth: Growth::new(home),
             witness: Witness::new(home, stamp),
             settler: Settler { home, term },
+            forgetting: Forgetting::new(home, cx.clock.now),
             calls: Calls::new(home, cx.clock.now),
             reads: Reads::default(),
             interests: Interests::new(term, cx),
@@ -141,7 +149,10 @@ impl Leader {
             }
             match prepared.enacted {
                 Some(decision) => self.log.push(Command::Decide(key, decision)),
-                None => self.tries.inherit(&prepared.yes, cx.clock.now),
+                None => {
+                    let Appetite { new_pages, .. } = Appetite::of(&prepared.yes.ops, &state.pages);
+                    self.tries.inherit(&prepared.yes, new_pages, cx.clock.now);
+                }
             }
         }
     }
@@ -165,6 +176,8 @@ impl Leader {
         match request {
             HomeRequest::Inquire { .. }
             | HomeRequest::Testimony { .. }
+            | HomeRequest::AskMark { .. }
+            | HomeRequest::Mark(..)
             | HomeRequest::Load(_)
             | HomeRequest::Loaded { .. }
                 if matches!(from, Peer::Compute(_)) => {}
@@ -216,9 +229,17 @@ impl Leader {
                     cx.outbox.send(from, wrap(asker, answer));
                 }
             }
-            HomeRequest::Load(part) => {
-                self.moves.handle_load(part, &self.leadership, self.tries.locks(), &mut self.log, state, cx)
+            HomeRequest::AskMark { asker, way } => {
+                let mark = self.tries.mark_for(asker, self.home, self.clock.promised(state), state);
+                let wrap = if way == Way::PassedOn { Message::PassOn } else { Message::ToHome };
+                cx.outbox.send(from, wrap(asker, HomeRequest::Mark(Box::new(mark), self.term)));
             }
+            HomeRequest::Mark(mark, term) => {
+                if self.forgetting.accepts(&mark, term, &state.books.commits, cx) {
+                    self.log.push(Command::ForgetWith(mark));
+                }
+            }
+            HomeRequest::Load(part) => self.handle_load(part, state, cx),
             HomeRequest::Loaded { shipment, parts } => self.moves.handle_loaded(from, shipment, parts, cx),
             HomeRequest::Testimony { key, from, testimony } => {
                 if let Some(decision) =
@@ -313,7 +334,8 @@ impl Leader {
                 self.moves.applied_ownership(slot, ownership);
                 self.reads.stir_all();
             }
-            Command::Load(SlotPart { slot, .. }) => {
+            Command::Load(ref part @ SlotPart { slot, .. }) => {
+                self.growth.note_part_applied(part);
                 state.apply(command);
                 self.moves.acknowledge_load(slot, state, cx);
             }
@@ -353,6 +375,7 @@ impl Leader {
         self.serve_calls(cx);
         self.serve_executors(state, cx);
         self.clock.extend_ceiling(&mut self.log, state, cx);
+        self.growth.announce(&self.tries, &state.pages, cx);
         self.gathering.take_entries(&mut self.log, self.tries.count(), &self.leadership, cx)
     }
 
@@ -365,6 +388,7 @@ impl Leader {
         let (reads, mut source) = self.reading();
         reads.expire_waiting(&mut source, state, cx);
         self.latecomers.challenge(cx);
+        self.forgetting.tick(&state.books.commits, self.clock.time(), cx);
         for key in settle::overdue(&self.tries, cx) {
             self.settle(key, state, cx);
         }
@@ -431,7 +455,18 @@ impl Leader {
         }
     }
 
+    fn handle_load(&mut self, part: SlotPart, state: &State, cx: &mut Host) {
+        if let Some(part) = self.moves.check_order(part, self.tries.locks(), state, cx)
+            && self.growth.admit_part(&part, (&self.tries, &state.pages), &self.leadership, cx)
+        {
+            self.log.push(Command::Load(part));
+        }
+    }
+
     fn advance_moves(&mut self, tick: bool, state: &mut State, cx: &mut Host) {
+        if let Some(part) = self.moves.take_early_part(cx) {
+            self.handle_load(part, state, cx);
+        }
         let mut neighbours = Neighbours {
             clock: &mut self.clock,
             log: &mut self.log,
@@ -458,6 +493,8 @@ impl Leader {
 
     pub fn report(&mut self, led: &mut Led, state: &State, cx: &Host) {
         led.settled_below = self.tries.settled_below(self.clock.promised(state), state);
+        led.pages = state.pages.count();
+        led.free_pages = self.growth.free_pages(&self.tries, &state.pages, &self.leadership);
         self.statistics.report(led);
         self.moves.report(led, &self.clock, state, cx);
     }

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use holdfast_planted::{Bug, planted};
-use holdfast_replication::{Leadership, Pace, StreamId};
+use holdfast_replication::{Pace, StreamId};
 use holdfast_wire::identity::generation;
 use holdfast_wire::ids::{GroupId, HomeId, Peer, SlotId, Term};
 use holdfast_wire::message::{HomeRequest, Led, Message, Readers, RootReply, Shipment, SlotPart};
@@ -77,6 +77,8 @@ pub(super) struct Moves {
     /// One slot leaves at a time.
     departure: Option<Departure>,
     next_freeze_at: Now,
+    /// Its sender heard of the move first. Otherwise the move would wait for it to be sent again.
+    early_part: Option<SlotPart>,
     /// How many this leader has begun, so that each has a name of its own.
     shipments: u64,
     /// The departure's end, while that is logged and not yet applied.
@@ -102,6 +104,7 @@ impl Moves {
             term,
             departure: None,
             next_freeze_at: Now::ZERO,
+            early_part: None,
             shipments: 0,
             giving: None,
             taken: BTreeSet::new(),
@@ -344,28 +347,33 @@ impl Moves {
         }
     }
 
-    /// Logs the part only if the root has ordered that very move. Its place within the move is checked when it is applied.
-    pub fn handle_load(
-        &self,
+    /// Returns the part if the root has ordered that very move. Its place within the move is checked when it is applied.
+    pub fn check_order(
+        &mut self,
         part: SlotPart,
-        leadership: &Leadership,
         locks: &Locks,
-        log: &mut Unapplied,
         state: &State,
         cx: &mut Host,
-    ) {
+    ) -> Option<SlotPart> {
         // A home that was forced on may have a try in doubt from before the slot left. Its writes must not land on the shipment.
         if part.part == 0 && has_locked_page(part.slot, locks, state) {
-            return;
+            return None;
         }
         let claimed = Move { number: part.shipment.by_move, from: part.shipment.from, home: self.home };
         let is_trusted = planted(Bug::AnyHomeShips) || planted(Bug::ShipperTrusted);
-        if cx.view.moves.get(&part.slot) != Some(&claimed) && !is_trusted {
-            // The sender may have heard of the move first, and will send the part again.
-            cx.awaiting_view |= claimed.number > cx.view.version;
-        } else if !leadership.out_of_room {
-            log.push(Command::Load(part));
+        if cx.view.moves.get(&part.slot) == Some(&claimed) || is_trusted {
+            return Some(part);
         }
+        if claimed.number > cx.view.version {
+            cx.awaiting_view = true;
+            self.early_part = Some(part);
+        }
+        None
+    }
+
+    /// The part that came before its move was known here, once the view has got that far.
+    pub fn take_early_part(&mut self, cx: &Host) -> Option<SlotPart> {
+        self.early_part.take_if(|part| part.shipment.by_move <= cx.view.version)
     }
 
     /// Tells the old home how much has arrived.

@@ -101,7 +101,7 @@ impl Settler {
         // A later leader than this one may have said yes.
         let is_deposed = self.term < term && !planted(Bug::DeposedLeaderDeniesYes);
         // From below its own mark the asker must be deposed, and the commit may be forgotten here.
-        if is_deposed || tries.get(key).is_some() || proposal < state.books.commits.settled_below(asker) {
+        if is_deposed || tries.get(key).is_some() || state.books.commits.is_settled_at(asker, key, proposal) {
             return None;
         }
         // No earlier leader's yes survived. This makes sure that this one gives none either.

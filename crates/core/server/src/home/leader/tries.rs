@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use holdfast_planted::{Bug, planted};
 use holdfast_wire::ceiling::Promised;
-use holdfast_wire::ids::{Peer, TryKey};
-use holdfast_wire::message::{Decision, Participant};
+use holdfast_wire::ids::{HomeId, Peer, TryKey};
+use holdfast_wire::message::{Decision, Mark, Participant};
 use holdfast_wire::ops::Ops;
 use holdfast_wire::time::{Now, Time};
 use rustc_hash::FxHashMap;
@@ -22,6 +22,10 @@ pub(super) struct Open {
     pub proposal: Time,
     /// What it has locked. Empty once it is known to have aborted.
     ops: Ops,
+    /// How many pages it would add to the home.
+    new_pages: u64,
+    /// The size of its yes.
+    bytes: usize,
     /// Its serial, if this home is its witness.
     pub serial: Option<u64>,
     /// None if it was prepared under an earlier leader.
@@ -35,11 +39,13 @@ pub(super) struct Open {
 }
 
 impl Open {
-    fn new(yes: &Yes, coordinator: Option<Peer>, settle_at: Now) -> Open {
+    fn new(yes: &Yes, new_pages: u64, coordinator: Option<Peer>, settle_at: Now) -> Open {
         let serial = yes.witness.map(|witness| witness.serial);
         Open {
             proposal: yes.proposal,
             ops: yes.ops.clone(),
+            new_pages,
+            bytes: yes.bytes(),
             serial,
             coordinator,
             decided: false,
@@ -64,6 +70,9 @@ pub(super) struct Tries {
     open: FxHashMap<TryKey, Open>,
     /// One lock for each access in the `ops` of `open`.
     locks: Locks,
+    /// The sums over `open`.
+    new_pages: u64,
+    bytes: usize,
 }
 
 impl Tries {
@@ -78,6 +87,14 @@ impl Tries {
 
     pub fn count(&self) -> usize {
         self.open.len()
+    }
+
+    pub fn new_pages(&self) -> u64 {
+        self.new_pages
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn get(&self, key: TryKey) -> Option<&Open> {
@@ -97,8 +114,10 @@ impl Tries {
     }
 
     /// Takes over a try that an earlier leader prepared. It is settled at once.
-    pub fn inherit(&mut self, yes: &Yes, now: Now) {
-        let mut open = Open::new(yes, None, now);
+    pub fn inherit(&mut self, yes: &Yes, new_pages: u64, now: Now) {
+        self.new_pages += new_pages;
+        self.bytes += yes.bytes();
+        let mut open = Open::new(yes, new_pages, None, now);
         if planted(Bug::ReadLocksLostOnFailover) {
             open.ops = crate::planted::without_reads(&open.ops);
         }
@@ -107,12 +126,21 @@ impl Tries {
     }
 
     /// Locks what a validated try touches, and shows each access to `on_lock`.
-    pub fn open(&mut self, yes: &Yes, coordinator: Peer, settle_at: Now, mut on_lock: impl FnMut(&Access)) {
+    pub fn open(
+        &mut self,
+        yes: &Yes,
+        new_pages: u64,
+        coordinator: Peer,
+        settle_at: Now,
+        mut on_lock: impl FnMut(&Access),
+    ) {
+        self.new_pages += new_pages;
+        self.bytes += yes.bytes();
         for access in accesses(&yes.ops) {
             on_lock(&access);
             self.locks.lock(access, yes.proposal);
         }
-        self.open.insert(yes.key, Open::new(yes, Some(coordinator), settle_at));
+        self.open.insert(yes.key, Open::new(yes, new_pages, Some(coordinator), settle_at));
     }
 
     /// Returns false if the try is not open, or was decided before.
@@ -129,6 +157,8 @@ impl Tries {
     /// Frees the lines of a try whose decision is enacted. Returns false if it was not open.
     pub fn close(&mut self, key: TryKey, on_unlock: impl FnMut(Access)) -> bool {
         let Some(open) = self.open.remove(&key) else { return false };
+        self.new_pages -= open.new_pages;
+        self.bytes -= open.bytes;
         unlock(&mut self.locks, &open.ops, open.proposal, on_unlock);
         true
     }
@@ -146,6 +176,17 @@ impl Tries {
     pub fn settled_below(&self, promised: Promised, state: &State) -> Promised {
         let applied = state.prepared.values().map(|prepared| prepared.yes.proposal);
         applied.chain(self.open.values().map(|open| open.proposal)).fold(promised, Promised::at_most)
+    }
+
+    /// Like [`Tries::settled_below`], but not held back by the applied tries. Those that `asker` takes part in are listed instead.
+    pub fn mark_for(&self, asker: HomeId, home: HomeId, promised: Promised, state: &State) -> Mark {
+        let unapplied = self.open.iter().filter(|(key, _)| !state.prepared.contains_key(key));
+        let below = unapplied.map(|(_, open)| open.proposal).fold(promised, Promised::at_most);
+        let yeses = state.prepared.values().map(|prepared| &prepared.yes);
+        let shared = yeses.filter(|yes| yes.participants.iter().any(|to| to.home == asker));
+        let mut undecided: Vec<_> = shared.map(|yes| (yes.key, yes.proposal)).collect();
+        undecided.sort_unstable();
+        Mark { home, below, undecided }
     }
 }
 

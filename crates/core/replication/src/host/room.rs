@@ -1,0 +1,361 @@
+//! A node's memory and disk, and how its replicas share what is left of them.
+//!
+//! A follower cannot refuse a write that is logged, so room is promised before the vote. Each replica tells its leader a [`Quota`], and
+//! the leader votes yes only within the least. It tells its followers its [`Claim`], so that they count the pages of tries that are
+//! still undecided, and of entries that they have yet to get.
+//!
+//! A replica that was away, or is new, has promised nothing. If the claim does not fit, it stays behind and says so, which stops the
+//! growth. The alternative would be to run out of memory, again at every start.
+//!
+//! The log's room is each node's own matter. An entry is taken on only if the disk can hold it beside the next checkpoint. Otherwise
+//! it waits, and storage is told what it needs.
+
+use std::collections::BTreeMap;
+
+use holdfast_wire::ids::GroupId;
+use holdfast_wire::room::{Claim, Demand, DiskRoom, Footprint, Fullness, Quota, RoomNote, Size};
+use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::time::Now;
+
+use super::Host;
+
+/// With its place in the tables, and its share of the log that is kept for followers.
+const PAGE_MEMORY_BYTES: u64 = PAGE_BYTES as u64 * 13 / 10;
+/// With its header, and what helps to salvage it.
+const PAGE_DISK_BYTES: u64 = PAGE_BYTES as u64 + 40;
+/// No try can write to this many pages.
+const PLENTY_PAGES: u64 = 1 << 24;
+
+/// What a replica's state takes now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bulk {
+    /// Those that hold bytes.
+    pub pages: u64,
+    /// What else it keeps for good, in memory.
+    pub books_memory_bytes: u64,
+    /// The same in a checkpoint.
+    pub books_disk_bytes: u64,
+    /// What a checkpoint would take besides, for tries that are under way.
+    pub passing_disk_bytes: u64,
+}
+
+/// Why a write is not taken on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    /// Room is on its way: a share of it has been asked for, or the log is being trimmed.
+    Passing,
+    /// The data does not fit.
+    Lasting,
+}
+
+/// Who asks for room. The later in this list, the more of the margins it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Taker {
+    /// A replica that its group can do without.
+    Learner,
+    /// A leader, for a write.
+    Writer,
+    /// A voter for what is logged already, or a leader for a try that only reads or frees.
+    Essential,
+}
+
+#[derive(Debug, Default)]
+struct Need {
+    bulk: Bulk,
+    /// As far as this node has room for it.
+    claim: Claim,
+    is_unhoused: bool,
+}
+
+impl Need {
+    fn pages(&self) -> u64 {
+        self.bulk.pages.max(self.claim.pages)
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        self.pages() * PAGE_DISK_BYTES + self.bulk.books_disk_bytes
+    }
+}
+
+/// The sums over all needs.
+#[derive(Debug, Default)]
+struct Totals {
+    pages: u64,
+    wanted_pages: u64,
+    books_memory_bytes: u64,
+    footprint: Footprint,
+}
+
+/// The accounts of one node. Small groups are not in them.
+#[derive(Debug)]
+pub struct Room {
+    /// The memory limit, less the budget for all that is not data.
+    data_memory_bytes: u64,
+    needs: BTreeMap<GroupId, Need>,
+    totals: Totals,
+    /// None until storage has looked.
+    disk: Option<DiskRoom>,
+    /// Taken on in this round, and so in no batch yet.
+    taken_bytes: u64,
+    /// The most that a write has lately waited for, and until when it is taken to go on waiting.
+    wanted: Option<(u64, Now)>,
+}
+
+impl Room {
+    pub(super) fn new(data_memory_bytes: u64) -> Room {
+        Room {
+            data_memory_bytes,
+            needs: BTreeMap::new(),
+            totals: Totals::default(),
+            disk: None,
+            taken_bytes: 0,
+            wanted: None,
+        }
+    }
+
+    /// Takes storage's latest figures.
+    #[inline]
+    pub fn note_disk(&mut self, disk: Option<DiskRoom>) {
+        self.disk = disk;
+    }
+
+    /// What was taken on is in a batch now.
+    #[inline]
+    pub fn end_round(&mut self) {
+        self.taken_bytes = 0;
+    }
+
+    /// Takes the present sizes of all the node's large replicas. Any other is gone.
+    pub fn measure(&mut self, replicas: impl Iterator<Item = (GroupId, Bulk)>, now: Now) {
+        let mut before = std::mem::take(&mut self.needs);
+        self.needs = replicas
+            .map(|(group, bulk)| (group, Need { bulk, ..before.remove(&group).unwrap_or_default() }))
+            .collect();
+        self.wanted.take_if(|(_, until)| now >= *until);
+        self.sum_up();
+    }
+
+    fn sum_up(&mut self) {
+        self.totals = Totals::default();
+        for need in self.needs.values() {
+            self.totals.pages += need.pages();
+            self.totals.wanted_pages += need.claim.wanted_pages;
+            self.totals.books_memory_bytes += need.bulk.books_memory_bytes;
+            self.totals.footprint = self.totals.footprint.with(need.disk_bytes());
+        }
+    }
+
+    /// From the group's leader here, which holds these pages or has promised them.
+    #[inline]
+    pub fn set_claim(&mut self, group: GroupId, claim: Claim) {
+        let need = self.needs.entry(group).or_default();
+        need.is_unhoused = false;
+        if std::mem::replace(&mut need.claim, claim) != claim {
+            self.sum_up();
+        }
+    }
+
+    fn demand(&self, logged_bytes: u64) -> Demand {
+        let size = |Need { bulk, .. }: &Need| {
+            bulk.pages * PAGE_DISK_BYTES + bulk.books_disk_bytes + bulk.passing_disk_bytes
+        };
+        let groups = self
+            .needs
+            .iter()
+            .map(|(&group, need)| (group, Size { now_bytes: size(need), claimed_bytes: need.disk_bytes() }));
+        Demand {
+            groups: groups.collect(),
+            wanted_bytes: self.wanted.map_or(0, |(bytes, _)| bytes),
+            logged_bytes,
+        }
+    }
+
+    /// For the operator.
+    pub fn fullness(&self) -> Fullness {
+        let percent = |used: u64, most: u64| u32::try_from(used * 100 / most.max(1)).unwrap_or(u32::MAX);
+        // One more page counts, so that a node is at 100 as soon as it refuses any.
+        let memory_bytes = (self.totals.pages + 1) * PAGE_MEMORY_BYTES + self.totals.books_memory_bytes;
+        let of_disk = |disk: DiskRoom| {
+            let bytes = self.totals.footprint.beside(disk.neighbours).bytes() as u64;
+            percent(bytes + (disk.nodes + 2) * PAGE_DISK_BYTES, disk.most_footprint_bytes.max(0) as u64)
+        };
+        Fullness {
+            memory_percent: percent(memory_bytes, self.data_memory_bytes),
+            disk_percent: self.disk.map_or(0, of_disk),
+            unhoused_replicas: self.needs.values().filter(|need| need.is_unhoused).count() as u32,
+        }
+    }
+
+    fn free_memory_pages(&self) -> u64 {
+        let for_pages = self.data_memory_bytes.saturating_sub(self.totals.books_memory_bytes);
+        (for_pages / PAGE_MEMORY_BYTES).saturating_sub(self.totals.pages)
+    }
+
+    /// Quotas are given out a round trip ahead, so the pages that were promised can go somewhat past the limit.
+    fn memory_holds(&self, more_pages: u64) -> bool {
+        let most_pages = self.data_memory_bytes / PAGE_MEMORY_BYTES;
+        self.totals.pages + more_pages <= most_pages + most_pages / 8
+    }
+
+    /// By how much the footprint of the data on this disk may grow.
+    fn free_disk_bytes(&self, disk: &DiskRoom) -> u64 {
+        (disk.most_footprint_bytes - self.totals.footprint.beside(disk.neighbours).bytes()).max(0) as u64
+    }
+
+    /// The group's other replicas may be on this disk too, and each is told of the same room.
+    fn free_disk_pages(&self, need: &Need, disk: &DiskRoom) -> u64 {
+        let free_bytes = self.free_disk_bytes(disk);
+        let below_largest = self.totals.footprint.beside(disk.neighbours).largest_bytes - need.disk_bytes();
+        let as_largest = (2 * free_bytes + 3 * below_largest) / (2 * disk.nodes + 3);
+        (free_bytes / disk.nodes).min(as_largest) / PAGE_DISK_BYTES
+    }
+
+    /// What it adds to the footprint if the group grows by so many pages.
+    fn growth_bytes(&self, need: &Need, more_pages: u64, disk: &DiskRoom) -> i64 {
+        let before = self.totals.footprint.beside(disk.neighbours);
+        let bytes = more_pages * PAGE_DISK_BYTES;
+        before.beside(Footprint { all_bytes: bytes, largest_bytes: need.disk_bytes() + bytes }).bytes()
+            - before.bytes()
+    }
+}
+
+/// An entry goes to every log on the disk. Until it is decided, a checkpoint holds it twice, and so must the reserve.
+fn entry_cost_bytes(bytes: u64, disk: &DiskRoom) -> i64 {
+    (bytes * (disk.nodes + 4)) as i64
+}
+
+impl<S> Host<S> {
+    /// What storage must know, by the last [measurement](Room::measure).
+    pub fn demand(&self) -> Demand {
+        self.room.demand(self.disk.logged_bytes())
+    }
+
+    /// How many bytes of undecided tries one group may have.
+    ///
+    /// Their decisions come behind them in the log. So a follower must be able to hold those of all its groups at once, or it could run out of
+    /// room before it gets to the entries that would free some. Its disk is taken to be like this one.
+    pub fn most_undecided_bytes(&self) -> u64 {
+        let Some(disk) = &self.room.disk else { return u64::MAX };
+        let sharers = disk.nodes * self.room.needs.len().max(1) as u64;
+        (self.room.free_disk_bytes(disk) + 2 * disk.slack_bytes) / sharers / entry_cost_bytes(1, disk) as u64
+    }
+
+    /// How far this node's replica may grow. None: further than any try could take it.
+    pub fn quota(&self, group: GroupId) -> Option<Quota> {
+        let room = &self.room;
+        let need = room.needs.get(&group)?;
+        // A disk that others have filled is a failed one, and its groups go on without it.
+        let disk = room.disk.as_ref().filter(|_| !self.health.disk_low);
+        let free_pages =
+            disk.map_or(u64::MAX, |disk| room.free_disk_pages(need, disk)).min(room.free_memory_pages());
+        let replicas = room.needs.len() as u64;
+        let share = free_pages / replicas;
+        let all_wanted = room.totals.wanted_pages;
+        let most = free_pages.saturating_sub(all_wanted - need.claim.wanted_pages).max(share);
+        let ready = free_pages
+            .checked_sub(all_wanted)
+            .map_or(share, |rest| need.claim.wanted_pages + rest / replicas);
+        (share < PLENTY_PAGES)
+            .then(|| Quota { most_pages: need.pages() + most, ready_pages: need.pages() + ready })
+    }
+
+    /// What goes with each message of this node's replica of the group.
+    pub(crate) fn room_note(&self, group: GroupId, is_leader: bool, to_learner: bool) -> RoomNote {
+        match self.room.needs.get(&group) {
+            Some(need) if is_leader => RoomNote::Claim { claim: need.claim, to_learner },
+            Some(need) if need.is_unhoused => RoomNote::Unhoused,
+            _ => self.quota(group).map_or(RoomNote::Nothing, RoomNote::Quota),
+        }
+    }
+
+    /// The entries that storage's figures do not show yet.
+    fn unseen_bytes(&self, disk: &DiskRoom) -> u64 {
+        (self.disk.logged_bytes() + self.room.taken_bytes).saturating_sub(disk.logged_bytes)
+    }
+
+    /// What the log can still take, after all that this node has taken on.
+    fn log_room_bytes(&self, disk: &DiskRoom) -> i64 {
+        let footprint = |own: Footprint| own.beside(disk.neighbours).bytes();
+        let grown_bytes = (footprint(self.room.totals.footprint) - footprint(disk.own)).max(0);
+        disk.log_bytes - grown_bytes - entry_cost_bytes(self.unseen_bytes(disk), disk)
+    }
+
+    /// Whether a leader here would have to make every write wait.
+    pub fn is_log_full(&self) -> bool {
+        self.room.disk.is_some_and(|disk| self.log_room_bytes(&disk) < disk.slack_bytes as i64)
+    }
+
+    /// Takes on `entry_bytes` for the log, and room for the group to have `claim.pages`.
+    pub fn take_room(
+        &mut self,
+        group: GroupId,
+        claim: Claim,
+        entry_bytes: u64,
+        taker: Taker,
+    ) -> Result<(), Shortage> {
+        let more_pages = claim.pages.saturating_sub(self.room.needs.entry(group).or_default().pages());
+        let room = &self.room;
+        let fits_memory = match taker {
+            Taker::Learner => more_pages <= room.free_memory_pages(),
+            Taker::Writer | Taker::Essential => more_pages == 0 || room.memory_holds(more_pages),
+        };
+        if !fits_memory {
+            return Err(Shortage::Lasting);
+        }
+        if let Some(disk) = room.disk {
+            self.check_disk(group, more_pages, entry_bytes, taker, &disk)?;
+        }
+        self.room.taken_bytes += entry_bytes;
+        self.room.set_claim(group, claim);
+        Ok(())
+    }
+
+    fn check_disk(
+        &mut self,
+        group: GroupId,
+        more_pages: u64,
+        entry_bytes: u64,
+        taker: Taker,
+        disk: &DiskRoom,
+    ) -> Result<(), Shortage> {
+        if more_pages == 0 && entry_bytes == 0 {
+            return Ok(());
+        }
+        let slack_bytes = disk.slack_bytes as i64;
+        let free_bytes = self.room.free_disk_bytes(disk) as i64;
+        let growth_bytes = self.room.growth_bytes(&self.room.needs[&group], more_pages, disk);
+        let cost_bytes = growth_bytes + entry_cost_bytes(entry_bytes, disk);
+        // Even with the shortest log.
+        let can_fit = match taker {
+            Taker::Learner => growth_bytes <= free_bytes,
+            Taker::Writer | Taker::Essential => growth_bytes <= free_bytes + 2 * slack_bytes,
+        };
+        let margin_bytes = if taker == Taker::Writer { slack_bytes } else { slack_bytes / 4 };
+        let left_bytes = self.log_room_bytes(disk) - margin_bytes;
+        // The cost of an entry is its worst case. If there is nothing to wait for, that must not keep it out for ever.
+        let fits_now = cost_bytes <= left_bytes || (disk.is_trimmed && growth_bytes < left_bytes);
+        // These take no more of the disk, and keep reads and frees going on one that others have filled.
+        let fits_segments = taker == Taker::Essential
+            && (more_pages == 0 || self.health.disk_low)
+            && self.unseen_bytes(disk) + entry_bytes <= disk.unwritten_bytes;
+        if (can_fit && fits_now) || fits_segments {
+            return Ok(());
+        }
+        if !can_fit {
+            return Err(Shortage::Lasting);
+        }
+        if self.room.wanted.is_none_or(|(bytes, _)| cost_bytes as u64 >= bytes) {
+            self.room.wanted = Some((cost_bytes as u64, self.clock.now + self.timers.give_up));
+        }
+        Err(Shortage::Passing)
+    }
+
+    /// Whether a follower has room for what its leader sends.
+    pub(crate) fn follow_claim(&mut self, group: GroupId, note: RoomNote, entry_bytes: u64) -> bool {
+        let RoomNote::Claim { claim, to_learner } = note else { return true };
+        let taker = if to_learner { Taker::Learner } else { Taker::Essential };
+        let taken = self.take_room(group, claim, entry_bytes, taker);
+        self.room.needs.entry(group).or_default().is_unhoused = taken == Err(Shortage::Lasting);
+        taken.is_ok()
+    }
+}

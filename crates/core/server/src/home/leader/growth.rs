@@ -1,0 +1,163 @@
+//! Room for what a home's leader logs: in every voter's memory and on its disk, and in the leader's own log.
+//!
+//! A try of 2 MiB can write to a quarter of a million new pages, which is a gigabyte. So it is not enough to stop once a replica says
+//! that it is full. Each try's new pages are counted before the vote, and stay reserved until it is decided.
+
+use holdfast_replication::Leadership;
+use holdfast_replication::host::{Shortage, Taker};
+use holdfast_wire::ids::{GroupId, HomeId};
+use holdfast_wire::message::{Refusal, SlotPart};
+use holdfast_wire::ops::{Op, Ops};
+use holdfast_wire::room::Claim;
+use holdfast_wire::space::PAGE_BYTES;
+use holdfast_wire::time::Now;
+
+use super::tries::Tries;
+use crate::home::pages::Pages;
+use crate::host::Host;
+
+/// What a try asks of this home.
+#[derive(Default)]
+pub(super) struct Appetite {
+    /// The pages that it writes and that hold no bytes yet.
+    pub new_pages: u64,
+    /// It writes something other than a free does, which only clears bytes and lowers counts.
+    stores: bool,
+}
+
+impl Appetite {
+    pub fn of(ops: &Ops, pages: &Pages) -> Appetite {
+        let mut appetite = Appetite::default();
+        let mut last_page = None;
+        for op in ops.iter() {
+            let (page, stores) = match op {
+                Op::Read(_) | Op::Zero { .. } => continue,
+                Op::Write { page, bytes, .. } => {
+                    (page, appetite.stores || bytes.iter().any(|&byte| byte != 0))
+                }
+                Op::Scatter { lines, .. } => (lines.page, true),
+                Op::Add { page, delta, .. } => (page, delta > 0),
+            };
+            let is_new = last_page.replace(page) != Some(page) && !pages.get(page).is_held();
+            appetite.new_pages += u64::from(is_new);
+            appetite.stores |= stores || is_new;
+        }
+        appetite
+    }
+}
+
+pub(super) struct Growth {
+    group: GroupId,
+    /// The most pages that the parts of slots can bring which are logged and not applied.
+    arriving_pages: u64,
+    /// The size of the prepares that are logged and not applied.
+    unapplied_bytes: usize,
+    /// The size that a try has lately waited to bring the home to, and until when it is expected back. A yes does not end that, since
+    /// the try may yet lose at another home, and must then find its room at all of them at once.
+    wanted: Option<(u64, Now)>,
+}
+
+impl Growth {
+    pub fn new(home: HomeId) -> Growth {
+        Growth { group: GroupId::Home(home), arriving_pages: 0, unapplied_bytes: 0, wanted: None }
+    }
+
+    fn claim(&self, tries: &Tries, pages: &Pages) -> Claim {
+        let pages = pages.count() + tries.new_pages() + self.arriving_pages;
+        Claim { pages, wanted_pages: self.wanted.map_or(0, |(wanted, _)| wanted.saturating_sub(pages)) }
+    }
+
+    /// Before the round's entries leave, since they take the claim along.
+    pub fn announce(&mut self, tries: &Tries, pages: &Pages, cx: &mut Host) {
+        self.wanted.take_if(|(_, until)| cx.clock.now >= *until);
+        cx.room.set_claim(self.group, self.claim(tries, pages));
+    }
+
+    /// Reserves room for a try that is about to get a yes, and is `bytes` long. A try that need only wait is told to try again.
+    pub fn admit_try(
+        &mut self,
+        appetite: &Appetite,
+        bytes: usize,
+        (tries, pages): (&Tries, &Pages),
+        leadership: &Leadership,
+        cx: &mut Host,
+    ) -> Result<(), Refusal> {
+        // What is logged commits soon, or this leader steps down. So unlike tries in doubt, this cannot hold others up for long.
+        if self.unapplied_bytes > cx.shared.config.max_uncommitted_bytes {
+            return Err(Refusal::Stale);
+        }
+        let most_bytes = cx.most_undecided_bytes();
+        let taken = match appetite.stores {
+            true if leadership.out_of_room || bytes as u64 > most_bytes => Err(Shortage::Lasting),
+            _ if tries.bytes() > 0 && (tries.bytes() + bytes) as u64 > most_bytes => Err(Shortage::Passing),
+            true => self.take(appetite.new_pages, bytes, self.claim(tries, pages), leadership, cx),
+            false => cx.take_room(self.group, self.claim(tries, pages), bytes as u64, Taker::Essential),
+        };
+        match taken {
+            Ok(()) => self.unapplied_bytes += bytes,
+            Err(Shortage::Passing) if !leadership.out_of_room => return Err(Refusal::Stale),
+            Err(_) => return Err(Refusal::NoSpace),
+        }
+        Ok(())
+    }
+
+    pub fn note_try_applied(&mut self, bytes: usize) {
+        self.unapplied_bytes -= bytes;
+    }
+
+    /// Whether there is room for a part of a slot. If not, its old home goes on serving it.
+    pub fn admit_part(
+        &mut self,
+        part: &SlotPart,
+        (tries, pages): (&Tries, &Pages),
+        leadership: &Leadership,
+        cx: &mut Host,
+    ) -> bool {
+        let claim = self.claim(tries, pages);
+        let has_room = !leadership.out_of_room
+            && self.take(most_pages_in(part), part.bytes.len(), claim, leadership, cx).is_ok();
+        if has_room {
+            self.arriving_pages += most_pages_in(part);
+        }
+        has_room
+    }
+
+    pub fn note_part_applied(&mut self, part: &SlotPart) {
+        self.arriving_pages -= most_pages_in(part);
+    }
+
+    fn take(
+        &mut self,
+        new_pages: u64,
+        bytes: usize,
+        before: Claim,
+        leadership: &Leadership,
+        cx: &mut Host,
+    ) -> Result<(), Shortage> {
+        let pages = before.pages + new_pages;
+        if let Some(quota) = leadership.quota.filter(|quota| new_pages > 0 && pages > quota.ready_pages) {
+            self.wanted.take_if(|(wanted, _)| *wanted > quota.most_pages);
+            if pages > quota.most_pages {
+                return Err(Shortage::Lasting);
+            }
+            if self.wanted.is_none_or(|(wanted, _)| pages >= wanted) {
+                self.wanted = Some((pages, cx.clock.now + cx.timers.give_up));
+            }
+            return Err(Shortage::Passing);
+        }
+        let claim = Claim { pages, wanted_pages: before.wanted_pages.saturating_sub(new_pages) };
+        cx.take_room(self.group, claim, bytes as u64, Taker::Writer)
+    }
+
+    /// How many more pages every voter has room for, unless that is plenty.
+    pub fn free_pages(&self, tries: &Tries, pages: &Pages, leadership: &Leadership) -> Option<u64> {
+        let claimed = self.claim(tries, pages).pages;
+        let free = leadership.quota.map(|quota| quota.most_pages.saturating_sub(claimed));
+        if leadership.out_of_room { Some(0) } else { free }
+    }
+}
+
+/// Not counting the first writes to new pages that follow the walk, for which the margins must do.
+fn most_pages_in(part: &SlotPart) -> u64 {
+    (part.bytes.len() / PAGE_BYTES) as u64
+}

@@ -1,0 +1,143 @@
+//! Room in memory and on disks: what a node tells its storage, what storage answers, and what replicas tell each other.
+//!
+//! Two kinds of shortage are kept apart. If the *data* would not fit, a write is refused. If only the *log* is in the way, the write
+//! waits until a checkpoint has trimmed it. `docs/internals/room.md` has the rules.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::GroupId;
+
+/// What one replica's checkpoint takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Size {
+    /// If it were written now, with the tries that are prepared or in the log.
+    pub now_bytes: u64,
+    /// For good, once it has all the pages that it has been promised room for.
+    pub claimed_bytes: u64,
+}
+
+/// What a node needs of its disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Demand {
+    /// Of a group that is not listed, storage judges by its files.
+    pub groups: BTreeMap<GroupId, Size>,
+    /// The most room that any write is waiting for.
+    pub wanted_bytes: u64,
+    /// The data of all the entries that the node had logged by then, since it started.
+    pub logged_bytes: u64,
+}
+
+/// The lasting size of some replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// Their checkpoints together.
+    pub all_bytes: u64,
+    /// The largest of those.
+    pub largest_bytes: u64,
+}
+
+impl Footprint {
+    /// With one more replica, whose checkpoint takes `bytes`.
+    #[must_use]
+    pub fn with(self, bytes: u64) -> Footprint {
+        self.beside(Footprint { all_bytes: bytes, largest_bytes: bytes })
+    }
+
+    /// Of both sets of replicas, on one disk.
+    #[must_use]
+    pub fn beside(self, other: Footprint) -> Footprint {
+        Footprint {
+            all_bytes: self.all_bytes + other.all_bytes,
+            largest_bytes: self.largest_bytes.max(other.largest_bytes),
+        }
+    }
+
+    /// A checkpoint is written beside the one that it replaces, and gathers the writes that are made meanwhile.
+    pub fn bytes(self) -> i64 {
+        (self.all_bytes + self.largest_bytes + self.largest_bytes / 2) as i64
+    }
+}
+
+/// The room on a node's disk, as storage last saw it. The node works out from there what it has used since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskRoom {
+    /// How much of the entries' data, since the node started, these figures allow for: it is flushed, and the last [`Demand`] knew of it.
+    pub logged_bytes: u64,
+    /// Of this node's replicas, by the last [`Demand`].
+    pub own: Footprint,
+    /// Of the other nodes on this disk.
+    pub neighbours: Footprint,
+    /// How many nodes use the disk, this one included.
+    pub nodes: u64,
+    /// What the [footprint](Footprint::bytes) of all of them may come to, and still leave room for short logs.
+    pub most_footprint_bytes: i64,
+    /// What logs may still take, beside the room for the data and for the next checkpoint.
+    pub log_bytes: i64,
+    /// The room in segments that the log has and will not give up.
+    pub unwritten_bytes: u64,
+    /// The unit of the margins: a thirty-second of the disk, within bounds.
+    pub slack_bytes: u64,
+    /// A write is waiting, and no checkpoint is going to free more room for it.
+    pub is_trimmed: bool,
+}
+
+/// How far a replica may grow, in pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// A write that would take it past this is refused.
+    pub most_pages: u64,
+    /// This much is its share of the room that is left. A write that needs more waits until its leader has asked for it.
+    pub ready_pages: u64,
+}
+
+impl Quota {
+    /// What both allow.
+    #[must_use]
+    pub fn least(self, other: Quota) -> Quota {
+        Quota {
+            most_pages: self.most_pages.min(other.most_pages),
+            ready_pages: self.ready_pages.min(other.ready_pages),
+        }
+    }
+}
+
+/// The pages that a leader needs each replica to have room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Those that it holds, and those that the tries in its log may add.
+    pub pages: u64,
+    /// How many more a waiting try needs.
+    pub wanted_pages: u64,
+}
+
+/// What a message between replicas says of room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoomNote {
+    /// The group is small, or the sender has more room than any try could use.
+    #[default]
+    Nothing,
+    /// From a leader.
+    Claim {
+        /// What the group needs.
+        claim: Claim,
+        /// The receiver does not vote, so it need not stretch its limits.
+        to_learner: bool,
+    },
+    /// From any other replica.
+    Quota(Quota),
+    /// From a replica that has no room for its leader's claim. It takes no entries, and no copy.
+    Unhoused,
+}
+
+/// How full a node is, for the operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fullness {
+    /// Its data, in hundredths of what its memory limit allows. From 100 on, its homes take no new pages.
+    pub memory_percent: u32,
+    /// The same for its disk.
+    pub disk_percent: u32,
+    /// How many of its replicas stay behind because it has no room for their pages.
+    pub unhoused_replicas: u32,
+}

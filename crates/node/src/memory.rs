@@ -1,0 +1,76 @@
+//! How much memory a node may use if nobody says: the least of what the machine, its cgroups and its own limits allow.
+
+use std::fs;
+use std::path::Path;
+
+use holdfast_wire::layout::NodeInfo;
+use rustix::process::{Resource, getrlimit};
+
+/// Left to the kernel and to programs.
+const MACHINES_SPARE_ONE_IN: u64 = 16;
+
+/// `None` if nothing tells. The machine and the cgroups are taken to be shared evenly with the other `nodes` on it.
+pub(crate) fn default_limit_bytes<'a>(
+    me: &NodeInfo,
+    nodes: impl Iterator<Item = &'a NodeInfo>,
+) -> Option<u64> {
+    let is_loopback = |node: &NodeInfo| node.machine().starts_with("127.") || node.machine() == "localhost";
+    let is_here = |node: &&NodeInfo| node.machine() == me.machine() || (is_loopback(node) && is_loopback(me));
+    let sharers = nodes.filter(is_here).count().max(1) as u64;
+    let machine = fs::read_to_string("/proc/meminfo").ok().and_then(|text| total_bytes(&text));
+    let machine = machine.map(|bytes| bytes - bytes / MACHINES_SPARE_ONE_IN);
+    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let shared = machine.into_iter().chain(cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &cgroups));
+    let own = [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current);
+    shared.map(|bytes| bytes / sharers).chain(own).min()
+}
+
+fn total_bytes(meminfo: &str) -> Option<u64> {
+    let line = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    line.trim().strip_suffix("kB")?.trim().parse::<u64>().ok().map(|kib| kib << 10)
+}
+
+/// The least over the process's cgroup and those above it, in either version. `cgroups` is as in `/proc/self/cgroup`.
+fn cgroup_limit_bytes(mount: &Path, cgroups: &str) -> Option<u64> {
+    let mut limits = Vec::new();
+    for line in cgroups.lines() {
+        let (folder, file, path) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", path] => ("", "memory.max", path),
+            [_, names, path] if names.split(',').any(|name| name == "memory") => {
+                ("memory", "memory.limit_in_bytes", path)
+            }
+            _ => continue,
+        };
+        for group in Path::new(path.trim_start_matches('/')).ancestors() {
+            let text = fs::read_to_string(mount.join(folder).join(group).join(file)).unwrap_or_default();
+            limits.extend(text.trim().parse::<u64>());
+        }
+    }
+    limits.into_iter().min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_limit_of_a_cgroup_and_its_ancestors_counts() {
+        let mount = tempfile::tempdir().unwrap();
+        let files = [
+            ("slice/memory.max", "3000\n"),
+            ("slice/unit/memory.max", "max\n"),
+            ("memory/memory.limit_in_bytes", "2000\n"),
+        ];
+        for (name, text) in files {
+            let path = mount.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        let limit = |cgroups| cgroup_limit_bytes(mount.path(), cgroups);
+        assert_eq!(limit("0::/slice/unit\n"), Some(3000));
+        // In a container, the path is the host's, and the mount shows only the container's own group.
+        assert_eq!(limit("5:cpu:/other\n4:memory:/docker/abc\n"), Some(2000));
+        assert_eq!(limit("0::/elsewhere\n"), None);
+        assert_eq!(total_bytes("MemTotal:       16 kB\nMemFree: 1 kB\n"), Some(16 << 10));
+    }
+}

@@ -1,0 +1,356 @@
+//! Memory and disks that fill up: what is refused, what waits, and what goes on.
+
+use std::ops::Range;
+
+use holdfast_client::{Failure, Mode, Try};
+use holdfast_sim::world::{Death, Envelope, Program};
+use holdfast_sim::{MILLI, SECOND, Setup, World};
+use holdfast_storage::Disk;
+use holdfast_wire::message::{HomeRequest, ReplicaBody, RootRequest};
+use holdfast_wire::room::Fullness;
+use holdfast_wire::space::{PAGE_BYTES, PAGES_PER_RUN, PageNo};
+use holdfast_wire::status::Standing;
+use holdfast_wire::{GroupId, Message, NodeId, Peer};
+
+use crate::stage::*;
+
+const PAGE: u64 = PAGE_BYTES as u64;
+
+/// By the sizing rule: the budget, and 1.3 times the data.
+fn memory_for(setup: &Setup, pages: u64) -> u64 {
+    setup.memory_budget_bytes as u64 + pages * PAGE * 13 / 10
+}
+
+fn with_memory_for(pages: u64, setup: Setup) -> Setup {
+    Setup { memory_limit_bytes: memory_for(&setup, pages), ..setup }
+}
+
+/// From now on the node has this much memory.
+fn restart_with_memory_for(world: &mut World, node: NodeId, pages: u64) {
+    world.kill(Peer::Node(node), Death::Killed);
+    let limit_bytes = memory_for(&world.setup, pages);
+    let usual_bytes = std::mem::replace(&mut world.setup.memory_limit_bytes, limit_bytes);
+    world.start(node);
+    world.setup.memory_limit_bytes = usual_bytes;
+}
+
+fn perform(
+    world: &mut World,
+    peer: Peer,
+    body: impl Fn(&mut Try<Program>) -> Result<(), Failure> + 'static,
+) -> Result<(), Failure> {
+    world.perform(peer, async move |program| run(&program, Mode::Writing, async |it| body(it)).await)
+}
+
+/// Writes one word to each page.
+fn scatter(world: &mut World, peer: Peer, pages: Range<PageNo>, value: u64) -> Result<(), Failure> {
+    perform(world, peer, move |it| {
+        pages.clone().try_for_each(|page| it.write(page * PAGE, &value.to_le_bytes()))
+    })
+}
+
+fn free(world: &mut World, peer: Peer, pages: Range<PageNo>) -> Result<(), Failure> {
+    perform(world, peer, move |it| it.zero(pages.start, pages.end - pages.start))
+}
+
+/// Takes new pages from `first` on, `step` in each section, until that is refused. Returns where they end.
+fn fill(world: &mut World, peer: Peer, first: PageNo, step: u64) -> PageNo {
+    for end in (first..2000).step_by(step as usize) {
+        if let Err(failure) = scatter(world, peer, end..end + step, 1) {
+            assert_eq!(failure, Failure::NoSpace);
+            return end;
+        }
+    }
+    panic!("nothing was refused")
+}
+
+fn pages_at(world: &World, node: NodeId) -> u64 {
+    world.node(node).unwrap().status(false).replicas.iter().map(|replica| replica.pages).sum()
+}
+
+fn fullness_of(world: &World, node: NodeId) -> Fullness {
+    world.node(node).unwrap().status(false).fullness
+}
+
+/// Reads, overwrites and frees go on, and what is freed can be used again. All of it outlasts a restart.
+fn assert_full_and_serving(world: &mut World, peer: Peer, end: PageNo) {
+    assert_eq!(scatter(world, peer, end..end + 1, 1), Err(Failure::NoSpace));
+    for value in 2..200 {
+        assert_eq!(scatter(world, peer, 0..end, value), Ok(()));
+    }
+    lose_all_power(world);
+    start_all(world, world.nodes());
+    await_whole(world);
+    assert_eq!(read(world, peer, [0, (end - 1) * PAGE, end * PAGE]), Ok([199, 199, 0]));
+    assert_eq!(free(world, peer, 0..end / 2), Ok(()));
+    world.run_for(2 * SECOND);
+    assert_eq!(scatter(world, peer, end..end + end / 4, 1), Ok(()));
+}
+
+#[test]
+fn at_the_memory_limit_only_new_pages_are_refused() {
+    let (mut world, a, _) = stage_with(with_memory_for(200, Setup::new(3, 3, 3)));
+    let end = fill(&mut world, a, 0, 30);
+    assert!((0..3).all(|node| (75..100).contains(&fullness_of(&world, node).memory_percent)));
+    let end = fill(&mut world, a, end, 1);
+    world.run_for(2 * SECOND);
+    assert!((0..3).all(|node| (195..=200).contains(&pages_at(&world, node))), "{}", pages_at(&world, 0));
+    assert!(
+        (0..3).all(|node| fullness_of(&world, node).memory_percent >= 99),
+        "{:?}",
+        fullness_of(&world, 0)
+    );
+    assert_full_and_serving(&mut world, a, end);
+}
+
+/// Each home's part would fit by itself, and no replica has said that it is full.
+#[test]
+fn one_try_takes_all_the_memory_that_is_left_and_no_more() {
+    let (mut world, a, _) = stage_with(with_memory_for(200, Setup::new(3, 3, 3)));
+    assert_eq!(scatter(&mut world, a, 0..20 * PAGES_PER_RUN, 1), Err(Failure::NoSpace));
+    assert_eq!(scatter(&mut world, a, 0..1, 1), Ok(()), "what a refused try wanted holds up no other");
+    world.run_for(6 * SECOND);
+    // All at one home, so far more than its share.
+    let runs = (0..11).map(|nth| 3 * nth * PAGES_PER_RUN);
+    let pages: Vec<PageNo> = runs.flat_map(|first| first..first + PAGES_PER_RUN).collect();
+    assert_eq!(
+        perform(&mut world, a, move |it| pages.iter().try_for_each(|page| it.write(page * PAGE, &[1]))),
+        Ok(())
+    );
+}
+
+#[test]
+fn tries_that_are_undecided_keep_their_room_through_a_failover() {
+    let (mut world, a, b) = stage_with(with_memory_for(100, Setup::new(6, 2, 3).on_machines(3)));
+    write(&mut world, a, Y, 1);
+    world.intercept(|envelope| is_decision(envelope, 0) || is_settling(envelope));
+    let write_runs = |nths: Range<u64>| {
+        move |it: &mut Try<Program>| {
+            let pages = nths
+                .clone()
+                .flat_map(|nth| (0..PAGES_PER_RUN).map(move |page| 2 * nth * PAGES_PER_RUN + page));
+            pages.map(|page| page * PAGE).chain([Y]).try_for_each(|at| it.write(at, &[1]))
+        }
+    };
+    assert_eq!(perform(&mut world, a, write_runs(0..4)), Ok(()));
+    fail_over(&mut world, 0);
+    await_whole(&mut world);
+    assert_eq!(pages_at(&world, 1), 0);
+    assert_eq!(perform(&mut world, b, write_runs(4..8)), Err(Failure::NoSpace));
+}
+
+#[test]
+fn the_fullest_voter_sets_the_limit_while_it_answers_and_stays_behind_if_the_home_has_outgrown_it() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));
+    restart_with_memory_for(&mut world, 2, 50);
+    await_whole(&mut world);
+    let end = fill(&mut world, a, 0, 7);
+    assert_eq!(end, 49);
+
+    world.kill(Peer::Node(2), Death::Killed);
+    world.run_for(2 * SECOND);
+    assert_eq!(scatter(&mut world, a, end..200, 1), Ok(()));
+    restart_with_memory_for(&mut world, 2, 50);
+    world.run_for(5 * SECOND);
+    assert!(pages_at(&world, 2) <= 49 && fullness_of(&world, 2).unhoused_replicas == 1);
+    assert_eq!(scatter(&mut world, a, 0..200, 2), Ok(()));
+
+    assert_eq!(free(&mut world, a, 40..200), Ok(()));
+    await_whole(&mut world);
+    world.demand_agreement(5 * SECOND);
+    assert_eq!((pages_at(&world, 2), fullness_of(&world, 2).unhoused_replicas), (40, 0));
+}
+
+fn is_copy(envelope: &Envelope) -> bool {
+    matches!(&envelope.message, Message::Replica(it) if it.group == GroupId::Home(0) && matches!(it.body, ReplicaBody::Copy { .. }))
+}
+
+#[test]
+fn a_replica_is_not_rebuilt_where_it_does_not_fit() {
+    for is_memory in [true, false] {
+        let mut setup = Setup::new(4, 1, 3);
+        setup.layout.timing.repair_ms = 2_000;
+        let (mut world, a, _) = stage_with(setup);
+        assert_eq!(scatter(&mut world, a, 0..100, 1), Ok(()));
+        match is_memory {
+            true => restart_with_memory_for(&mut world, 3, 95),
+            false => world.disk(3).set_capacity(200 * PAGE),
+        }
+        world.kill(Peer::Node(2), Death::Killed);
+        assert!(world.run_until_sent(20 * SECOND, is_copy).is_none());
+        assert_eq!(pages_at(&world, 3), 0);
+        assert_eq!(scatter(&mut world, a, 100..110, 1), Ok(()), "a learner limits nothing");
+
+        assert_eq!(free(&mut world, a, 50..110), Ok(()));
+        await_whole(&mut world);
+        assert_eq!(pages_at(&world, 3), 50);
+    }
+}
+
+#[test]
+fn a_slot_that_does_not_fit_stays_in_service_where_it_is() {
+    let (mut world, a, _) = stage_with(Setup::new(6, 2, 3).on_machines(3));
+    restart_with_memory_for(&mut world, 5, PAGES_PER_RUN / 2);
+    await_whole(&mut world);
+    assert_eq!(scatter(&mut world, a, 0..PAGES_PER_RUN, 1), Ok(()));
+    let root = Peer::Node(world.leader(GroupId::Root).unwrap());
+    world.deliver(&Envelope {
+        from: a,
+        to: root,
+        message: Message::ToRoot(RootRequest::MoveSlot { slot: 0, to: 1 }),
+    });
+    for value in 2..40 {
+        world.run_for(300 * MILLI);
+        assert!(pages_at(&world, 5) <= PAGES_PER_RUN / 2);
+        write(&mut world, a, X, value);
+    }
+    assert!(world.is_whole() && world.view().unwrap().slots[0] == 0);
+}
+
+fn with_disks_of(bytes: u64, setup: Setup) -> (World, Peer, Peer) {
+    let (mut world, a, b) = stage_with(setup);
+    world.nodes().for_each(|node| world.disk(node).set_capacity(bytes));
+    world.run_for(2 * SECOND);
+    (world, a, b)
+}
+
+#[test]
+fn on_disks_that_the_data_has_filled_only_new_pages_are_refused() {
+    let (mut world, a, _) = with_disks_of(1 << 20, Setup::new(3, 3, 3));
+    let end = fill(&mut world, a, 0, 10);
+    let end = fill(&mut world, a, end, 1);
+    assert!(end * PAGE > 1 << 19, "only {end} pages fit");
+    world.run_for(2 * SECOND);
+    assert!((0..3).all(|node| fullness_of(&world, node).disk_percent >= 99));
+    assert_full_and_serving(&mut world, a, end);
+}
+
+#[test]
+fn frees_go_on_when_something_else_has_filled_the_disks() {
+    let (mut world, a, _) = stage_with(Setup::new(3, 1, 3));
+    assert_eq!(scatter(&mut world, a, 0..20, 1), Ok(()));
+    world.run_for(SECOND);
+    world.nodes().for_each(|node| world.disk(node).set_capacity(world.disk(node).used_bytes()));
+    world.run_for(2 * SECOND);
+    assert_eq!(scatter(&mut world, a, 0..1, 2), Err(Failure::NoSpace));
+    // As the heap does it: the books are cleared, and the counts lowered.
+    let release = |it: &mut Try<Program>| it.write(0, &[0; 4]).and(it.add(PAGE, -1)).and(it.zero(2, 18));
+    assert_eq!(perform(&mut world, a, release), Ok(()));
+    assert_eq!(read(&mut world, a, [0, PAGE, 2 * PAGE]), Ok([0; 3]));
+}
+
+/// Eight programs overwrite the same data in large sections, far faster than checkpoints are written, on disks of six times the data.
+#[test]
+fn a_backlog_never_takes_the_room_that_trimming_needs() {
+    const SECTION_BYTES: u64 = 128 << 10;
+    for (seed, disk_latency) in [(1, 200), (2, 5_000), (3, 20_000)] {
+        let setup = Setup { disk_latency, stream_bytes_per_s: seed << 20, ..Setup::new(3, 6, 3) };
+        let (mut world, a, _) = with_disks_of(6 * 8 * SECTION_BYTES, setup);
+        world.oracle = None;
+        let until = world.now() + 4 * SECOND;
+        let overwrite = |nth: u64| {
+            let peer = world.attach();
+            world.spawn(peer, async move |program| {
+                let bytes = vec![1; SECTION_BYTES as usize];
+                while program.true_time() < until {
+                    let outcome =
+                        run(&program, Mode::Writing, async |it| it.write(nth * SECTION_BYTES, &bytes)).await;
+                    assert_ne!(outcome, Err(Failure::NoSpace));
+                }
+            })
+        };
+        let jobs: Vec<_> = (0..8).map(overwrite).collect();
+        let never_full = |world: &World| {
+            assert!(world.nodes().all(|node| world.disk(node).free_bytes().unwrap() > 0));
+            jobs.iter().all(|job| job.is_done())
+        };
+        assert!(world.run_until(60 * SECOND, never_full));
+        await_whole(&mut world);
+        assert_eq!(scatter(&mut world, a, 0..6 * PAGES_PER_RUN, 2), Ok(()));
+    }
+}
+
+/// Node 2 has an old state that is too large to keep beside a copy, and needs one.
+fn behind_a_large_copy() -> (World, Peer) {
+    let (mut world, a, _) = stage_with(Setup { memory_budget_bytes: 64 << 10, ..Setup::new(3, 1, 3) });
+    assert_eq!(scatter(&mut world, a, 0..100, 1), Ok(()));
+    world.run_for(SECOND);
+    world.kill(Peer::Node(2), Death::Killed);
+    (2..=50).for_each(|value| assert_eq!(scatter(&mut world, a, 0..100, value), Ok(())));
+    world.start(2);
+    (world, a)
+}
+
+/// Stops between the old state's going and the new one's being whole.
+fn await_loading(world: &mut World) {
+    assert!(world.run_until_sent(5 * SECOND, is_copy).is_some());
+    let is_loading = |world: &mut World| {
+        world.run_for(100);
+        (1..100).contains(&pages_at(world, 2))
+    };
+    assert!((0..50_000).any(|_| is_loading(world)), "the old state was kept beside the copy");
+}
+
+#[test]
+fn a_replica_that_is_loading_a_copy_shows_its_half_state_to_nobody() {
+    let (mut world, a) = behind_a_large_copy();
+    await_loading(&mut world);
+    world.drive(2).stalled_until = world.now() + 3 * SECOND;
+    assert_eq!(scatter(&mut world, a, 0..100, 51), Ok(()));
+    world.ask_for_checkpoint(2, GroupId::Home(0));
+    world.kill(Peer::Node(0), Death::Killed);
+    world.run_for(2 * SECOND);
+    let replicas = world.node(2).unwrap().status(false).replicas;
+    assert!(replicas.iter().any(|it| it.group == GroupId::Home(0) && it.standing == Standing::Probing));
+    world.start(0);
+    await_whole(&mut world);
+    world.demand_agreement(5 * SECOND);
+    lose_all_power(&mut world);
+    start_all(&mut world, 0..3);
+    await_whole(&mut world);
+    world.demand_agreement(5 * SECOND);
+    assert_eq!(read(&mut world, a, [0, 99 * PAGE]), Ok([51; 2]));
+}
+
+#[test]
+fn a_copy_whose_loading_breaks_off_is_read_by_the_next_start() {
+    for is_damaged in [false, true] {
+        let (mut world, a) = behind_a_large_copy();
+        await_loading(&mut world);
+        if is_damaged {
+            let files =
+                world.disk(2).list().unwrap().into_iter().filter(|(name, _)| name.starts_with("checkpoint"));
+            files.for_each(|(name, bytes)| world.disk(2).refuse_block(&name, bytes as usize * 9 / 10));
+        } else {
+            world.kill(Peer::Node(2), Death::PowerLoss);
+            world.start(2);
+        }
+        await_whole(&mut world);
+        world.demand_agreement(5 * SECOND);
+        assert_eq!(read(&mut world, a, [0, 99 * PAGE]), Ok([50; 2]));
+    }
+}
+
+/// Home 0 hears of a try neither from its coordinator nor from home 1, though it gives home 1 its marks.
+#[test]
+fn a_commit_that_a_partner_is_in_doubt_about_outlasts_those_that_follow_it() {
+    let (mut world, a, b) = stage_with(Setup { held_commits: Some(2), ..Setup::new(6, 2, 3).on_machines(3) });
+    let attempt = write_both(&mut world, a);
+    world
+        .intercept(move |envelope| (envelope.from == a && is_decision(envelope, 0)) || is_settling(envelope));
+    assert_eq!(commit(&mut world, a, attempt), Ok(()));
+    let is_mark_of_home_0 = |envelope: &Envelope| matches!(&envelope.message, Message::ToHome(1, HomeRequest::Mark(mark, _)) if mark.home == 0 && !mark.undecided.is_empty());
+    for _ in 0..2 {
+        for _ in 0..5 {
+            assert_eq!(perform(&mut world, b, |it| it.add(Z, 1).and(it.add(Y + Z, 1))), Ok(()));
+        }
+        assert!(world.run_until_sent(2 * SECOND, is_mark_of_home_0).is_some());
+        world.run_for(SECOND);
+        fail_over(&mut world, 1);
+        await_whole(&mut world);
+    }
+    assert_eq!(status_of(&world, 0).prepared, 1);
+    world.kill(a, Death::Killed);
+    world.stop_intercepting();
+    assert_eq!(read(&mut world, b, [X, Y]), Ok([1, 1]));
+}
