@@ -54,6 +54,7 @@ design" is the sketch that we had before any code, and "traps" are the twelve mi
 - [status](status.md): telling the truth when the root is down
 - [placement](placement.md): growing, shrinking and restarting under load
 - [shared-disks](shared-disks.md): several nodes on one small disk
+- [room](room.md): memory and disks that fill up, and tables that grow during an outage
 - [backup](backup.md): one moment of a space that is being written
 - [forced-root](forced-root.md): after twelve readings, a forced root takes a census and believes nothing of its own
 - [restores](restores.md): a command is a stale writer too

@@ -33,7 +33,16 @@ the room (on paper), and three checkpoints of 1.3 GiB did not fit. Even one woul
 is loaded. Loading 4 GiB onto such a disk of 8 GiB, running for 5 s and verifying took 38 s, and 17 s once it measured the real room. On
 real machines, leaders that were loading had handed over for a stuck disk, most likely for this reason.
 
-**A second flush behind each base opened a window.** What a base replaces is now deleted one flush later. After that change the test above failed once, with a full disk, and passed six times
-more. By reading, the keeper could judge the disk in that window, and take room that was about to come back for room that was gone. It now waits for the flush. The failure was not reproduced, so this cause is not proven.
+**The test above then failed once,** with a full disk, and passed six times more. Our first guess was the window between the two flushes of a base, and the keeper was made to wait for the second. Fourteen runs on one or two cores
+with three or four busy loops beside them all passed, so we staged the keeper's moments by hand instead, on the disk in memory (`moments.rs`). There were four ways to fail, and the log of the failed run does not tell which it was:
+
+| way | cause | now |
+|---|---|---|
+| The keeper looks between a base's two flushes | A first checkpoint replaces no file, so nothing showed that room was coming. The guess was right, and its fix partial: of 341 entries that fit, it failed from 311 on before, and from 335 on after. | A base that waits for its second flush counts as trimming. |
+| A checkpoint is slow | Writers were refused once the log had been stuck for a second (point 4 above), however well the checkpoint was getting on. | They wait for as long as it gets on, and 10 s if it does not. |
+| A deleted checkpoint's room comes back late | The scrubber may have it open, or the kernel is still freeing it. The disk then looks smaller by a sixth, and the data seems not to fit. | The capacity moves only as far as a second's measurements agree, unless it moves by more than a checkpoint. |
+| The turn lapses | Both waiters went ahead, each found room for its checkpoint, and together they had none. | Each waits 2 s for every neighbour that is ahead of it. |
+
+All four came from one mistake: a passing state of the log was allowed to decide a refusal. [room](room.md) has the design that separates the two.
 
 **Left open.** Nodes in separate containers, or under the systemd unit's dynamic users, cannot see each other's notes.
