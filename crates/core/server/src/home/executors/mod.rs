@@ -25,6 +25,7 @@ use holdfast_wire::message::{
 };
 use holdfast_wire::space::{LineMask, Lines, OFFSET_LIMIT, PAGE_BYTES, PageNo, each_line};
 use holdfast_wire::time::{Now, Time};
+use rustc_hash::FxHashMap;
 
 use self::holdings::Holdings;
 
@@ -84,6 +85,9 @@ struct Session {
     /// Each with the section that waits.
     unsent_recalls: Vec<(Lines, Age)>,
 }
+
+/// For each page, the fetches that calls wait for.
+type Rivals = FxHashMap<PageNo, Vec<(SessionId, LineMask, Age)>>;
 
 pub struct Executors {
     term: Term,
@@ -283,8 +287,10 @@ impl Executors {
     pub fn serve(&mut self, source: &mut impl Source, now: Now) -> Vec<(Peer, ToExecutor)> {
         let mut messages = Vec::new();
         let fetching = self.sessions.values().filter(|session| !session.fetches.is_empty());
-        for id in fetching.map(|session| session.id).collect::<Vec<_>>() {
-            self.serve_fetches(id, source);
+        let fetching: Vec<SessionId> = fetching.map(|session| session.id).collect();
+        let rivals = if fetching.len() > 1 { self.needed_fetches() } else { Rivals::default() };
+        for id in fetching {
+            self.serve_fetches(id, &rivals, source);
         }
         for session in self.sessions.values_mut() {
             for (lines, by) in session.unsent_recalls.drain(..) {
@@ -311,14 +317,24 @@ impl Executors {
             .any(|session| session.fetches.front().is_some_and(|(_, needed)| needed.is_none()))
     }
 
-    fn serve_fetches(&mut self, id: SessionId, source: &mut impl Source) {
+    fn needed_fetches(&self) -> Rivals {
+        let mut rivals = Rivals::default();
+        for session in self.sessions.values() {
+            for &(lines, needed) in &session.fetches {
+                rivals.entry(lines.page).or_default().extend(needed.map(|age| (session.id, lines.mask, age)));
+            }
+        }
+        rivals
+    }
+
+    fn serve_fetches(&mut self, id: SessionId, rivals: &Rivals, source: &mut impl Source) {
         let mut room = MAX_BYTES_PER_ROUND;
         for _ in 0..self.sessions[&id].fetches.len() {
             let fetches = &mut self.session(id).fetches;
             let Some((lines, needed)) = (room > 0).then(|| fetches.pop_front()).flatten() else { break };
             room = room.saturating_sub(lines.len_bytes());
             match needed {
-                Some(age) => self.serve_needed(id, lines, age, source),
+                Some(age) => self.serve_needed(id, lines, age, rivals, source),
                 None => self.serve_unless_in_use(id, lines, source),
             }
         }
@@ -329,9 +345,21 @@ impl Executors {
     }
 
     /// The hold begins while the fetch waits for a lock, or a stream of younger sections could keep the line locked for ever.
-    fn serve_needed(&mut self, id: SessionId, lines: Lines, age: Age, source: &mut impl Source) {
+    fn serve_needed(
+        &mut self,
+        id: SessionId,
+        lines: Lines,
+        age: Age,
+        rivals: &Rivals,
+        source: &mut impl Source,
+    ) {
         let has_hold = self.sessions[&id].lines.of(lines.page).held & lines.mask == lines.mask;
-        if !has_hold && (self.recall(lines, age, Some(id)) || source.is_claimed(lines, Some(age))) {
+        // An older fetch gets all its lines at once or none, so one of them that is free must be left for it.
+        let is_ahead = |&(rival, mask, its_age): &_| rival != id && mask & lines.mask != 0 && its_age < age;
+        let must_yield = rivals.get(&lines.page).is_some_and(|rivals| rivals.iter().any(is_ahead));
+        if !has_hold
+            && (self.recall(lines, age, Some(id)) || must_yield || source.is_claimed(lines, Some(age)))
+        {
             return self.session(id).fetches.push_back((lines, Some(age)));
         }
         let session = self.sessions.get_mut(&id).expect("it is being served");
@@ -425,5 +453,57 @@ impl Session {
         if mask != 0 {
             self.channel.push(Event::Revoked(Lines { mask, ..lines }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Unclaimed;
+
+    impl Source for Unclaimed {
+        fn read(&mut self, lines: Lines) -> Result<(Bytes, Time), Unreadable> {
+            Ok((vec![0; lines.len_bytes()].into(), Time::ZERO))
+        }
+
+        fn is_claimed(&self, _: Lines, _: Option<Age>) -> bool {
+            false
+        }
+
+        fn leads(&self, _: Lines) -> Vec<Lines> {
+            Vec::new()
+        }
+
+        fn reach(&mut self, _: Time) -> Option<Promised> {
+            None
+        }
+
+        fn is_busy(&self, _: Lines) -> bool {
+            false
+        }
+    }
+
+    /// Otherwise the younger, which needs both lines too, gets each in turn as it gives the other back, and neither ever has both.
+    #[test]
+    fn a_fetch_does_not_overtake_an_older_one_that_waits_for_its_line_and_another() {
+        let mut executors = Executors::new(1);
+        let [younger, older] =
+            [1, 2].map(|nth| executors.open(Peer::Compute(nth), nth, 0, Now::ZERO).unwrap());
+        let lines = |mask| Lines { page: 0, mask };
+        let fetch = |mask, born| Order::Fetch {
+            lines: lines(mask),
+            needed: Some(Age { born: Time(born), tie_break: 0 }),
+        };
+        let rounds = [
+            vec![(younger, fetch(0b01, 2))],
+            vec![(older, fetch(0b11, 1))],
+            vec![(younger, fetch(0b10, 2)), (younger, Order::Release(lines(0b01)))],
+        ];
+        for orders in rounds {
+            orders.into_iter().for_each(|(id, order)| executors.session(id).obey(order, &mut Vec::new()));
+            executors.serve(&mut Unclaimed, Now::ZERO);
+        }
+        assert_eq!([older, younger].map(|id| executors.session(id).lines.of(0).held), [0b11, 0]);
     }
 }
