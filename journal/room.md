@@ -1,0 +1,52 @@
+# Memory and disks that fill up
+
+Five cases stopped a cluster for good, with an ordinary fault or none. [The design](../docs/internals/room.md) is in the documents; this page has the choices.
+
+| case | before | after |
+|---|---|---|
+| 8 bytes to each of many pages, nodes of 1 GiB | after 2,064 KiB were written, all three aborted at every start | refused, and served |
+| a node with the memory of the sizing rule falls behind | aborted at every start, with two copies | catches up |
+| one section in doubt at a lost home, nodes of 256 MiB | aborted after 524,352 commits | 3 million commits |
+| eight programs overwrite 64 MiB, disks of 384 MiB | 367, 359 and 236 MiB used, stuck across a restart | healthy |
+| the data fills disks of 256 MiB | `hf_free` refused | freed |
+
+## Room for data
+| option | verdict |
+|---|---|
+| A flag, as for a full disk | On paper. One try can add 25 GiB before any flag is seen. |
+| Each follower names its free pages | On paper. A try over six homes on the same nodes fits at each, and not at all together. |
+| Followers set room aside for each home, until the leader gives it back | On paper. Exact, but idle homes keep theirs, and a dead leader's must be recalled. |
+| Measure the resident size | On paper. The simulator could not run it, and it would refuse by the allocator's moods. |
+| **A share of what is free, and a claim that asks for more** | Chosen. Shares can be a round trip stale, so a follower takes up to an eighth more than its limit. |
+
+Our first version gave up a wish for more room once the try had a yes. A try over two homes then got its room at each in turn, and at neither together, for ever. The wish now lasts 5 s, and is a size to reach, so a yes uses it up and an abort brings it back.
+
+A voter that is away does not limit its home. Its last quota is only a share, and would stop the growth long before any disk was full. The price is that it may not fit when it returns, and then it stays behind.
+
+## Room for the log
+Letting a base overtake the queue would have been less code. But all the groups whose bases share the oldest segment must be written before anything is freed, and each restates its unapplied entries. So the queue is bounded by the room instead.
+
+We first charged an entry four times its size, until it was flushed. A staged backlog still ended with 458 KB free and a checkpoint of 726 KB to write. A prepared try is in a checkpoint twice, since all that is not a page has a spare copy, and
+the reserve must hold it twice more. And it stays so until it is *decided*. That showed a deadlock too: a follower without room drops entries, and the decisions that would make room are behind them. Hence the share for undecided tries.
+
+Waiting is by the leader's own log alone. By the fullest, one follower with a slow checkpoint would stall its home.
+
+## Commits
+| option | verdict |
+|---|---|
+| Record no commit that has one participant | Done, and it alone cures the case above. But any two homes that go on together still fill up. |
+| Send the tries in doubt through the root | On paper. A lost home can leave 40,000, in every pulse to every node, and it does nothing for a home that cannot reach the root. |
+| Except all tries with the lost home | On paper. Short, but unbounded if two homes only cannot hear each other. |
+| **Ask the partner directly, once 256 records wait for it** | Chosen. No message is added while the root's marks move. |
+
+## Copies
+Dropping the old state first would have been simplest, but the replica would be blank meanwhile, and one more bad disk would then block its group. Going through the file keeps the disk whole at every moment.
+It costs one read of the copy, during which the replica takes no entries.
+
+## Weighing instead of listing
+Checking each table against its constant would only repeat the code, and miss the tables that nobody thought of. So the simulator weighs whole processes after a short outage and a long one. Its first run found one that was on no list:
+while a disk hangs, Raft and we each kept a record of every heartbeat's answer, 4 KB a second for a node. Such messages now go round Raft's queue.
+
+## What still grows
+[Ended epochs](outcomes-in-doubt.md#what-cannot-be-had) cannot be forgotten without proof that their programs are dead. A node or a later program on the same machine could give that proof, by the process's id and start time.
+It would not cover a machine that is gone, which is the usual crash, so it would bound nothing, and it is not built. Their first day did cost far more than the rest: 1.3 KB each, or 1.2 GB at ten programs a second. They are now packed after ten minutes, to 100 bytes.
